@@ -2,12 +2,13 @@
 PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
+NO_TESTS_STATUS := 5
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants
-.PHONY: audit bench bench-build
+.PHONY: audit bench bench-build interop interop-build
 .NOTPARALLEL:
 
 build:
@@ -60,11 +61,18 @@ simulation-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py
 
 # Some tests create network namespaces and TUN devices, which needs root.
-end-to-end-test: bench-build
+end-to-end-test: bench-build interop-build
 	cmake --preset tsan
 	cmake --build --preset tsan --target ipsecgw
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m exclusive
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive" --numprocesses $$(($$(nproc) / 6))
+
+interop-build: test-packages build
+
+# A subset of end-to-end-test.
+interop: interop-build
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and exclusive" || [ $$? = $(NO_TESTS_STATUS) ]
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive" --numprocesses $$(($$(nproc) / 6))
 
 audit: test-packages build
 	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit $(if $(SEED),--seed $(SEED))

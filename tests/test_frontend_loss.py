@@ -101,6 +101,7 @@ def check_tunnel_survives(site: NamespaceSite) -> Iterator[None]:
 
 @pytest.mark.parametrize("inject_fault", PROCESS_FAULTS)
 @pytest.mark.parametrize("edge", EDGES)
+@pytest.mark.interop
 def test_sibling_on_same_machine_takes_over(tmp_path: Path, resources: contextlib.ExitStack,
                                             inject_fault: ProcessFault, edge: str) -> None:
     site = NamespaceSite(tmp_path, resources, edge)
@@ -110,6 +111,7 @@ def test_sibling_on_same_machine_takes_over(tmp_path: Path, resources: contextli
 
 
 @pytest.mark.parametrize("edge", EDGES)
+@pytest.mark.interop
 def test_sibling_on_same_machine_takes_over_during_partition(
         tmp_path: Path, resources: contextlib.ExitStack, edge: str) -> None:
     site = NamespaceSite(tmp_path, resources, edge)
@@ -148,6 +150,7 @@ def test_stall_of_whole_machine_kills_no_front_end(new_cluster: Cluster) -> None
 
 @pytest.mark.parametrize("edge, inject_fault", [
     *(("sockets", fault) for fault in PROCESS_FAULTS), ("xdp", stop_process)])
+@pytest.mark.interop
 def test_keepalived_moves_addresses_from_failed_front_end(
         tmp_path: Path, resources: contextlib.ExitStack, edge: str,
         inject_fault: ProcessFault) -> None:
@@ -160,6 +163,7 @@ def test_keepalived_moves_addresses_from_failed_front_end(
 
 
 @pytest.mark.parametrize("unreachable_side", PARTITIONS)
+@pytest.mark.interop
 def test_keepalived_moves_addresses_from_partitioned_front_end(
         tmp_path: Path, resources: contextlib.ExitStack, unreachable_side: str) -> None:
     site = KeepalivedSite(tmp_path, resources)
@@ -170,6 +174,7 @@ def test_keepalived_moves_addresses_from_partitioned_front_end(
         wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses have moved")
 
 
+@pytest.mark.interop
 def test_without_controllers_only_front_end_with_table_holds_addresses(
         tmp_path: Path, resources: contextlib.ExitStack) -> None:
     site = KeepalivedSite(tmp_path, resources)

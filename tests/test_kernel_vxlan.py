@@ -11,6 +11,8 @@ from harness.namespace_site import NamespaceSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.strongswan import run_strongswan
 
+pytestmark = pytest.mark.interop
+
 TRANSFER_SIZE = 4 << 20
 DEFAULT_VXLAN_MTU = 1450
 

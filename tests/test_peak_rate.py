@@ -11,6 +11,8 @@ from harness.namespace_site import NamespaceSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.strongswan import run_strongswan
 
+pytestmark = pytest.mark.interop
+
 TUNNEL = "acme/office"
 PEAK_BITS_PER_SECOND = 10_000_000
 

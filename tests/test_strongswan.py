@@ -16,6 +16,8 @@ from harness.process import wait_until
 from harness.strongswan import run_strongswan
 from harness.traffic_history import Exchange
 
+pytestmark = pytest.mark.interop
+
 TUNNEL = "acme/office"
 MOVE_COUNT = 20
 CHILD_LIFETIME_SECONDS = 6

@@ -14,6 +14,8 @@ from harness.process import run_in_background, wait_until
 from harness.strongswan import StrongSwan, run_strongswan
 from harness.traffic_history import Exchange
 
+pytestmark = pytest.mark.interop
+
 GROUP_NAMES = {"modp1024": "MODP_1024", "modp2048": "MODP_2048", "modp3072": "MODP_3072",
                "modp4096": "MODP_4096", "ecp256": "ECP_256", "ecp384": "ECP_384",
                "ecp521": "ECP_521", "x25519": "CURVE_25519"}

@@ -12,6 +12,8 @@ from harness.namespace_site import DEVICE_ADDRESS, NamespaceSite
 from harness.process import wait_until
 from harness.strongswan import run_strongswan
 
+pytestmark = pytest.mark.interop
+
 
 class Mistake(NamedTuple):
     correct_text: str  # In the device's configuration.
