@@ -24,7 +24,8 @@ struct ReceivedDatagram {
   MutableByteSpan payload;  // Aliases the receive buffer, which the receiver may overwrite.
   // Both are zero unless UdpSocketOptions::has_receive_timestamps is set.
   WallTime receive_time;
-  Duration queue_delay{};  // From receive_time until it was read.
+  Duration queue_delay{};     // From receive_time until it was read.
+  std::uint8_t ds_field = 0;  // DSCP and ECN. A socket needs UdpSocketOptions::reads_ds_field.
 };
 
 struct OutgoingDatagram {
@@ -32,6 +33,7 @@ struct OutgoingDatagram {
   ByteSpan header;  // Optional. It precedes payload in the datagram, which saves a copy.
   ByteSpan payload;
   std::optional<IpAddress> source_address;  // Only for a socket bound to the wildcard address.
+  std::uint8_t ds_field = 0;                // DSCP and ECN.
 
   [[nodiscard]] std::size_t get_size() const { return header.size() + payload.size(); }
 };

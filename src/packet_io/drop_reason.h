@@ -47,6 +47,10 @@
   X(dummy_packet)                       \
   X(selector_mismatch)                  \
   X(sequence_range_exhausted)           \
+  /* Inner packets. */                  \
+  X(above_tunnel_mtu)                   \
+  X(hop_limit_exceeded)                 \
+  X(congestion_without_ecn)             \
   /* Rate enforcement. */               \
   X(above_peak_rate)                    \
   X(above_fair_share)                   \

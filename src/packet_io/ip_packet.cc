@@ -13,9 +13,6 @@ constexpr std::uint8_t ipv6_destination_options = 60;
 constexpr std::uint8_t ip_protocol_sctp = 132;
 constexpr std::uint8_t ip_protocol_udp_lite = 136;
 
-constexpr std::uint16_t ipv4_dont_fragment_flag = 0x4000;
-constexpr std::uint16_t ipv4_more_fragments_flag = 0x2000;
-constexpr std::uint16_t ipv4_fragment_offset_mask = 0x1fff;
 constexpr std::uint16_t ipv6_fragment_offset_mask = 0xfff8;
 constexpr std::uint32_t ipv6_extension_unit = 8;
 
@@ -50,13 +47,16 @@ Expected<IpPacketInfo, DropReason> parse_ipv4_packet(ByteSpan input) {
       .destination = IpAddress::read_ipv4(&input[16]),
       .protocol = input[9],
       .is_fragment = (fragment_field & (ipv4_more_fragments_flag | ipv4_fragment_offset_mask)) != 0,
+      .fragment_offset = static_cast<std::uint16_t>((fragment_field & ipv4_fragment_offset_mask) *
+                                                    fragment_offset_unit),
+      .fragment_id = read_big_endian<std::uint16_t>(&input[4]),
       .header_size = (input[0] & 0x0fU) * 4,
       .total_size = read_big_endian<std::uint16_t>(&input[2])};
   if (info.header_size < ipv4_header_size || info.header_size > info.total_size ||
       info.total_size > input.size()) {
     return malformed_packet;
   }
-  if ((fragment_field & ipv4_fragment_offset_mask) == 0) read_ports(input, info);
+  if (info.fragment_offset == 0) read_ports(input, info);
   return info;
 }
 
@@ -82,9 +82,10 @@ Expected<IpPacketInfo, DropReason> parse_ipv6_packet(ByteSpan input) {
     if (info.header_size > info.total_size) return malformed_packet;
     if (is_fragment_header) {
       info.is_fragment = true;
+      info.fragment_offset = read_big_endian<std::uint16_t>(header + 2) & ipv6_fragment_offset_mask;
+      info.fragment_id = read_big_endian<std::uint32_t>(header + 4);
       // Only the first fragment has the remaining headers.
-      if ((read_big_endian<std::uint16_t>(header + 2) & ipv6_fragment_offset_mask) != 0)
-        return info;
+      if (info.fragment_offset != 0) return info;
     }
   }
   read_ports(input, info);
@@ -103,6 +104,7 @@ void write_ip_header(MutableByteSpan packet, const IpHeader& header) {
   std::ranges::fill(packet.first(get_ip_header_size(header.source.get_family())), 0);
   if (header.source.is_ipv4()) {
     packet[0] = 0x45;
+    packet[1] = header.ds_field;
     write_big_endian(&packet[2], static_cast<std::uint16_t>(packet.size()));
     write_big_endian(&packet[6], ipv4_dont_fragment_flag);
     packet[8] = header.hop_limit;
@@ -111,7 +113,7 @@ void write_ip_header(MutableByteSpan packet, const IpHeader& header) {
     std::ranges::copy(header.destination.get_bytes(), &packet[16]);
     write_checksum(packet.first(ipv4_header_size), ipv4_checksum_offset);
   } else {
-    packet[0] = 0x60;
+    write_big_endian(&packet[0], static_cast<std::uint16_t>(0x6000U | (header.ds_field << 4U)));
     write_big_endian(&packet[4], static_cast<std::uint16_t>(packet.size() - ipv6_header_size));
     packet[6] = header.protocol;
     packet[7] = header.hop_limit;
@@ -121,8 +123,12 @@ void write_ip_header(MutableByteSpan packet, const IpHeader& header) {
 }
 
 void write_udp_packet_headers(MutableByteSpan packet, const Endpoint& source,
-                              const Endpoint& destination, bool has_udp_checksum) {
-  write_ip_header(packet, {source.address, destination.address, ip_protocol_udp});
+                              const Endpoint& destination, bool has_udp_checksum,
+                              std::uint8_t ds_field) {
+  write_ip_header(packet, {.source = source.address,
+                           .destination = destination.address,
+                           .protocol = ip_protocol_udp,
+                           .ds_field = ds_field});
   const MutableByteSpan datagram = packet.subspan(get_ip_header_size(source.address.get_family()));
   write_big_endian(&datagram[0], source.port);
   write_big_endian(&datagram[2], destination.port);

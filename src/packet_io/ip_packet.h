@@ -10,6 +10,13 @@ inline constexpr std::size_t ipv4_header_size = 20;  // Without options.
 inline constexpr std::size_t ipv6_header_size = 40;  // Without extension headers.
 inline constexpr std::size_t udp_header_size = 8;
 
+inline constexpr std::size_t ipv4_total_length_offset = 2;
+inline constexpr std::size_t ipv4_fragment_field_offset = 6;
+inline constexpr std::uint16_t ipv4_dont_fragment_flag = 0x4000;
+inline constexpr std::uint16_t ipv4_more_fragments_flag = 0x2000;
+inline constexpr std::uint16_t ipv4_fragment_offset_mask = 0x1fff;
+inline constexpr std::size_t fragment_offset_unit = 8;
+
 inline constexpr std::uint8_t ip_protocol_icmp = 1;
 inline constexpr std::uint8_t ip_protocol_tcp = 6;
 inline constexpr std::uint8_t ip_protocol_udp = 17;
@@ -42,8 +49,10 @@ struct IpPacketInfo {
   // For ICMP and ICMPv6, each is type * 256 + code (RFC 7296, section 3.13.1).
   std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
-  std::uint32_t header_size = 0;  // With options and extension headers.
-  std::uint32_t total_size = 0;   // As the header states it.
+  std::uint16_t fragment_offset = 0;  // In bytes.
+  std::uint32_t fragment_id = 0;      // Meaningful only if is_fragment is set.
+  std::uint32_t header_size = 0;      // With options and extension headers.
+  std::uint32_t total_size = 0;       // As the header states it.
 };
 
 // Parses the packet at the start of input, which may be followed by padding. Does not verify
@@ -55,6 +64,7 @@ struct IpHeader {
   IpAddress destination;  // Of the same family as source.
   std::uint8_t protocol = 0;
   std::uint8_t hop_limit = 64;
+  std::uint8_t ds_field = 0;  // DSCP and ECN.
 };
 
 // Writes get_ip_header_size() bytes at the start of packet, which spans the whole packet.
@@ -63,6 +73,7 @@ void write_ip_header(MutableByteSpan packet, const IpHeader& header);
 // Writes the IP and UDP headers at the start of packet. packet spans the whole
 // packet, and already has its payload at offset get_ip_header_size() + udp_header_size.
 void write_udp_packet_headers(MutableByteSpan packet, const Endpoint& source,
-                              const Endpoint& destination, bool has_udp_checksum = true);
+                              const Endpoint& destination, bool has_udp_checksum = true,
+                              std::uint8_t ds_field = 0);
 
 }  // namespace ipsecgw

@@ -32,7 +32,8 @@ enum class LinkRecordType : std::uint8_t {
   echo_response = 7,  // Its copy, sent once every earlier datagram of the link has left the edge.
 
   // In both directions, with no fields. A front end answers only while its edge is open, and a
-  // worker only while it can deliver packets. The payload of a request is an OverloadFeedback.
+  // worker only while it can deliver packets. The payload of a request is an OverloadFeedback,
+  // and that of a front end's response is a list of PathMtuReport.
   probe_request = 8,
   probe_response = 9,
 };
@@ -44,6 +45,10 @@ struct LinkRecord {
   TunnelIndex tunnel_index = 0;
   Vni vni = 0;
   Epoch epoch = 0;
+  // DSCP and ECN of the outer header of a peer_datagram or vtep_datagram. ECN of an esp_packet.
+  std::uint8_t ds_field = 0;
+  // The front end cut this tenant_packet from a TCP aggregate, so its size is not its sender's.
+  bool is_from_aggregate = false;
 
   bool operator==(const LinkRecord&) const = default;
 };
