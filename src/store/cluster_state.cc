@@ -31,8 +31,8 @@ ClusterState::ClusterState()
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
   const auto tables = std::to_array<TableUpdater*>(
       {&cluster, &leases, &nodes, &deleted_owners, &node_settings, &sealed_ledgers,
-       &frontend_groups, &frontends, &tenants, &networks, &tunnels, &assignments, &placements,
-       &sessions, &tunnel_events, &scheduler_commits});
+       &frontend_groups, &frontends, &gateway_authority, &tenants, &networks, &tunnels,
+       &assignments, &placements, &sessions, &tunnel_events, &scheduler_commits});
   for (const StoreEvent& event : update.events) {
     for (TableUpdater* table : tables) {
       if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));

@@ -67,6 +67,7 @@ class ClusterState {
   Table<SealedChunkKey, proto::SealedLedgerRecord> sealed_ledgers{"sealed_ledgers"};
   Table<std::string, proto::FrontendGroupRecord> frontend_groups{"frontend_groups"};
   Table<IncarnationId, proto::FrontendRecord> frontends{"frontends"};
+  Table<std::string, proto::GatewayAuthorityRecord> gateway_authority{"gateway_authority"};
   Table<std::string, proto::TenantRecord> tenants{"tenants"};
   Table<Vni, proto::NetworkRecord> networks;
   Table<TunnelIndex, proto::TunnelRecord> tunnels;
