@@ -7,6 +7,7 @@ namespace ipsecgw {
 namespace {
 
 bool is_named(const proto::NetworkRecord& /*network*/) { return true; }
+bool is_named(const proto::RemoteEndpointRecord& /*endpoint*/) { return true; }
 bool is_named(const proto::TunnelRecord& tunnel) { return !tunnel.is_deleted(); }
 
 auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
@@ -24,15 +25,27 @@ auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
 
 }  // namespace
 
+std::string format_key(const QualifiedName& key) { return key.tenant + '/' + key.name; }
+
+bool parse_key(std::string_view text, QualifiedName& key) {
+  const std::size_t slash_index = text.find('/');
+  if (slash_index == std::string_view::npos) return false;
+  key = {std::string(text.substr(0, slash_index)), std::string(text.substr(slash_index + 1))};
+  return true;
+}
+
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
-      tunnels("tunnels", make_name_indexer(tunnels_by_name_)) {}
+      tunnels("tunnels", make_name_indexer(tunnels_by_name_)),
+      endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {}
 
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
   const auto tables = std::to_array<TableUpdater*>(
-      {&cluster, &leases, &nodes, &deleted_owners, &node_settings, &sealed_ledgers,
-       &frontend_groups, &frontends, &gateway_authority, &tenants, &networks, &tunnels,
-       &assignments, &placements, &sessions, &tunnel_events, &scheduler_commits});
+      {&cluster,           &leases,          &nodes,           &deleted_owners,
+       &node_settings,     &sealed_ledgers,  &frontend_groups, &frontends,
+       &gateway_authority, &tenants,         &networks,        &tunnels,
+       &assignments,       &placements,      &sessions,        &tunnel_events,
+       &endpoints,         &endpoint_events, &users,           &scheduler_commits});
   for (const StoreEvent& event : update.events) {
     for (TableUpdater* table : tables) {
       if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));

@@ -11,6 +11,7 @@
 #include "proto/controller.pb.h"
 #include "proto/membership.pb.h"
 #include "proto/placement.pb.h"
+#include "proto/remote_access.pb.h"
 #include "proto/session.pb.h"
 #include "store/table.h"
 
@@ -24,11 +25,15 @@ struct QualifiedName {
   auto operator<=>(const QualifiedName&) const = default;
 };
 
+// The store key is "tenant/name".
+[[nodiscard]] std::string format_key(const QualifiedName& key);
+[[nodiscard]] bool parse_key(std::string_view text, QualifiedName& key);
+
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "frontends", "leases", "nodes", "placements", "scheduler_commits",
-     "sealed_ledgers", "sessions", "tunnel_events"});
+    {"clients", "deleted_owners", "endpoint_events", "frontends", "leases", "nodes", "placements",
+     "scheduler_commits", "sealed_ledgers", "sessions", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -48,9 +53,12 @@ class ClusterState {
   [[nodiscard]] const std::map<QualifiedName, Vni>& get_networks_by_name() const {
     return networks_by_name_;
   }
-  // Omits tunnels that are marked deleted.
+  // Omits tunnels that are marked deleted. Includes the sessions of remote users.
   [[nodiscard]] const std::map<QualifiedName, TunnelIndex>& get_tunnels_by_name() const {
     return tunnels_by_name_;
+  }
+  [[nodiscard]] const std::map<QualifiedName, Vni>& get_endpoints_by_name() const {
+    return endpoints_by_name_;
   }
 
   [[nodiscard]] bool is_owner_active(const OwnerId& owner) const;
@@ -75,12 +83,16 @@ class ClusterState {
   Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
   Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
   Table<TunnelIndex, proto::TunnelEventsRecord> tunnel_events{"tunnel_events"};
+  Table<Vni, proto::RemoteEndpointRecord> endpoints;
+  Table<Vni, proto::TunnelEventsRecord> endpoint_events{"endpoint_events"};
+  Table<QualifiedName, proto::UserRecord> users{"users"};
   Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
 
  private:
   Revision revision_ = 0;
   std::map<QualifiedName, Vni> networks_by_name_;
   std::map<QualifiedName, TunnelIndex> tunnels_by_name_;
+  std::map<QualifiedName, Vni> endpoints_by_name_;
 };
 
 }  // namespace ipsecgw
