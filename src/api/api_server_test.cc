@@ -128,7 +128,7 @@ TEST_F(ApiServerTest, RefusesOversizedAndMalformedRequests) {
   const std::string authorization = "Bearer " + token;
 
   EXPECT_EQ(
-      send_request({"POST", "/v1/tenants", authorization, "", std::string(1 << 20, ' ')}).status,
+      send_request({"POST", "/v1/tenants", authorization, "", std::string(3 << 20, ' ')}).status,
       HttpStatus::content_too_large);
   EXPECT_EQ(send_request({"GET", "/v1/tenants", authorization, std::string(40'000, 'k')}).status,
             HttpStatus::header_fields_too_large);

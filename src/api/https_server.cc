@@ -21,7 +21,7 @@ namespace http = beast::http;
 using Tcp = asio::ip::tcp;
 
 constexpr std::uint32_t max_header_size = 16 * 1024;
-constexpr std::size_t max_body_size = 256 * 1024;
+constexpr std::size_t max_body_size = 1024 * 1024;
 constexpr std::size_t max_connection_count = 1024;
 constexpr std::size_t read_size = 4096;
 constexpr Duration transfer_timeout = 10s;

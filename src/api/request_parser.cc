@@ -18,6 +18,7 @@ constexpr std::size_t max_name_size = 63;
 constexpr Vni max_vni = (1U << 24U) - 1;
 constexpr std::uint16_t default_vtep_port = 4789;
 constexpr std::size_t max_prefix_count = 64;
+constexpr std::size_t max_route_count = 10'000;
 constexpr std::uint64_t min_committed_rate = 1'000;
 // The sum over all tunnel indexes must fit 64 bits.
 constexpr std::uint64_t max_committed_rate = 10'000'000'000'000;
@@ -202,7 +203,7 @@ proto::NetworkRecord read_network(FieldReader& body, const std::string& tenant) 
   network.set_frontend_group(
       body.read_optional("frontend_group", parse_resource_name).value_or("default"));
   std::set<IpPrefix> prefixes;
-  for (proto::VxlanRoute& route : read_bounded_list(body, "routes", max_prefix_count, read_route)) {
+  for (proto::VxlanRoute& route : read_bounded_list(body, "routes", max_route_count, read_route)) {
     const IpPrefix prefix = to_ip_prefix(route.prefix());
     if (!prefixes.insert(prefix).second) {
       body.reject_field(fmt::format("routes[{}].prefix", network.routes_size()),

@@ -20,6 +20,9 @@ enum class ErrorCode {
   unauthenticated = 6,
   unavailable = 7,
   internal = 8,
+  permission_denied = 9,
+  aborted = 10,  // The resource has changed since the version that the request names.
+  rate_limited = 11,
 };
 
 struct Error {

@@ -9,6 +9,8 @@ namespace {
 // journal/scheduler-commits.md.
 constexpr std::size_t max_sent_batch_count = 4;
 constexpr std::size_t max_response_count = 64;
+// A larger change, such as a network with thousands of routes, has a transaction to itself.
+constexpr std::size_t max_shared_byte_count = Transaction::max_byte_count / 4;
 constexpr Duration retry_delay = 50ms;
 
 }  // namespace
@@ -45,7 +47,9 @@ bool CommitQueue::can_extend_last_batch(const Change& change) const {
   const Batch& batch = batches_.back();
   return !batch.is_sent &&
          static_cast<std::size_t>(batch.record.responses_size()) < max_response_count &&
-         batch.transaction.writes.size() + change.transaction.writes.size() <= max_write_count;
+         batch.transaction.writes.size() + change.transaction.writes.size() <= max_write_count &&
+         get_byte_count(batch.transaction) + get_byte_count(change.transaction) <=
+             max_shared_byte_count;
 }
 
 void CommitQueue::send_ready_batches() {

@@ -1,7 +1,6 @@
 #include "store/cluster_state.h"
 
 #include <algorithm>
-#include <array>
 
 namespace ipsecgw {
 namespace {
@@ -37,22 +36,46 @@ bool parse_key(std::string_view text, QualifiedName& key) {
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
       tunnels("tunnels", make_name_indexer(tunnels_by_name_)),
-      endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {}
+      endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
+  tables_ = {&cluster,
+             &leases,
+             &nodes,
+             &deleted_owners,
+             &node_settings,
+             &sealed_ledgers,
+             &frontend_groups,
+             &frontends,
+             &gateway_authority,
+             &tenants,
+             &networks,
+             &tunnels,
+             &assignments,
+             &placements,
+             &sessions,
+             &tunnel_events,
+             &endpoints,
+             &endpoint_events,
+             &users,
+             &scheduler_commits,
+             &tokens,
+             &audit_log};
+}
+
+Revision ClusterState::find_revision(std::string_view store_key) const {
+  for (const TableUpdater* table : tables_) {
+    if (store_key.starts_with(table->get_prefix())) return table->find_revision(store_key);
+  }
+  return 0;
+}
 
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
-  const auto tables = std::to_array<TableUpdater*>(
-      {&cluster,           &leases,          &nodes,           &deleted_owners,
-       &node_settings,     &sealed_ledgers,  &frontend_groups, &frontends,
-       &gateway_authority, &tenants,         &networks,        &tunnels,
-       &assignments,       &placements,      &sessions,        &tunnel_events,
-       &endpoints,         &endpoint_events, &users,           &scheduler_commits});
   for (const StoreEvent& event : update.events) {
-    for (TableUpdater* table : tables) {
+    for (TableUpdater* table : tables_) {
       if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
     }
   }
   revision_ = update.revision;
-  for (TableUpdater* table : tables) table->notify_listeners();
+  for (TableUpdater* table : tables_) table->notify_listeners();
   return {};
 }
 

@@ -49,6 +49,8 @@ class ClusterState {
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
+  // Returns the revision of the last write of store_key, or zero if it is absent.
+  [[nodiscard]] Revision find_revision(std::string_view store_key) const;
 
   [[nodiscard]] const std::map<QualifiedName, Vni>& get_networks_by_name() const {
     return networks_by_name_;
@@ -87,8 +89,11 @@ class ClusterState {
   Table<Vni, proto::TunnelEventsRecord> endpoint_events{"endpoint_events"};
   Table<QualifiedName, proto::UserRecord> users{"users"};
   Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
+  Table<QualifiedName, proto::TokenRecord> tokens{"tokens"};
+  Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
 
  private:
+  std::vector<TableUpdater*> tables_;
   Revision revision_ = 0;
   std::map<QualifiedName, Vni> networks_by_name_;
   std::map<QualifiedName, TunnelIndex> tunnels_by_name_;

@@ -32,6 +32,8 @@ class TableUpdater {
   [[nodiscard]] virtual const std::string& get_prefix() const = 0;
   [[nodiscard]] virtual Expected<void> apply_event(const StoreEvent& event) = 0;
   virtual void notify_listeners() = 0;
+  // store_key starts with get_prefix(). Returns zero if it is absent.
+  [[nodiscard]] virtual Revision find_revision(std::string_view store_key) const = 0;
 };
 
 template <typename Key, typename Record>
@@ -85,6 +87,11 @@ class Table final : public TableUpdater {
   }
 
   [[nodiscard]] const std::string& get_prefix() const override { return prefix_; }
+
+  [[nodiscard]] Revision find_revision(std::string_view store_key) const override {
+    Key key{};
+    return parse_key(store_key.substr(prefix_.size()), key) ? get_condition(key).mod_revision : 0;
+  }
 
   [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override {
     Key key{};
