@@ -74,6 +74,7 @@ Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
       if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
     }
   }
+  if (update.revision != revision_ + 1) snapshot_revision_ = update.revision;
   revision_ = update.revision;
   for (TableUpdater* table : tables_) table->notify_listeners();
   return {};

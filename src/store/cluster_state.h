@@ -49,6 +49,8 @@ class ClusterState {
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
+  // Listeners have seen each revision after this one separately, so they have missed no change.
+  [[nodiscard]] Revision get_snapshot_revision() const { return snapshot_revision_; }
   // Returns the revision of the last write of store_key, or zero if it is absent.
   [[nodiscard]] Revision find_revision(std::string_view store_key) const;
 
@@ -95,6 +97,7 @@ class ClusterState {
  private:
   std::vector<TableUpdater*> tables_;
   Revision revision_ = 0;
+  Revision snapshot_revision_ = 0;
   std::map<QualifiedName, Vni> networks_by_name_;
   std::map<QualifiedName, TunnelIndex> tunnels_by_name_;
   std::map<QualifiedName, Vni> endpoints_by_name_;
