@@ -6,6 +6,7 @@
 #include "crypto/master_key.h"
 #include "rpc/transport.h"
 #include "store/cluster_state.h"
+#include "store/peer_address_rules.h"
 #include "store/store.h"
 
 namespace ipsecgw {
@@ -18,6 +19,7 @@ struct ControllerContext {
   Store& store;
   const ClusterState& state;  // Fed by the watch of store.
   const MasterKey& master_key;
+  PeerAddressRules peer_address_rules{};
 };
 
 // The right to run one shard or the scheduler. When the holder's logic is constructed, the state
