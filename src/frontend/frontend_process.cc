@@ -4,6 +4,7 @@
 #include "common/asio_event_loop.h"
 #include "common/log.h"
 #include "common/proto_conversion.h"
+#include "common/service_watchdog.h"
 #include "frontend/forwarder_thread.h"
 #include "frontend/frontend_calibration.h"
 #include "frontend/health_checks.h"
@@ -18,6 +19,7 @@ namespace {
 // In units of failure_timeout. A kill cannot be undone, so the watchdog waits longer.
 constexpr int health_lifetime_factor = 2;
 constexpr int watchdog_timeout_factor = 4;
+constexpr Duration address_handover_time = 3s;
 
 proto::Endpoint advertise_endpoint(const Endpoint& endpoint,
                                    const std::optional<IpAddress>& advertised_address) {
@@ -77,11 +79,29 @@ class FrontendProcess {
     watchdog_.emplace(std::move(watchdog));
     log_info("front end {} started as incarnation {}", config_.member.name,
              incarnation.to_string());
+    const ServiceWatchdog service_watchdog(
+        loop_, {[this](Task task) { on_next_status_ = std::move(task); }});
     loop_.run_until_signal();
+    if (edge_result_) hand_over_traffic();
     return edge_result_;
   }
 
  private:
+  // Keeps forwarding while nodes select another egress, and while whatever holds the group's
+  // addresses notices the failed health check. A second signal ends the wait.
+  void hand_over_traffic() {
+    const bool has_sibling = watchdog_->has_healthy_sibling();
+    const bool has_movable_addresses =
+        config_.edge.has_virtual_addresses || config_.advertised_gateway_address;
+    if (!has_sibling && !has_movable_addresses) return;
+    log_info("handing the traffic over to other front ends");
+    is_stopping_ = true;
+    const Duration delay = health_lifetime_factor * config_.member.failure_timeout +
+                           (has_movable_addresses ? address_handover_time : 0s);
+    loop_.post_delayed_task(delay, [this] { loop_.stop(); });
+    loop_.run_until_signal();
+  }
+
   Expected<void> start_forwarder(const IncarnationId& incarnation) {
     ForwarderThread::Handlers handlers{
         .handle_events = std::bind_front(&FrontendProcess::handle_events, this),
@@ -113,12 +133,14 @@ class FrontendProcess {
 
   // A periodic status has passed through both threads, so it shows that neither hangs.
   void handle_status(const ForwarderEvents& events) {
-    const HealthChecks::Status status{.is_edge_open = forwarder_->is_edge_open(),
+    const HealthChecks::Status status{.is_edge_open = forwarder_->is_edge_open() && !is_stopping_,
                                       .has_controller = control_->has_responsive_controller(),
                                       .node_count = events.node_count,
                                       .responsive_node_count = events.responsive_node_count};
     health_.set_status(status, loop_.get_time());
     watchdog_->answer_probes(status.is_edge_open && status.reaches_most_nodes());
+    if (on_next_status_) std::exchange(on_next_status_, {})();
+    if (is_stopping_) return forwarder_->set_standby(true);
     if (has_opened_edge_) watchdog_->kill_hung_siblings(loop_.get_time());
     // An open edge carries on with an old table, but a closed one would only take packets from
     // others.
@@ -156,6 +178,8 @@ class FrontendProcess {
   DropCounters control_drops_;
   Expected<void> edge_result_;
   bool has_opened_edge_ = false;
+  bool is_stopping_ = false;
+  Task on_next_status_;
   HealthChecks health_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;

@@ -5,6 +5,7 @@
 #include "common/field_reader.h"
 #include "common/log.h"
 #include "common/proto_conversion.h"
+#include "common/service_watchdog.h"
 #include "node/node_agent.h"
 #include "node/worker_calibration.h"
 #include "packet_io/packet_thread.h"
@@ -190,6 +191,10 @@ Expected<void> run_node(const NodeConfig& config) {
   data_plane.start_threads();
   log_info("node {} started as incarnation {} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
+  std::vector<TaskPoster> worker_threads;
+  for (auto& worker : data_plane.bind_workers())
+    worker_threads.push_back(std::move(worker.post_task));
+  const ServiceWatchdog watchdog(loop, std::move(worker_threads));
   loop.run_until_signal();
   return {};
 }
