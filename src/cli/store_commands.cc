@@ -78,10 +78,8 @@ Expected<Output> back_up_store(StoreAccess& store, FieldReader& arguments) {
 Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
   ASSIGN_OR_RETURN(const proto::Backup backup, read_backup_file(path));
-  if (!has_master_key(backup.cluster(), MasterKey(store.config.master_key))) {
-    return make_field_error(ErrorCode::failed_precondition, "master_key_file",
-                            "the key differs from the one that encrypts the backup");
-  }
+  MasterKey master_key(store.config.master_key);
+  RETURN_IF_ERROR(open_master_key(backup.cluster(), master_key));
   ASSIGN_OR_RETURN(const auto member,
                    store.client.find_quorum_member(store.config.store_endpoints));
   RETURN_IF_ERROR(restore_backup(store.client, member, backup));

@@ -13,8 +13,8 @@ std::uint64_t get_usable_generation(const proto::ClusterRecord& cluster) {
 }  // namespace
 
 ClusterBootstrap::ClusterBootstrap(EventLoop& loop, RandomSource& random, Store& store,
-                                   ClusterState& state, const MasterKey& master_key,
-                                   Callback callback, Task on_new_generation)
+                                   ClusterState& state, MasterKey& master_key, Callback callback,
+                                   Task on_new_generation)
     : random_(random),
       store_(store),
       state_(state),
@@ -50,9 +50,10 @@ void ClusterBootstrap::open_cluster_record() {
     if (cluster->is_restoring()) {
       return log_warning("waiting until `ipsecgw store restore` has finished");
     }
-    if (has_master_key(*cluster, master_key_)) return callback_(cluster->generation());
-    return callback_(make_field_error(ErrorCode::failed_precondition, "master_key_file",
-                                      "the key differs from the one that encrypts the store"));
+    return callback_(open_master_key(*cluster, master_key_).map([&] {
+      follow_key_rotations();
+      return cluster->generation();
+    }));
   }
   proto::ClusterRecord cluster;
   cluster.set_generation(generate_cluster_generation(random_));
@@ -62,6 +63,16 @@ void ClusterBootstrap::open_cluster_record() {
   store_.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this](CommitOutcome /*outcome*/) { open_cluster_record(); }));
+}
+
+void ClusterBootstrap::follow_key_rotations() {
+  key_subscription_ = state_.cluster.add_listener(
+      [this](const auto& /*key*/, const auto* /*previous*/, const auto* current) {
+        const Expected<void> status = select_master_key(current->record, master_key_);
+        if (status) return;
+        scope_.cancel_callbacks();
+        callback_(make_unexpected(status.error()));
+      });
 }
 
 }  // namespace ipsecgw

@@ -1,19 +1,19 @@
 #include "controller/controller_process.h"
 
-#include <openssl/crypto.h>
-
 #include <algorithm>
 #include <future>
 #include <thread>
 
 #include "common/asio_event_loop.h"
 #include "common/field_reader.h"
-#include "common/file.h"
 #include "common/log.h"
 #include "common/process.h"
+#include "common/service_watchdog.h"
 #include "controller/cluster_bootstrap.h"
 #include "controller/controller.h"
+#include "crypto/master_key_file.h"
 #include "rpc/grpc_transport.h"
+#include "store/cluster_record.h"
 #include "store/etcd_store.h"
 
 namespace ipsecgw {
@@ -21,21 +21,6 @@ namespace {
 
 constexpr unsigned max_key_exchange_thread_count = 4;
 constexpr Duration scrape_timeout = 2s;
-
-Expected<SecretBytes> read_master_key_file(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(SecretBytes text, read_secret_file(path));
-  text.push_back('\0');
-  SecretBytes key(MasterKey::key_size);
-  std::size_t key_size = 0;
-  if (OPENSSL_hexstr2buf_ex(key.data(), key.size(), &key_size, as_string_view(text).data(),
-                            /*sep=*/'\0') != 1 ||
-      key_size != key.size()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "{} must contain {} hexadecimal digits, as `openssl rand -hex {}` prints",
-                      path.string(), 2 * key.size(), key.size());
-  }
-  return key;
-}
 
 ProvisionerCommands read_provisioner(FieldReader& reader) {
   return {reader.read_list("start_command", parse_string),
@@ -63,6 +48,7 @@ class ControllerProcess {
           if (!status) loop_.stop();
         },
         [] { restart_process("the store has a new cluster generation"); });
+    const ServiceWatchdog watchdog(loop_);
     loop_.run_until_signal();
     return status;
   }
@@ -75,6 +61,7 @@ class ControllerProcess {
                      create_grpc_transport(
                          loop_, {Role::controller, incarnation, member, config_.control_endpoint,
                                  cluster_generation, [this] { verify_generation(); }}));
+    announce_master_key(incarnation);
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_});
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
@@ -85,6 +72,15 @@ class ControllerProcess {
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
     log_info("controller {} started as incarnation {}", member.name, incarnation.to_string());
     return {};
+  }
+
+  void announce_master_key(const IncarnationId& incarnation) {
+    store_->commit_transaction(
+        {.writes = {make_key_announcement(config_.member.name, incarnation, master_key_)}},
+        [this, incarnation](CommitOutcome outcome) {
+          if (outcome == CommitOutcome::committed) return;
+          loop_.post_delayed_task(1s, [this, incarnation] { announce_master_key(incarnation); });
+        });
   }
 
   // Only the store knows which of two generations is current. A controller that cannot ask it must

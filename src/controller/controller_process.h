@@ -20,7 +20,7 @@ struct ControllerConfig {
   Endpoint control_endpoint;
   std::vector<Endpoint> store_endpoints;
   TlsCredentials store_tls;
-  SecretBytes master_key;  // master_key_file: 64 hexadecimal digits.
+  SecretBytes master_key;  // The versions of a MasterKey.
   PoolOptions pool;
   ProvisionerCommands provisioner;
 };

@@ -27,10 +27,29 @@ SecretBytes derive_secret_key(ByteSpan master_key, ByteSpan header, std::string_
                               {as_byte_span(secret_label), header, as_byte_span(context)});
 }
 
+SecretBytes derive_purpose_key(ByteSpan master_key, std::string_view purpose) {
+  return crypto::compute_hmac(crypto::HashAlgorithm::sha256, master_key,
+                              {as_byte_span(purpose_label), as_byte_span(purpose)});
+}
+
 }  // namespace
 
-MasterKey::MasterKey(SecretBytes key) : key_(std::move(key)) {
-  IPSECGW_CHECK(key_.size() == key_size, "key has {} bytes, expected {}", key_.size(), key_size);
+MasterKey::MasterKey(SecretBytes versions)
+    : keys_(std::move(versions)),
+      version_count_(keys_.size() / key_size),
+      current_index_(version_count_ - 1) {
+  IPSECGW_CHECK(version_count_ > 0 && keys_.size() % key_size == 0,
+                "versions has {} bytes, expected a positive multiple of {}", keys_.size(),
+                key_size);
+}
+
+ByteSpan MasterKey::get_version(std::size_t index) const {
+  return ByteSpan(keys_).subspan(index * key_size, key_size);
+}
+
+void MasterKey::add_retired_key(ByteSpan key) {
+  IPSECGW_CHECK(key.size() == key_size, "key has {} bytes, expected {}", key.size(), key_size);
+  keys_.insert(keys_.end(), key.begin(), key.end());
 }
 
 std::string MasterKey::encrypt_secret(std::string_view context, ByteSpan plaintext,
@@ -41,8 +60,9 @@ std::string MasterKey::encrypt_secret(std::string_view context, ByteSpan plainte
   output[0] = format_version;
   random.fill_bytes(output.subspan(1, salt_size));
   std::copy(plaintext.begin(), plaintext.end(), text.begin());
-  crypto::encrypt_aes_gcm(derive_secret_key(key_, output.first(header_size), context), zero_nonce,
-                          {}, text, output.last<gcm_tag_size>());
+  crypto::encrypt_aes_gcm(
+      derive_secret_key(get_version(current_index_), output.first(header_size), context),
+      zero_nonce, {}, text, output.last<gcm_tag_size>());
   return copy_to_string(encrypted);
 }
 
@@ -59,18 +79,30 @@ Expected<SecretBytes> MasterKey::decrypt_secret(std::string_view context,
     return make_error(ErrorCode::invalid_argument, "encrypted secret has version {}, expected {}",
                       input[0], format_version);
   }
-  SecretBytes text = copy_to_secret(input.subspan(header_size, input.size() - overhead));
-  if (!crypto::decrypt_aes_gcm(derive_secret_key(key_, input.first(header_size), context),
-                               zero_nonce, {}, text, input.last<gcm_tag_size>())) {
-    return make_error(ErrorCode::unauthenticated,
-                      "encrypted secret is corrupt, or belongs to another master key or context");
+  const std::size_t key_count = keys_.size() / key_size;
+  const std::size_t first_index = current_index_;
+  for (std::size_t offset = 0; offset < key_count; ++offset) {
+    const ByteSpan key = get_version((first_index + offset) % key_count);
+    SecretBytes text = copy_to_secret(input.subspan(header_size, input.size() - overhead));
+    if (crypto::decrypt_aes_gcm(derive_secret_key(key, input.first(header_size), context),
+                                zero_nonce, {}, text, input.last<gcm_tag_size>())) {
+      return text;
+    }
   }
-  return text;
+  return make_error(ErrorCode::unauthenticated,
+                    "encrypted secret is corrupt, or belongs to another master key or context");
 }
 
 SecretBytes MasterKey::derive_key(std::string_view purpose) const {
-  return crypto::compute_hmac(crypto::HashAlgorithm::sha256, key_,
-                              {as_byte_span(purpose_label), as_byte_span(purpose)});
+  return derive_purpose_key(get_version(current_index_), purpose);
+}
+
+std::vector<SecretBytes> MasterKey::derive_keys(std::string_view purpose) const {
+  std::vector<SecretBytes> keys(version_count_);
+  for (std::size_t index = 0; index < version_count_; ++index) {
+    keys[index] = derive_purpose_key(get_version(index), purpose);
+  }
+  return keys;
 }
 
 }  // namespace ipsecgw

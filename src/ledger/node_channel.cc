@@ -5,6 +5,7 @@
 #include "crypto/aes_gcm_key.h"
 #include "crypto/hash.h"
 #include "ledger/field_cursor.h"
+#include "proto/membership.pb.h"
 
 namespace ipsecgw {
 namespace {
@@ -45,15 +46,19 @@ struct NodeChannel::Keys {
     if (const auto iterator = sender_keys.find(sender); iterator != sender_keys.end()) {
       return verify_tag(iterator->second, counter, datagram);
     }
-    const AesGcmKey key = derive_channel_key(ledger_key, sender);
-    if (!verify_tag(key, counter, datagram)) return false;
-    if (sender_keys.size() == max_cached_key_count) sender_keys.clear();
-    sender_keys.emplace(sender, key);
-    return true;
+    for (const SecretBytes& ledger_key : ledger_keys) {
+      const AesGcmKey key = derive_channel_key(ledger_key, sender);
+      if (!verify_tag(key, counter, datagram)) continue;
+      if (sender_keys.size() == max_cached_key_count) sender_keys.clear();
+      sender_keys.emplace(sender, key);
+      return true;
+    }
+    return false;
   }
 
   AesGcmKey local_key;
-  SecretBytes ledger_key;
+  std::vector<SecretBytes> ledger_keys;  // local_key derives from the first.
+  Revision directive_revision = 0;
   absl::node_hash_map<ChannelName, AesGcmKey> sender_keys;
 };
 
@@ -64,7 +69,7 @@ NodeChannel::NodeChannel(const IncarnationId& local_incarnation, ByteSpan ledger
       channel_id_(random.generate_integer<std::uint64_t>()),
       max_payload_size_(std::min(max_datagram_size, max_udp_payload_size) - overhead_size),
       keys_(new Keys{derive_channel_key(ledger_key, {local_incarnation_, channel_id_}),
-                     copy_to_secret(ledger_key)}),
+                     {copy_to_secret(ledger_key)}}),
       queue_(output) {
   constexpr std::size_t min_datagram_size = 256;
   IPSECGW_CHECK(max_datagram_size >= min_datagram_size, "max_datagram_size={} is below {}",
@@ -72,6 +77,21 @@ NodeChannel::NodeChannel(const IncarnationId& local_incarnation, ByteSpan ledger
 }
 
 NodeChannel::~NodeChannel() = default;
+
+// The counter goes on, so a return to an earlier key repeats no nonce.
+void NodeChannel::set_keys(const proto::NodeDirective& directive) {
+  if (directive.revision() < keys_->directive_revision) return;
+  std::vector<SecretBytes> ledger_keys{copy_to_secret(as_byte_span(directive.ledger_key()))};
+  for (const std::string& key : directive.other_ledger_keys()) {
+    ledger_keys.push_back(copy_to_secret(as_byte_span(key)));
+  }
+  if (ledger_keys != keys_->ledger_keys) {
+    keys_->local_key = derive_channel_key(ledger_keys.front(), {local_incarnation_, channel_id_});
+    keys_->ledger_keys = std::move(ledger_keys);
+    keys_->sender_keys.clear();
+  }
+  keys_->directive_revision = directive.revision();
+}
 
 void NodeChannel::queue_message(NodeMessageKind kind, const NodeAddress& recipient,
                                 ByteSpan payload) {

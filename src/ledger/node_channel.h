@@ -18,6 +18,10 @@
 
 namespace ipsecgw {
 
+namespace proto {
+class NodeDirective;
+}
+
 enum class NodeMessageKind : std::uint8_t {
   ledger_update = 1,           // For LedgerWitness.
   ledger_acknowledgement = 2,  // For LedgerReplicator.
@@ -49,6 +53,10 @@ class NodeChannel {
   NodeChannel(const IncarnationId& local_incarnation, ByteSpan ledger_key,
               std::size_t max_datagram_size, RandomSource& random, DatagramOutput& output);
   ~NodeChannel();
+
+  // From now on, sends under the ledger_key of directive, and accepts only that key and its
+  // other_ledger_keys. Ignores a directive that is older than an earlier one.
+  void set_keys(const proto::NodeDirective& directive);
 
   [[nodiscard]] std::size_t get_max_payload_size() const { return max_payload_size_; }
 

@@ -18,6 +18,7 @@ void WitnessHost::handle_directive(const proto::NodeDirective& directive) {
     channel_.emplace(options_.incarnation, as_byte_span(directive.ledger_key()),
                      options_.get_max_datagram_size(), random_, output_);
   }
+  if (channel_) channel_->set_keys(directive);
   for (const proto::Id128& owner : directive.obsolete_owners()) {
     witness_.free_ledger(to_owner_id(owner), directive.revision());
   }

@@ -3,18 +3,31 @@
 #include "scheduler/node_records.h"
 
 namespace ipsecgw {
+namespace {
+
+void set_ledger_keys(const MasterKey& master_key, proto::NodeDirective& directive) {
+  constexpr std::string_view purpose = "ledger";
+  const SecretBytes current_key = master_key.derive_key(purpose);
+  directive.set_ledger_key(current_key.data(), current_key.size());
+  for (const SecretBytes& key : master_key.derive_keys(purpose)) {
+    if (key != current_key) directive.add_other_ledger_keys(key.data(), key.size());
+  }
+}
+
+}  // namespace
 
 NodeDirectives::NodeDirectives(ControllerContext& context, const MemberReports& reports)
     : context_(context),
       reports_(reports),
-      ledger_key_(context.master_key.derive_key("ledger")),
       start_revision_(context.state.get_revision()),
-      frontends_revision_(start_revision_),
+      broadcast_revision_(start_revision_),
       broadcast_timer_(context.loop),
       node_subscription_(context.state.nodes.add_listener(
           std::bind_front(&NodeDirectives::handle_node_change, this))),
-      frontend_subscription_(context.state.frontends.add_listener(
-          [this](const auto&...) { handle_frontend_change(); })) {}
+      frontend_subscription_(
+          context.state.frontends.add_listener([this](const auto&...) { schedule_broadcast(); })),
+      key_subscription_(
+          context.state.cluster.add_listener([this](const auto&...) { schedule_broadcast(); })) {}
 
 void NodeDirectives::answer_status(const proto::NodeStatus& status) {
   const IncarnationId incarnation = to_incarnation_id(status.node().incarnation());
@@ -23,7 +36,7 @@ void NodeDirectives::answer_status(const proto::NodeStatus& status) {
   const bool is_current =
       entry == nullptr
           ? is_newer_than_name_change(status)
-          : status.directive_revision() >= std::max(entry->mod_revision, frontends_revision_) &&
+          : status.directive_revision() >= std::max(entry->mod_revision, broadcast_revision_) &&
                 find_obsolete_owners(incarnation).empty();
   if (!is_current) send_directive(incarnation, owner);
 }
@@ -44,8 +57,8 @@ void NodeDirectives::handle_node_change(const OwnerId& owner, const NodeEntry* p
   send_directive(get_incarnation(entry->record), owner);
 }
 
-void NodeDirectives::handle_frontend_change() {
-  frontends_revision_ = context_.state.get_revision();
+void NodeDirectives::schedule_broadcast() {
+  broadcast_revision_ = context_.state.get_revision();
   broadcast_timer_.start_once(0s, [this] {
     for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
       if (is_live(entry.record)) send_directive(get_incarnation(entry.record), owner);
@@ -77,7 +90,7 @@ void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerI
   if (const proto::NodeRecord* record = context_.state.nodes.find_record(owner)) {
     *directive.mutable_record() = *record;
   }
-  directive.set_ledger_key(ledger_key_.data(), ledger_key_.size());
+  set_ledger_keys(context_.master_key, directive);
   for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {
     *directive.add_frontends() = entry.record;
   }

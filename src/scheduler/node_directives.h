@@ -27,19 +27,19 @@ class NodeDirectives {
 
   void handle_node_change(const OwnerId& owner, const NodeEntry* previous,
                           const NodeEntry* current);
-  void handle_frontend_change();
+  void schedule_broadcast();
   [[nodiscard]] std::vector<OwnerId> find_obsolete_owners(const IncarnationId& witness) const;
   void send_directive(const IncarnationId& recipient, const OwnerId& owner);
 
   ControllerContext& context_;
   const MemberReports& reports_;
-  SecretBytes ledger_key_;
   Revision start_revision_;  // Stands in for every change that an earlier scheduler saw.
-  Revision frontends_revision_;
+  Revision broadcast_revision_;
   std::map<std::string, Revision> name_revisions_;
   Timer broadcast_timer_;
   Subscription node_subscription_;
   Subscription frontend_subscription_;
+  Subscription key_subscription_;
 };
 
 }  // namespace ipsecgw

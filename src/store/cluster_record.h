@@ -5,6 +5,7 @@
 
 #include "crypto/master_key.h"
 #include "proto/controller.pb.h"
+#include "store/store.h"
 
 namespace ipsecgw {
 
@@ -17,6 +18,21 @@ namespace ipsecgw {
 
 void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
                     RandomSource& random);
-[[nodiscard]] bool has_master_key(const proto::ClusterRecord& cluster, const MasterKey& master_key);
+
+// Makes current the version of master_key that cluster names. Fails if master_key lacks it.
+[[nodiscard]] Expected<void> select_master_key(const proto::ClusterRecord& cluster,
+                                               MasterKey& master_key);
+// As select_master_key(), and also adds the retired keys. No other thread may be using master_key.
+[[nodiscard]] Expected<void> open_master_key(const proto::ClusterRecord& cluster,
+                                             MasterKey& master_key);
+// Returns cluster with the last of versions as its master key, and its present one as retired.
+[[nodiscard]] Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cluster,
+                                                                const SecretBytes& versions,
+                                                                RandomSource& random);
+
+// Returns the write by which a controller tells a rotation which is its newest master key.
+[[nodiscard]] StoreWrite make_key_announcement(std::string_view controller_name,
+                                               const IncarnationId& incarnation,
+                                               const MasterKey& master_key);
 
 }  // namespace ipsecgw

@@ -59,7 +59,7 @@ class Cluster {
   [[nodiscard]] Process* find_node(const proto::WorkerId& worker) const;
 
   const ClusterOptions options;
-  const MasterKey master_key;
+  MasterKey master_key;
   VirtualEventLoop loop;
   Sampler sampler;
   Trace trace;

@@ -3,7 +3,7 @@
 namespace ipsecgw::simulator {
 
 ControllerProgram::ControllerProgram(Process& process, Network& network, SimulatedStore& store,
-                                     RandomSource& random, const MasterKey& master_key,
+                                     RandomSource& random, MasterKey& master_key,
                                      const LeaseOptions& options)
     : transport_(network.get_control_network().create_transport(
           process, {IncarnationId::generate(random), Role::controller, process.get_name(),

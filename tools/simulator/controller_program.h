@@ -11,7 +11,7 @@ class ControllerProgram {
  public:
   // Every reference must outlive this object.
   ControllerProgram(Process& process, Network& network, SimulatedStore& store, RandomSource& random,
-                    const MasterKey& master_key, const LeaseOptions& options);
+                    MasterKey& master_key, const LeaseOptions& options);
 
   [[nodiscard]] const IncarnationId& get_incarnation() const {
     return transport_->get_local_member().incarnation;
