@@ -13,6 +13,11 @@ constexpr std::size_t max_response_count = 64;
 constexpr std::size_t max_shared_byte_count = Transaction::max_byte_count / 4;
 constexpr Duration retry_delay = 50ms;
 
+bool have_common_key(const Transaction& first, const Transaction& second) {
+  return std::ranges::find_first_of(first.writes, second.writes, {}, &StoreWrite::key,
+                                    &StoreWrite::key) != first.writes.end();
+}
+
 }  // namespace
 
 CommitQueue::CommitQueue(ControllerContext& context, Lease lease)
@@ -27,7 +32,8 @@ void CommitQueue::enqueue_change(Change change) {
   for (const StoreWrite& write : change.transaction.writes) {
     if (++queued_write_counts_[write.key] > 1) has_queued_key = true;
   }
-  if (has_queued_key || !can_extend_last_batch(change)) {
+  if (!can_extend_last_batch(change) ||
+      (has_queued_key && have_common_key(batches_.back().transaction, change.transaction))) {
     batches_.push_back({.kind = change.kind, .transaction = lease_.create_transaction()});
   }
   Batch& batch = batches_.back();
