@@ -22,6 +22,10 @@ void IncidentLog::merge(const IncidentLog& other) {
   for (const Incident& incident : other.examples) insert_example(examples, incident);
 }
 
+void DelayBaseline::complete_measurement() {
+  if (!delay) delay = std::min(samples.get_quantile(quantile).value_or(0us), max_delay);
+}
+
 void Findings::merge(const Findings& other) {
   for (const Direction direction : all_directions) {
     offered[direction].merge(other.offered[direction]);
@@ -51,6 +55,7 @@ void Findings::merge(const Findings& other) {
   measured_delivered.merge(other.measured_delivered);
   measured_delays.merge(other.measured_delays);
   starved_tunnel_count += other.starved_tunnel_count;
+  if (other.get_baseline_delay() > get_baseline_delay()) baseline = other.baseline;
 }
 
 }  // namespace ipsecgw::checker

@@ -60,6 +60,19 @@ struct TrafficTotals {
   }
 };
 
+// The delay that packets have without any fault or move. A network between machines has one of its
+// own, which an event must exceed to have delayed a packet.
+struct DelayBaseline {
+  static constexpr double quantile = 0.999;
+  // A deployment that is slower than this without an event gets no further allowance.
+  static constexpr Microseconds max_delay = 100ms;
+
+  DelayHistogram samples;             // Of the packets sent in the measurement window.
+  std::optional<Microseconds> delay;  // Set once none of those can still arrive.
+
+  void complete_measurement();
+};
+
 struct Findings {
   // Updated as packets are sent and received.
   PerDirection<TrafficTotals> offered;
@@ -100,6 +113,12 @@ struct Findings {
   // Set by the owner. Outages and move throughput omit the part of a delay that these stalls cover.
   std::shared_ptr<const StallLog> machine_stalls;
   bool is_overload_expected = false;  // Set by the owner. See OutageMeter.
+  // Created by the owner. An event that could affect the measurement window removes it.
+  std::optional<DelayBaseline> baseline;
+
+  [[nodiscard]] Duration get_baseline_delay() const {
+    return baseline ? baseline->delay.value_or(0us) : 0us;
+  }
 
   void merge(const Findings& other);
 };

@@ -68,7 +68,10 @@ void MoveMeter::add_to_bins(const PacketRecord& packet) {
     bin.lost_byte_count += packet.size;
     return;
   }
-  const Duration delay = packet.added_delay > max_ordinary_delay ? packet.added_delay : Duration();
+  // On a slower network, the delays are shifted so that its baseline equals max_ordinary_delay.
+  const Duration excess =
+      packet.added_delay - std::max(max_ordinary_delay, findings_.get_baseline_delay());
+  const Duration delay = excess > 0s ? max_ordinary_delay + excess : Duration();
   bin.max_delay = std::max(bin.max_delay, delay);
   bins_[get_bin_time(packet.send_time + delay)].delivered_byte_count += packet.size;
 }

@@ -17,11 +17,13 @@ bool OutageMeter::Outage::is_adjacent(const PacketRecord& packet) const {
          (has_backlog[packet.direction] ? end : interruption_end) + 2 * probe_interval;
 }
 
-bool OutageMeter::Outage::add_packet(const PacketRecord& packet) {
+bool OutageMeter::Outage::add_packet(const PacketRecord& packet, Duration baseline_delay) {
   if (has_resumed[packet.direction] && packet.added_delay <= long_delay_threshold) return false;
   const TimePoint entry_time = packet.send_time + packet.wan_delay;
   const TimePoint arrival_time = entry_time + packet.added_delay;
-  const Duration threshold = is_adjacent(packet) ? adjacent_delay_threshold : long_delay_threshold;
+  const Duration threshold = is_adjacent(packet)
+                                 ? std::max(adjacent_delay_threshold, baseline_delay)
+                                 : long_delay_threshold;
   // A packet that entered the gateway shortly before the fault may still have been inside.
   const bool is_affected = packet.is_delivered
                                ? arrival_time >= begin && packet.added_delay > threshold
@@ -44,7 +46,7 @@ bool OutageMeter::add_packet(const PacketRecord& packet, bool is_exempt) {
     // A packet that a later fault explains extends an earlier outage only if that has not ended.
     const bool is_ongoing = outage->end > outage->begin && outage->is_adjacent(packet);
     if (outage->is_exempt == is_exempt && (!is_affected || is_ongoing)) {
-      is_affected |= outage->add_packet(packet);
+      is_affected |= outage->add_packet(packet, findings_.get_baseline_delay());
       // A process runs on for a moment after the time of its fault is taken.
       outage->has_resumed[packet.direction] |= findings_.is_overload_expected &&
                                                packet.is_delivered &&

@@ -47,7 +47,7 @@ class OutageMeter {
 
     [[nodiscard]] bool is_adjacent(const PacketRecord& packet) const;
     // Extends the outage if it affected packet, and returns whether it did.
-    bool add_packet(const PacketRecord& packet);
+    bool add_packet(const PacketRecord& packet, Duration baseline_delay);
   };
 
   TunnelId tunnel_;

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace ipsecgw::checker {
+namespace {
+
+// An event must not raise the baseline against which it is judged.
+void discard_overlapped_baseline(Findings& findings, TimePoint event_time) {
+  if (event_time - move_margin < findings.measurement_window.end) findings.baseline.reset();
+}
+
+}  // namespace
 
 TunnelChecker::TunnelChecker(const TunnelIdentity& identity, const Commitment& commitment,
                              Findings& findings)
@@ -53,6 +61,9 @@ void TunnelChecker::record_delivery(Direction direction, std::uint64_t index,
   record->added_delay = std::chrono::ceil<Microseconds>(std::clamp<Duration>(
       arrival_time - record->send_time - record->wan_delay, 0s, Microseconds::max()));
   findings_.delivered.add_packet(record->size);
+  if (findings_.baseline && findings_.measurement_window.contains(record->send_time)) {
+    findings_.baseline->samples.add_sample(record->added_delay);
+  }
   TimePoint& last_send_time = last_delivered_send_time_[direction];
   last_send_time = std::max(last_send_time, record->send_time);
 }
@@ -88,11 +99,13 @@ void TunnelChecker::record_negotiation(const Negotiation& negotiation, TimePoint
 }
 
 void TunnelChecker::record_fault(TimePoint time) {
+  discard_overlapped_baseline(findings_, time);
   finalize_until(time - loss_timeout);
   outage_meter_.add_fault(time, is_in_exempt_period(time));
 }
 
 void TunnelChecker::begin_move(TimePoint time) {
+  discard_overlapped_baseline(findings_, time);
   finalize_until(time - loss_timeout);
   move_meter_.begin_move(time);
 }
@@ -162,6 +175,9 @@ void TunnelChecker::finalize_packet(PacketRecord packet, std::uint64_t index) {
   finalized_deliveries_.push_back(packet.is_delivered);
   if (packet.is_exempt && !packet.is_delivered) return;
   if (findings_.measurement_window.contains(packet.send_time)) measure_packet(packet);
+  if (findings_.baseline && packet.send_time >= findings_.measurement_window.end) {
+    findings_.baseline->complete_measurement();
+  }
   if (findings_.machine_stalls) findings_.machine_stalls->subtract_from_delay(packet);
 
   IncidentLog* losses = &findings_.fault_losses;

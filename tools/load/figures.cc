@@ -179,6 +179,8 @@ std::vector<Figure> compute_resource_figures(const RunRecord& record) {
       {"generator_thread_count", to_value(record.generator.thread_count)},
       {"generator_sent_ratio", compute_sent_share(record.generator.statistics)},
       {"generator_dropped_packet_count", to_value(record.generator.dropped_packet_count)},
+      {"baseline_delay_ms",
+       to_millisecond_value(findings.baseline ? findings.baseline->delay : std::nullopt)},
       {"machine_stall_ms", to_millisecond_value(record.generator.machine_stall_time)},
       {"generator_max_lag_ms", to_millisecond_value(record.generator.statistics.max_lag)},
   };

@@ -127,9 +127,10 @@ TunnelIds Generator::filter_tunnels(
   return matching_ids;
 }
 
-void Generator::set_measurement_window(const checker::TimeRange& window) {
+void Generator::set_measurement_window(const checker::TimeRange& window, bool is_baseline) {
   const auto set_window = [&](peer::TunnelSet& /*tunnels*/, peer::Environment& environment) {
     environment.findings.measurement_window = window;
+    if (is_baseline) environment.findings.baseline.emplace();
   };
   for (const auto& thread : threads_) thread->post_task(set_window).get();
 }

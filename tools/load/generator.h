@@ -32,7 +32,8 @@ class Generator {
       std::span<const TunnelId> ids,
       const std::function<bool(const peer::SimulatedTunnel&)>& predicate);
 
-  void set_measurement_window(const checker::TimeRange& window);
+  // With is_baseline, later faults and moves are judged against the delays in window.
+  void set_measurement_window(const checker::TimeRange& window, bool is_baseline = false);
   [[nodiscard]] GeneratorResults collect_results();
 
  private:

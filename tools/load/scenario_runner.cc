@@ -98,8 +98,10 @@ class RunPhases {
       record.committed_capacity_ratio = committed_ratio;
       record.observation_end_time = start_time + scenario.duration;
     });
+    // On one machine no network adds a delay, so all of it is the gateway's.
     context_.generator.set_measurement_window(
-        {start_time + scenario.measurement.begin, start_time + scenario.measurement.end});
+        {start_time + scenario.measurement.begin, start_time + scenario.measurement.end},
+        /*is_baseline=*/!context_.cluster.is_local());
     RunMonitor monitor(context_, lifecycle_, nodes.front().capacity, start_time);
     RETURN_IF_ERROR(monitor.take_next_sample());
     set_load_factor(1);
