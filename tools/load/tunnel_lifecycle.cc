@@ -91,12 +91,11 @@ Expected<void> TunnelLifecycle::delete_all_resources() {
   GatewayApi* const api = &context_.api;
   RETURN_IF_ERROR(run_in_parallel({}, plan.tunnels.size(), [&](std::size_t index) {
     const TunnelId id = plan.tunnels[index].config.id;
-    Expected<void> status = api->delete_tunnel(id);
-    // An open peer would try to reconnect.
+    // Before the deletion, or a peer that connects meanwhile would get AUTHENTICATION_FAILED.
     if (credentials_.access_value([id](auto& entries) { return entries.contains(id); })) {
       context_.generator.apply_command({&id, 1}, &peer::SimulatedTunnel::close_tunnel);
     }
-    return status;
+    return api->delete_tunnel(id);
   }));
   RETURN_IF_ERROR(
       run_in_parallel({}, plan.networks.size(), std::bind_front(&GatewayApi::delete_network, api)));
