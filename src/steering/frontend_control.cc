@@ -79,6 +79,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
   send_to_forwarder_(controller, message);
   is_table_complete_ = update.is_complete();
   subscription_.set_revision(update.revision());
+  if (update.is_complete()) subscription_.set_complete_revision(update.revision());
   subscription_.set_stream_id(update.stream_id());
   subscription_.set_sequence_number(update.sequence_number());
   send_subscription(/*is_periodic=*/false);
@@ -87,7 +88,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
 void FrontendControl::select_publisher() {
   const Duration lag = controllers_.get_lag(get_publisher());
   if (lag >= failure_timeout_) earliest_accusation_time_ = loop_.get_time() + failure_timeout_;
-  // A change costs a whole table, and SteerCommands do not depend on the publisher.
+  // A change can cost a whole table, and SteerCommands do not depend on the publisher.
   if (lag < 2 * failure_timeout_) return;
 
   const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();

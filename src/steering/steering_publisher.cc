@@ -73,14 +73,33 @@ bool SteeringPublisher::Stream::has_pending_entries() const {
          !pending_tunnels.empty();
 }
 
+template <typename Key>
+void SteeringPublisher::ChangeHistory<Key>::add_pending_keys(Stream& stream,
+                                                             Revision known_revision) const {
+  for (const auto& [key, revision] : revisions) {
+    if (revision > known_revision) (stream.*pending_keys).insert(key);
+  }
+}
+
+template <typename Key>
+void SteeringPublisher::ChangeHistory<Key>::remove_changes_until(Revision revision) {
+  absl::erase_if(revisions, [revision](const auto& entry) { return entry.second <= revision; });
+}
+
 SteeringPublisher::SteeringPublisher(ControllerContext& context)
     : context_(context), update_timer_(context.loop), expiry_timer_(context.loop) {
   watch_tables();
-  expiry_timer_.start_periodic(stream_timeout, [this] {
-    std::erase_if(streams_, [this](const auto& entry) {
-      return entry.second.expiry_time <= context_.loop.get_time();
-    });
+  expiry_timer_.start_periodic(stream_timeout, [this] { remove_expired_state(); });
+}
+
+void SteeringPublisher::remove_expired_state() {
+  std::erase_if(streams_, [this](const auto& entry) {
+    return entry.second.expiry_time <= context_.loop.get_time();
   });
+  history_revision_ = std::exchange(next_history_revision_, context_.state.get_revision());
+  owner_changes_.remove_changes_until(history_revision_);
+  network_changes_.remove_changes_until(history_revision_);
+  tunnel_changes_.remove_changes_until(history_revision_);
 }
 
 void SteeringPublisher::handle_message(const Member& sender, const proto::ControlMessage& message) {
@@ -99,15 +118,13 @@ void SteeringPublisher::watch_tables() {
     table_subscriptions_.push_back(table.add_listener(
         [handle_change](const auto& key, const auto*, const auto*) { handle_change(key); }));
   };
-  watch_table(state.nodes,
-              [this](const OwnerId& owner) { mark_pending(&Stream::pending_owners, owner); });
-  watch_table(state.networks, [this](Vni vni) { mark_pending(&Stream::pending_vnis, vni); });
-  watch_table(state.tunnels,
-              [this](TunnelIndex index) { mark_pending(&Stream::pending_tunnels, index); });
+  watch_table(state.nodes, [this](const OwnerId& owner) { mark_pending(owner_changes_, owner); });
+  watch_table(state.networks, [this](Vni vni) { mark_pending(network_changes_, vni); });
+  watch_table(state.tunnels, [this](TunnelIndex index) { mark_pending(tunnel_changes_, index); });
   // Only placements change often enough for other groups to notice the cost.
   watch_table(state.placements, [this](TunnelIndex index) {
     if (const proto::NetworkRecord* network = find_tunnel_network(context_.state, index)) {
-      mark_pending(&Stream::pending_tunnels, index, &network->frontend_group());
+      mark_pending(tunnel_changes_, index, &network->frontend_group());
     }
   });
   watch_table(state.frontends, [this](const IncarnationId& frontend) {
@@ -119,11 +136,12 @@ void SteeringPublisher::watch_tables() {
 }
 
 template <typename Key>
-void SteeringPublisher::mark_pending(absl::btree_set<Key> Stream::*pending_keys, const Key& key,
+void SteeringPublisher::mark_pending(ChangeHistory<Key>& history, const Key& key,
                                      const std::string* group) {
+  history.revisions[key] = context_.state.get_revision();
   for (auto& [frontend, stream] : streams_) {
     if (group != nullptr && *group != stream.group) continue;
-    (stream.*pending_keys).insert(key);
+    (stream.*history.pending_keys).insert(key);
     schedule_updates();
   }
 }
@@ -162,12 +180,24 @@ void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
 
 SteeringPublisher::Stream SteeringPublisher::create_stream(
     const proto::SteeringSubscription& subscription) {
-  return {.group = subscription.group(),
-          .subscription_id = subscription.subscription_id(),
-          .stream_id = ++last_stream_id_,
-          .pending_owners = collect_keys(context_.state.nodes),
-          .pending_vnis = collect_keys(context_.state.networks),
-          .pending_tunnels = collect_keys(context_.state.tunnels)};
+  const ClusterState& state = context_.state;
+  const Revision known_revision = subscription.complete_revision();
+  Stream stream{.group = subscription.group(),
+                .subscription_id = subscription.subscription_id(),
+                .stream_id = ++last_stream_id_};
+  // A snapshot hides a record that was created and deleted, which the front end may still have.
+  stream.is_resumed = known_revision != 0 &&
+                      known_revision >= std::max(history_revision_, state.get_snapshot_revision());
+  if (stream.is_resumed) {
+    owner_changes_.add_pending_keys(stream, known_revision);
+    network_changes_.add_pending_keys(stream, known_revision);
+    tunnel_changes_.add_pending_keys(stream, known_revision);
+  } else {
+    stream.pending_owners = collect_keys(state.nodes);
+    stream.pending_vnis = collect_keys(state.networks);
+    stream.pending_tunnels = collect_keys(state.tunnels);
+  }
+  return stream;
 }
 
 void SteeringPublisher::send_update(const IncarnationId& frontend, Stream& stream) {
@@ -189,6 +219,7 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   update.set_revision(state.get_revision());
   update.set_subscription_id(stream.subscription_id);
   update.set_stream_id(stream.stream_id);
+  update.set_is_resumed(stream.is_resumed);
   update.set_sequence_number(++stream.sequence_number);
   update.set_is_member(state.frontends.find_record(frontend) != nullptr);
   stream.is_membership_pending = false;

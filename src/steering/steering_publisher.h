@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <optional>
@@ -15,7 +16,8 @@ class SteeringPublisher {
  public:
   // Bounds the time that one update takes from this event loop and from the packet thread.
   static constexpr std::size_t max_update_entry_count = 512;
-  // A front end that has been silent for this long gets a new stream when it returns.
+  // A front end that has been silent for this long gets a new stream when it returns. If its table
+  // was complete at most this long ago, a new stream names only the entries that changed since.
   static constexpr Duration stream_timeout = 10s;
 
   explicit SteeringPublisher(ControllerContext& context);
@@ -28,6 +30,7 @@ class SteeringPublisher {
     std::string group;
     std::uint64_t subscription_id = 0;
     std::uint64_t stream_id = 0;
+    bool is_resumed = false;
     std::uint64_t sequence_number = 0;  // Of the last update sent.
     TimePoint expiry_time;
     std::optional<proto::ControlMessage> unacknowledged_message;
@@ -42,11 +45,23 @@ class SteeringPublisher {
     [[nodiscard]] bool has_pending_entries() const;
   };
 
-  void watch_tables();
-  // Adds key to one pending set of each stream of group, or of every stream if group is null.
+  // The keys of one kind that changed after history_revision_, with the revision of the last
+  // change.
   template <typename Key>
-  void mark_pending(absl::btree_set<Key> Stream::*pending_keys, const Key& key,
+  struct ChangeHistory {
+    absl::btree_set<Key> Stream::*pending_keys;
+    absl::flat_hash_map<Key, Revision> revisions;
+
+    void add_pending_keys(Stream& stream, Revision known_revision) const;
+    void remove_changes_until(Revision revision);
+  };
+
+  void watch_tables();
+  // Makes key pending in each stream of group, or in every stream if group is null.
+  template <typename Key>
+  void mark_pending(ChangeHistory<Key>& history, const Key& key,
                     const std::string* group = nullptr);
+  void remove_expired_state();
   void schedule_updates();
 
   void handle_subscription(const IncarnationId& frontend,
@@ -60,6 +75,11 @@ class SteeringPublisher {
   ControllerContext& context_;
   std::map<IncarnationId, Stream> streams_;
   std::uint64_t last_stream_id_ = 0;
+  ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};
+  ChangeHistory<Vni> network_changes_{&Stream::pending_vnis};
+  ChangeHistory<TunnelIndex> tunnel_changes_{&Stream::pending_tunnels};
+  Revision history_revision_ = context_.state.get_revision();
+  Revision next_history_revision_ = history_revision_;
   std::vector<Subscription> table_subscriptions_;
   Timer update_timer_;
   Timer expiry_timer_;

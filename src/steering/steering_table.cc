@@ -19,14 +19,14 @@ std::vector<typename Map::key_type> find_stale_keys(const Map& entries,
 }  // namespace
 
 void SteeringTable::apply_update(const proto::SteeringUpdate& update) {
-  if (update.sequence_number() == 1) ++stream_number_;
+  if (update.sequence_number() == 1 && !update.is_resumed()) ++stream_number_;
   for (const proto::Id128& owner : update.removed_owners()) remove_node(to_owner_id(owner));
   for (const Vni vni : update.removed_vnis()) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
   for (const proto::NetworkRecord& network : update.networks()) set_network(network);
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
-  if (update.is_complete() && complete_stream_number_ != stream_number_) {
+  if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
     remove_entries_of_earlier_streams();
   }
