@@ -15,7 +15,7 @@ QualifiedName to_qualified_name(const proto::ResourceName& name) {
 
 bool needs_capacity(const proto::AdminRequest& request) {
   return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
-         request.set_draining().is_draining();
+         request.has_open_session() || request.set_draining().is_draining();
 }
 
 }  // namespace
@@ -30,6 +30,8 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                  }),
       commits_(context, lease),
       catalog_(state_),
+      remote_access_(state_, catalog_, std::bind_front(&AdminService::close_session, this)),
+      session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
       reservations_(state_, options,
                     {.on_node_change = [this] { repair_loop_.handle_pool_change(); },
                      .on_move_completion = [this] { repair_loop_.handle_capacity_release(); }}),
@@ -72,13 +74,18 @@ void AdminService::handle_load(const proto::NodeLoad& summary) {
 void AdminService::load_model() {
   const auto load_tenant = [this](const auto& tenant) { catalog_.load_tenant(tenant); };
   const auto load_network = [this](const auto& network) { catalog_.load_network(network); };
+  const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
+  const auto load_user = [this](const auto& user) { remote_access_.load_user(user); };
   const auto load_tunnel = [this](const auto& tunnel) {
     catalog_.load_tunnel(tunnel);
+    remote_access_.add_session(tunnel);
+    session_reaper_.update_deadline(tunnel.index());
     if (!tunnel.is_deleted()) reservations_.load_tunnel(tunnel);
   };
   repair_loop_.set_paused(true);
   load_job_.start_phases(
       {make_table_scan(state_.tenants, load_tenant), make_table_scan(state_.networks, load_network),
+       make_table_scan(state_.endpoints, load_endpoint), make_table_scan(state_.users, load_user),
        make_table_scan(state_.tunnels, load_tunnel)},
       [this] {
         is_loaded_ = true;
@@ -172,6 +179,8 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
     case proto::AdminRequest::kCreateNetwork:
       return catalog_.create_network(request.create_network());
     case proto::AdminRequest::kDeleteNetwork:
+      RETURN_IF_ERROR(
+          remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
       return catalog_.delete_network(to_qualified_name(request.delete_network()));
     case proto::AdminRequest::kCreateTunnel:
       return create_tunnel(request.create_tunnel());
@@ -183,6 +192,20 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
       return move_tunnel(request.move_tunnel());
     case proto::AdminRequest::kSetDraining:
       return undrain_nodes(request.set_draining());
+    case proto::AdminRequest::kCreateEndpoint:
+      return remote_access_.create_endpoint(request.create_endpoint());
+    case proto::AdminRequest::kUpdateEndpoint:
+      return remote_access_.update_endpoint(request.update_endpoint());
+    case proto::AdminRequest::kDeleteEndpoint:
+      return remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint()));
+    case proto::AdminRequest::kCreateUser:
+      return remote_access_.create_user(request.create_user());
+    case proto::AdminRequest::kUpdateUser:
+      return remote_access_.update_user(request.update_user());
+    case proto::AdminRequest::kDeleteUser:
+      return remote_access_.delete_user(to_qualified_name(request.delete_user()));
+    case proto::AdminRequest::kOpenSession:
+      return open_session(request.open_session());
     default:
       return make_error(ErrorCode::failed_precondition,
                         "the scheduler runs a release that does not support this change");
@@ -191,16 +214,23 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
 
 Expected<Change> AdminService::create_tunnel(const proto::CreateTunnelRequest& request) {
   ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, Rate{}));
   const auto assignment = planner_.admit_tunnel(tunnel, catalog_.get_frontend_group(tunnel.vni()));
   if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));
   Change change = catalog_.create_tunnel(tunnel);
+  remote_access_.add_session(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), *assignment);
   return change;
 }
 
 Expected<Change> AdminService::update_tunnel(const proto::UpdateTunnelRequest& request) {
   ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_update(request));
+  if (tunnel.has_remote_session()) {
+    return make_error(ErrorCode::failed_precondition, "session '{}' cannot be changed",
+                      tunnel.name());
+  }
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, reservations_.find_tunnel(tunnel.index())->rate));
   const auto assignment = planner_.change_commitment(tunnel.index(), get_reserved_rate(tunnel));
   if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));
@@ -214,7 +244,19 @@ Expected<Change> AdminService::delete_tunnel(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
   reservations_.extract_tunnel(index);
   repair_loop_.handle_capacity_release();
+  remote_access_.remove_session(catalog_.get_tunnel(name));
   return catalog_.delete_tunnel(name);
+}
+
+Expected<Change> AdminService::open_session(const proto::OpenSessionRequest& request) {
+  ASSIGN_OR_RETURN(const auto creation, remote_access_.prepare_session(request));
+  return create_tunnel(creation);
+}
+
+void AdminService::close_session(const QualifiedName& name) {
+  // No request runs in these states, and the reaper repeats its call.
+  if (!is_loaded_ || drain_planner_) return;
+  if (auto deletion = delete_tunnel(name)) commits_.enqueue_change(std::move(*deletion));
 }
 
 Expected<Change> AdminService::move_tunnel(const proto::MoveTunnelRequest& request) {

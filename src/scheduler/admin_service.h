@@ -8,8 +8,10 @@
 #include "scheduler/drain_planner.h"
 #include "scheduler/load_tracker.h"
 #include "scheduler/rebalancer.h"
+#include "scheduler/remote_access_catalog.h"
 #include "scheduler/repair_loop.h"
 #include "scheduler/response_index.h"
+#include "scheduler/session_reaper.h"
 
 namespace ipsecgw {
 
@@ -49,6 +51,9 @@ class AdminService {
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
+  [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
+  // Does nothing if the session has ended.
+  void close_session(const QualifiedName& name);
   [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
   [[nodiscard]] Expected<Change> undrain_nodes(const proto::SetDrainingRequest& request);
   [[nodiscard]] Expected<Change> finish_drain(const std::set<std::string>& names,
@@ -72,6 +77,8 @@ class AdminService {
   ResponseIndex responses_;
   CommitQueue commits_;
   Catalog catalog_;
+  RemoteAccessCatalog remote_access_;
+  SessionReaper session_reaper_;
   ReservationTable reservations_;
   AssignmentPlanner planner_;
   RepairLoop repair_loop_;

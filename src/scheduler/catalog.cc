@@ -1,31 +1,14 @@
 #include "scheduler/catalog.h"
 
 #include <absl/numeric/int128.h>
-#include <google/protobuf/util/field_mask_util.h>
 
 #include "common/proto_conversion.h"
 #include "common/units.h"
+#include "scheduler/field_update.h"
 #include "scheduler/not_found_error.h"
 
 namespace ipsecgw {
 namespace {
-
-template <typename Record, typename Paths>
-Expected<Record> replace_fields(Record record, const Record& values, const Paths& paths) {
-  using google::protobuf::util::FieldMaskUtil;
-  google::protobuf::FieldMask mask;
-  for (const std::string& path : paths) mask.add_paths(path);
-  if (!FieldMaskUtil::IsValidFieldMask<Record>(mask)) {
-    return make_error(ErrorCode::failed_precondition,
-                      "the scheduler runs a release that lacks one of the fields {}",
-                      FieldMaskUtil::ToString(mask));
-  }
-  FieldMaskUtil::MergeOptions options;
-  options.set_replace_message_fields(true);
-  options.set_replace_repeated_fields(true);
-  FieldMaskUtil::MergeMessageTo(values, mask, options, &record);
-  return record;
-}
 
 // Returns the packet rate that keeps the packet size of previous at bits_per_second.
 std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_per_second) {
@@ -33,6 +16,16 @@ std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_
   const absl::uint128 scaled = (product - 1) / previous.bits_per_second() + 1;
   // The bound keeps the sum over all tunnels within 64 bits.
   return static_cast<std::uint64_t>(std::min<absl::uint128>(scaled, bits_per_second));
+}
+
+Expected<void> check_peak_rate(const proto::TunnelRecord& tunnel) {
+  const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
+  if (peak_rate != 0 && peak_rate < tunnel.committed_rate().bits_per_second()) {
+    return make_field_error(ErrorCode::invalid_argument, "peak_rate",
+                            "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
+                            format_bit_rate(tunnel.committed_rate().bits_per_second()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -224,6 +217,30 @@ Expected<void> Catalog::check_remote_prefix(const Network& network, const IpPref
   return {};
 }
 
+Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
+  for (const proto::IpPrefix& message : endpoint.address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    for (const IpPrefix& route : networks_.at(endpoint.vni()).route_prefixes) {
+      if (route.length < pool.length || !pool.contains(route.address)) continue;
+      return make_field_error(ErrorCode::already_exists, "address_pools",
+                              "{} contains the network's route {}", pool.to_string(),
+                              route.to_string());
+    }
+    for (auto entry = tunnels_.lower_bound({endpoint.tenant(), ""});
+         entry != tunnels_.end() && entry->first.tenant == endpoint.tenant(); ++entry) {
+      const proto::TunnelRecord& tunnel = entry->second;
+      if (tunnel.vni() != endpoint.vni() || tunnel.has_remote_session()) continue;
+      for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+        if (!pool.overlaps(to_ip_prefix(prefix))) continue;
+        return make_field_error(ErrorCode::already_exists, "address_pools",
+                                "{} overlaps {} of tunnel '{}'", pool.to_string(),
+                                to_ip_prefix(prefix).to_string(), tunnel.name());
+      }
+    }
+  }
+  return check_peak_rate(endpoint.tunnel_template());
+}
+
 Expected<void> Catalog::check_tenant_exists(const std::string& name) const {
   if (!tenants_.contains(name)) return make_not_found_error("tenant", name);
   return {};
@@ -237,12 +254,7 @@ Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
 }
 
 Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
-  const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
-  if (peak_rate != 0 && peak_rate < tunnel.committed_rate().bits_per_second()) {
-    return make_field_error(ErrorCode::invalid_argument, "peak_rate",
-                            "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
-                            format_bit_rate(tunnel.committed_rate().bits_per_second()));
-  }
+  RETURN_IF_ERROR(check_peak_rate(tunnel));
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), to_ip_prefix(prefix)));
   }

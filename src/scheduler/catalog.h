@@ -44,6 +44,13 @@ class Catalog {
   [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
     return networks_.at(vni).frontend_group;
   }
+  [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
+  // Checks an endpoint against the routes and site-to-site tunnels of its network.
+  [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;
+  // The tunnel must exist.
+  [[nodiscard]] const proto::TunnelRecord& get_tunnel(const QualifiedName& name) const {
+    return tunnels_.at(name);
+  }
   [[nodiscard]] Expected<TunnelIndex> find_tunnel_index(const QualifiedName& name) const;
   // The tunnel must exist. Its index stays taken until its shard has removed the record.
   [[nodiscard]] Change delete_tunnel(const QualifiedName& name);
@@ -62,7 +69,6 @@ class Catalog {
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const IpPrefix& prefix);
   [[nodiscard]] Expected<void> check_tenant_exists(const std::string& name) const;
-  [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
   void insert_tunnel(const proto::TunnelRecord& record);
