@@ -19,7 +19,9 @@ CertificateTime decode_time(const ASN1_TIME* time) {
 
 std::string format_name(const X509_NAME* name) {
   constexpr std::size_t max_size = 255;
-  return format_distinguished_name(encode_der<i2d_X509_NAME>(name)).value_or("").substr(0, max_size);
+  return format_distinguished_name(encode_der<i2d_X509_NAME>(name))
+      .value_or("")
+      .substr(0, max_size);
 }
 
 // X509_NAME_hash_ex() ignores string types, letter case and spacing, as name comparison does.
@@ -121,7 +123,8 @@ Bytes Certificate::compute_key_hash() const {
 Expected<RevocationList> RevocationList::parse(ByteSpan der) {
   const OpenSslErrorScope error_scope;
   const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(decode_der<d2i_X509_CRL>(der));
-  if (!parsed) return make_error(ErrorCode::invalid_argument, "a revocation list is not valid X.509");
+  if (!parsed)
+    return make_error(ErrorCode::invalid_argument, "a revocation list is not valid X.509");
   RevocationList list;
   const auto* entries = X509_CRL_get_REVOKED(parsed.get());
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {

@@ -64,9 +64,10 @@ AlgorithmPointer create_pss_algorithm(HashAlgorithm hash) {
 Bytes convert_ecdsa_to_der(ByteSpan concatenated) {
   const int size = static_cast<int>(concatenated.size() / 2);
   const EcdsaSignaturePointer signature(check_openssl_object(ECDSA_SIG_new(), "ECDSA_SIG_new"));
-  check_openssl_status(ECDSA_SIG_set0(signature.get(), BN_bin2bn(concatenated.data(), size, nullptr),
-                                      BN_bin2bn(&concatenated[size], size, nullptr)),
-                       "ECDSA_SIG_set0");
+  check_openssl_status(
+      ECDSA_SIG_set0(signature.get(), BN_bin2bn(concatenated.data(), size, nullptr),
+                     BN_bin2bn(&concatenated[size], size, nullptr)),
+      "ECDSA_SIG_set0");
   return encode_der<i2d_ECDSA_SIG>(signature.get());
 }
 
@@ -87,10 +88,10 @@ DigestContextPointer start_operation(decltype(EVP_DigestSignInit)* initialize_co
                                      EVP_PKEY* key, const SignatureScheme& scheme, int salt_size) {
   DigestContextPointer context(check_openssl_object(EVP_MD_CTX_new(), "EVP_MD_CTX_new"));
   EVP_PKEY_CTX* key_context = nullptr;
-  check_openssl_status(initialize_context(context.get(), &key_context,
-                                          EVP_get_digestbynid(get_hash_id(scheme.hash)), nullptr,
-                                          key),
-                       "the start of a signature operation");
+  check_openssl_status(
+      initialize_context(context.get(), &key_context, EVP_get_digestbynid(get_hash_id(scheme.hash)),
+                         nullptr, key),
+      "the start of a signature operation");
   if (scheme.format == SignatureFormat::rsa_pss) {
     check_openssl_call(EVP_PKEY_CTX_set_rsa_padding(key_context, RSA_PKCS1_PSS_PADDING) > 0 &&
                            EVP_PKEY_CTX_set_rsa_pss_saltlen(key_context, salt_size) > 0,
@@ -202,7 +203,8 @@ Expected<PrivateKey> PrivateKey::parse(ByteSpan der) {
   // Oversized private components would make each signature slow, whatever the modulus.
   constexpr std::size_t max_size = 2'500;
   if (der.size() > max_size) {
-    return make_error(ErrorCode::invalid_argument, "the private key has {} bytes, expected at most {}", der.size(), max_size);
+    return make_error(ErrorCode::invalid_argument,
+                      "the private key has {} bytes, expected at most {}", der.size(), max_size);
   }
   return PrivateKey(std::move(shared_key));
 }

@@ -73,9 +73,11 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   if (sa.lifecycle.phase == SaPhase::connecting) {
     return make_error(ErrorCode::failed_precondition, "the IKE SA is not authenticated yet");
   }
-  ASSIGN_OR_RETURN(const PayloadChain chain, decrypt_message(sa.keys, datagram.payload));
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
   if (std::uint64_t{header.message_id} + 1 == sa.next_peer_message_id) {
-    transition.transmit_last_response(sa, datagram.path);
+    // One response answers all fragments of a retransmission (RFC 7383, section 2.6.1).
+    const auto fragment = find_fragment_position(datagram.payload);
+    if (!fragment || fragment->number == 1) transition.transmit_last_response(sa, datagram.path);
     return {};
   }
   if (header.message_id < sa.next_peer_message_id ||
@@ -90,7 +92,10 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   if (header.exchange_type < ExchangeType::create_child_sa) {
     return make_error(ErrorCode::failed_precondition, "the IKE SA is already authenticated");
   }
-  process_new_request(transition, sa, header, chain, datagram.path);
+  adapt_max_message_size(datagram.payload, sa.max_message_size);
+  ASSIGN_OR_RETURN(const auto chain,
+                   sa.request_fragments.add_datagram(datagram.payload, std::move(content)));
+  if (chain) process_new_request(transition, sa, header, *chain, datagram.path);
   return {};
 }
 
@@ -140,8 +145,11 @@ Expected<void> dispatch_response(Transition& transition, IkeSa& sa, const Header
     handle_sa_init_response(transition, sa, header, datagram);
     return {};
   }
-  ASSIGN_OR_RETURN(const PayloadChain chain, decrypt_message(sa.keys, datagram.payload));
-  process_response(transition, sa, chain, datagram.path);
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
+  adapt_max_message_size(datagram.payload, sa.max_message_size);
+  ASSIGN_OR_RETURN(const auto chain,
+                   sa.response_fragments.add_datagram(datagram.payload, std::move(content)));
+  if (chain) process_response(transition, sa, *chain, datagram.path);
   return {};
 }
 

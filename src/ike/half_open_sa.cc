@@ -1,8 +1,10 @@
 #include "ike/half_open_sa.h"
 
+#include "ike/fragmentation.h"
 #include "ike/key_agreement.h"
 #include "ike/message.h"
 #include "ike/nat_detection.h"
+#include "ike/signature_auth.h"
 #include "ike/step.h"
 #include "ike/wire.h"
 
@@ -88,6 +90,14 @@ Bytes encode_sa_init_response(const SaInitRequest& request, const IkeSaKeys& key
     response.notifies =
         make_nat_notifies(header, request.datagram.path, request.forces_encapsulation);
   }
+  if (negotiate_max_message_size(request.payloads) != 0) {
+    response.notifies.push_back({NotifyType::fragmentation_supported});
+  }
+  if (request.payloads.find_notify(NotifyType::signature_hash_algorithms) != nullptr) {
+    response.notifies.push_back(make_signature_hash_notify());
+  }
+  // The tenant is unknown, so the request names no authority (RFC 4945, section 3.2.7.2).
+  response.certificate_request.emplace();
   return encode_plain_message(header, response);
 }
 
@@ -132,7 +142,12 @@ Expected<HalfOpenSa> HalfOpenSa::create(SaInitRequest request, Revision store_re
   sa.transcript_.nonces = std::move(agreement->nonces);
   sa.store_revision_ = store_revision;
   sa.uses_encapsulation_ = request.uses_encapsulation;
+  sa.max_message_size_ = negotiate_max_message_size(request.payloads);
   return sa;
+}
+
+void HalfOpenSa::adapt_to_fragment(ByteSpan authenticated_fragment) {
+  adapt_max_message_size(authenticated_fragment, max_message_size_);
 }
 
 bool HalfOpenSa::is_retransmitted_request(ByteSpan message) const {

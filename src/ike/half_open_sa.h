@@ -49,14 +49,14 @@ struct SaInitRefusal {
     const Datagram& datagram, const IkePolicy& policy,
     const std::optional<CookieRule>& cookie_rule);
 
-// What an IKE_AUTH request claims. Nothing in it is verified until HalfOpenSa::verify_psk().
+// What an IKE_AUTH request claims. Nothing in it is verified yet.
 struct AuthRequest {
   Identity initiator_id;
   std::optional<Identity> responder_id;
   Payloads payloads;
 };
 
-// An IKE SA between the IKE_SA_INIT response and IKE_AUTH. Immutable. The caller bounds the number
+// An IKE SA between the IKE_SA_INIT response and IKE_AUTH. The caller bounds the number
 // of these and their age.
 class HalfOpenSa {
  public:
@@ -86,6 +86,10 @@ class HalfOpenSa {
   [[nodiscard]] Revision get_store_revision() const { return store_revision_; }
   [[nodiscard]] bool uses_encapsulation() const { return uses_encapsulation_; }
 
+  // See negotiate_max_message_size() and adapt_max_message_size().
+  [[nodiscard]] std::size_t get_max_message_size() const { return max_message_size_; }
+  void adapt_to_fragment(ByteSpan authenticated_fragment);
+
  private:
   HalfOpenSa() = default;
 
@@ -93,6 +97,7 @@ class HalfOpenSa {
   Transcript transcript_;
   Revision store_revision_ = 0;
   bool uses_encapsulation_ = false;
+  std::size_t max_message_size_ = 0;
 };
 
 }  // namespace ipsecgw::ike

@@ -1,34 +1,23 @@
 // IKE_SA_INIT and IKE_AUTH. The responder's IKE_SA_INIT is in half_open_sa.cc.
+#include "ike/authentication.h"
 #include "ike/child_negotiation.h"
+#include "ike/credentials.h"
 #include "ike/exchanges.h"
 #include "ike/limits.h"
 #include "ike/message.h"
 #include "ike/nat_detection.h"
+#include "ike/signature_auth.h"
 #include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {
 
-Bytes make_auth_body(const Policy& policy, const IkeSaKeys& keys, const Transcript& transcript,
-                     ByteSpan id_body) {
-  return copy_to_bytes(compute_psk_auth(keys, transcript, keys.local_role, id_body, policy.psk));
-}
-
-Expected<void, std::string> authenticate_peer(const Policy& policy, const IkeSaKeys& keys,
-                                              const Transcript& transcript, ByteSpan id_body,
-                                              ByteSpan auth_body) {
-  const Identity identity = decode_identity(id_body);
-  if (identity.get_lookup_key() != policy.remote_id.get_lookup_key()) {
-    return make_unexpected(fmt::format("the peer's identity is {}, expected {}",
-                                       identity.to_typed_string(), policy.remote_id.to_string()));
+Bytes make_certificate_request(const TrustPolicy& trust) {
+  WireWriter writer;
+  for (const std::string& hash : trust.ca_bundle.key_hashes()) {
+    writer.write_bytes(as_byte_span(hash));
   }
-  const SecretBytes expected_body =
-      compute_psk_auth(keys, transcript, invert_role(keys.local_role), id_body, policy.psk);
-  if (!crypto::are_equal_in_constant_time(auth_body, expected_body)) {
-    return make_unexpected(fmt::format("{} did not authenticate with the tunnel's pre-shared key",
-                                       identity.to_typed_string()));
-  }
-  return {};
+  return writer.take_output();
 }
 
 void report_establishment(Transition& transition, const IkeSa& sa, ByteSpan peer_id_body) {
@@ -53,6 +42,8 @@ void send_sa_init(Transition& transition, IkeSa& sa, SaInitTask task, unsigned r
   Payloads request{.proposals = make_proposals(policy, 0, task.key_share.group),
                    .notifies = make_nat_notifies(header, sa.path, policy.forces_encapsulation)};
   task.key_share.add_to_payloads(request);
+  request.notifies.push_back({NotifyType::fragmentation_supported});
+  request.notifies.push_back(make_signature_hash_notify());
   if (!task.cookie.empty()) request.notifies.push_back({NotifyType::cookie, task.cookie});
   sa.request.reset();
   transition.send_request(sa,
@@ -95,9 +86,13 @@ ChildSelectors plan_children(Transition& transition, ChainId chain_id) {
 
 void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
   const Policy& policy = transition.policy;
-  Payloads request{.initiator_id_body = encode_identity(policy.local_id),
-                   .responder_id_body = encode_identity(policy.remote_id)};
-  request.auth_body = make_auth_body(policy, sa.keys, transcript, request.initiator_id_body);
+  Payloads request;
+  // remote_id may list the attributes of a distinguished name in another order than the peer does.
+  if (policy.remote_id.type != IdentityType::distinguished_name) {
+    request.responder_id_body = encode_identity(policy.remote_id);
+  }
+  add_local_authentication(policy, sa.keys, transcript, /*request=*/nullptr, request);
+  if (policy.trust) request.certificate_request = make_certificate_request(*policy.trust);
   if (policy.sends_initial_contact && transition.state.find_newest_usable_ike_sa() == nullptr) {
     request.notifies.push_back({NotifyType::initial_contact});
   }
@@ -125,6 +120,7 @@ Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, cons
   sa.keys.responder_spi = header.responder_spi;
   sa.keys.suite = selection.suite;
   sa.keys.derive_material(agreement.shared_secret, agreement.nonces, nullptr);
+  sa.max_message_size = negotiate_max_message_size(response);
   if (sa.uses_encapsulation) sa.path = task.nat_t_path;
   start_auth(transition, sa, {sa.request->message, datagram.payload, agreement.nonces});
   return {};
@@ -168,27 +164,22 @@ void review_older_sas(Transition& transition, bool is_initial_contact) {
   }
 }
 
-// A peer may compare identity types, so the response repeats the form that it asked for.
-Bytes choose_responder_id_body(const Policy& policy, const AuthRequest& request) {
-  const bool is_match = request.responder_id &&
-                        request.responder_id->get_lookup_key() == policy.local_id.get_lookup_key();
-  return encode_identity(is_match ? *request.responder_id : policy.local_id);
-}
-
 void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
-                         const AuthRequest& request, const Path& path) {
+                         const AuthRequest& request, const Path& path,
+                         std::shared_ptr<const proto::CertificatePath> peer_certificates) {
   const Transcript& transcript = half_open_sa.get_transcript();
   const bool may_be_abandoned = transition.policy.may_be_abandoned;
   review_older_sas(transition, !may_be_abandoned && request.payloads.find_notify(
                                                         NotifyType::initial_contact) != nullptr);
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
+  sa.max_message_size = half_open_sa.get_max_message_size();
+  sa.peer_certificates = std::move(peer_certificates);
   if (may_be_abandoned) sa.liveness_check_time = immediate_time;
   report_establishment(transition, sa, request.payloads.initiator_id_body);
 
-  Payloads response{.responder_id_body = choose_responder_id_body(transition.policy, request)};
-  response.auth_body =
-      make_auth_body(transition.policy, sa.keys, transcript, response.responder_id_body);
+  Payloads response;
+  add_local_authentication(transition.policy, sa.keys, transcript, &request.payloads, response);
   // The IKE SA is established even if its child is refused (section 2.21.2).
   const auto child =
       answer_first_child(transition, sa, transcript.nonces, request.payloads, response);
@@ -254,7 +245,7 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
   }
   const auto authentication =
       authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
-                        request->payloads.initiator_id_body, request->payloads.auth_body);
+                        request->payloads, transition.context.wall_time);
   // IKE_SA_INIT selected the suite before the tunnel, and so its policy, was known.
   const auto suite_check = check_ike_suite(transition.policy.ike, half_open_sa.get_keys().suite);
   if (!authentication || !suite_check) {
@@ -273,7 +264,7 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
     return;
   }
   transition.state.handshake_history.add_entry(entry);
-  accept_auth_request(transition, half_open_sa, *request, datagram.path);
+  accept_auth_request(transition, half_open_sa, *request, datagram.path, *authentication);
 }
 
 void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
@@ -290,12 +281,13 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
     return;
   }
   const auto authentication = authenticate_peer(transition.policy, sa.keys, task.transcript,
-                                                payloads.responder_id_body, payloads.auth_body);
+                                                payloads, transition.context.wall_time);
   if (!authentication) {
     transition.report_event(EventKind::authentication_failed, Side::local, authentication.error());
     sa.lifecycle.phase = SaPhase::deleting;
     return;
   }
+  sa.peer_certificates = *authentication;
   sa.lifecycle = transition.start_lifecycle(transition.policy.ike_lifetime);
   report_establishment(transition, sa, payloads.responder_id_body);
   if (const auto child = accept_first_child(transition, sa, task, payloads); !child) {

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "common/address.h"
+#include "crypto/distinguished_name.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -30,9 +31,12 @@ bool consume_prefix(std::string& text, const std::string& prefix) {
 }
 
 Expected<Identity> make_identity(IdentityType type, std::string_view data) {
-  if (data.empty() || data.size() > Identity::max_size) {
+  const std::size_t max_size = type == IdentityType::distinguished_name
+                                   ? Identity::max_distinguished_name_size
+                                   : Identity::max_size;
+  if (data.empty() || data.size() > max_size) {
     return make_error(ErrorCode::invalid_argument, "identity has {} bytes, expected 1 to {}",
-                      data.size(), Identity::max_size);
+                      data.size(), max_size);
   }
   return Identity{type, Bytes(data.begin(), data.end())};
 }
@@ -65,6 +69,22 @@ Expected<Identity> parse_hex_key_id(const std::string& digits) {
   return make_identity(IdentityType::key_id, absl::HexStringToBytes(digits));
 }
 
+Expected<Identity> parse_distinguished_name(std::string text) {
+  consume_prefix(text, "subject=");  // As `openssl x509 -subject` prints it.
+  absl::StripAsciiWhitespace(&text);
+  ASSIGN_OR_RETURN(const Bytes der, crypto::encode_distinguished_name(text));
+  return make_identity(IdentityType::distinguished_name, as_string_view(der));
+}
+
+// Returns no attribute unless identity is a well-formed distinguished name.
+std::vector<std::string> list_attributes(const Identity& identity) {
+  if (identity.type != IdentityType::distinguished_name ||
+      identity.data.size() > Identity::max_distinguished_name_size) {
+    return {};
+  }
+  return crypto::list_name_attributes(identity.data).value_or(std::vector<std::string>());
+}
+
 std::optional<IpAddress> get_address(const Identity& identity) {
   if (identity.type == IdentityType::ipv4 && identity.data.size() == IpAddress::ipv4_size) {
     return IpAddress::read_ipv4(identity.data.data());
@@ -85,6 +105,8 @@ std::string get_type_name(IdentityType type) {
       return "ID_RFC822_ADDR";
     case IdentityType::ipv6:
       return "ID_IPV6_ADDR";
+    case IdentityType::distinguished_name:
+      return "ID_DER_ASN1_DN";
     case IdentityType::key_id:
       return "ID_KEY_ID";
   }
@@ -101,6 +123,7 @@ Expected<Identity> Identity::parse(std::string_view text) {
   }
   if (consume_prefix(value, "keyid:")) return make_identity(IdentityType::key_id, value);
   if (consume_prefix(value, "fqdn:") || consume_prefix(value, "@")) return parse_fqdn(value);
+  if (absl::StrContains(value, '=')) return parse_distinguished_name(value);
   if (consume_prefix(value, "email:") || absl::StrContains(value, '@')) return parse_email(value);
   if (const auto address = IpAddress::parse(value)) {
     return make_identity(address->is_ipv4() ? IdentityType::ipv4 : IdentityType::ipv6,
@@ -111,8 +134,13 @@ Expected<Identity> Identity::parse(std::string_view text) {
 
 std::string Identity::get_lookup_key() const {
   if (const auto address = get_address(*this)) return address->to_string();
+  if (std::vector<std::string> attributes = list_attributes(*this); !attributes.empty()) {
+    for (std::string& attribute : attributes) absl::AsciiStrToLower(&attribute);
+    std::ranges::sort(attributes);
+    return fmt::format("DN{}", fmt::join(attributes, ","));
+  }
   if (!std::all_of(data.begin(), data.end(), absl::ascii_isprint)) {
-    // The key of printable data has no upper case, so it never equals this one.
+    // The key of printable data has no upper case, so it equals neither this one nor a DN's.
     return fmt::format("HEX{:02x}", fmt::join(data, ""));
   }
   std::string text = absl::AsciiStrToLower(copy_to_string(data));
@@ -123,6 +151,9 @@ std::string Identity::get_lookup_key() const {
 
 std::string Identity::to_string() const {
   if (const auto address = get_address(*this)) return address->to_string();
+  if (const auto attributes = list_attributes(*this); !attributes.empty()) {
+    return fmt::format("{}", fmt::join(attributes, ", "));
+  }
   const ByteSpan bounded_data = ByteSpan(data).first(std::min(data.size(), max_size));
   std::string text = copy_to_string(bounded_data);
   if (parse(text) == *this) return text;

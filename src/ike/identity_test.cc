@@ -59,7 +59,9 @@ TEST(IdentityTest, DistinguishesDifferentValues) {
 
 TEST(IdentityTest, EscapesControlCharactersFromThePeer) {
   EXPECT_EQ(make_identity(IdentityType::fqdn, "a\n").to_typed_string(), "ID_FQDN fqdn:#610a");
-  EXPECT_EQ(make_identity(IdentityType{9}, "0\x01").to_typed_string(), "ID type 9 #3001");
+  EXPECT_EQ(make_identity(IdentityType{10}, "0\x01").to_typed_string(), "ID type 10 #3001");
+  EXPECT_EQ(make_identity(IdentityType::distinguished_name, "0\x01").to_typed_string(),
+            "ID_DER_ASN1_DN #3001");
 }
 
 }  // namespace

@@ -7,8 +7,9 @@ namespace {
 
 // The text goes into logs and device configurations.
 void check_printable(const ike::Identity& identity) {
+  const char min_character = identity.type == ike::IdentityType::distinguished_name ? ' ' : '!';
   for (const char character : identity.to_string()) {
-    IPSECGW_CHECK(character > ' ' && character <= '~' && character != '"',
+    IPSECGW_CHECK(character >= min_character && character <= '~' && character != '"',
                   "the text of an identity contains character {:#x}", int{character});
   }
 }
@@ -17,7 +18,8 @@ void check_printable(const ike::Identity& identity) {
 
 std::vector<Bytes> make_seeds() {
   return make_text_seeds({"192.0.2.1", "2001:db8::1", "User@example.com", "@office.example.com.",
-                          "keyid:branch-7", "keyid:#00ff", "@#c0000201", "fqdn:a", "email:a@b"});
+                          "keyid:branch-7", "keyid:#00ff", "@#c0000201", "fqdn:a", "email:a@b",
+                          "C=KE, O=\"A, B\", CN=a\\2cb", "/O=A/E=a@b"});
 }
 
 void run_input(ByteSpan input) {

@@ -31,8 +31,11 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
   IkeSaKeys keys{agreement.local_role, local_spi, selection.proposal.spi, selection.suite};
   if (!keys.is_initiator()) std::swap(keys.initiator_spi, keys.responder_spi);
   keys.derive_material(agreement.shared_secret, agreement.nonces, &old_sa.keys);
-  return transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
-                               old_sa.uses_encapsulation);
+  IkeSa& sa = transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
+                                    old_sa.uses_encapsulation);
+  sa.max_message_size = old_sa.max_message_size;
+  sa.peer_certificates = old_sa.peer_certificates;
+  return sa;
 }
 
 // As for children, the rekey with the lowest nonce is redundant and its initiator deletes it.

@@ -50,8 +50,9 @@ void start_liveness_check(Transition& transition, IkeSa& sa) {
 Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads& request) {
   // This is how an initiator rejects the IKE_AUTH response (section 2.21.2).
   if (request.find_notify(NotifyType::authentication_failed) != nullptr) {
-    transition.report_event(EventKind::authentication_failed, Side::peer,
-                            "the peer rejected the local end's identity or pre-shared key");
+    transition.report_event(
+        EventKind::authentication_failed, Side::peer,
+        "the peer rejected the local end's identity, pre-shared key or certificate");
     close_ike_sa(transition, sa, "the peer sent AUTHENTICATION_FAILED");
     return {};
   }

@@ -101,16 +101,22 @@ ChildKeys derive_child_keys(const IkeSaKeys& keys, Role local_role, const EspSui
           .outbound = copy_to_secret(select_key(material, 0, key_size, local_role))};
 }
 
+SecretBytes compute_signed_octets(const IkeSaKeys& keys, const Transcript& transcript, Role signer,
+                                  ByteSpan id_body) {
+  const bool is_initiator = signer == Role::initiator;
+  return concatenate_parts(
+      {is_initiator ? transcript.request : transcript.response,
+       is_initiator ? transcript.nonces.responder : transcript.nonces.initiator,
+       compute_prf(keys.suite.prf, keys.get_authentication_key(signer), {id_body})});
+}
+
 SecretBytes compute_psk_auth(const IkeSaKeys& keys, const Transcript& transcript, Role signer,
                              ByteSpan id_body, ByteSpan psk) {
   constexpr std::array<std::uint8_t, 4> shared_key_method{2, 0, 0, 0};
   const Prf prf = keys.suite.prf;
-  const bool is_initiator = signer == Role::initiator;
   const SecretBytes code =
       compute_prf(prf, compute_prf(prf, psk, {as_byte_span("Key Pad for IKEv2")}),
-                  {is_initiator ? transcript.request : transcript.response,
-                   is_initiator ? transcript.nonces.responder : transcript.nonces.initiator,
-                   compute_prf(prf, keys.get_authentication_key(signer), {id_body})});
+                  {compute_signed_octets(keys, transcript, signer, id_body)});
   return concatenate_parts({shared_key_method, code});
 }
 

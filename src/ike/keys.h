@@ -65,7 +65,11 @@ struct Transcript {
   Nonces nonces;
 };
 
-// Returns the body of signer's AUTH payload. id_body is the body of signer's ID payload.
+// Returns what signer's AUTH payload covers. id_body is the body of signer's ID payload.
+[[nodiscard]] SecretBytes compute_signed_octets(const IkeSaKeys& keys, const Transcript& transcript,
+                                                Role signer, ByteSpan id_body);
+
+// Returns the body of signer's AUTH payload.
 [[nodiscard]] SecretBytes compute_psk_auth(const IkeSaKeys& keys, const Transcript& transcript,
                                            Role signer, ByteSpan id_body, ByteSpan psk);
 

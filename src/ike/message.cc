@@ -10,7 +10,8 @@ constexpr std::size_t first_type_offset = 16;
 constexpr std::uint8_t major_version = 2;
 constexpr std::uint8_t initiator_flag = 0x08;
 constexpr std::uint8_t response_flag = 0x20;
-constexpr std::size_t iv_offset = Header::size + payload_header_size;
+constexpr std::size_t body_offset = Header::size + payload_header_size;
+constexpr std::size_t fragment_position_size = 4;
 constexpr std::size_t aead_iv_size = 8;
 
 void write_header(const Header& header, PayloadType first_type, std::size_t message_size,
@@ -27,11 +28,13 @@ void write_header(const Header& header, PayloadType first_type, std::size_t mess
 }
 
 // The protection of one direction of an IKE SA. A message is laid out as
-// header | Encrypted payload header | IV | text, which ends with the padding's size | ICV.
+// header | Encrypted payload header | fragment position, if any | IV | text, which ends with the
+// padding's size | ICV.
 class Protection {
  public:
-  Protection(const IkeSaKeys& keys, Role sender)
-      : cipher_(get_properties(keys.suite.cipher)),
+  Protection(const IkeSaKeys& keys, Role sender, bool is_fragment)
+      : iv_offset_(body_offset + (is_fragment ? fragment_position_size : 0)),
+        cipher_(get_properties(keys.suite.cipher)),
         integrity_(keys.suite.integrity),
         key_(keys.get_encryption_key(sender).first(cipher_.key_size)),
         salt_(keys.get_encryption_key(sender).last(cipher_.salt_size)),
@@ -49,12 +52,12 @@ class Protection {
   void encrypt_in_place(MutableByteSpan message, std::uint64_t aead_iv,
                         RandomSource& random) const {
     if (cipher_.is_aead) {
-      write_big_endian(&message[iv_offset], aead_iv);
-      crypto::encrypt_aes_gcm(key_, make_nonce(message), message.first(iv_offset),
+      write_big_endian(&message[iv_offset_], aead_iv);
+      crypto::encrypt_aes_gcm(key_, make_nonce(message), message.first(iv_offset_),
                               get_text(message), message.last<crypto::gcm_tag_size>());
       return;
     }
-    const auto iv = message.subspan<iv_offset, crypto::aes_block_size>();
+    const auto iv = message.subspan(iv_offset_).first<crypto::aes_block_size>();
     random.fill_bytes(iv);
     crypto::encrypt_aes_cbc(key_, iv, get_text(message));
     std::ranges::copy(compute_icv(message), message.last(get_icv_size()).begin());
@@ -63,20 +66,20 @@ class Protection {
   // Returns false if the ICV does not match.
   [[nodiscard]] bool decrypt_in_place(MutableByteSpan message) const {
     if (cipher_.is_aead) {
-      return crypto::decrypt_aes_gcm(key_, make_nonce(message), message.first(iv_offset),
+      return crypto::decrypt_aes_gcm(key_, make_nonce(message), message.first(iv_offset_),
                                      get_text(message), message.last<crypto::gcm_tag_size>());
     }
     if (!crypto::are_equal_in_constant_time(compute_icv(message), message.last(get_icv_size()))) {
       return false;
     }
-    crypto::decrypt_aes_cbc(key_, message.subspan<iv_offset, crypto::aes_block_size>(),
+    crypto::decrypt_aes_cbc(key_, message.subspan(iv_offset_).first<crypto::aes_block_size>(),
                             get_text(message));
     return true;
   }
 
  private:
   [[nodiscard]] std::size_t get_text_offset() const {
-    return iv_offset + (cipher_.is_aead ? aead_iv_size : crypto::aes_block_size);
+    return iv_offset_ + (cipher_.is_aead ? aead_iv_size : crypto::aes_block_size);
   }
   [[nodiscard]] std::size_t get_icv_size() const {
     return cipher_.is_aead ? crypto::gcm_tag_size
@@ -88,7 +91,7 @@ class Protection {
     std::array<std::uint8_t, crypto::gcm_nonce_size> nonce{};
     constexpr std::size_t salt_size = crypto::gcm_nonce_size - aead_iv_size;
     std::copy_n(salt_.begin(), salt_size, nonce.begin());
-    std::copy_n(&message[iv_offset], aead_iv_size, &nonce[salt_size]);
+    std::copy_n(&message[iv_offset_], aead_iv_size, &nonce[salt_size]);
     return nonce;
   }
 
@@ -99,6 +102,7 @@ class Protection {
     return icv;
   }
 
+  std::size_t iv_offset_;
   const CipherProperties& cipher_;
   Integrity integrity_;
   ByteSpan key_;
@@ -154,18 +158,38 @@ Header make_header(const IkeSaKeys& keys, ExchangeType exchange_type, MessageId 
           .message_id = message_id};
 }
 
+std::optional<FragmentPosition> find_fragment_position(ByteSpan message) {
+  if (message.size() < body_offset + fragment_position_size ||
+      PayloadType{message[first_type_offset]} != PayloadType::encrypted_fragment) {
+    return std::nullopt;
+  }
+  return FragmentPosition{read_big_endian<std::uint16_t>(&message[body_offset]),
+                          read_big_endian<std::uint16_t>(&message[body_offset + 2])};
+}
+
+std::size_t get_max_fragment_overhead(const IkeSaKeys& keys) {
+  const Protection protection(keys, keys.local_role, /*is_fragment=*/true);
+  return protection.get_overhead() + protection.get_block_size();
+}
+
 Bytes encrypt_message(const IkeSaKeys& keys, const Header& header, const PayloadChain& chain,
-                      std::uint64_t aead_iv, RandomSource& random) {
-  const Protection protection(keys, keys.local_role);
+                      std::uint64_t aead_iv, RandomSource& random,
+                      std::optional<FragmentPosition> fragment) {
+  const Protection protection(keys, keys.local_role, fragment.has_value());
   const std::size_t block_size = protection.get_block_size();
   const std::size_t padding_size = block_size - 1 - chain.bytes.size() % block_size;
   const std::size_t size = protection.get_overhead() + chain.bytes.size() + padding_size + 1;
 
   WireWriter writer;
-  write_header(header, PayloadType::encrypted, size, writer);
+  write_header(header, fragment ? PayloadType::encrypted_fragment : PayloadType::encrypted, size,
+               writer);
   writer.write_integer<std::uint8_t>(chain.first_type);
   writer.write_integer<std::uint8_t>(0);
   writer.write_integer<std::uint16_t>(size - Header::size);
+  if (fragment) {
+    writer.write_integer<std::uint16_t>(fragment->number);
+    writer.write_integer<std::uint16_t>(fragment->count);
+  }
   Bytes message = writer.take_output();
   message.resize(size);
 
@@ -177,8 +201,9 @@ Bytes encrypt_message(const IkeSaKeys& keys, const Header& header, const Payload
 }
 
 Expected<PayloadChain> decrypt_message(const IkeSaKeys& keys, ByteSpan message) {
-  const Protection protection(keys, invert_role(keys.local_role));
-  if (PayloadType{message[first_type_offset]} != PayloadType::encrypted) {
+  const bool is_fragment = find_fragment_position(message).has_value();
+  const Protection protection(keys, invert_role(keys.local_role), is_fragment);
+  if (!is_fragment && PayloadType{message[first_type_offset]} != PayloadType::encrypted) {
     return make_field_error(ErrorCode::invalid_argument, "first payload",
                             "has type {}, expected Encrypted", message[first_type_offset]);
   }

@@ -16,12 +16,26 @@ inline constexpr MessageId auth_message_id = 1;
 [[nodiscard]] Header make_header(const IkeSaKeys& keys, ExchangeType exchange_type,
                                  MessageId message_id, bool is_response);
 
+// The fields of an Encrypted Fragment payload (RFC 7383, section 2.5).
+struct FragmentPosition {
+  std::uint16_t number = 0;  // From 1.
+  std::uint16_t count = 0;
+};
+
+// Returns nullopt if message is not a fragment.
+[[nodiscard]] std::optional<FragmentPosition> find_fragment_position(ByteSpan message);
+
+// Returns the most that encrypt_message() adds to the content of a fragment.
+[[nodiscard]] std::size_t get_max_fragment_overhead(const IkeSaKeys& keys);
+
 // An AEAD uses aead_iv, which must not repeat under keys. CBC draws its IV from random.
 [[nodiscard]] Bytes encrypt_message(const IkeSaKeys& keys, const Header& header,
                                     const PayloadChain& chain, std::uint64_t aead_iv,
-                                    RandomSource& random);
+                                    RandomSource& random,
+                                    std::optional<FragmentPosition> fragment = std::nullopt);
 
-// Fails unless the peer of keys sent message. That authenticates the header too.
+// Fails unless the peer of keys sent message. That authenticates the header too. For a fragment,
+// the result is only that fragment's part of the payloads.
 [[nodiscard]] Expected<PayloadChain> decrypt_message(const IkeSaKeys& keys, ByteSpan message);
 
 }  // namespace ipsecgw::ike

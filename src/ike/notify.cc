@@ -34,6 +34,10 @@ std::string to_string(NotifyType type) {
       return "COOKIE";
     case NotifyType::rekey_sa:
       return "REKEY_SA";
+    case NotifyType::fragmentation_supported:
+      return "IKEV2_FRAGMENTATION_SUPPORTED";
+    case NotifyType::signature_hash_algorithms:
+      return "SIGNATURE_HASH_ALGORITHMS";
   }
   return fmt::format("notification {}", static_cast<unsigned>(type));
 }

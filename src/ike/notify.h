@@ -28,6 +28,8 @@ enum class NotifyType : std::uint16_t {
   nat_detection_destination_ip = 16389,
   cookie = 16390,
   rekey_sa = 16393,
+  fragmentation_supported = 16430,
+  signature_hash_algorithms = 16431,
 };
 
 [[nodiscard]] std::string to_string(NotifyType type);

@@ -13,6 +13,7 @@ constexpr std::size_t selector_header_size = 8;
 constexpr std::uint8_t ipv4_range_selector = 7;
 constexpr std::uint8_t ipv6_range_selector = 8;
 constexpr std::uint8_t critical_mask = 0x80;
+constexpr std::uint8_t x509_signature_encoding = 4;
 
 Expected<void> parse_opaque_body(std::string_view field, ByteSpan body, Bytes& output) {
   RETURN_IF_ERROR(WireReader(body).read_bytes(field, body_header_size));
@@ -109,6 +110,11 @@ Expected<void> parse_body(PayloadType type, ByteSpan body, Payloads& payloads) {
       return parse_opaque_body("IDi payload", body, payloads.initiator_id_body);
     case PayloadType::responder_id:
       return parse_opaque_body("IDr payload", body, payloads.responder_id_body);
+    case PayloadType::certificate:
+      if (!body.empty() && body.front() == x509_signature_encoding) {
+        payloads.certificates.push_back(copy_to_bytes(body.subspan(1)));
+      }
+      return {};
     case PayloadType::authentication:
       return parse_auth(body, payloads);
     case PayloadType::nonce:
@@ -136,6 +142,14 @@ Bytes encode_key_exchange(const KeyExchange& key_exchange) {
   writer.write_integer<std::uint16_t>(key_exchange.group);
   writer.write_integer<std::uint16_t>(0);
   writer.write_bytes(key_exchange.public_value);
+  return writer.take_output();
+}
+
+// For CERT and CERTREQ.
+Bytes encode_certificate_body(ByteSpan data) {
+  WireWriter writer;
+  writer.write_integer<std::uint8_t>(x509_signature_encoding);
+  writer.write_bytes(data);
   return writer.take_output();
 }
 
@@ -203,6 +217,21 @@ class ChainWriter {
   std::size_t last_offset_ = 0;
 };
 
+// IDr follows the certificates of the initiator, and precedes those of the responder.
+void add_identity_payloads(const Payloads& payloads, ChainWriter& writer) {
+  const bool is_request = !payloads.initiator_id_body.empty();
+  writer.add_payload(PayloadType::initiator_id, payloads.initiator_id_body);
+  if (!is_request) writer.add_payload(PayloadType::responder_id, payloads.responder_id_body);
+  for (const Bytes& certificate : payloads.certificates) {
+    writer.add_payload(PayloadType::certificate, encode_certificate_body(certificate));
+  }
+  if (payloads.certificate_request) {
+    writer.add_payload(PayloadType::certificate_request,
+                       encode_certificate_body(*payloads.certificate_request));
+  }
+  if (is_request) writer.add_payload(PayloadType::responder_id, payloads.responder_id_body);
+}
+
 bool precedes_other_payloads(const Notify& notify) {
   return notify.type == NotifyType::cookie || notify.type == NotifyType::rekey_sa;
 }
@@ -250,8 +279,7 @@ PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_typ
       writer.add_payload(PayloadType::notify, encode_notify(notify));
     }
   }
-  writer.add_payload(PayloadType::initiator_id, payloads.initiator_id_body);
-  writer.add_payload(PayloadType::responder_id, payloads.responder_id_body);
+  add_identity_payloads(payloads, writer);
   writer.add_payload(PayloadType::authentication, payloads.auth_body);
   writer.add_payload(PayloadType::security_association, encode_proposals(payloads.proposals));
   if (is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);

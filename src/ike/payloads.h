@@ -18,6 +18,8 @@ enum class PayloadType : std::uint8_t {
   key_exchange = 34,
   initiator_id = 35,
   responder_id = 36,
+  certificate = 37,
+  certificate_request = 38,
   authentication = 39,
   nonce = 40,
   notify = 41,
@@ -26,6 +28,7 @@ enum class PayloadType : std::uint8_t {
   responder_selectors = 45,
   encrypted = 46,
   eap = 48,
+  encrypted_fragment = 53,
 };
 
 inline constexpr std::size_t payload_header_size = 4;
@@ -47,7 +50,11 @@ struct Payloads {
   std::optional<SelectorList> responder_selectors;
   std::vector<Notify> notifies;
   bool deletes_ike_sa = false;
-  std::vector<Spi> deleted_spis;  // The sender's inbound SPIs.
+  std::vector<Spi> deleted_spis;    // The sender's inbound SPIs.
+  std::vector<Bytes> certificates;  // X.509 in DER. The first has the key of the AUTH payload.
+  // The concatenated key hashes of the sender's authorities. It is never parsed, because the local
+  // end sends its certificate in any case.
+  std::optional<Bytes> certificate_request;
 
   // Each returns the first match, or null.
   [[nodiscard]] const Notify* find_notify(NotifyType type) const;

@@ -2,6 +2,8 @@
 // The defaults are those of the gateway. A change applies to the SAs that are negotiated after it.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -49,11 +51,19 @@ struct SpiRange {
   std::uint32_t count = 0xffff'ff00;  // At least min_count.
 };
 
+struct LocalCredential;
+struct TrustPolicy;
+
+// Receives the identity that the initiator asked for, if any.
+using CredentialSelector = std::function<LocalCredential(const std::optional<Identity>&)>;
+
 struct Policy {
-  // Only Session::accept_handshake() and an initiator's handshake read these three.
+  // Only Session::accept_handshake() and an initiator's handshake read these five.
   Identity local_id;
   Identity remote_id;
   SecretBytes psk;
+  CredentialSelector select_credential;  // If set, it replaces local_id and psk for the local end.
+  std::shared_ptr<const TrustPolicy> trust;  // If set, it replaces psk for the peer.
 
   // Proposed as traffic selectors, and what the peer's selectors are narrowed to. 1 to 255 each.
   std::vector<IpPrefix> local_prefixes;

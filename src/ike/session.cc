@@ -1,5 +1,6 @@
 #include "ike/session.h"
 
+#include "ike/credentials.h"
 #include "ike/dispatch.h"
 #include "ike/exchanges.h"
 #include "ike/invariants.h"
@@ -113,6 +114,28 @@ Effects Session::delete_all_sas(const StepContext& context) {
     }
   }
   return finish_step(transition);
+}
+
+Effects Session::delete_distrusted_sas(const StepContext& context) {
+  Transition transition(state_, context);
+  const TrustPolicy& trust = *context.policy.trust;
+  for (IkeSa& sa : state_.ike_sas) {
+    if (!sa.peer_certificates || !sa.lifecycle.is_usable()) continue;
+    const auto reason =
+        find_distrust_reason(*sa.peer_certificates, trust.ca_bundle, trust.revoked_ids);
+    if (reason) transition.begin_deletion(sa, std::string(*reason));
+  }
+  return finish_step(transition);
+}
+
+std::vector<const proto::CertificatePath*> Session::list_peer_certificates() const {
+  std::vector<const proto::CertificatePath*> paths;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (sa.peer_certificates && sa.lifecycle.is_usable()) {
+      paths.push_back(sa.peer_certificates.get());
+    }
+  }
+  return paths;
 }
 
 std::vector<proto::ChildSaParameters> Session::get_children() const {

@@ -23,6 +23,7 @@ namespace ipsecgw::ike {
 //
 // Diffie-Hellman runs only in start_handshake(), in handle_timeout(), and in handle_datagram() if
 // Header::may_need_key_exchange(). Commands that need it only make the deadline due.
+// Signatures are made and verified only while handling IKE_SA_INIT and IKE_AUTH messages.
 class Session {
  public:
   [[nodiscard]] SecretBytes serialize_state() const;
@@ -33,7 +34,7 @@ class Session {
   [[nodiscard]] Effects start_handshake(const StepContext& context, const Path& ike_path,
                                         const Path& nat_t_path);
 
-  // As responder: verifies auth_request against the policy's remote_id and psk and answers it.
+  // As responder: verifies auth_request against the policy's credentials and answers it.
   // A half_open_sa is accepted at most once in the life of the session, so its keys never get new
   // counters; keep the stored session even when it is empty. A repeated call acts as a
   // retransmission. One whose store revision precedes the last 16 accepted ones is dropped.
@@ -60,6 +61,8 @@ class Session {
   [[nodiscard]] Effects delete_child(const StepContext& context, SaId child_id);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
+  // As delete_all_sas(), for the IKE SAs whose certificates the policy's trust no longer accepts.
+  [[nodiscard]] Effects delete_distrusted_sas(const StepContext& context);
 
   // The children that ESP must hold, oldest first, with keys. Where the selectors of several with
   // is_outbound_enabled match a packet, any of them may carry it.
@@ -67,6 +70,8 @@ class Session {
   // The SPIs of requested children, on which the peer may send before its response arrives.
   [[nodiscard]] std::vector<Spi> get_pending_inbound_spis() const;
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
+  // Of each IKE SA that a certificate authenticated and that is not being deleted.
+  [[nodiscard]] std::vector<const proto::CertificatePath*> list_peer_certificates() const;
   // The path of the newest authenticated IKE SA, which ESP uses too.
   [[nodiscard]] std::optional<Path> get_path() const;
   // Whether ESP on that path is encapsulated in UDP. Always so with forces_encapsulation.

@@ -2,14 +2,20 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <variant>
 #include <vector>
 
 #include "common/identifiers.h"
 #include "common/time.h"
+#include "ike/fragmentation.h"
 #include "ike/key_agreement.h"
 #include "ike/traffic_selector.h"
+
+namespace ipsecgw::proto {
+class CertificatePath;
+}  // namespace ipsecgw::proto
 
 namespace ipsecgw::ike {
 
@@ -106,6 +112,7 @@ struct PendingRequest {
   Task task;
   Bytes message;
   unsigned retry_count = 0;  // Earlier requests for the task that got COOKIE or INVALID_KE_PAYLOAD.
+  std::vector<Bytes> later_fragments;  // If message is the first of several fragments.
   // Not stored: a restored request is retransmitted at once and gets the full timeout.
   unsigned transmission_count = 0;
   TimePoint timeout_time = TimePoint::min();
@@ -125,7 +132,15 @@ struct IkeSa {
   std::optional<PendingRequest> request;  // Its message ID is next_local_message_id - 1.
   MessageId next_peer_message_id = 0;
   Bytes last_response;  // Its message ID is next_peer_message_id - 1.
+  std::vector<Bytes> later_response_fragments;
   bool is_last_response_for_liveness = false;
+
+  // A rekey preserves these two.
+  std::size_t max_message_size = 0;  // A larger message is fragmented. Zero means never.
+  std::shared_ptr<const proto::CertificatePath> peer_certificates;  // Null without a certificate.
+
+  FragmentBuffer request_fragments;
+  FragmentBuffer response_fragments;
 
   // The inbound SPI of the child that the pending request creates, or zero.
   [[nodiscard]] Spi get_pending_inbound_spi() const;

@@ -11,6 +11,7 @@ namespace ipsecgw::ike {
 namespace {
 
 namespace stored = proto::ike;
+using StoredFragments = google::protobuf::RepeatedPtrField<std::string>;
 using StoredSelectors = google::protobuf::RepeatedPtrField<proto::TrafficSelector>;
 
 constexpr std::uint32_t state_version = 1;
@@ -25,6 +26,14 @@ Expected<void> check_suite(const auto& suite) {
 void encode_value(ByteSpan bytes, std::string* field) { field->assign(as_string_view(bytes)); }
 Bytes decode_bytes(const std::string& field) { return {field.begin(), field.end()}; }
 SecretBytes decode_secret(const std::string& field) { return {field.begin(), field.end()}; }
+void encode_value(const std::vector<Bytes>& fragments, StoredFragments* field) {
+  for (const Bytes& fragment : fragments) encode_value(fragment, field->Add());
+}
+std::vector<Bytes> decode_value(const StoredFragments& field) {
+  std::vector<Bytes> fragments;
+  for (const std::string& fragment : field) fragments.push_back(decode_bytes(fragment));
+  return fragments;
+}
 void wipe_field(std::string* field) { explicit_bzero(field->data(), field->size()); }
 
 std::int64_t encode_time(WallTime time) { return Duration(time.time_since_epoch()).count(); }
@@ -218,11 +227,15 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
     stored::PendingRequest* request = message->mutable_request();
     std::visit(TaskEncoder{request}, sa.request->task);
     encode_value(sa.request->message, request->mutable_message());
+    encode_value(sa.request->later_fragments, request->mutable_later_fragments());
     request->set_retry_count(sa.request->retry_count);
   }
   message->set_next_peer_message_id(sa.next_peer_message_id);
   encode_value(sa.last_response, message->mutable_last_response());
   message->set_is_last_response_for_liveness(sa.is_last_response_for_liveness);
+  encode_value(sa.later_response_fragments, message->mutable_later_response_fragments());
+  message->set_max_message_size(static_cast<std::uint32_t>(sa.max_message_size));
+  if (sa.peer_certificates) *message->mutable_peer_certificates() = *sa.peer_certificates;
 }
 
 IkeSa decode_value(const stored::IkeSa& message) {
@@ -234,14 +247,20 @@ IkeSa decode_value(const stored::IkeSa& message) {
            .next_local_message_id = message.next_local_message_id(),
            .next_peer_message_id = message.next_peer_message_id(),
            .last_response = decode_bytes(message.last_response()),
+           .later_response_fragments = decode_value(message.later_response_fragments()),
            .is_last_response_for_liveness = message.is_last_response_for_liveness()};
+  sa.max_message_size = message.max_message_size();
+  if (message.has_peer_certificates()) {
+    sa.peer_certificates = std::make_shared<proto::CertificatePath>(message.peer_certificates());
+  }
   if (message.has_unverified_path()) sa.unverified_path = decode_value(message.unverified_path());
   if (message.has_liveness_check_time()) {
     sa.liveness_check_time = decode_time(message.liveness_check_time());
   }
   if (message.has_request()) {
     const stored::PendingRequest& request = message.request();
-    sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count()};
+    sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count(),
+                  decode_value(request.later_fragments())};
   }
   return sa;
 }
@@ -383,6 +402,7 @@ SecretBytes HalfOpenSa::serialize_state() const {
   encode_value(transcript_, message.mutable_transcript());
   message.set_store_revision(store_revision_);
   message.set_uses_encapsulation(uses_encapsulation_);
+  message.set_max_message_size(static_cast<std::uint32_t>(max_message_size_));
   return stored_state.serialize_message();
 }
 
@@ -396,6 +416,7 @@ Expected<HalfOpenSa> HalfOpenSa::restore_state(ByteSpan serialized) {
   sa.transcript_ = decode_value(message.transcript());
   sa.store_revision_ = message.store_revision();
   sa.uses_encapsulation_ = message.uses_encapsulation();
+  sa.max_message_size_ = message.max_message_size();
   return sa;
 }
 

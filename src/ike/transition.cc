@@ -19,10 +19,10 @@ Duration apply_jitter(Duration duration, double jitter, RandomSource& random) {
   return duration - std::chrono::duration_cast<Duration>(duration * jitter * fraction);
 }
 
-Bytes encrypt_payloads(const StepContext& context, const IkeSaKeys& keys, const Header& header,
-                       const Payloads& payloads) {
-  return encrypt_message(keys, header, encode_payloads(payloads, header.exchange_type),
-                         context.iv_allocator.allocate_iv(), context.random);
+EncryptedMessage encrypt_payloads(const StepContext& context, const IkeSa& sa, const Header& header,
+                                  const Payloads& payloads) {
+  return encrypt_fragments(sa.keys, header, payloads, sa.max_message_size, context.iv_allocator,
+                           context.random);
 }
 
 bool is_temporary(const Failure& failure) {
@@ -60,8 +60,9 @@ void Transition::send_encrypted_request(IkeSa& sa, ExchangeType exchange_type,
                                         const Payloads& payloads, Task task, unsigned retry_count) {
   const Header header =
       make_header(sa.keys, exchange_type, sa.next_local_message_id++, /*is_response=*/false);
-  send_request(
-      sa, {std::move(task), encrypt_payloads(context, sa.keys, header, payloads), retry_count});
+  EncryptedMessage message = encrypt_payloads(context, sa, header, payloads);
+  send_request(sa, {std::move(task), std::move(message.first_datagram), retry_count,
+                    std::move(message.later_fragments)});
 }
 
 void Transition::transmit_request(IkeSa& sa) {
@@ -77,19 +78,27 @@ void Transition::transmit_request(IkeSa& sa) {
 
 void Transition::transmit_request_on_path(const IkeSa& sa, const Path& path) {
   effects.datagrams.push_back({path, sa.request->message});
+  for (const Bytes& fragment : sa.request->later_fragments) {
+    effects.datagrams.push_back({path, fragment});
+  }
   if (sa.find_task<LivenessTask>() == nullptr) effects.must_install = true;
 }
 
 void Transition::send_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
                                const Payloads& payloads, const Path& path) {
   const Header header = make_header(sa.keys, exchange_type, message_id, /*is_response=*/true);
-  sa.last_response = encrypt_payloads(context, sa.keys, header, payloads);
+  EncryptedMessage message = encrypt_payloads(context, sa, header, payloads);
+  sa.last_response = std::move(message.first_datagram);
+  sa.later_response_fragments = std::move(message.later_fragments);
   sa.next_peer_message_id = message_id + 1;
   transmit_last_response(sa, path);
 }
 
 void Transition::transmit_last_response(const IkeSa& sa, const Path& path) {
   effects.datagrams.push_back({path, sa.last_response});
+  for (const Bytes& fragment : sa.later_response_fragments) {
+    effects.datagrams.push_back({path, fragment});
+  }
   if (!sa.is_last_response_for_liveness) effects.must_install = true;
 }
 

@@ -49,7 +49,8 @@ SessionHost::SessionHost(std::uint64_t seed, std::string_view address)
     : address(IpAddress::parse(address).value()), random(seed) {}
 
 Effects SessionHost::receive_datagram(const Datagram& datagram) {
-  if (fails_over_before_each_message) fail_over();
+  const auto fragment = find_fragment_position(datagram.payload);
+  if (fails_over_before_each_message && (!fragment || fragment->number == 1)) fail_over();
   const auto header = parse_header(datagram.payload);
   if (header && header->is_sa_init_request()) {
     answer_sa_init(datagram);
@@ -58,9 +59,18 @@ Effects SessionHost::receive_datagram(const Datagram& datagram) {
   if (header && header->exchange_type == ExchangeType::ike_auth) {
     const auto sa =
         std::ranges::find(half_open_sas, header->get_receiver_spi(), &HalfOpenSa::get_local_spi);
-    if (sa != half_open_sas.end()) return run_step(&Session::accept_handshake, *sa, datagram);
+    if (sa != half_open_sas.end()) return answer_auth(*sa, datagram);
   }
   return run_step(&Session::handle_datagram, datagram);
+}
+
+Effects SessionHost::answer_auth(HalfOpenSa& sa, const Datagram& datagram) {
+  if (!find_fragment_position(datagram.payload)) {
+    return run_step(&Session::accept_handshake, sa, datagram);
+  }
+  const auto request =
+      reassembler_.add_fragment(sa, datagram.payload, random).value_or(std::nullopt);
+  return request ? answer_auth(sa, {datagram.path, *request}) : Effects();
 }
 
 bool SessionHost::run_due_timeout() {

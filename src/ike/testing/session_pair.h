@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/testing/seeded_random.h"
+#include "ike/handshake_reassembler.h"
 #include "ike/session.h"
 
 namespace ipsecgw::ike {
@@ -57,7 +58,9 @@ class SessionHost {
  private:
   Effects apply_effects(Effects effects);
   void answer_sa_init(const Datagram& datagram);
+  Effects answer_auth(HalfOpenSa& sa, const Datagram& datagram);
 
+  HandshakeReassembler reassembler_;
   SecretBytes stored_state_ = Session().serialize_state();
   Epoch epoch_ = 1;
   std::unique_ptr<IvAllocator> iv_allocator_ = std::make_unique<IvAllocator>(epoch_);
