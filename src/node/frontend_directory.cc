@@ -5,6 +5,12 @@
 #include "proto/membership.pb.h"
 
 namespace ipsecgw {
+namespace {
+
+constexpr int idle_probes_per_interval = 2;
+constexpr std::uint64_t min_packets_per_probe = 8;  // Of a worker that is not idle.
+
+}  // namespace
 
 void EgressSelector::update_selection() {
   version_ = frontends_->version;
@@ -41,30 +47,43 @@ const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group
   for (const LinkMemberId member : group->second.links) {
     link_.write_record(member, {.type = LinkRecordType::probe_request});
   }
-  if (monitored_groups_.size() == 1) probe_time_ = {};
+  if (monitored_groups_.size() == 1) probe_time_ = idle_probe_time_ = {};
   return group->second;
 }
 
 void FrontendDirectory::handle_probe_response(LinkMemberId sender) {
   Frontend& frontend = frontends_.at(sender);
   const bool was_responsive = frontend.is_responsive();
+  if (was_responsive && frontend.unanswered_probe_count > 0) --awaited_response_count_;
   frontend.unanswered_probe_count = 0;
   if (!was_responsive) update_groups();
 }
 
-void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum) {
-  if (current_time < probe_time_) return;
-  probe_time_ = current_time + probe_interval_;
+void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
+                                    std::uint64_t packet_count) {
+  if (current_time < (packet_count >= busy_packet_count_ ? probe_time_ : get_deadline())) return;
+  int probe_count = 0;
+  awaited_response_count_ = 0;
   for (auto& [member, frontend] : frontends_) {
     if (!monitored_groups_.contains(frontend.group_name)) continue;
+    ++probe_count;
     link_.write_record(member, {.type = LinkRecordType::probe_request});
     if (has_quorum && frontend.unanswered_probe_count == 0) {
       link_.write_record(member, {.type = LinkRecordType::probe_response});
     }
     if (!frontend.is_responsive()) continue;
     ++frontend.unanswered_probe_count;
-    if (!frontend.is_responsive()) update_groups();
+    if (frontend.is_responsive()) {
+      ++awaited_response_count_;
+    } else {
+      update_groups();
+    }
   }
+  const int idle_interval_count =
+      std::clamp(probe_count / idle_probes_per_interval, 1, max_unanswered_probe_count);
+  probe_time_ = current_time + probe_interval_;
+  idle_probe_time_ = current_time + idle_interval_count * probe_interval_;
+  busy_packet_count_ = packet_count + min_packets_per_probe * probe_count;
 }
 
 void FrontendDirectory::update_groups() {

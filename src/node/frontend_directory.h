@@ -65,8 +65,13 @@ class FrontendDirectory {
   void handle_probe_response(LinkMemberId sender);
   // Writes the probes that are due to the link. If has_quorum, a probe also carries a response to a
   // front end that answered the previous one, which then knows that both directions work.
-  void send_probes(TimePoint current_time, bool has_quorum);
-  [[nodiscard]] TimePoint get_deadline() const { return probe_time_; }
+  //
+  // packet_count is the total that the worker has forwarded. While that grows slowly and many front
+  // ends all answer, probes would be most of the worker's cost, so they are up to 4 times rarer.
+  void send_probes(TimePoint current_time, bool has_quorum, std::uint64_t packet_count);
+  [[nodiscard]] TimePoint get_deadline() const {
+    return awaited_response_count_ > 0 ? probe_time_ : idle_probe_time_;
+  }
 
  private:
   // Counting probes instead of time means that a worker that was itself stalled suspects nobody.
@@ -87,6 +92,9 @@ class FrontendDirectory {
   LinkPort& link_;
   Duration probe_interval_;
   TimePoint probe_time_ = TimePoint::max();
+  TimePoint idle_probe_time_ = TimePoint::max();
+  std::uint64_t busy_packet_count_ = 0;  // The packet_count from which probe_time_ applies.
+  int awaited_response_count_ = 0;       // From responsive front ends.
   std::map<LinkMemberId, Frontend> frontends_;
   std::map<std::string, UsableFrontends> monitored_groups_;
 };

@@ -114,7 +114,9 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
   const TimePoint switch_deadline = packets_.expire_egress_switches(current_time);
   ledger_.send_updates(current_time);
   handle_commit(current_time);
-  frontends_.send_probes(current_time, ledger_.has_quorum());
+  frontends_.send_probes(
+      current_time, ledger_.has_quorum(),
+      counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value());
   enforcer_.finish_iteration(current_time);
   rate_limits_.send_limits(current_time);
   link_.flush_segments();

@@ -5,6 +5,7 @@ namespace {
 
 constexpr int rounds_per_timeout = 4;
 constexpr unsigned rounds_per_idle_probe = 8;
+constexpr int hosting_nodes_per_passive_round = 24;
 // Each probe is a datagram of its own, so hundreds at once would delay packets by milliseconds.
 constexpr int max_burst_size = 16;
 constexpr Duration burst_interval = 1ms;
@@ -30,6 +31,7 @@ void NodeLinks::handle_node_removed(const OwnerId& owner) {
     port_.remove_member(worker);
     owners_by_worker_.erase(worker);
   }
+  hosting_node_count_ -= static_cast<int>(nodes_.at(owner).has_tunnels);
   nodes_.erase(owner);
   silent_owners_.erase(owner);
   std::erase_if(schedule_, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
@@ -62,10 +64,14 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
 void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
   Node& node = nodes_.at(owner);
   ProbeState& probe = node.probe;
+  hosting_node_count_ += static_cast<int>(has_tunnels) - static_cast<int>(node.has_tunnels);
+  node.has_tunnels = has_tunnels;
   if (!probe.first_unanswered_time) {
+    const bool is_passive = probe.passive_round_count > 0;
+    if (is_passive && --probe.passive_round_count > 0) return;
     if (probe.round_count++ % rounds_per_idle_probe != 0 && !has_tunnels) return;
     probe.first_unanswered_time = clock_.get_observed_time();
-    if (std::exchange(probe.has_unrequested_response, false)) return;
+    if (is_passive) return;
   }
   probe.is_response_requested = true;
   const Duration timeout = failure_timeout_ * (probe.has_responded ? 1 : first_response_factor);
@@ -82,7 +88,10 @@ void NodeLinks::handle_probe_response(LinkMemberId worker) {
   if (worker != node.workers[probe.worker_index]) return;
   probe.worker_index = (probe.worker_index + 1) % node.workers.size();
   probe.has_responded = true;
-  probe.has_unrequested_response = !std::exchange(probe.is_response_requested, false);
+  probe.passive_round_count =
+      std::exchange(probe.is_response_requested, false)
+          ? 0
+          : 1 + std::min(hosting_node_count_ / hosting_nodes_per_passive_round, rounds_per_timeout);
   probe.first_unanswered_time.reset();
   silent_owners_.erase(owner);
 }

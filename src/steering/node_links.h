@@ -15,7 +15,8 @@ namespace ipsecgw {
 //
 // A node gets one probe per quarter of failure_timeout, or fewer if it answers and has no tunnel of
 // the table. The probes rotate over its workers and stay on a worker until it answers. A node with
-// tunnels normally gets none, because its own probes carry a response.
+// tunnels normally gets none, because its own probes carry a response. An idle node sends those
+// rarely, so the more nodes have tunnels, the longer the front end waits for the next one.
 class NodeLinks final : public SteeringTable::Listener {
  public:
   // A node accepts a front end only after the scheduler has told it to, so its first response may
@@ -48,13 +49,14 @@ class NodeLinks final : public SteeringTable::Listener {
     std::size_t worker_index = 0;
     bool has_responded = false;
     bool is_response_requested = false;
-    bool has_unrequested_response = false;
+    int passive_round_count = 0;  // How many more rounds wait for an unrequested response.
     std::optional<Duration> first_unanswered_time;  // On clock_.
     unsigned round_count = 0;
   };
   struct Node {
     std::vector<LinkMemberId> workers;
     ProbeState probe;
+    bool has_tunnels = false;
   };
   struct ScheduledProbe {
     OwnerId owner;
@@ -70,6 +72,7 @@ class NodeLinks final : public SteeringTable::Listener {
   absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
   std::deque<ScheduledProbe> schedule_;  // One per node, earliest first.
   TimePoint next_burst_time_;
+  int hosting_node_count_ = 0;  // Nodes with has_tunnels.
   std::set<OwnerId> silent_owners_;
 };
 
