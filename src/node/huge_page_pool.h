@@ -8,6 +8,7 @@ namespace ipsecgw {
 
 // Allocates slots of one size from transparent huge pages, so that the keys of thousands of tunnels
 // need few TLB entries. The pages are excluded from core dumps and kept until destruction.
+// The first 2 MiB are small pages until they are full, so that a few tunnels cost little memory.
 class HugePagePool {
  public:
   template <typename T>
