@@ -77,6 +77,11 @@ class Transform {
   [[nodiscard]] std::size_t get_packet_size(std::size_t inner_size) const {
     return payload_offset_ + ((inner_size + trailer_size - 1) | max_padding_size_) + 1 + icv_size_;
   }
+  // The inverse. max_packet_size is at least max_overhead.
+  [[nodiscard]] std::size_t get_max_inner_size(std::size_t max_packet_size) const {
+    return ((max_packet_size - payload_offset_ - icv_size_) & ~std::size_t{max_padding_size_}) -
+           trailer_size;
+  }
 
   // Writes the ESP packet at the start of output and returns it. output must have at least
   // get_packet_size(inner_packet.size()) bytes. inner_packet is an IPv4 or IPv6 packet, or empty

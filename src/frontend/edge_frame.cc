@@ -4,6 +4,7 @@
 
 #include "packet_io/checksum.h"
 #include "packet_io/copy_bytes.h"
+#include "packet_io/ip_forwarding.h"
 #include "packet_io/offload.h"
 #include "packet_io/vxlan.h"
 
@@ -43,6 +44,7 @@ Expected<void, DropReason> parse_edge_frame(MutableByteSpan frame, const Endpoin
   datagram.source = {info.source, info.source_port};
   datagram.destination = {info.destination, info.destination_port};
   datagram.payload = message;
+  datagram.ds_field = get_ds_field(packet);
   if (info.protocol == ip_protocol_esp) return {};
 
   if (info.protocol != ip_protocol_udp || message.size() < udp_header_size ||
@@ -72,10 +74,13 @@ void EdgeFrameWriter::write_frame(const MacAddress& destination_mac,
   copy_bytes(datagram.payload, frame.last(datagram.payload.size()));
   const MutableByteSpan packet = frame.subspan(ethernet_header_size);
   if (source_.port == raw_esp_port) {
-    write_ip_header(packet, {source_.address, datagram.destination.address, ip_protocol_esp});
+    write_ip_header(packet, {.source = source_.address,
+                             .destination = datagram.destination.address,
+                             .protocol = ip_protocol_esp,
+                             .ds_field = datagram.ds_field});
   } else {
     write_udp_packet_headers(packet, source_, datagram.destination,
-                             /*has_udp_checksum=*/!source_.address.is_ipv4());
+                             /*has_udp_checksum=*/!source_.address.is_ipv4(), datagram.ds_field);
   }
 }
 

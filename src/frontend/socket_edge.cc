@@ -21,6 +21,13 @@ Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
     ASSIGN_OR_RETURN(edge->raw_esp_sender_,
                      UdpSocket::open_raw_esp(options, /*is_send_only=*/true, drops));
   }
+  auto too_big_receiver = UdpSocket::open_too_big_receiver(
+      edge->make_options(config.nat_t_endpoint, /*uses_gro=*/false), drops);
+  if (too_big_receiver) {
+    edge->too_big_receiver_ = std::move(*too_big_receiver);
+  } else {
+    log_info("ESP above a path MTU will be fragmented: {}", too_big_receiver.error().to_string());
+  }
   return edge;
 }
 
@@ -33,6 +40,10 @@ void SocketEdge::add_inputs(PacketThread& thread, PacketRouter& router) {
   thread.add_input(*nat_t_, std::bind_front(&PacketRouter::handle_nat_t_datagrams, &router));
   thread.add_input(
       *vxlan_, [&router](auto datagrams, TimePoint) { router.handle_vxlan_datagrams(datagrams); });
+  if (too_big_receiver_) {
+    thread.add_input(*too_big_receiver_,
+                     std::bind_front(&PacketRouter::handle_icmp_messages, &router));
+  }
 }
 
 void SocketEdge::run_maintenance(PacketThread& thread, PacketRouter& router) {
@@ -54,7 +65,8 @@ UdpSocketOptions SocketEdge::make_options(const Endpoint& endpoint, bool uses_gr
           .is_port_shared = true,
           .is_transparent = is_transparent_,
           .uses_gro = uses_gro,
-          .has_receive_timestamps = true};
+          .has_receive_timestamps = true,
+          .reads_ds_field = true};
 }
 
 }  // namespace ipsecgw

@@ -33,6 +33,7 @@ class SocketEdge final : public Edge {
   // The kernel does not divide packets between raw sockets, so only the lock's holder receives.
   std::optional<FileDescriptor> raw_esp_lock_;
   std::unique_ptr<UdpSocket> raw_esp_receiver_;
+  std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
 };
 
 }  // namespace ipsecgw

@@ -9,6 +9,7 @@
 #include "node/installed_sa.h"
 #include "node/packet_buffer.h"
 #include "node/tenant_routes.h"
+#include "node/tunnel_mtu.h"
 #include "transfer/ownership.h"
 #include "transfer/source_drain.h"
 
@@ -60,6 +61,7 @@ struct HostedTunnel {
   MacAddress gateway_mac;
   bool has_sent = false;  // Since the last status scan.
   bool has_received = false;
+  TunnelMtu mtu;
   TenantRoutes routes;
   Ownership ownership;
   SourceDrain drain;
@@ -72,6 +74,7 @@ struct HostedTunnel {
   std::uint64_t registered_sa_set_version = 0;  // The latest whose SAs can all carry packets.
   std::vector<Spi> pending_inbound_spis;
   int silent_scan_count = 0;
+  TunnelIcmpState icmp;
 
   // For load reports.
   proto::EspCipher cipher = proto::ESP_CIPHER_UNSPECIFIED;  // Of the newest child SA.

@@ -24,6 +24,18 @@ DropReason to_drop_reason(esp::DecryptError error) {
   return DropReason::malformed_esp;
 }
 
+IpPacketInfo remove_ports(IpPacketInfo packet) {
+  packet.has_ports = false;
+  return packet;
+}
+
+bool admit_fragment(const IpPacketInfo& fragment, esp::FragmentTracker& tracker,
+                    const auto& matches_selectors) {
+  if (!matches_selectors(fragment)) return tracker.continues_datagram(fragment);
+  if (!matches_selectors(remove_ports(fragment))) tracker.add_first_fragment(fragment);
+  return true;
+}
+
 }  // namespace
 
 InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
@@ -72,10 +84,25 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
     }
   }
   if (!inner_packet) return make_unexpected(to_drop_reason(inner_packet.error()));
-  if (!selectors_.matches_inbound(inner_packet->info)) {
+  const IpPacketInfo& info = inner_packet->info;
+  if (!(info.is_fragment ? admit_inbound_fragment(info) : selectors_.matches_inbound(info))) {
     return make_unexpected(DropReason::selector_mismatch);
   }
   return *inner_packet;
+}
+
+bool InstalledSa::requires_ports(const IpPacketInfo& packet) const {
+  return !selectors_.matches_outbound(remove_ports(packet));
+}
+
+bool InstalledSa::admit_outbound_fragment(const IpPacketInfo& fragment) {
+  return admit_fragment(fragment, outbound_fragments_,
+                        [this](const auto& packet) { return selectors_.matches_outbound(packet); });
+}
+
+bool InstalledSa::admit_inbound_fragment(const IpPacketInfo& fragment) {
+  return admit_fragment(fragment, inbound_fragments_,
+                        [this](const auto& packet) { return selectors_.matches_inbound(packet); });
 }
 
 bool InstalledSa::queue_icv(const esp::Header& header, ByteSpan packet, esp::ExpectedIcv& icv,

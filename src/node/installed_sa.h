@@ -2,6 +2,7 @@
 // to the counter ledger.
 #pragma once
 
+#include "esp/fragment_tracker.h"
 #include "esp/selector_matcher.h"
 #include "esp/transform.h"
 #include "ledger/ledger_replicator.h"
@@ -51,8 +52,15 @@ class InstalledSa {
     return outbound_.get_packet_size(inner_size);
   }
   [[nodiscard]] LedgerRound get_reservation_round() const { return reservation_round_; }
-  [[nodiscard]] bool can_send(const IpPacketInfo& packet) const {
-    return is_outbound_enabled_ && selectors_.matches_outbound(packet);
+  [[nodiscard]] bool can_send(const IpPacketInfo& packet) {
+    return is_outbound_enabled_ && (packet.is_fragment ? admit_outbound_fragment(packet)
+                                                       : selectors_.matches_outbound(packet));
+  }
+  // Whether an outbound packet matches the selectors only because of its ports.
+  [[nodiscard]] bool requires_ports(const IpPacketInfo& packet) const;
+  [[nodiscard]] Spi get_outbound_spi() const { return outbound_.get_spi(); }
+  [[nodiscard]] std::size_t get_max_inner_size(std::size_t max_esp_size) const {
+    return outbound_.get_max_inner_size(max_esp_size);
   }
 
   // Each starts loading what one packet of that direction reads.
@@ -74,6 +82,8 @@ class InstalledSa {
     return inbound_.uses_esn() ? counters_.window.infer_extended_number(header.low_sequence_number)
                                : header.low_sequence_number;
   }
+  [[nodiscard]] bool admit_outbound_fragment(const IpPacketInfo& fragment);
+  [[nodiscard]] bool admit_inbound_fragment(const IpPacketInfo& fragment);
   void reserve_outbound_numbers(LedgerReplicator& ledger);
   void prefetch_state() const;
 
@@ -91,6 +101,8 @@ class InstalledSa {
   SaCounters counters_;
   SaId id_;
   LedgerRound registration_round_ = 0;
+  esp::FragmentTracker inbound_fragments_;
+  esp::FragmentTracker outbound_fragments_;
   esp::Transform inbound_;
   esp::Transform outbound_;
 };

@@ -2,7 +2,9 @@
 
 #include "capacity/overload_feedback.h"
 #include "packet_io/copy_bytes.h"
+#include "packet_io/ip_forwarding.h"
 #include "packet_io/prefetch.h"
+#include "packet_io/tcp_header.h"
 #include "packet_io/vxlan.h"
 
 namespace ipsecgw {
@@ -33,7 +35,9 @@ bool is_unauthenticated(DropReason reason) {
 // Returns whether an inbound packet that is dropped for reason has proved to be the peer's.
 bool is_authenticated(DropReason reason) {
   return reason == DropReason::selector_mismatch || reason == DropReason::no_route ||
-         reason == DropReason::dummy_packet || reason == DropReason::malformed_ip_packet;
+         reason == DropReason::dummy_packet || reason == DropReason::malformed_ip_packet ||
+         reason == DropReason::above_tunnel_mtu || reason == DropReason::hop_limit_exceeded ||
+         reason == DropReason::congestion_without_ecn;
 }
 
 }  // namespace
@@ -64,6 +68,7 @@ void PacketPath::classify_packet(const ReceivedRecord& record) {
     if (!header) return counters_.drops.count_drop(DropReason::malformed_esp);
     index = get_tunnel_index(header->spi);
   } else if (record.type != LinkRecordType::tenant_packet) {
+    if (record.type == LinkRecordType::probe_response) path_mtus_.add_reports(record.payload);
     return;
   }
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
@@ -95,6 +100,8 @@ void PacketPath::finish_cbc_packets(bool charges_tunnels) {
       counters_.drops.count_drop(result.error());
     }
   }
+  // An ICMP error about one of those packets is plaintext until its own job has run.
+  finish_cbc_packets(charges_tunnels);
 }
 
 inline void PacketPath::charge_result(HostedTunnel& tunnel, const ReceivedRecord& record,
@@ -156,19 +163,38 @@ PacketPath::Result PacketPath::decrypt_packet(HostedTunnel& tunnel, const Receiv
                    sa->decrypt_packet(header, record.payload, record.endpoint,
                                       datagram.subspan(vxlan_headers_size), icv, ledger_));
   tunnel.has_received = true;
-  const IpAddress& destination = inner_packet.info.destination;
+  const auto& [packet, info] = inner_packet;
+  RETURN_IF_ERROR(decapsulate_ecn(packet, record.ds_field));
+  if (is_tcp_syn(packet, info)) [[unlikely]] {
+    clamp_tcp_mss(packet, info, path_mtus_.get_tcp_mtu(tunnel, *sa));
+  }
+  if (get_hop_limit(packet) <= 1 || packet.size() > tunnel.mtu.configured_mtu) [[unlikely]] {
+    if (const auto result = enforce_inbound_limits(tunnel, inner_packet, egress)) return *result;
+  }
+  decrement_hop_limit(packet);
+  RETURN_IF_ERROR(commit_delivery(tunnel, datagram.first(vxlan_headers_size + packet.size()),
+                                  info.destination, egress));
+  counters_.inbound.count_packet(packet.size());
+  return packet.size();
+}
+
+Expected<void, DropReason> PacketPath::commit_delivery(const HostedTunnel& tunnel,
+                                                       MutableByteSpan datagram,
+                                                       const IpAddress& destination,
+                                                       LinkMemberId egress) {
   const NextHop* next_hop = tunnel.routes.find_next_hop(destination);
   if (next_hop == nullptr) return make_unexpected(DropReason::no_route);
-
   write_vxlan_headers(datagram, {.vni = tunnel.vni,
                                  .destination_mac = next_hop->router_mac,
                                  .source_mac = tunnel.gateway_mac,
                                  .ether_type = get_ether_type(destination.get_family())});
-  held_records.commit_record(egress,
-                             {.type = LinkRecordType::vtep_datagram, .endpoint = next_hop->vtep},
-                             vxlan_headers_size + inner_packet.bytes.size());
-  counters_.inbound.count_packet(inner_packet.bytes.size());
-  return inner_packet.bytes.size();
+  // A tenant's DSCP must not select a class of the provider's network.
+  const auto ecn =
+      static_cast<std::uint8_t>(get_ds_field(datagram.subspan(vxlan_headers_size)) & ecn_mask);
+  delivery_queue_.get_open_batch().commit_record(
+      egress, {.type = LinkRecordType::vtep_datagram, .endpoint = next_hop->vtep, .ds_field = ecn},
+      datagram.size());
+  return {};
 }
 
 PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const ReceivedRecord& record,
@@ -180,6 +206,13 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
     return make_unexpected(tunnel.children.empty() ? DropReason::tunnel_down
                                                    : DropReason::selector_mismatch);
   }
+  const MutableByteSpan packet = record.payload.first(info.total_size);
+  if (get_hop_limit(packet) <= 1 || packet.size() > path_mtus_.get_outbound_mtu(tunnel, *sa))
+      [[unlikely]] {
+    if (const auto result = enforce_outbound_limits(tunnel, *sa, record, info, egress)) {
+      return *result;
+    }
+  }
   switch (sa->prepare_outbound(ledger_)) {
     case OutboundState::ready:
       break;
@@ -190,10 +223,16 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
       return make_unexpected(DropReason::sequence_range_exhausted);
   }
 
-  const LinkRecord datagram{.type = LinkRecordType::peer_datagram, .endpoint = sa->get_peer()};
-  sa->encrypt_packet(record.payload.first(info.total_size),
-                     link_.reserve_record(egress, datagram, sa->get_esp_size(info.total_size)),
-                     cbc_jobs_);
+  // A packet that waits is processed again, so it changes only from here on.
+  decrement_hop_limit(packet);
+  if (is_tcp_syn(packet, info)) [[unlikely]] {
+    clamp_tcp_mss(packet, info, path_mtus_.get_tcp_mtu(tunnel, *sa));
+  }
+  const LinkRecord datagram{.type = LinkRecordType::peer_datagram,
+                            .endpoint = sa->get_peer(),
+                            .ds_field = get_ds_field(packet)};
+  sa->encrypt_packet(
+      packet, link_.reserve_record(egress, datagram, sa->get_esp_size(info.total_size)), cbc_jobs_);
   tunnel.has_sent = true;
   counters_.outbound.count_packet(info.total_size);
   return info.total_size;
@@ -248,6 +287,8 @@ void PacketPath::finish_egress_switch(TunnelIndex index) {
 }
 
 TimePoint PacketPath::expire_egress_switches(TimePoint current_time) {
+  current_time_ = current_time;
+  path_mtus_.advance_time(current_time);
   if (current_time >= switch_deadline_) {
     while (!switching_tunnels_.empty()) finish_egress_switch(*switching_tunnels_.begin());
   } else if (!switching_tunnels_.empty()) {

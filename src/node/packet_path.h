@@ -7,15 +7,20 @@
 // The RateEnforcer admits each packet first. A packet that cannot be processed yet waits in its
 // tunnel, and one that arrives after the tunnel's release returns to a front end.
 //
+// In each direction the worker is one router hop: it decrements the hop limit, clamps the MSS, and
+// fragments or rejects what exceeds the tunnel's MTU.
+//
 // AES-CBC and its HMAC are fast only on several packets at once, so that work is queued and runs
 // before process_packets() or resume_packets() returns.
 #pragma once
 
 #include "capacity/rate_enforcer.h"
 #include "node/delivery_queue.h"
+#include "node/path_mtu_table.h"
 #include "node/tunnel_table.h"
 #include "node/wait_queue.h"
 #include "node/worker_counters.h"
+#include "packet_io/icmp_error.h"
 
 namespace ipsecgw {
 
@@ -37,7 +42,8 @@ class PacketPath {
   // Counts the packets that still wait as dropped.
   ~PacketPath();
 
-  // Processes the ESP and tenant packets among records, and skips the other types.
+  // Processes the ESP and tenant packets among records, and the path MTU reports in probe
+  // responses. Skips the other types.
   void process_packets(std::span<const ReceivedRecord> records);
   // Returns the acquiring tunnels whose first packet has arrived since the last call.
   [[nodiscard]] std::vector<TunnelIndex> take_paused_tunnels() {
@@ -96,9 +102,31 @@ class PacketPath {
                                       LinkMemberId egress, const esp::ExpectedIcv* icv = nullptr);
   [[nodiscard]] Result encrypt_packet(HostedTunnel& tunnel, const ReceivedRecord& record,
                                       LinkMemberId egress);
+  // datagram is the reserved space of the delivery queue, with an IP packet after its VXLAN
+  // headers.
+  [[nodiscard]] Expected<void, DropReason> commit_delivery(const HostedTunnel& tunnel,
+                                                           MutableByteSpan datagram,
+                                                           const IpAddress& destination,
+                                                           LinkMemberId egress);
   [[nodiscard]] Result buffer_packet(HostedTunnel& tunnel, const ReceivedRecord& record);
   [[nodiscard]] Result forward_straggler(const HostedTunnel& tunnel, const ReceivedRecord& record);
   [[nodiscard]] PacketBuffer take_waiting_packets(HostedTunnel& tunnel);
+
+  // Each returns nullopt if the packet is to be forwarded whole, and otherwise disposes of it.
+  [[nodiscard]] std::optional<Result> enforce_outbound_limits(HostedTunnel& tunnel,
+                                                              const InstalledSa& sa,
+                                                              const ReceivedRecord& record,
+                                                              const IpPacketInfo& info,
+                                                              LinkMemberId egress);
+  [[nodiscard]] std::optional<Result> enforce_inbound_limits(HostedTunnel& tunnel,
+                                                             const esp::InnerPacket& packet,
+                                                             LinkMemberId egress);
+  // Returns false if cause permits no ICMP error, or if no SA carries it.
+  bool send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
+                          const esp::InnerPacket& cause, LinkMemberId egress);
+  void encrypt_generated_packet(HostedTunnel& tunnel, MutableByteSpan packet, LinkMemberId egress);
+  void deliver_copy(const HostedTunnel& tunnel, ByteSpan packet, const IpAddress& destination,
+                    LinkMemberId egress);
 
   TunnelTable& tunnels_;
   LedgerReplicator& ledger_;
@@ -114,6 +142,9 @@ class PacketPath {
   TimePoint switch_deadline_ = TimePoint::max();
   std::size_t waiting_byte_count_ = 0;
   std::size_t waiting_packet_count_ = 0;
+  TimePoint current_time_;  // Of the latest batch.
+  PathMtuTable path_mtus_;
+  PacketBuffer spare_buffer_;  // Empty. Its memory holds the pieces of one oversized packet.
   esp::JobBatch cbc_jobs_;
   std::size_t unverified_count_ = 0;
   std::array<UnverifiedPacket, max_unverified_count> unverified_packets_;

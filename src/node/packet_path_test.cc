@@ -51,10 +51,13 @@ TEST_F(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
   place_tunnel(worker);
   send_inbound(1);
   loop.run_for(settle_time);
+  Bytes expected_packet = make_inbound_packet(1);
+  write_ip_header(expected_packet, {make_address("10.1.0.1"), make_address("10.2.0.1"),
+                                    ip_protocol_udp, /*hop_limit=*/63});
   const Bytes expected_payload = make_vxlan_datagram({.vni = test_vni,
                                                       .destination_mac = {{2, 0, 0, 0, 0, 2}},
                                                       .source_mac = {{2, 0, 0, 0, 0, 1}}},
-                                                     make_inbound_packet(1));
+                                                     expected_packet);
   EXPECT_THAT(edge.vtep_datagrams,
               ElementsAre(RecordedDatagram{make_endpoint(test_vtep), expected_payload}));
 }

@@ -1,6 +1,7 @@
 #include "node/tunnel_table.h"
 
 #include "common/proto_conversion.h"
+#include "packet_io/icmp_error.h"
 #include "proto/transfer.pb.h"
 
 namespace ipsecgw {
@@ -51,6 +52,10 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.egress = {frontends_.monitor_group(network.frontend_group()), tunnel.index};
   tunnel.vni = network.vni();
   tunnel.gateway_mac = to_mac_address(network.gateway_mac());
+  tunnel.mtu.configured_mtu = spec.mtu() == 0
+                                  ? TunnelMtu::unlimited
+                                  : static_cast<std::uint16_t>(std::clamp<std::size_t>(
+                                        spec.mtu(), min_ipv4_mtu, TunnelMtu::unlimited));
   tunnel.routes = TenantRoutes(network);
   tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
                           static_cast<double>(spec.peak_bits_per_second()));

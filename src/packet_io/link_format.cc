@@ -1,5 +1,6 @@
 #include "packet_io/link_format.h"
 
+#include "packet_io/ip_forwarding.h"
 #include "packet_io/rendezvous_hash.h"
 
 namespace ipsecgw {
@@ -9,6 +10,10 @@ constexpr std::uint16_t link_version = 1;
 constexpr std::size_t record_prefix_size = 4;
 constexpr std::uint8_t forwarded_flag = 0x01;
 constexpr std::uint8_t ipv6_flag = 0x02;
+constexpr unsigned ecn_shift = 2;
+constexpr std::uint8_t from_aggregate_flag = 0x10;
+constexpr std::uint8_t has_dscp_flag = 0x20;
+constexpr std::uint8_t reads_dscp_flag = 0x40;
 
 enum class FieldLayout { unknown, empty, endpoint, tunnel_and_vni, tunnel_and_epoch };
 
@@ -57,23 +62,30 @@ std::optional<SegmentHeader> parse_segment_header(ByteSpan segment) {
 }
 
 std::size_t get_record_header_size(const LinkRecord& record) {
+  const std::size_t common_size = record_prefix_size + (has_dscp(record.ds_field) ? 1 : 0);
   switch (get_field_layout(record.type)) {
     case FieldLayout::endpoint:
-      return record_prefix_size + sizeof(Endpoint::port) +
-             record.endpoint.address.get_bytes().size();
+      return common_size + sizeof(Endpoint::port) + record.endpoint.address.get_bytes().size();
     case FieldLayout::tunnel_and_vni:
-      return record_prefix_size + sizeof(TunnelIndex) + sizeof(Vni);
+      return common_size + sizeof(TunnelIndex) + sizeof(Vni);
     case FieldLayout::tunnel_and_epoch:
-      return record_prefix_size + sizeof(TunnelIndex) + sizeof(Epoch);
+      return common_size + sizeof(TunnelIndex) + sizeof(Epoch);
     default:
-      return record_prefix_size;
+      return common_size;
   }
 }
 
 void write_record_header(MutableByteSpan output, const LinkRecord& record) {
   write_big_endian(&output[0], static_cast<std::uint16_t>(output.size()));
   output[2] = static_cast<std::uint8_t>(record.type);
-  output[3] = record.is_forwarded ? forwarded_flag : 0;
+  output[3] =
+      static_cast<std::uint8_t>(reads_dscp_flag | (record.is_forwarded ? forwarded_flag : 0) |
+                                (record.is_from_aggregate ? from_aggregate_flag : 0) |
+                                ((record.ds_field & ecn_mask) << ecn_shift));
+  if (has_dscp(record.ds_field)) [[unlikely]] {
+    output[3] |= has_dscp_flag;
+    output[get_record_header_size(record) - 1] = record.ds_field;
+  }
   std::uint8_t* fields = output.data() + record_prefix_size;
   switch (get_field_layout(record.type)) {
     case FieldLayout::endpoint:
@@ -104,14 +116,17 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   if (input.size() < record_prefix_size) return false;
   record.type = LinkRecordType{input[2]};
   record.is_forwarded = (input[3] & forwarded_flag) != 0;
+  record.is_from_aggregate = (input[3] & from_aggregate_flag) != 0;
+  const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
   const FieldLayout layout = get_field_layout(record.type);
   const bool has_ipv6_endpoint = layout == FieldLayout::endpoint && (input[3] & ipv6_flag) != 0;
   const std::size_t header_size =
-      get_record_header_size({.type = record.type}) +
+      get_record_header_size({.type = record.type}) + (has_ds_field ? 1 : 0) +
       (has_ipv6_endpoint ? IpAddress::ipv6_size - IpAddress::ipv4_size : 0);
   if (input.size() < header_size || input.size() > header_size + max_link_payload_size)
     return false;
   record.payload = input.subspan(header_size);
+  record.ds_field = has_ds_field ? input[header_size - 1] : (input[3] >> ecn_shift) & ecn_mask;
 
   const std::uint8_t* fields = input.data() + record_prefix_size;
   if (layout == FieldLayout::endpoint) {
@@ -128,5 +143,7 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   }
   return layout != FieldLayout::unknown;
 }
+
+bool has_reads_dscp_flag(ByteSpan record) { return (record[3] & reads_dscp_flag) != 0; }
 
 }  // namespace ipsecgw

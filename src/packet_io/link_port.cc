@@ -1,6 +1,7 @@
 #include "packet_io/link_port.h"
 
 #include "packet_io/copy_bytes.h"
+#include "packet_io/ip_forwarding.h"
 #include "packet_io/link_reader.h"
 #include "packet_io/link_writer.h"
 #include "packet_io/rendezvous_hash.h"
@@ -43,6 +44,11 @@ bool LinkPort::has_member(LinkMemberId member) const { return state_->writer.has
 
 MutableByteSpan LinkPort::reserve_record(LinkMemberId recipient, const LinkRecord& record,
                                          std::size_t payload_size) {
+  if (has_dscp(record.ds_field) && !state_->reader.can_read_dscp(recipient)) [[unlikely]] {
+    LinkRecord unmarked_record = record;
+    unmarked_record.ds_field &= ecn_mask;
+    return state_->writer.reserve_record(recipient, unmarked_record, payload_size);
+  }
   return state_->writer.reserve_record(recipient, record, payload_size);
 }
 

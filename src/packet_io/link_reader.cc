@@ -18,6 +18,11 @@ void LinkReader::remove_member(LinkMemberId member) {
   links_.erase(iterator);
 }
 
+bool LinkReader::can_read_dscp(LinkMemberId member) const {
+  const auto iterator = links_.find(make_link_id(member, local_id_));
+  return iterator != links_.end() && iterator->second.reads_dscp;
+}
+
 std::span<const ReceivedRecord> LinkReader::read_segments(
     std::span<const ReceivedDatagram> datagrams) {
   records_.clear();
@@ -67,10 +72,13 @@ bool LinkReader::read_records(Link& link, std::uint64_t counter, MutableByteSpan
   return add_piece(link, {counter, counter, /*starts_record=*/true, /*ends_segment=*/true}, stream);
 }
 
-bool LinkReader::append_record(const Link& link, MutableByteSpan bytes) {
+bool LinkReader::append_record(Link& link, MutableByteSpan bytes) {
   ReceivedRecord& record = records_.emplace_back();
   record.sender = link.sender;
-  if (parse_record(bytes, record)) return true;
+  if (parse_record(bytes, record)) {
+    link.reads_dscp = has_reads_dscp_flag(bytes);
+    return true;
+  }
   records_.pop_back();
   return false;
 }

@@ -19,6 +19,8 @@ class LinkReader {
 
   void add_member(LinkMemberId member, const Endpoint& endpoint);
   void remove_member(LinkMemberId member);
+  // False until member has sent a record that says so.
+  [[nodiscard]] bool can_read_dscp(LinkMemberId member) const;
 
   [[nodiscard]] std::span<const ReceivedRecord> read_segments(
       std::span<const ReceivedDatagram> datagrams);
@@ -27,6 +29,7 @@ class LinkReader {
   struct Link {
     LinkMemberId sender{};
     Endpoint endpoint;
+    bool reads_dscp = false;
     RecordAssembler assembler;
     ReplayWindow seen_counters;
   };
@@ -35,7 +38,7 @@ class LinkReader {
   // Each returns false if the bytes are malformed.
   bool add_piece(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes);
   bool read_records(Link& link, std::uint64_t counter, MutableByteSpan stream);
-  bool append_record(const Link& link, MutableByteSpan bytes);
+  bool append_record(Link& link, MutableByteSpan bytes);
 
   LinkMemberId local_id_;
   DropCounters& drops_;

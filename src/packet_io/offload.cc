@@ -2,28 +2,21 @@
 
 #include "packet_io/checksum.h"
 #include "packet_io/copy_bytes.h"
+#include "packet_io/tcp_header.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t ipv4_total_length_offset = 2;
 constexpr std::size_t ipv4_identification_offset = 4;
 constexpr std::size_t ipv6_payload_length_offset = 4;
 
-constexpr std::size_t min_tcp_header_size = 20;
 constexpr std::size_t tcp_sequence_number_offset = 4;
-constexpr std::size_t tcp_header_length_offset = 12;
-constexpr std::size_t tcp_flags_offset = 13;
 constexpr std::uint8_t first_segment_flags = 0x80;  // CWR.
 constexpr std::uint8_t last_segment_flags = 0x09;   // PSH and FIN.
 
 std::uint16_t get_pseudo_header_sum(ByteSpan packet, const IpPacketInfo& info) {
   return sum_pseudo_header(info.source, info.destination, info.protocol,
                            packet.size() - info.header_size);
-}
-
-std::size_t get_tcp_header_size(ByteSpan segment) {
-  return (segment[tcp_header_length_offset] >> 4U) * sizeof(std::uint32_t);
 }
 
 template <typename Field>
@@ -55,12 +48,21 @@ PendingOffload detect_offload(ByteSpan packet, const IpPacketInfo& info) {
     return PendingOffload::none;
   }
   if (is_udp || packet.size() <= segmented_packet_size) return PendingOffload::checksum;
+  return can_segment_tcp_packet(packet, info, segmented_packet_size)
+             ? PendingOffload::tcp_segmentation
+             : PendingOffload::checksum;
+}
 
-  // Headers that leave little room for data would turn one packet into thousands.
-  const std::size_t tcp_header_size = get_tcp_header_size(message);
-  const bool can_segment = tcp_header_size >= min_tcp_header_size &&
-                           info.header_size + tcp_header_size <= segmented_packet_size / 2;
-  return can_segment ? PendingOffload::tcp_segmentation : PendingOffload::checksum;
+bool can_segment_tcp_packet(ByteSpan packet, const IpPacketInfo& info,
+                            std::size_t max_packet_size) {
+  const ByteSpan segment = packet.subspan(info.header_size);
+  if (info.protocol != ip_protocol_tcp || info.is_fragment ||
+      segment.size() < min_tcp_header_size) {
+    return false;
+  }
+  const std::size_t tcp_header_size = get_tcp_header_size(segment);
+  return tcp_header_size >= min_tcp_header_size && tcp_header_size <= segment.size() &&
+         info.header_size + tcp_header_size <= max_packet_size / 2;
 }
 
 void complete_checksum(MutableByteSpan packet, const IpPacketInfo& info) {
@@ -73,11 +75,12 @@ void complete_checksum(MutableByteSpan packet, const IpPacketInfo& info) {
 }
 
 void segment_tcp_packet(ByteSpan packet, const IpPacketInfo& info,
-                        absl::FunctionRef<MutableByteSpan(std::size_t size)> reserve_packet) {
+                        absl::FunctionRef<MutableByteSpan(std::size_t size)> reserve_packet,
+                        std::size_t max_packet_size) {
   const ByteSpan headers =
       packet.first(info.header_size + get_tcp_header_size(packet.subspan(info.header_size)));
   const ByteSpan data = packet.subspan(headers.size());
-  const std::size_t max_data_size = segmented_packet_size - headers.size();
+  const std::size_t max_data_size = max_packet_size - headers.size();
   for (std::size_t offset = 0; offset < data.size(); offset += max_data_size) {
     const ByteSpan segment_data =
         data.subspan(offset, std::min(max_data_size, data.size() - offset));

@@ -24,9 +24,15 @@ enum class PendingOffload { none, checksum, tcp_segmentation };
 // Does the work of PendingOffload::checksum.
 void complete_checksum(MutableByteSpan packet, const IpPacketInfo& info);
 
+// Whether packet is unfragmented TCP whose headers take at most half of max_packet_size. Larger
+// headers could turn one packet into thousands.
+[[nodiscard]] bool can_segment_tcp_packet(ByteSpan packet, const IpPacketInfo& info,
+                                          std::size_t max_packet_size);
+
 // Does the work of PendingOffload::tcp_segmentation. Writes each packet, of at most
-// segmented_packet_size bytes, to the space that reserve_packet returns for it.
+// max_packet_size bytes, to the space that reserve_packet returns for it.
 void segment_tcp_packet(ByteSpan packet, const IpPacketInfo& info,
-                        absl::FunctionRef<MutableByteSpan(std::size_t size)> reserve_packet);
+                        absl::FunctionRef<MutableByteSpan(std::size_t size)> reserve_packet,
+                        std::size_t max_packet_size = segmented_packet_size);
 
 }  // namespace ipsecgw

@@ -74,6 +74,10 @@ void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time
     };
     if (has_type(SOL_UDP, UDP_GRO)) {
       segment_size = read_control_message<int>(control);
+    } else if (has_type(IPPROTO_IP, IP_TOS)) {
+      datagram.ds_field = read_control_message<std::uint8_t>(control);
+    } else if (has_type(IPPROTO_IPV6, IPV6_TCLASS)) {
+      datagram.ds_field = static_cast<std::uint8_t>(read_control_message<int>(control));
     } else if (has_type(IPPROTO_IP, IP_PKTINFO)) {
       datagram.destination.address =
           IpAddress::read_ipv4(CMSG_DATA(control) + offsetof(in_pktinfo, ipi_addr));

@@ -26,7 +26,7 @@ class UdpReceiver {
     iovec io_vector;
     alignas(cmsghdr)
         std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec)) +
-                                     2 * CMSG_SPACE(sizeof(int))> control;
+                                     3 * CMSG_SPACE(sizeof(int))> control;
   };
 
   // The kernel overwrites the lengths in each header that it uses.

@@ -52,6 +52,11 @@ void append_run(msghdr& header, std::span<const OutgoingDatagram> run) {
   }
   const OutgoingDatagram& first = run.front();
   if (first.source_address) append_source_address(header, *first.source_address);
+  if (first.ds_field != 0) {
+    const bool is_ipv4 = first.destination.address.is_ipv4();
+    append_control_message(header, is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_TOS : IPV6_TCLASS,
+                           int{first.ds_field});
+  }
   if (run.size() > 1) {
     append_control_message(header, SOL_UDP, UDP_SEGMENT,
                            static_cast<std::uint16_t>(first.get_size()));
@@ -70,7 +75,8 @@ std::size_t get_gso_run_length(std::span<const OutgoingDatagram> datagrams) {
     const std::size_t size = next.get_size();
     total_size += size;
     if (size == 0 || size > segment_size || total_size > max_udp_payload_size ||
-        next.destination != first.destination || next.source_address != first.source_address) {
+        next.destination != first.destination || next.source_address != first.source_address ||
+        next.ds_field != first.ds_field) {
       break;
     }
     ++run_length;

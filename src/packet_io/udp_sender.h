@@ -25,8 +25,9 @@ class UdpSender {
   struct Message {
     std::span<const OutgoingDatagram> datagrams;
     SocketAddress destination;
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) +
-                                                  CMSG_SPACE(sizeof(std::uint16_t))> control;
+    alignas(cmsghdr)
+        std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
+                                     CMSG_SPACE(sizeof(std::uint16_t))> control;
   };
 
   // Fills headers_ from the start of datagrams, and returns the number of messages. The first

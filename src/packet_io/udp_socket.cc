@@ -1,6 +1,9 @@
 #include "packet_io/udp_socket.h"
 
+#include <absl/functional/function_ref.h>
 #include <linux/filter.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
 #include <netinet/udp.h>
 
 #include "common/file_descriptor.h"
@@ -90,6 +93,11 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
   }
 
   const IpAddress& address = options.local_endpoint.address;
+  if (options.reads_ds_field) {
+    RETURN_IF_ERROR(address.is_ipv4()
+                        ? set_option(descriptor, IPPROTO_IP, IP_RECVTOS, "IP_RECVTOS")
+                        : set_option(descriptor, IPPROTO_IPV6, IPV6_RECVTCLASS, "IPV6_RECVTCLASS"));
+  }
   if (!is_unspecified(address)) return {};
   if (address.is_ipv4()) {
     return set_option(descriptor, IPPROTO_IP, IP_PKTINFO, "IP_PKTINFO");
@@ -105,6 +113,46 @@ Expected<void> discard_input(int descriptor) {
     return make_system_error("set socket option SO_ATTACH_FILTER");
   }
   return {};
+}
+
+Expected<void> filter_icmp(int descriptor) {
+  constexpr int icmp_filter_option = 1;  // <linux/icmp.h> conflicts with the C library's headers.
+  return set_option(descriptor, SOL_RAW, icmp_filter_option, "ICMP_FILTER",
+                    ~(1 << ICMP_DEST_UNREACH));
+}
+
+Expected<void> filter_icmpv6(int descriptor) {
+  icmp6_filter filter{};
+  ICMP6_FILTER_SETBLOCKALL(&filter);
+  ICMP6_FILTER_SETPASS(ICMP6_PACKET_TOO_BIG, &filter);
+  if (setsockopt(descriptor, IPPROTO_ICMPV6, ICMP6_FILTER, &filter, sizeof(filter)) != 0) {
+    return make_system_error("set socket option ICMP6_FILTER");
+  }
+  return {};
+}
+
+Expected<std::unique_ptr<UdpSocket>> open_raw_socket(
+    UdpSocketOptions options, std::uint8_t protocol, DropCounters& drops,
+    absl::FunctionRef<Expected<void>(int descriptor)> filter_input) {
+  const Endpoint local_endpoint{options.local_endpoint.address, raw_esp_port};
+  options.is_port_shared = false;
+  options.uses_gso = false;
+  const SocketAddress address = SocketAddress::from_endpoint(local_endpoint);
+  FileDescriptor descriptor(
+      socket(address.generic.sa_family, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
+  if (!descriptor.is_open()) {
+    return make_system_error(protocol == ip_protocol_esp ? "open a raw ESP socket"
+                                                         : "open a raw ICMP socket");
+  }
+  RETURN_IF_ERROR(filter_input(descriptor.get_value()));
+  RETURN_IF_ERROR(configure_socket(descriptor.get_value(), options));
+  if (bind(descriptor.get_value(), &address.generic, address.get_size()) != 0) {
+    return make_system_error(fmt::format("bind to ESP on {}", local_endpoint.address.to_string()));
+  }
+  if (local_endpoint.address.is_ipv4()) {
+    return std::make_unique<RawIpv4Socket>(std::move(descriptor), local_endpoint, options, drops);
+  }
+  return std::make_unique<KernelUdpSocket>(std::move(descriptor), local_endpoint, options, drops);
 }
 
 }  // namespace
@@ -130,22 +178,17 @@ Expected<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpSocketOptions& opt
 Expected<std::unique_ptr<UdpSocket>> UdpSocket::open_raw_esp(UdpSocketOptions options,
                                                              bool is_send_only,
                                                              DropCounters& drops) {
-  const Endpoint local_endpoint{options.local_endpoint.address, raw_esp_port};
-  options.is_port_shared = false;
-  options.uses_gso = false;
-  const SocketAddress address = SocketAddress::from_endpoint(local_endpoint);
-  FileDescriptor descriptor(
-      socket(address.generic.sa_family, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, ip_protocol_esp));
-  if (!descriptor.is_open()) return make_system_error("open a raw ESP socket");
-  if (is_send_only) RETURN_IF_ERROR(discard_input(descriptor.get_value()));
-  RETURN_IF_ERROR(configure_socket(descriptor.get_value(), options));
-  if (bind(descriptor.get_value(), &address.generic, address.get_size()) != 0) {
-    return make_system_error(fmt::format("bind to ESP on {}", local_endpoint.address.to_string()));
-  }
-  if (local_endpoint.address.is_ipv4()) {
-    return std::make_unique<RawIpv4Socket>(std::move(descriptor), local_endpoint, options, drops);
-  }
-  return std::make_unique<KernelUdpSocket>(std::move(descriptor), local_endpoint, options, drops);
+  return open_raw_socket(std::move(options), ip_protocol_esp, drops,
+                         [is_send_only](int descriptor) {
+                           return is_send_only ? discard_input(descriptor) : Expected<void>();
+                         });
+}
+
+Expected<std::unique_ptr<UdpSocket>> UdpSocket::open_too_big_receiver(UdpSocketOptions options,
+                                                                      DropCounters& drops) {
+  const bool is_ipv4 = options.local_endpoint.address.is_ipv4();
+  return open_raw_socket(std::move(options), is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6, drops,
+                         is_ipv4 ? filter_icmp : filter_icmpv6);
 }
 
 }  // namespace ipsecgw

@@ -29,6 +29,7 @@ struct UdpSocketOptions {
   // aggregate at offsets that the inner sender chooses. Such a socket must turn it off.
   bool uses_gro = true;
   bool has_receive_timestamps = false;  // Costs a clock read per packet on the whole machine.
+  bool reads_ds_field = false;
 };
 
 // Consecutive datagrams with the same addresses and size (the last may be shorter) are sent as one
@@ -47,6 +48,11 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
   [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_raw_esp(UdpSocketOptions options,
                                                                          bool is_send_only,
                                                                          DropCounters& drops);
+
+  // Opens a socket whose payloads are copies of the ICMP or ICMPv6 messages of the type that has
+  // "packet too big". It needs CAP_NET_RAW.
+  [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_too_big_receiver(
+      UdpSocketOptions options, DropCounters& drops);
 
   // Has the port that the kernel selected.
   [[nodiscard]] virtual const Endpoint& get_local_endpoint() const = 0;

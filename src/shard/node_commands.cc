@@ -13,6 +13,7 @@ void fill_spec(const TunnelRecords& records, proto::TunnelSpec& spec) {
   *spec.mutable_network() = records.network.record;
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
+  spec.set_mtu(records.tunnel.record.mtu());
 }
 
 void fill_counter_source(const TunnelContext& context, const proto::WorkerId& worker,

@@ -2,6 +2,7 @@
 
 #include "capacity/overload_feedback.h"
 #include "common/proto_conversion.h"
+#include "packet_io/ip_forwarding.h"
 #include "packet_io/offload.h"
 
 namespace ipsecgw {
@@ -88,6 +89,14 @@ void PacketRouter::handle_vxlan_datagrams(std::span<const ReceivedDatagram> data
   });
 }
 
+void PacketRouter::handle_icmp_messages(std::span<const ReceivedDatagram> messages,
+                                        TimePoint current_time) {
+  for (const ReceivedDatagram& message : messages) {
+    const auto report = parse_too_big_message(message.payload, message.source.address.get_family());
+    if (report) path_mtus_.add_report(*report, current_time);
+  }
+}
+
 void PacketRouter::handle_link_segments(std::span<const ReceivedDatagram> datagrams) {
   const std::span<const ReceivedRecord> records = port_.read_segments(datagrams);
   congestion_.record_batch(datagrams);
@@ -116,6 +125,7 @@ void PacketRouter::send_ike_datagram(const proto::IkeDatagram& message) {
 }
 
 void PacketRouter::finish_iteration(TimePoint current_time) {
+  path_mtus_.expire_reports(current_time);
   // In arrival time, a backlog is thinned evenly instead of passing as one burst and then one gap.
   policers_.advance_time(current_time - congestion_.get_queue_delay());
   congestion_.finish_iteration(
@@ -133,9 +143,11 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
       read_big_endian<Spi>(payload.data()) == 0) {
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/true, current_time);
   }
-  return steer_esp_packet({{.type = LinkRecordType::esp_packet, .endpoint = datagram.source},
-                           /*sender=*/{},
-                           payload});
+  const auto ecn = static_cast<std::uint8_t>(datagram.ds_field & ecn_mask);
+  return steer_esp_packet(
+      {{.type = LinkRecordType::esp_packet, .endpoint = datagram.source, .ds_field = ecn},
+       /*sender=*/{},
+       payload});
 }
 
 PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram& datagram) {
@@ -161,6 +173,7 @@ PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram
   if (!tunnel_index || is_group_address(headers.destination_mac)) {
     return make_unexpected(DropReason::no_route);
   }
+  RETURN_IF_ERROR(decapsulate_ecn(packet, datagram.ds_field));
   return steer_tenant_packet(
       {.type = LinkRecordType::tenant_packet, .tunnel_index = *tunnel_index, .vni = headers.vni},
       packet.first(info.total_size), info);
@@ -186,7 +199,8 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
     case LinkRecordType::probe_request:
       RETURN_IF_ERROR(policers_.apply_feedback(record));
       if (edge_ && !is_standby_) {
-        port_.write_record(record.sender, {.type = LinkRecordType::probe_response});
+        port_.write_record(record.sender, {.type = LinkRecordType::probe_response},
+                           path_mtus_.take_unsent_reports(record.sender));
       }
       return {};
     case LinkRecordType::probe_response:
@@ -200,7 +214,8 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
 }
 
 PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& record) {
-  const OutgoingDatagram datagram{.destination = record.endpoint, .payload = record.payload};
+  const OutgoingDatagram datagram{
+      .destination = record.endpoint, .payload = record.payload, .ds_field = record.ds_field};
   if (!edge_) return make_unexpected(DropReason::edge_closed);
   if (record.type == LinkRecordType::vtep_datagram) {
     vtep_datagrams_.push_back(datagram);
@@ -219,10 +234,11 @@ PacketRouter::Verdict PacketRouter::steer_esp_packet(const ReceivedRecord& recor
   return steer_record(get_tunnel_index(read_big_endian<Spi>(record.payload.data())), record);
 }
 
-PacketRouter::Verdict PacketRouter::steer_tenant_packet(const LinkRecord& record,
-                                                        MutableByteSpan packet,
+PacketRouter::Verdict PacketRouter::steer_tenant_packet(LinkRecord record, MutableByteSpan packet,
                                                         const IpPacketInfo& info) {
   const PendingOffload offload = detect_offload(packet, info);
+  // A small aggregate looks like a single packet.
+  record.is_from_aggregate = offload != PendingOffload::none && info.protocol == ip_protocol_tcp;
   if (offload != PendingOffload::tcp_segmentation) {
     if (offload == PendingOffload::checksum) complete_checksum(packet, info);
     return steer_record(record.tunnel_index, {record, /*sender=*/{}, packet});

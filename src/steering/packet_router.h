@@ -6,6 +6,7 @@
 #include "steering/congestion_notifier.h"
 #include "steering/ike_queue.h"
 #include "steering/node_links.h"
+#include "steering/path_mtu_log.h"
 #include "steering/soft_policers.h"
 
 namespace ipsecgw {
@@ -45,6 +46,8 @@ class PacketRouter {
   // Takes raw ESP too.
   void handle_nat_t_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_vxlan_datagrams(std::span<const ReceivedDatagram> datagrams);
+  // Each payload starts at the ICMP or ICMPv6 header.
+  void handle_icmp_messages(std::span<const ReceivedDatagram> messages, TimePoint current_time);
   void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
 
   void send_ike_datagram(const proto::IkeDatagram& message);
@@ -60,8 +63,7 @@ class PacketRouter {
 
   Verdict queue_edge_datagram(const ReceivedRecord& record);
   Verdict steer_esp_packet(const ReceivedRecord& record);
-  Verdict steer_tenant_packet(const LinkRecord& record, MutableByteSpan packet,
-                              const IpPacketInfo& info);
+  Verdict steer_tenant_packet(LinkRecord record, MutableByteSpan packet, const IpPacketInfo& info);
   Verdict steer_record(TunnelIndex tunnel_index, const ReceivedRecord& record);
   // Returns the live worker of the tunnel, unless it has asked to be spared this packet.
   [[nodiscard]] Expected<LinkMemberId, DropReason> admit_packet(TunnelIndex tunnel_index,
@@ -78,6 +80,7 @@ class PacketRouter {
   PacketCounters& counters_;
   SoftPolicers policers_;
   CongestionNotifier congestion_;
+  PathMtuLog path_mtus_;
   std::optional<EdgeOutputs> edge_;
   bool is_standby_ = false;
   // They alias the records of one handle_link_segments() call.

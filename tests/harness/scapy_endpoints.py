@@ -1,4 +1,8 @@
-"""A VPN device and a VTEP on UDP sockets, whose packets Scapy builds and checks."""
+"""A VPN device and a VTEP on UDP sockets, whose packets Scapy builds and checks.
+
+Each receive_packet() reverts one decrement of the hop limit, so its result equals the packet that
+the other end sent only if the gateway was exactly one hop.
+"""
 
 import os
 import socket
@@ -9,6 +13,7 @@ from scapy.layers.inet6 import IPv6
 from scapy.layers.ipsec import ESP, SecurityAssociation
 from scapy.layers.l2 import Ether
 from scapy.layers.vxlan import VXLAN
+from scapy.utils import checksum
 
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, ROUTER_MAC, Resource
 from harness.ike_initiator import IkeInitiator, InitiatorConfig
@@ -32,6 +37,20 @@ def build_udp_packet(source: str, destination: str, payload: bytes) -> bytes:
 
 def parse_ip_packet(packet: bytes) -> Any:
     return (IPv6 if packet[0] >> 4 == 6 else IP)(packet)
+
+
+def increment_hop_limit(packet: bytes) -> bytes:
+    """Return packet as it was one router earlier. Its header checksum must be correct."""
+    restored = bytearray(packet)
+    if packet[0] >> 4 == 6:
+        restored[7] += 1
+        return bytes(restored)
+    header_size = (packet[0] & 0x0F) * 4
+    assert checksum(packet[:header_size]) == 0, f"wrong IPv4 header checksum in {packet.hex()}"
+    restored[8] += 1
+    restored[10:12] = bytes(2)
+    restored[10:12] = checksum(bytes(restored[:header_size])).to_bytes(2, "big")
+    return bytes(restored)
 
 
 class ScapyPeer:
@@ -74,7 +93,7 @@ class ScapyPeer:
         data = self._receive_datagram(self.esp_socket)
         if (self.esp_socket.family, self.esp_socket.type) == (socket.AF_INET, socket.SOCK_RAW):
             data = bytes(IP(data).payload)
-        return bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data)))
+        return increment_hop_limit(bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data))))
 
     def check_round_trip(self, vtep: "ScapyVtep", payload_size: int, office_host: str = OFFICE_HOST,
                          cloud_host: str = CLOUD_HOST) -> None:
@@ -118,4 +137,4 @@ class ScapyVtep:
         frame = datagram[Ether]
         expected_fields = (self._network["vni"], self._network["gateway_mac"], ROUTER_MAC)
         assert (datagram.vni, frame.src, frame.dst) == expected_fields, repr(datagram)
-        return bytes(frame.payload)
+        return increment_hop_limit(bytes(frame.payload))
