@@ -4,6 +4,7 @@
 
 #include "api/api_service.h"
 #include "api/https_server.h"
+#include "api/rate_limiter.h"
 #include "common/file.h"
 #include "common/text.h"
 #include "crypto/hash.h"
@@ -24,29 +25,31 @@ Expected<SecretBytes> read_token_file(const std::filesystem::path& path) {
   return token;
 }
 
-// Tokens are compared by digest, so that the time does not reveal the length either.
-Bytes compute_token_digest(ByteSpan token) {
-  return crypto::compute_digest(crypto::HashAlgorithm::sha256, {token});
-}
-
-Expected<void> check_bearer_token(std::string_view authorization, ByteSpan expected_digest) {
+Expected<std::string> read_token_digest(std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
   if (!equals_ignoring_case(authorization.substr(0, scheme.size()), scheme)) {
     return make_error(ErrorCode::unauthenticated,
                       "the request lacks the header 'Authorization: Bearer TOKEN'");
   }
-  const ByteSpan token = as_byte_span(trim_whitespace(authorization.substr(scheme.size())));
-  if (!crypto::are_equal_in_constant_time(compute_token_digest(token), expected_digest)) {
-    return make_error(ErrorCode::unauthenticated, "the token is not valid");
-  }
-  return {};
+  return compute_token_digest(trim_whitespace(authorization.substr(scheme.size())));
+}
+
+HttpResponse make_rate_limit_response(std::uint32_t request_rate, Duration delay) {
+  const auto seconds = static_cast<unsigned>(std::chrono::ceil<std::chrono::seconds>(delay) / 1s);
+  HttpResponse response = make_error_response(
+      {ErrorCode::rate_limited, "",
+       fmt::format("the limit of {} requests per second is exceeded; retry after {} s",
+                   request_rate, seconds)});
+  response.retry_after_seconds = seconds;
+  return response;
 }
 
 class HttpsApiServer final : public ApiServer {
  public:
-  HttpsApiServer(ByteSpan token, ControllerContext& context, AdminClient& admin_client)
-      : token_digest_(compute_token_digest(token)),
-        loop_(context.loop),
+  HttpsApiServer(const ApiConfig& config, ControllerContext& context, AdminClient& admin_client)
+      : configured_token_digest_(compute_token_digest(as_string_view(config.token))),
+        tenant_limiter_(config.tenant_request_rate),
+        operator_limiter_(config.operator_request_rate),
         service_(context, admin_client) {}
 
   Expected<void> start_listening(const ApiConfig& config) {
@@ -59,25 +62,45 @@ class HttpsApiServer final : public ApiServer {
   [[nodiscard]] Endpoint get_endpoint() const override { return https_server_->get_endpoint(); }
 
  private:
-  // Runs on the server's thread, so a request without the token never reaches the event loop.
+  // Runs on the server's thread, so a request above its rate limit never reaches the event loop.
   void handle_request(HttpsServer& server, HttpsServer::ConnectionId connection_id,
                       HttpRequest request) {
     const auto send_response = [&server, connection_id](HttpResponse response) {
       server.send_response(connection_id, std::move(response));
     };
-    if (const auto result = check_bearer_token(request.authorization, token_digest_); !result) {
-      return send_response(make_error_response(result.error()));
+    const Expected<std::string> digest = read_token_digest(request.authorization);
+    if (!digest) return send_response(make_error_response(digest.error()));
+    if (crypto::are_equal_in_constant_time(as_byte_span(*digest),
+                                           as_byte_span(configured_token_digest_))) {
+      return service_.handle_request(std::move(request), send_response);
     }
-    loop_.post_task(
-        scope_.bind_callback([this, request = std::move(request), send_response]() mutable {
-          service_.handle_request(std::move(request), send_response);
-        }));
+    handle_limited_request(std::move(request), send_response, *digest);
   }
 
-  Bytes token_digest_;
-  EventLoop& loop_;
+  // A token that the mirror lacks may be new, so the service decides once the mirror is current.
+  // All such tokens share the limit of one tenant.
+  void handle_limited_request(HttpRequest request, const Responder& send_response,
+                              const std::string& token_digest) {
+    const std::optional<Principal> principal = service_.get_tokens().find_principal(token_digest);
+    const bool is_operator = principal && principal->is_operator();
+    RequestRateLimiter& limiter = is_operator ? operator_limiter_ : tenant_limiter_;
+    std::string client;
+    if (principal) client = is_operator ? principal->token_name : principal->tenant;
+    if (const Duration delay = limiter.admit_request(client, request.body.size(), Clock::now());
+        delay > 0s) {
+      return send_response(make_rate_limit_response(limiter.get_request_rate(), delay));
+    }
+    const auto charge_and_send = [&limiter, client, send_response](HttpResponse response) {
+      limiter.charge_response(client, response.body.size());
+      send_response(std::move(response));
+    };
+    service_.handle_request(std::move(request), charge_and_send, token_digest);
+  }
+
+  std::string configured_token_digest_;
+  RequestRateLimiter tenant_limiter_;
+  RequestRateLimiter operator_limiter_;
   ApiService service_;
-  CallbackScope scope_;
   std::unique_ptr<HttpsServer> https_server_;  // Last, so that its thread stops first.
 };
 
@@ -93,6 +116,11 @@ Expected<ApiConfig> read_api_config(FieldReader& reader) {
       .token = reader.read_required("token_file", reader.bind_path(read_token_file)),
       .certificate = reader.read_required("certificate_file", reader.bind_path(read_text_file)),
       .private_key = reader.read_required("key_file", reader.bind_path(read_key_file))};
+  const auto read_rate = [&](const char* name, std::uint32_t& rate) {
+    rate = reader.read_optional(name, IntegerParser<std::uint32_t>{1, 1'000'000}).value_or(rate);
+  };
+  read_rate("tenant_request_rate", config.tenant_request_rate);
+  read_rate("operator_request_rate", config.operator_request_rate);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }
@@ -100,7 +128,7 @@ Expected<ApiConfig> read_api_config(FieldReader& reader) {
 Expected<std::unique_ptr<ApiServer>> ApiServer::start(const ApiConfig& config,
                                                       ControllerContext& context,
                                                       AdminClient& admin_client) {
-  auto server = std::make_unique<HttpsApiServer>(config.token, context, admin_client);
+  auto server = std::make_unique<HttpsApiServer>(config, context, admin_client);
   if (auto result = server->start_listening(config); !result) {
     result.error().field.insert(0, "api.");
     return make_unexpected(std::move(result.error()));

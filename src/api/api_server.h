@@ -19,10 +19,13 @@ struct ApiConfig {
   // PEM text. A subject alternative name must match the host by which clients reach the server.
   std::string certificate;
   SecretBytes private_key;
+  // Requests per second of each tenant, and of each stored operator token. See RequestRateLimiter.
+  std::uint32_t tenant_request_rate = 50;
+  std::uint32_t operator_request_rate = 5000;
 };
 
-// Reads endpoint, token_file, certificate_file and key_file, and the files that they name. reader
-// is that of the `api` object itself.
+// Reads endpoint, token_file, certificate_file and key_file, the files that they name, and the
+// request rates. reader is that of the `api` object itself.
 [[nodiscard]] Expected<ApiConfig> read_api_config(FieldReader& reader);
 
 // Serves requests until it is destroyed. TLS and HTTP run on a thread of its own, and handlers on

@@ -56,8 +56,6 @@ class ApiServerTest : public testing::Test {
         return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 1ms};
       });
     });
-    // The API trusts the store's last answer for 50 ms.
-    std::this_thread::sleep_for(100ms);
   }
 
   void store_tenants(int tenant_count) {

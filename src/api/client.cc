@@ -9,6 +9,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <thread>
 
 #include "api/https_client.h"
 #include "common/identifiers.h"
@@ -21,6 +22,7 @@ using Json = nlohmann::json;
 using IdempotencyKey = Id128<struct IdempotencyKeyTag>;
 
 constexpr int max_round_count = 3;
+constexpr Duration rate_limit_timeout = 1min;
 
 // What the controllers that gave no final answer returned instead.
 struct FailedRound {
@@ -52,6 +54,10 @@ class FailoverClient final : public ApiClient {
   Expected<Json> get_resource(std::string_view path) override { return call_api("GET", path, ""); }
 
   Expected<Json> list_resources(std::string_view path) override {
+    return list_first_resources(path, std::numeric_limits<std::size_t>::max());
+  }
+
+  Expected<Json> list_first_resources(std::string_view path, std::size_t max_count) override {
     const char separator = path.find('?') == std::string_view::npos ? '?' : '&';
     Json items = Json::array();
     for (std::string page_path(path);;) {
@@ -59,7 +65,10 @@ class FailoverClient final : public ApiClient {
       if (!page["items"].is_array()) {
         return make_error(ErrorCode::invalid_argument, "{} is not a list", quote_text(path));
       }
-      for (Json& item : page["items"]) items.push_back(std::move(item));
+      for (Json& item : page["items"]) {
+        items.push_back(std::move(item));
+        if (items.size() == max_count) return items;
+      }
       const Json& token = page["next_page_token"];
       if (!token.is_string()) return items;
       page_path = fmt::format("{}{}page_token={}", path, separator,
@@ -97,15 +106,25 @@ class FailoverClient final : public ApiClient {
     if (request.method != "GET") {
       request.idempotency_key = IdempotencyKey::generate(random_).to_string();
     }
+    const TimePoint deadline = Clock::now() + rate_limit_timeout;
+    while (true) {
+      ASSIGN_OR_RETURN(const HttpResponse response, send_request(request));
+      const Duration delay = response.retry_after_seconds * 1s;
+      if (delay == 0s || Clock::now() + delay > deadline) return parse_body(response);
+      std::this_thread::sleep_for(delay);
+    }
+  }
+
+  Expected<HttpResponse> send_request(const HttpRequest& request) {
     Duration timeout = attempt_timeout_;
     for (int round_count = 1;; ++round_count, timeout *= 2) {
-      const auto response = try_each_controller(
-          request, timeout, round_count == 1 ? first_connect_timeout_ : timeout);
-      if (response) return parse_body(*response);
+      auto response = try_each_controller(request, timeout,
+                                          round_count == 1 ? first_connect_timeout_ : timeout);
+      if (response) return std::move(*response);
       const FailedRound& round = response.error();
       // A controller with current data may only have missed first_connect_timeout_.
       if (round.stale_response && (round_count > 1 || !round.has_timeout)) {
-        return parse_body(*round.stale_response);
+        return *round.stale_response;
       }
       if (!round.has_timeout || round_count == max_round_count) {
         return make_error(ErrorCode::unavailable, "no controller completed the request: {}",

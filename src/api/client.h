@@ -26,7 +26,8 @@ struct ApiClientConfig {
 
 // Keeps one connection open, to the controller that answered last. If that one fails, times out,
 // returns 503 or has only stale data, the request goes to the next, for up to three rounds. Every
-// attempt of a change has the same idempotency key, so the change is applied at most once.
+// attempt of a change has the same idempotency key, so the change is applied at most once. After
+// 429 it waits for as long as the server asks, up to a minute in total.
 //
 // An error has the code, field and detail of the server's problem document, or
 // ErrorCode::unavailable if no controller answered, which is immediate if all refuse connections.
@@ -41,6 +42,8 @@ class ApiClient {
   [[nodiscard]] virtual Expected<nlohmann::json> get_resource(std::string_view path) = 0;
   // Returns one array with the items of every page.
   [[nodiscard]] virtual Expected<nlohmann::json> list_resources(std::string_view path) = 0;
+  [[nodiscard]] virtual Expected<nlohmann::json> list_first_resources(std::string_view path,
+                                                                      std::size_t max_count) = 0;
   [[nodiscard]] virtual Expected<nlohmann::json> post_resource(std::string_view path,
                                                                const nlohmann::json& body) = 0;
   [[nodiscard]] virtual Expected<nlohmann::json> patch_resource(std::string_view path,

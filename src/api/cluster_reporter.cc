@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "api/resource_json.h"
+#include "api/tunnel_status_fields.h"
 #include "common/proto_conversion.h"
 #include "common/text.h"
 #include "scheduler/membership.h"

@@ -23,6 +23,9 @@ class ClusterReporter {
 
   // Returns text in the letter case of the node that has this name, if there is one.
   [[nodiscard]] Expected<std::string> parse_node_name(std::string_view text) const;
+  [[nodiscard]] auto make_node_name_parser() const {
+    return [this](std::string_view text) { return parse_node_name(text); };
+  }
 
  private:
   struct Usage {

@@ -24,6 +24,9 @@ constexpr auto error_mappings = std::to_array<ErrorMapping>({
     {ErrorCode::resource_exhausted, "resource_exhausted", HttpStatus::conflict},
     {ErrorCode::unauthenticated, "unauthenticated", HttpStatus::unauthorized},
     {ErrorCode::unavailable, "unavailable", HttpStatus::service_unavailable},
+    {ErrorCode::permission_denied, "permission_denied", HttpStatus::forbidden},
+    {ErrorCode::aborted, "aborted", HttpStatus::conflict},
+    {ErrorCode::rate_limited, "rate_limited", HttpStatus::too_many_requests},
     {ErrorCode::internal, "internal", HttpStatus::internal_server_error},
 });
 
@@ -36,8 +39,16 @@ const ErrorMapping& find_mapping(Value ErrorMapping::*member, Value value) {
 
 }  // namespace
 
+std::string serialize_json(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 HttpResponse make_json_response(HttpStatus status, const nlohmann::json& body) {
-  return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'};
+  return {status, serialize_json(body) + '\n'};
+}
+
+std::string_view get_error_code_name(ErrorCode code) {
+  return find_mapping(&ErrorMapping::code, code).name;
 }
 
 HttpResponse make_error_response(const Error& error) {
@@ -50,7 +61,7 @@ HttpResponse make_error_response(HttpStatus status, const Error& error) {
   nlohmann::json problem{
       {"status", status_code},
       {"title", std::string(http::obsolete_reason(http::int_to_status(status_code)))},
-      {"code", find_mapping(&ErrorMapping::code, error.code).name},
+      {"code", get_error_code_name(error.code)},
       {"detail", error.message}};
   if (!error.field.empty()) problem["field"] = error.field;
   return make_json_response(status, problem);

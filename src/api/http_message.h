@@ -1,6 +1,7 @@
 // The parts of HTTP messages that the API uses, and its error documents.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
@@ -12,16 +13,23 @@ enum class HttpStatus : unsigned {
   ok = 200,
   created = 201,
   no_content = 204,
+  not_modified = 304,
   bad_request = 400,
   unauthorized = 401,
+  forbidden = 403,
   not_found = 404,
   method_not_allowed = 405,
   conflict = 409,
+  precondition_failed = 412,
   content_too_large = 413,
+  too_many_requests = 429,
   header_fields_too_large = 431,
   internal_server_error = 500,
   service_unavailable = 503,
 };
+
+// Fits a network with 10,000 IPv6 routes.
+inline constexpr std::size_t max_request_body_size = std::size_t{2} << 20U;
 
 inline constexpr const char* idempotency_key_header = "Idempotency-Key";
 inline constexpr const char* stale_header = "Ipsecgw-Stale";
@@ -33,6 +41,8 @@ struct HttpRequest {
   std::string authorization;
   std::string idempotency_key;
   std::string body;
+  std::string if_match;
+  std::string if_none_match;
 };
 
 struct HttpResponse {
@@ -40,11 +50,20 @@ struct HttpResponse {
   std::string body;             // JSON. A problem document if the status is an error.
   std::string allowed_methods;  // Only with method_not_allowed.
   bool is_stale = false;  // The server could not confirm that its copy of the store is current.
+  std::string entity_tag;
+  unsigned retry_after_seconds = 0;  // Only with too_many_requests.
 
   [[nodiscard]] bool is_error() const { return status >= HttpStatus::bad_request; }
 };
 
+using Responder = std::function<void(HttpResponse)>;
+
+// Replaces bytes that are not UTF-8.
+[[nodiscard]] std::string serialize_json(const nlohmann::json& value);
 [[nodiscard]] HttpResponse make_json_response(HttpStatus status, const nlohmann::json& body);
+
+// Returns the value of the field "code" in a problem document.
+[[nodiscard]] std::string_view get_error_code_name(ErrorCode code);
 
 // Each returns an RFC 9457 problem document. The first derives the status from error.code.
 [[nodiscard]] HttpResponse make_error_response(const Error& error);

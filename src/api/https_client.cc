@@ -1,5 +1,7 @@
 #include "api/https_client.h"
 
+#include <absl/strings/numbers.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/host_name_verification.hpp>
 #include <boost/beast/core.hpp>
@@ -118,10 +120,14 @@ class BeastClient final : public HttpsClient {
         run_operation([&](auto handler) { http::async_read(*stream_, buffer, parser, handler); }));
     http::response<http::string_body>& response = parser.get();
     if (response.keep_alive()) connected_origin_ = origin;
+    unsigned retry_after_seconds = 0;
+    std::ignore =
+        absl::SimpleAtoi(std::string(response[http::field::retry_after]), &retry_after_seconds);
     return HttpResponse{.status = static_cast<HttpStatus>(response.result_int()),
                         .body = std::move(response.body()),
                         .allowed_methods = response[http::field::allow],
-                        .is_stale = response.count(stale_header) > 0};
+                        .is_stale = response.count(stale_header) > 0,
+                        .retry_after_seconds = retry_after_seconds};
   }
 
   asio::io_context io_context_{1};

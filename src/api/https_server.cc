@@ -21,7 +21,6 @@ namespace http = beast::http;
 using Tcp = asio::ip::tcp;
 
 constexpr std::uint32_t max_header_size = 16 * 1024;
-constexpr std::size_t max_body_size = 1024 * 1024;
 constexpr std::size_t max_connection_count = 1024;
 constexpr std::size_t read_size = 4096;
 constexpr Duration transfer_timeout = 10s;
@@ -35,8 +34,9 @@ std::optional<HttpResponse> make_parse_error_response(const beast::error_code& e
     return make_error_response(status, {ErrorCode::invalid_argument, "", std::move(message)});
   };
   if (error == http::error::body_limit) {
-    return make_response(HttpStatus::content_too_large,
-                         fmt::format("the body exceeds the limit of {} bytes", max_body_size));
+    return make_response(
+        HttpStatus::content_too_large,
+        fmt::format("the body exceeds the limit of {} bytes", max_request_body_size));
   }
   if (error == http::error::header_limit) {
     return make_response(HttpStatus::header_fields_too_large,
@@ -76,6 +76,10 @@ class Connection {
       response_.set(http::field::allow, response.allowed_methods);
     }
     if (response.is_stale) response_.set(stale_header, "true");
+    if (!response.entity_tag.empty()) response_.set(http::field::etag, response.entity_tag);
+    if (response.retry_after_seconds > 0) {
+      response_.set(http::field::retry_after, std::to_string(response.retry_after_seconds));
+    }
     response_.body() = std::move(response.body);
     response_.prepare_payload();
     if (parser_->get().method() == http::verb::head) response_.body().clear();
@@ -99,7 +103,7 @@ class Connection {
   void read_request() {
     parser_.emplace();
     parser_->header_limit(max_header_size);
-    parser_->body_limit(max_body_size);
+    parser_->body_limit(max_request_body_size);
     set_timeout(transfer_timeout);
     http::async_read(stream_, buffer_, *parser_,
                      [this](const beast::error_code& error, std::size_t /*byte_count*/) {
@@ -121,7 +125,9 @@ class Connection {
                  .target = request.target(),
                  .authorization = request[http::field::authorization],
                  .idempotency_key = request[idempotency_key_header],
-                 .body = std::move(request.body())});
+                 .body = std::move(request.body()),
+                 .if_match = request[http::field::if_match],
+                 .if_none_match = request[http::field::if_none_match]});
   }
 
   void finish_exchange() {

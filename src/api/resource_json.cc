@@ -1,115 +1,64 @@
 #include "api/resource_json.h"
 
-#include <nlohmann/json.hpp>
-
-#include "api/algorithm_fields.h"
-#include "common/proto_conversion.h"
-#include "store/target_worker.h"
-
 namespace ipsecgw {
 namespace {
 
 using Json = nlohmann::json;
 
-Json find_node_name(const ClusterState& state, const std::optional<WorkerId>& worker) {
-  const proto::NodeRecord* record = worker ? state.nodes.find_record(worker->owner) : nullptr;
-  return record == nullptr ? Json() : Json(record->node().name());
-}
-
-const char* get_tunnel_state(const ClusterState& state, const std::optional<WorkerId>& worker,
-                             std::uint32_t child_sa_count) {
-  if (!worker) return "pending";
-  if (!state.is_owner_active(worker->owner)) return "recovering";
-  return child_sa_count > 0 ? "up" : "down";
-}
-
-void add_tunnel_status(const ClusterState& state, TunnelIndex index, Json& json) {
-  const proto::AssignmentRecord& assignment = *state.assignments.find_record(index);
-  const proto::PlacementRecord* placement = state.placements.find_record(index);
-  const proto::SessionRecord* session = state.sessions.find_record(index);
-  const std::optional<WorkerId> worker = find_activated_worker(placement);
-  const std::optional<WorkerId> target = select_target_worker(state, assignment, placement);
-  const std::uint32_t child_sa_count = session == nullptr ? 0 : session->child_sa_count();
-  json["state"] = get_tunnel_state(state, worker, child_sa_count);
-  json["node"] = find_node_name(state, worker);
-  json["worker"] = worker ? Json(worker->index) : Json();
-  json["target_node"] = target == worker ? Json() : find_node_name(state, target);
-  json["fallback_node"] = find_node_name(state, to_worker_id(assignment.fallback()));
-  json["child_sa_count"] = child_sa_count;
-  json["peer_endpoint"] = session != nullptr && session->has_peer()
-                              ? Json(to_endpoint(session->peer()).to_string())
-                              : Json();
-}
-
-Json get_address(const proto::Endpoint& endpoint) {
-  return to_ip_address(endpoint.address()).to_string();
+FieldSelection select_fields(const ResourceType& type, const Principal& principal,
+                             FieldFlag excluded_flags) {
+  if (!principal.is_operator()) excluded_flags = excluded_flags | FieldFlag::operator_read;
+  FieldSelection selection;
+  for (const ResourceField& field : type.fields) {
+    if (field.get_value && !field.spec.has_flag(excluded_flags)) selection.push_back(&field);
+  }
+  return selection;
 }
 
 }  // namespace
 
-Json describe_tenant(const proto::TenantRecord& tenant) {
-  const auto describe_quota = [](bool is_limited, std::uint64_t limit) {
-    return is_limited ? Json(limit) : Json();
-  };
-  return {{"name", tenant.name()},
-          {"max_tunnels", describe_quota(tenant.has_max_tunnels(), tenant.max_tunnels())},
-          {"max_committed_rate",
-           describe_quota(tenant.has_max_committed_rate(), tenant.max_committed_rate())},
-          {"max_committed_packet_rate", describe_quota(tenant.has_max_committed_packet_rate(),
-                                                       tenant.max_committed_packet_rate())}};
+FieldSelection select_visible_fields(const ResourceType& type, const Principal& principal) {
+  return select_fields(type, principal, FieldFlag::secret);
 }
 
-Json describe_network(const ClusterState& state, Vni vni) {
-  const proto::NetworkRecord& network = *state.networks.find_record(vni);
-  const auto* group = state.frontend_groups.find_record(network.frontend_group());
-  Json json;
-  json["tenant"] = network.tenant();
-  json["name"] = network.name();
-  json["vni"] = vni;
-  for (const proto::VxlanRoute& route : network.routes()) {
-    json["routes"].push_back({{"prefix", to_ip_prefix(route.prefix()).to_string()},
-                              {"vtep", to_endpoint(route.vtep()).to_string()},
-                              {"router_mac", to_mac_address(route.router_mac()).to_string()}});
+FieldSelection select_exported_fields(const ResourceType& type, const Principal& principal,
+                                      bool has_secrets) {
+  FieldSelection selection =
+      select_fields(type, principal, has_secrets ? FieldFlag::hashed : FieldFlag::secret);
+  std::erase_if(selection, [](const ResourceField* field) { return !field->is_setting(); });
+  return selection;
+}
+
+ResourceFormatter::ResourceFormatter(const ResourceType& type, const FieldSelection& fields,
+                                     const ControllerContext& context)
+    : type_(type), fields_(fields), context_(context) {}
+
+void ResourceFormatter::omit_defaults() { omits_defaults_ = true; }
+
+Json& ResourceFormatter::describe_resource(const QualifiedName& name, const RecordMessage& record) {
+  if (type_.scope == ResourceScope::within_tenant) result_["tenant"] = name.tenant;
+  result_["name"] = type_.scope == ResourceScope::tenant_itself ? name.tenant : name.name;
+  for (const ResourceField* field : fields_) {
+    Json value = field->get_value(record, context_);
+    if (omits_defaults_ && is_default(*field, record, value)) {
+      result_.erase(field->spec.name);
+    } else {
+      result_[field->spec.name] = std::move(value);
+    }
   }
-  json["frontend_group"] = network.frontend_group();
-  json["gateway_mac"] = to_mac_address(network.gateway_mac()).to_string();
-  json["vxlan_address"] = group == nullptr ? Json() : get_address(group->vxlan_endpoint());
-  json["vxlan_port"] = group == nullptr ? Json() : Json(group->vxlan_endpoint().port());
-  return json;
+  return result_;
 }
 
-Json describe_tunnel(const ClusterState& state, TunnelIndex index) {
-  const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
-  const proto::NetworkRecord& network = *state.networks.find_record(tunnel.vni());
-  const auto* group = state.frontend_groups.find_record(network.frontend_group());
-  Json json = describe_algorithms(tunnel);
-  json["tenant"] = tunnel.tenant();
-  json["name"] = tunnel.name();
-  json["network"] = network.name();
-  json["vni"] = tunnel.vni();
-  json["peer_id"] = tunnel.peer_id();
-  json["gateway_id"] = tunnel.gateway_id();
-  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    json["remote_prefixes"].push_back(to_ip_prefix(prefix).to_string());
+// A field without a stated default has that of an empty record.
+bool ResourceFormatter::is_default(const ResourceField& field, const RecordMessage& record,
+                                   const Json& value) {
+  if (value.is_null()) return true;
+  if (field.spec.has_flag(FieldFlag::required | FieldFlag::secret)) return false;
+  const auto [entry, is_new] = defaults_.try_emplace(&field, field.spec.default_value);
+  if (is_new && !field.set_default) {
+    entry->second = field.get_value(*std::unique_ptr<RecordMessage>(record.New()), context_);
   }
-  json["committed_rate"] = tunnel.committed_rate().bits_per_second();
-  json["committed_packet_rate"] = tunnel.committed_rate().packets_per_second();
-  json["peak_rate"] =
-      tunnel.peak_bits_per_second() == 0 ? Json() : Json(tunnel.peak_bits_per_second());
-  json["child_lifetime"] = tunnel.child_lifetime_seconds();
-  json["ike_lifetime"] = tunnel.ike_lifetime_seconds();
-  json["gateway_address"] = group == nullptr ? Json() : get_address(group->ike_endpoint());
-  json["ike_port"] = group == nullptr ? Json() : Json(group->ike_endpoint().port());
-  json["nat_t_port"] = group == nullptr ? Json() : Json(group->nat_t_endpoint().port());
-  add_tunnel_status(state, index, json);
-  return json;
-}
-
-std::optional<WorkerId> find_activated_worker(const proto::PlacementRecord* placement) {
-  if (placement == nullptr) return std::nullopt;
-  if (placement->is_active()) return to_worker_id(placement->worker());
-  if (placement->predecessors().empty()) return std::nullopt;
-  return to_worker_id(placement->predecessors(0).worker());
+  return value == entry->second;
 }
 
 }  // namespace ipsecgw

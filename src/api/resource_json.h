@@ -1,21 +1,42 @@
-// The JSON forms of tenants, networks and tunnels. None contains a secret.
+// The JSON forms of a resource.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-#include <optional>
-
-#include "store/cluster_state.h"
+#include "api/resource_type.h"
 
 namespace ipsecgw {
 
-[[nodiscard]] nlohmann::json describe_tenant(const proto::TenantRecord& tenant);
-[[nodiscard]] nlohmann::json describe_network(const ClusterState& state, Vni vni);
-// The tunnel must exist and must not be marked deleted.
-[[nodiscard]] nlohmann::json describe_tunnel(const ClusterState& state, TunnelIndex index);
+using FieldSelection = std::vector<const ResourceField*>;
 
-// Returns the worker of the last recorded activation, which the API reports as the tunnel's node.
-// placement may be null.
-[[nodiscard]] std::optional<WorkerId> find_activated_worker(
-    const proto::PlacementRecord* placement);
+// Returns the fields of an ordinary response to principal. None is a secret.
+[[nodiscard]] FieldSelection select_visible_fields(const ResourceType& type,
+                                                   const Principal& principal);
+// Returns the settings from which apply would create the resource again.
+[[nodiscard]] FieldSelection select_exported_fields(const ResourceType& type,
+                                                    const Principal& principal, bool has_secrets);
+
+// Describes resources of one type by their names and the selected fields.
+class ResourceFormatter {
+ public:
+  ResourceFormatter(const ResourceType& type, const FieldSelection& fields,
+                    const ControllerContext& context);
+
+  // Omits each optional setting that has its default from later results.
+  void omit_defaults();
+
+  // The result is valid until the next call.
+  [[nodiscard]] nlohmann::json& describe_resource(const QualifiedName& name,
+                                                  const RecordMessage& record);
+
+ private:
+  [[nodiscard]] bool is_default(const ResourceField& field, const RecordMessage& record,
+                                const nlohmann::json& value);
+
+  const ResourceType& type_;
+  FieldSelection fields_;
+  const ControllerContext& context_;
+  bool omits_defaults_ = false;
+  std::map<const ResourceField*, nlohmann::json> defaults_;
+  nlohmann::json result_;  // Reused, so that a list allocates its keys once.
+};
 
 }  // namespace ipsecgw

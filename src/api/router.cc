@@ -7,8 +7,7 @@
 #include <boost/url/parse.hpp>
 #include <nlohmann/json.hpp>
 
-#include "api/request_parser.h"
-#include "common/text.h"
+#include "api/authorization.h"
 
 namespace ipsecgw {
 namespace {
@@ -24,15 +23,23 @@ bool matches_path(const Segments& pattern, const Segments& path) {
                     });
 }
 
-Expected<QualifiedName> parse_path_parameters(const Segments& pattern, const Segments& path) {
+// Without a resource type, a name is not validated: a node's is whatever its file says.
+Expected<QualifiedName> parse_path_parameters(const Segments& pattern, const Segments& path,
+                                              const ResourceType* type) {
   QualifiedName resource;
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     if (!is_parameter(pattern[index])) continue;
-    const std::string field = pattern[index].substr(1, pattern[index].size() - 2);
-    // A node's name is whatever its configuration file says.
-    const auto name = field == "node" ? path[index] : parse_resource_name(path[index]);
-    if (!name) return make_field_error(name.error().code, field, "{}", name.error().message);
-    (field == "tenant" ? resource.tenant : resource.name) = *name;
+    const bool is_tenant = pattern[index] == "{tenant}";
+    if (!is_tenant && type == nullptr) {
+      resource.name = path[index];
+      continue;
+    }
+    const auto name = is_tenant ? parse_resource_name(path[index]) : type->parse_name(path[index]);
+    if (!name) {
+      return make_field_error(name.error().code, is_tenant ? "tenant" : type->noun, "{}",
+                              name.error().message);
+    }
+    (is_tenant ? resource.tenant : resource.name) = *name;
   }
   return resource;
 }
@@ -59,27 +66,32 @@ HttpResponse make_method_error_response(const std::string& method,
   return response;
 }
 
+Expected<void> run_operation(ApiCall& call) {
+  const ApiOperation& operation = *call.operation;
+  RETURN_IF_ERROR(check_access(call.principal, operation.access, call.resource.tenant));
+  if (operation.method != "GET") RETURN_IF_ERROR(check_may_write(call.principal));
+  if (!call.request.if_match.empty() && operation.method != "GET" && !operation.is_conditional) {
+    return make_error(ErrorCode::invalid_argument, "{} does not support the header If-Match",
+                      operation.id);
+  }
+  if (!operation.has_raw_body) call.body = FieldReader(std::move(call.raw_body));
+  RETURN_IF_ERROR(operation.handler(call));
+  if (operation.access == OperationAccess::tenant_secret && operation.method == "GET") {
+    call.record_audit_entry(call.make_audit_entry(""));
+  }
+  return {};
+}
+
 }  // namespace
 
-Expected<void> ApiCall::finish_reading() {
-  RETURN_IF_ERROR(query.finish_reading());
-  return body.finish_reading();
-}
-
-void Router::add_route(std::string method, const std::string& pattern, Handler handler) {
-  routes_.push_back(
-      {std::move(method), absl::StrSplit(pattern, '/', absl::SkipEmpty()), std::move(handler)});
-}
-
-void Router::dispatch_request(const HttpRequest& request, bool is_store_available,
-                              const Responder& send_response) const {
-  if (const auto result = run_handler(request, is_store_available, send_response); !result) {
-    send_response(make_error_response(result.error()));
+Router::Router(const std::vector<ApiOperation>& operations) {
+  for (const ApiOperation& operation : operations) {
+    routes_.push_back({&operation, absl::StrSplit(operation.path, '/', absl::SkipEmpty())});
   }
 }
 
-Expected<void> Router::run_handler(const HttpRequest& request, bool is_store_available,
-                                   const Responder& send_response) const {
+Expected<void> Router::dispatch_call(ApiCall& call, Expected<nlohmann::json> body) const {
+  const HttpRequest& request = call.request;
   const auto url = boost::urls::parse_origin_form(request.target);
   if (!url) {
     return make_error(ErrorCode::invalid_argument, "{} is not a valid path",
@@ -89,21 +101,20 @@ Expected<void> Router::run_handler(const HttpRequest& request, bool is_store_ava
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : routes_) {
     if (!matches_path(route.segments, path)) continue;
-    allowed_methods.push_back(route.method);
-    if (route.method != request.method) continue;
-    ASSIGN_OR_RETURN(QualifiedName resource, parse_path_parameters(route.segments, path));
-    ASSIGN_OR_RETURN(FieldReader query, parse_query(*url));
-    ASSIGN_OR_RETURN(
-        FieldReader body,
-        FieldReader::parse_json(request.body.empty() ? "{}" : std::string_view(request.body)));
-    ApiCall call{request,          is_store_available, std::move(resource),
-                 std::move(query), std::move(body),    send_response};
-    return route.handler(call);
+    allowed_methods.push_back(route.operation->method);
+    if (route.operation->method != request.method) continue;
+    call.operation = route.operation;
+    call.resource_type = route.operation->resource_type;
+    ASSIGN_OR_RETURN(call.resource,
+                     parse_path_parameters(route.segments, path, call.resource_type));
+    ASSIGN_OR_RETURN(call.query, parse_query(*url));
+    ASSIGN_OR_RETURN(call.raw_body, std::move(body));
+    return run_operation(call);
   }
   if (allowed_methods.empty()) {
     return make_error(ErrorCode::not_found, "the API has no path {}", quote_text(url->path()));
   }
-  send_response(make_method_error_response(request.method, allowed_methods));
+  call.send_response(make_method_error_response(request.method, allowed_methods));
   return {};
 }
 

@@ -1,11 +1,9 @@
 #include "api/tunnel_events.h"
 
-#include <fmt/chrono.h>
-
 #include <nlohmann/json.hpp>
 
-#include "api/resource_json.h"
-#include "api/resource_queries.h"
+#include "api/timestamp.h"
+#include "api/tunnel_status_fields.h"
 
 namespace ipsecgw {
 namespace {
@@ -44,24 +42,19 @@ Json find_advice(const proto::TunnelEvent& event) {
   return nullptr;
 }
 
-std::string format_time(std::int64_t unix_milliseconds) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{unix_milliseconds / 1000}));
-}
-
 Json describe_event(const proto::TunnelEvent& event) {
   return {{"kind", event.kind()},
           {"message", event.message()},
           {"advice", find_advice(event)},
           {"is_authenticated", event.is_authenticated()},
           {"count", event.count()},
-          {"first_time", format_time(event.first_unix_milliseconds())},
-          {"last_time", format_time(event.last_unix_milliseconds())}};
+          {"first_time", format_timestamp(event.first_unix_milliseconds())},
+          {"last_time", format_timestamp(event.last_unix_milliseconds())}};
 }
 
 }  // namespace
 
-Expected<Json> list_tunnel_events(const ClusterState& state, const QualifiedName& name) {
-  ASSIGN_OR_RETURN(const TunnelIndex index, find_tunnel_index(state, name));
+Json list_tunnel_events(const ClusterState& state, TunnelIndex index) {
   Json events = Json::array();
   const proto::TunnelEventsRecord* record = state.tunnel_events.find_record(index);
   // A release without events deletes a tunnel but not this record, and the index is then reused.
@@ -69,7 +62,7 @@ Expected<Json> list_tunnel_events(const ClusterState& state, const QualifiedName
     for (const proto::TunnelEvent& event : record->events())
       events.push_back(describe_event(event));
   }
-  return Json{{"state", describe_tunnel(state, index).at("state")}, {"events", std::move(events)}};
+  return Json{{"state", get_tunnel_state(state, index)}, {"events", std::move(events)}};
 }
 
 }  // namespace ipsecgw

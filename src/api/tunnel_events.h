@@ -7,7 +7,6 @@
 namespace ipsecgw {
 
 // Returns the tunnel's state and its stored events, oldest first, with advice on each failure.
-[[nodiscard]] Expected<nlohmann::json> list_tunnel_events(const ClusterState& state,
-                                                          const QualifiedName& name);
+[[nodiscard]] nlohmann::json list_tunnel_events(const ClusterState& state, TunnelIndex index);
 
 }  // namespace ipsecgw

@@ -18,8 +18,12 @@ struct Output {
   std::string text;
 };
 
-// A list may be repeated, or have several values separated by commas.
-enum class Arity { optional, required, optional_list, required_list };
+enum class OutputFormat { text, json };
+
+[[nodiscard]] OutputFormat read_output_format(FieldReader& arguments);
+
+// A list may be repeated, or have several values separated by commas. A flag has no value.
+enum class Arity { optional, required, optional_list, required_list, flag };
 
 struct Parameter {
   std::string name;  // "--peer-id", or "NODE" for a positional argument.
@@ -27,7 +31,13 @@ struct Parameter {
   std::string description;
   Arity arity = Arity::optional;
   std::string environment_variable;
+  std::string short_name;
 
+  // Returns "peer_id" or "node".
+  [[nodiscard]] std::string get_field_name() const;
+  [[nodiscard]] std::string get_names() const {
+    return short_name.empty() ? name : short_name + "," + name;
+  }
   [[nodiscard]] bool is_required() const {
     return arity == Arity::required || arity == Arity::required_list;
   }
@@ -51,13 +61,22 @@ struct CommandGroup {
   std::string name;
   std::string description;
   std::vector<Command> commands;
+
+  // Returns the words that select command, such as "tunnel create".
+  [[nodiscard]] std::string get_path(const Command& command) const {
+    return command.name.empty() ? name : name + " " + command.name;
+  }
 };
+
+// Returns a group with the command's name, whose only command has no name.
+[[nodiscard]] CommandGroup make_top_level_command(Command command);
 
 [[nodiscard]] CommandGroup make_cluster_commands();
 [[nodiscard]] CommandGroup make_serve_commands();
-[[nodiscard]] CommandGroup make_tenant_commands();
-[[nodiscard]] CommandGroup make_network_commands();
-[[nodiscard]] CommandGroup make_tunnel_commands();
+[[nodiscard]] std::vector<CommandGroup> make_resource_commands();
+[[nodiscard]] CommandGroup make_apply_command();
+[[nodiscard]] CommandGroup make_export_command();
+[[nodiscard]] CommandGroup make_audit_commands();
 [[nodiscard]] CommandGroup make_node_commands();
 [[nodiscard]] CommandGroup make_store_commands();
 

@@ -1,5 +1,7 @@
 #include "cli/connection.h"
 
+#include <absl/strings/str_split.h>
+
 #include <cstdlib>
 
 #include "common/file.h"
@@ -14,6 +16,8 @@ std::string get_environment_variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
+}  // namespace
+
 Expected<ApiClientConfig> read_client_config(FieldReader& arguments) {
   ApiClientConfig config{
       .endpoints = arguments.read_optional_list("endpoint", parse_string),
@@ -21,6 +25,10 @@ Expected<ApiClientConfig> read_client_config(FieldReader& arguments) {
   const auto token = arguments.read_optional("token_file", arguments.bind_path(read_secret_file));
   const auto certificate = arguments.read_optional("ca_file", arguments.bind_path(read_text_file));
   RETURN_IF_ERROR(arguments.get_status());
+  if (config.endpoints.empty() && !arguments.has_field("state_dir")) {
+    config.endpoints =
+        absl::StrSplit(get_environment_variable("IPSECGW_ENDPOINT"), ',', absl::SkipWhitespace());
+  }
   if (config.endpoints.empty()) {
     ASSIGN_OR_RETURN(const auto cluster,
                      read_state_directory(arguments).and_then(LocalCluster::open));
@@ -35,8 +43,6 @@ Expected<ApiClientConfig> read_client_config(FieldReader& arguments) {
   return config;
 }
 
-}  // namespace
-
 std::vector<Parameter> get_connection_parameters() {
   return {{.name = "--state-dir",
            .value_name = "DIRECTORY",
@@ -44,10 +50,12 @@ std::vector<Parameter> get_connection_parameters() {
            .environment_variable = "IPSECGW_STATE_DIR"},
           {.name = "--endpoint",
            .value_name = "URL",
-           .description = "REST API of each controller, instead of a local cluster",
+           .description =
+               "REST API of each controller (default without --state-dir: $IPSECGW_ENDPOINT)",
            .arity = Arity::optional_list},
           {"--token-file", "FILE", "API token (default with --endpoint: $IPSECGW_TOKEN)"},
-          {"--ca-file", "FILE", "CA of the API (default with --endpoint: the system's)"}};
+          {"--ca-file", "FILE", "CA of the API (default with --endpoint: the system's)",
+           Arity::optional, "IPSECGW_CA_FILE"}};
 }
 
 Expected<std::filesystem::path> read_state_directory(FieldReader& arguments) {

@@ -11,7 +11,8 @@ namespace ipsecgw::cli {
 
 [[nodiscard]] Expected<std::filesystem::path> read_state_directory(FieldReader& arguments);
 
-// Also fails if an earlier read from arguments failed.
+// Each also fails if an earlier read from arguments failed.
+[[nodiscard]] Expected<ApiClientConfig> read_client_config(FieldReader& arguments);
 [[nodiscard]] Expected<std::unique_ptr<ApiClient>> create_api_client(FieldReader& arguments);
 
 }  // namespace ipsecgw::cli

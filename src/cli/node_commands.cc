@@ -2,7 +2,9 @@
 #include <thread>
 
 #include "cli/connection.h"
-#include "cli/resource.h"
+#include "cli/field_options.h"
+#include "cli/progress_reporter.h"
+#include "cli/text_output.h"
 #include "common/units.h"
 
 namespace ipsecgw::cli {
@@ -11,9 +13,25 @@ namespace {
 constexpr Duration default_drain_timeout = 5min;
 constexpr Duration poll_interval = 100ms;
 
-const ResourceKind node_kind{
-    .noun = "node",
-    .columns = {"name", "state", "failure_domain", "tunnel_count", "committed", "capacity"}};
+const std::vector<std::string> node_columns{"name",         "state",     "failure_domain",
+                                            "tunnel_count", "committed", "capacity"};
+
+Output make_list_output(const Json& nodes) {
+  return {{{"nodes", nodes}}, format_table(nodes, node_columns)};
+}
+
+Expected<Output> list_nodes(FieldReader& arguments) {
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  return client->list_resources("/v1/nodes").map(make_list_output);
+}
+
+Expected<Output> show_node(FieldReader& arguments) {
+  const std::string name = arguments.read_required("name", parse_utf8);
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const Json node,
+                   client->get_resource("/v1/nodes/" + encode_url_component(name)));
+  return Output{node, format_fields(node, node_columns)};
+}
 
 // Returns the changed nodes.
 Expected<Json> post_node_action(ApiClient& client, std::string_view action, const Json& names) {
@@ -35,7 +53,7 @@ Expected<Json> refresh_nodes(ApiClient& client, const Json& nodes) {
 // Prints each change of progress, and returns the final state of initial_nodes.
 Expected<Json> wait_until_drained(ApiClient& client, const Json& initial_nodes, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
-  std::string printed_progress;
+  ProgressReporter reporter;
   while (true) {
     ASSIGN_OR_RETURN(Json nodes, refresh_nodes(client, initial_nodes));
     std::size_t drained_count = 0;
@@ -55,7 +73,7 @@ Expected<Json> wait_until_drained(ApiClient& client, const Json& initial_nodes, 
       return make_error(ErrorCode::unavailable, "{} after {}; the drain continues", progress,
                         format_duration(timeout));
     }
-    if (std::exchange(printed_progress, progress) != progress) fmt::print(stderr, "{}\n", progress);
+    reporter.report_progress(progress);
     std::this_thread::sleep_for(poll_interval);
   }
 }
@@ -67,14 +85,14 @@ Expected<Output> drain_nodes(FieldReader& arguments) {
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   ASSIGN_OR_RETURN(const Json nodes, post_node_action(*client, "drain", names));
   ASSIGN_OR_RETURN(const Json drained_nodes, wait_until_drained(*client, nodes, timeout));
-  return node_kind.make_list_output(drained_nodes);
+  return make_list_output(drained_nodes);
 }
 
 Expected<Output> undrain_nodes(FieldReader& arguments) {
   const Json names = arguments.read_list("node", parse_utf8);
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   ASSIGN_OR_RETURN(const Json nodes, post_node_action(*client, "undrain", names));
-  return node_kind.make_list_output(nodes);
+  return make_list_output(nodes);
 }
 
 }  // namespace
@@ -86,10 +104,12 @@ CommandGroup make_node_commands() {
                       {nodes, {"--timeout", "DURATION", "Time to wait (default: 5min)"}},
                       drain_nodes,
                       "node-3 node-4"};
-  const Command undrain{"undrain", "Let drained nodes accept work again", {nodes}, undrain_nodes};
-  return {"node",
-          "Manage data nodes",
-          {node_kind.make_list_command(), node_kind.make_show_command(), drain, undrain}};
+  const Command undrain{
+      "undrain", "Let drained nodes accept work again", {nodes}, undrain_nodes, "node-3 node-4"};
+  const Command show{
+      "show", "Show a node", {{"NAME", "", "The node", Arity::required}}, show_node, "node-1"};
+  return {
+      "node", "Manage data nodes", {{"list", "List nodes", {}, list_nodes}, show, drain, undrain}};
 }
 
 }  // namespace ipsecgw::cli

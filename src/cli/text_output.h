@@ -7,12 +7,19 @@
 
 namespace ipsecgw::cli {
 
-// Returns a header line, and one line for each element of objects with the fields in columns.
+// name is that of the field, and selects the unit.
+[[nodiscard]] std::string format_value(std::string_view name, const nlohmann::json& value);
+
+// Returns a header line, and one line for each element of objects with the fields in columns. Omits
+// a column that the objects lack, and all but the first elements of a list.
 [[nodiscard]] std::string format_table(const nlohmann::json& objects,
-                                       const std::vector<std::string>& columns);
+                                       std::vector<std::string> columns);
 
 // Returns one line for each field or list element of object, with leading_fields first.
 [[nodiscard]] std::string format_fields(const nlohmann::json& object,
                                         std::vector<std::string> leading_fields);
+
+// result has "events", and may have the "state" of the resource, which noun names.
+[[nodiscard]] std::string format_events(const nlohmann::json& result, std::string_view noun);
 
 }  // namespace ipsecgw::cli

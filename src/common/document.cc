@@ -19,9 +19,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-tl::unexpected<Error> make_size_error() {
+tl::unexpected<Error> make_size_error(std::size_t max_size) {
   return make_error(ErrorCode::invalid_argument, "the document exceeds the limit of {} bytes",
-                    max_document_size);
+                    max_size);
 }
 
 tl::unexpected<Error> make_depth_error() {
@@ -143,7 +143,7 @@ class YamlBuilder final : public YAML::EventHandler {
   Node copy_node(const Node& node, const YAML::Mark& mark) {
     copied_size_ += node.size;
     if (copied_size_ > max_document_size) {
-      throw YAML::Exception(mark, make_size_error().value().message);
+      throw YAML::Exception(mark, make_size_error(max_document_size).value().message);
     }
     return {.mark = mark, .value = node.value, .size = node.size, .height = node.height};
   }
@@ -185,16 +185,16 @@ class YamlBuilder final : public YAML::EventHandler {
 
 }  // namespace
 
-Expected<Json> parse_json_document(std::string_view text) {
-  if (text.size() > max_document_size) return make_size_error();
+Expected<Json> parse_json_document(std::string_view text, std::size_t max_size) {
+  if (text.size() > max_size) return make_size_error(max_size);
   JsonValidator validator;
   Json::sax_parse(text, &validator);
   RETURN_IF_ERROR(validator.get_status());
   return Json::parse(text);
 }
 
-Expected<Json> parse_yaml_document(std::string_view text) {
-  if (text.size() > max_document_size) return make_size_error();
+Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) {
+  if (text.size() > max_size) return make_size_error(max_size);
   // YAML allows a lone carriage return as a line break, but yaml-cpp does not.
   const std::string source = absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}, {"\r", "\n"}});
   try {

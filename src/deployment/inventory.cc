@@ -1,6 +1,6 @@
 #include "deployment/inventory.h"
 
-#include "api/request_parser.h"
+#include "api/value_parsers.h"
 #include "common/field_reader.h"
 #include "common/units.h"
 #include "packet_io/ip_packet.h"

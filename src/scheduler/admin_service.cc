@@ -29,6 +29,8 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                    unstored_requests_.erase(to_request_id(response.request_id()));
                  }),
       commits_(context, lease),
+      audit_trimmer_(state_, commits_),
+      tokens_(state_),
       catalog_(state_),
       remote_access_(state_, catalog_, std::bind_front(&AdminService::close_session, this)),
       session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
@@ -52,10 +54,22 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
 
 void AdminService::handle_request(const proto::AdminRequest& request) {
   const RequestId request_id = to_request_id(request.request_id());
-  if (!can_execute(request) || responses_.find_response(request_id) != nullptr) return;
-  if (!unstored_requests_.insert(request_id).second) return;
-  if (request.set_draining().is_draining()) return start_drain(request_id, request.set_draining());
-  Expected<Change> outcome = execute_request(request);
+  const proto::ConditionalRequest& conditional = request.conditional();
+  const proto::AdminRequest& change = request.has_conditional() ? conditional.request() : request;
+  if (!can_execute(change) || commits_.has_queued_write(conditional.key()) ||
+      responses_.find_response(request_id) != nullptr) {
+    return;
+  }
+  const auto [unstored, is_new] = unstored_requests_.try_emplace(request_id);
+  if (!is_new) return;
+  if (request.has_audit_entry()) unstored->second = request.audit_entry();
+  if (request.has_conditional() &&
+      state_.find_revision(conditional.key()) != conditional.mod_revision()) {
+    return store_outcome(request_id,
+                         make_error(ErrorCode::aborted, "the resource has changed; read it again"));
+  }
+  if (change.set_draining().is_draining()) return start_drain(request_id, change.set_draining());
+  Expected<Change> outcome = execute_request(change);
   if (!outcome && outcome.error().code == ErrorCode::unavailable) {
     if (may_wait_for_growth(request_id)) {
       unstored_requests_.erase(request_id);
@@ -72,6 +86,7 @@ void AdminService::handle_load(const proto::NodeLoad& summary) {
 
 // Nobody else creates or changes these records, and this object writes none until it has them all.
 void AdminService::load_model() {
+  const auto load_token = [this](const auto& token) { tokens_.load_token(token); };
   const auto load_tenant = [this](const auto& tenant) { catalog_.load_tenant(tenant); };
   const auto load_network = [this](const auto& network) { catalog_.load_network(network); };
   const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
@@ -84,7 +99,8 @@ void AdminService::load_model() {
   };
   repair_loop_.set_paused(true);
   load_job_.start_phases(
-      {make_table_scan(state_.tenants, load_tenant), make_table_scan(state_.networks, load_network),
+      {make_table_scan(state_.tokens, load_token), make_table_scan(state_.tenants, load_tenant),
+       make_table_scan(state_.networks, load_network),
        make_table_scan(state_.endpoints, load_endpoint), make_table_scan(state_.users, load_user),
        make_table_scan(state_.tunnels, load_tunnel)},
       [this] {
@@ -99,13 +115,13 @@ bool AdminService::can_execute(const proto::AdminRequest& request) const {
 }
 
 void AdminService::store_outcome(const RequestId& request_id, Expected<Change> outcome) {
-  if (outcome) {
-    outcome->response = make_admin_response(request_id, {});
-    commits_.enqueue_change(std::move(*outcome));
-  } else {
-    commits_.enqueue_change(
-        {.response = make_admin_response(request_id, make_unexpected(outcome.error()))});
+  Change change = outcome ? std::move(*outcome) : Change();
+  change.response = make_admin_response(request_id, outcome.map([](const Change&) {}));
+  change.audit_entry = std::move(unstored_requests_[request_id]);
+  if (change.audit_entry && !outcome) {
+    change.audit_entry->set_error_code(change.response->error_code());
   }
+  commits_.enqueue_change(std::move(change));
 }
 
 void AdminService::evaluate_pool() {
@@ -175,9 +191,12 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
     case proto::AdminRequest::kUpdateTenant:
       return catalog_.update_tenant(request.update_tenant());
     case proto::AdminRequest::kDeleteTenant:
+      RETURN_IF_ERROR(tokens_.check_has_no_tokens(request.delete_tenant()));
       return catalog_.delete_tenant(request.delete_tenant());
     case proto::AdminRequest::kCreateNetwork:
       return catalog_.create_network(request.create_network());
+    case proto::AdminRequest::kUpdateNetwork:
+      return catalog_.update_network(request.update_network());
     case proto::AdminRequest::kDeleteNetwork:
       RETURN_IF_ERROR(
           remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
@@ -206,6 +225,17 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
       return remote_access_.delete_user(to_qualified_name(request.delete_user()));
     case proto::AdminRequest::kOpenSession:
       return open_session(request.open_session());
+    case proto::AdminRequest::kCreateToken:
+      if (const std::string& tenant = request.create_token().tenant(); !tenant.empty()) {
+        RETURN_IF_ERROR(catalog_.check_tenant_exists(tenant));
+      }
+      return tokens_.create_token(request.create_token());
+    case proto::AdminRequest::kUpdateToken:
+      return tokens_.update_token(request.update_token());
+    case proto::AdminRequest::kDeleteToken:
+      return tokens_.delete_token(to_qualified_name(request.delete_token()));
+    case proto::AdminRequest::kRecordAuditEntry:
+      return Change{.kind = ChangeKind::creation};
     default:
       return make_error(ErrorCode::failed_precondition,
                         "the scheduler runs a release that does not support this change");

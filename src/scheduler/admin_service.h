@@ -1,8 +1,9 @@
 // The part of the scheduler that owns configuration, assignments and the size of the pool.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include "scheduler/audit_trimmer.h"
 #include "scheduler/autoscaler.h"
 #include "scheduler/catalog.h"
 #include "scheduler/drain_planner.h"
@@ -12,6 +13,7 @@
 #include "scheduler/repair_loop.h"
 #include "scheduler/response_index.h"
 #include "scheduler/session_reaper.h"
+#include "scheduler/token_catalog.h"
 
 namespace ipsecgw {
 
@@ -73,9 +75,11 @@ class AdminService {
 
   EventLoop& loop_;
   const ClusterState& state_;
-  absl::flat_hash_set<RequestId> unstored_requests_;
+  absl::flat_hash_map<RequestId, std::optional<proto::AuditEntry>> unstored_requests_;
   ResponseIndex responses_;
   CommitQueue commits_;
+  AuditTrimmer audit_trimmer_;
+  TokenCatalog tokens_;
   Catalog catalog_;
   RemoteAccessCatalog remote_access_;
   SessionReaper session_reaper_;

@@ -44,7 +44,8 @@ void Catalog::load_tenant(const proto::TenantRecord& record) {
 void Catalog::load_network(const proto::NetworkRecord& record) {
   vnis_[{record.tenant(), record.name()}] = record.vni();
   Network& network = networks_[record.vni()];
-  network.frontend_group = record.frontend_group();
+  network.record = record;
+  network.route_prefixes.clear();
   for (const proto::VxlanRoute& route : record.routes()) {
     network.route_prefixes.insert(to_ip_prefix(route.prefix()));
   }
@@ -110,6 +111,24 @@ Expected<Change> Catalog::create_network(const proto::NetworkRecord& network) {
   Change change{.kind = ChangeKind::creation,
                 .parent_key = state_.tenants.get_condition(network.tenant()).key};
   state_.networks.add_put(change.transaction, network.vni(), network);
+  return change;
+}
+
+Expected<Change> Catalog::update_network(const proto::UpdateNetworkRequest& request) {
+  ASSIGN_OR_RETURN(const Vni vni, find_vni({request.network().tenant(), request.network().name()}));
+  const Network& network = networks_.at(vni);
+  ASSIGN_OR_RETURN(const proto::NetworkRecord record,
+                   replace_fields(network.record, request.network(), request.paths()));
+  for (const proto::VxlanRoute& route : record.routes()) {
+    const auto entry = network.tunnels_by_remote_prefix.find(to_ip_prefix(route.prefix()));
+    if (entry == network.tunnels_by_remote_prefix.end()) continue;
+    return make_field_error(ErrorCode::already_exists, "routes",
+                            "{} is also a remote prefix of a tunnel of the network",
+                            to_ip_prefix(route.prefix()).to_string());
+  }
+  load_network(record);
+  Change change;
+  state_.networks.add_put(change.transaction, vni, record);
   return change;
 }
 

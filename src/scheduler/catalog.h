@@ -28,6 +28,7 @@ class Catalog {
   [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
+  [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
   [[nodiscard]] Expected<Change> delete_network(const QualifiedName& name);
 
   // Checks request and returns the complete record. Admission comes between this call and
@@ -42,7 +43,7 @@ class Catalog {
   [[nodiscard]] Change update_tunnel(const proto::TunnelRecord& tunnel);
 
   [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
-    return networks_.at(vni).frontend_group;
+    return networks_.at(vni).record.frontend_group();
   }
   [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks an endpoint against the routes and site-to-site tunnels of its network.
@@ -51,6 +52,7 @@ class Catalog {
   [[nodiscard]] const proto::TunnelRecord& get_tunnel(const QualifiedName& name) const {
     return tunnels_.at(name);
   }
+  [[nodiscard]] Expected<void> check_tenant_exists(const std::string& name) const;
   [[nodiscard]] Expected<TunnelIndex> find_tunnel_index(const QualifiedName& name) const;
   // The tunnel must exist. Its index stays taken until its shard has removed the record.
   [[nodiscard]] Change delete_tunnel(const QualifiedName& name);
@@ -61,14 +63,13 @@ class Catalog {
     QuotaUsage usage;
   };
   struct Network {
-    std::string frontend_group;
+    proto::NetworkRecord record;
     std::set<IpPrefix> route_prefixes;
     std::map<IpPrefix, std::string> tunnels_by_remote_prefix;  // The prefixes are disjoint.
   };
 
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const IpPrefix& prefix);
-  [[nodiscard]] Expected<void> check_tenant_exists(const std::string& name) const;
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
   void insert_tunnel(const proto::TunnelRecord& record);

@@ -18,6 +18,11 @@ bool have_common_key(const Transaction& first, const Transaction& second) {
                                     &StoreWrite::key) != first.writes.end();
 }
 
+std::size_t count_stored_bytes(const Change& change) {
+  return get_byte_count(change.transaction) +
+         (change.audit_entry ? change.audit_entry->ByteSizeLong() : 0);
+}
+
 }  // namespace
 
 CommitQueue::CommitQueue(ControllerContext& context, Lease lease)
@@ -25,6 +30,8 @@ CommitQueue::CommitQueue(ControllerContext& context, Lease lease)
   for (const auto& [key, entry] : context.state.scheduler_commits.get_entries()) {
     last_sequence_number_ = std::max(last_sequence_number_, entry.record.sequence_number());
   }
+  const auto& audit_records = context.state.audit_log.get_entries();
+  if (!audit_records.empty()) last_audit_key_ = audit_records.rbegin()->first;
 }
 
 void CommitQueue::enqueue_change(Change change) {
@@ -41,6 +48,8 @@ void CommitQueue::enqueue_change(Change change) {
       batch.kind != change.kind) {
     batch.kind = ChangeKind::serial;
   }
+  batch.byte_count += count_stored_bytes(change);
+  if (change.audit_entry) *batch.audit_record.add_entries() = std::move(*change.audit_entry);
   for (StoreWrite& write : change.transaction.writes) {
     batch.transaction.writes.push_back(std::move(write));
   }
@@ -54,8 +63,7 @@ bool CommitQueue::can_extend_last_batch(const Change& change) const {
   return !batch.is_sent &&
          static_cast<std::size_t>(batch.record.responses_size()) < max_response_count &&
          batch.transaction.writes.size() + change.transaction.writes.size() <= max_write_count &&
-         get_byte_count(batch.transaction) + get_byte_count(change.transaction) <=
-             max_shared_byte_count;
+         batch.byte_count + count_stored_bytes(change) <= max_shared_byte_count;
 }
 
 void CommitQueue::send_ready_batches() {
@@ -74,6 +82,9 @@ void CommitQueue::add_commit_record(Batch& batch) {
   batch.record.set_sequence_number(++last_sequence_number_);
   const auto key = static_cast<std::uint32_t>(last_sequence_number_ % commit_record_count);
   context_.state.scheduler_commits.add_put(batch.transaction, key, batch.record);
+  ++queued_write_counts_[batch.transaction.writes.back().key];
+  if (batch.audit_record.entries().empty()) return;
+  context_.state.audit_log.add_put(batch.transaction, ++last_audit_key_, batch.audit_record);
   ++queued_write_counts_[batch.transaction.writes.back().key];
 }
 

@@ -22,6 +22,7 @@ struct Change {
   // Only its writes count. The decision was made on the model, which is ahead of the mirror.
   Transaction transaction;
   std::optional<proto::AdminResponse> response;
+  std::optional<proto::AuditEntry> audit_entry;
 };
 
 // Packs changes into transactions, and repeats each until its outcome is known. The scheduler is
@@ -31,18 +32,26 @@ struct Change {
 class CommitQueue {
  public:
   static constexpr std::uint32_t commit_record_count = 16'384;
-  static constexpr std::size_t max_write_count = Transaction::max_operation_count - 1;
+  // A transaction also writes its SchedulerCommitRecord and its AuditRecord.
+  static constexpr std::size_t max_write_count = Transaction::max_operation_count - 2;
 
   CommitQueue(ControllerContext& context, Lease lease);
 
   // change has at most max_write_count writes.
   void enqueue_change(Change change);
 
+  // If false, the mirror has the last write of store_key.
+  [[nodiscard]] bool has_queued_write(const std::string& store_key) const {
+    return queued_write_counts_.contains(store_key);
+  }
+
  private:
   struct Batch {
     ChangeKind kind = ChangeKind::serial;
     Transaction transaction;
     proto::SchedulerCommitRecord record;
+    proto::AuditRecord audit_record;
+    std::size_t byte_count = 0;
     bool is_sent = false;
     bool is_complete = false;
   };
@@ -56,6 +65,7 @@ class CommitQueue {
   ControllerContext& context_;
   Lease lease_;
   std::uint64_t last_sequence_number_ = 0;
+  std::uint32_t last_audit_key_ = 0;
   std::list<Batch> batches_;  // Oldest first. Those that are sent precede the others.
   absl::flat_hash_map<std::string, std::size_t> queued_write_counts_;
   Timer send_timer_;

@@ -1,26 +1,28 @@
+// Applies the `paths` of an update request to a record.
 #pragma once
 
-#include <google/protobuf/util/field_mask_util.h>
+#include <google/protobuf/message.h>
+#include <google/protobuf/repeated_field.h>
 
 #include "common/error.h"
 
 namespace ipsecgw {
 
-// Returns record with the fields that paths names taken from values.
-template <typename Record, typename Paths>
-Expected<Record> replace_fields(Record record, const Record& values, const Paths& paths) {
-  using google::protobuf::util::FieldMaskUtil;
-  google::protobuf::FieldMask mask;
-  for (const std::string& path : paths) mask.add_paths(path);
-  if (!FieldMaskUtil::IsValidFieldMask<Record>(mask)) {
-    return make_error(ErrorCode::failed_precondition,
-                      "the scheduler runs a release that lacks one of the fields {}",
-                      FieldMaskUtil::ToString(mask));
-  }
-  FieldMaskUtil::MergeOptions options;
-  options.set_replace_message_fields(true);
-  options.set_replace_repeated_fields(true);
-  FieldMaskUtil::MergeMessageTo(values, mask, options, &record);
+using RecordPaths = google::protobuf::RepeatedPtrField<std::string>;
+
+// Fails if the type of record lacks one of paths, which then come from a later release.
+[[nodiscard]] Expected<void> check_record_paths(const google::protobuf::Message& record,
+                                                const RecordPaths& paths);
+
+// Gives the fields of record that paths names their value in values. paths must be valid.
+void replace_record_fields(google::protobuf::Message& record,
+                           const google::protobuf::Message& values, const RecordPaths& paths);
+
+template <typename Record>
+[[nodiscard]] Expected<Record> replace_fields(Record record, const Record& values,
+                                              const RecordPaths& paths) {
+  RETURN_IF_ERROR(check_record_paths(record, paths));
+  replace_record_fields(record, values, paths);
   return record;
 }
 

@@ -1,0 +1,19 @@
+// Wall times as records and responses have them.
+#pragma once
+
+#include <fmt/chrono.h>
+
+#include "common/time.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] inline std::int64_t to_unix_milliseconds(WallTime time) {
+  return time.time_since_epoch() / 1ms;
+}
+
+// Returns the RFC 3339 form, in UTC and whole seconds.
+[[nodiscard]] inline std::string format_timestamp(std::int64_t unix_milliseconds) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{unix_milliseconds / 1000}));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "api/field_table.h"
+
+namespace ipsecgw {
+
+// Adds the settings that do not depend on the peer: rates, SA lifetimes and algorithms.
+void add_tunnel_policy_fields(FieldTable<proto::TunnelRecord>& fields);
+
+}  // namespace ipsecgw
