@@ -117,7 +117,7 @@ struct Findings {
   std::optional<DelayBaseline> baseline;
 
   [[nodiscard]] Duration get_baseline_delay() const {
-    return baseline ? baseline->delay.value_or(0us) : 0us;
+    return baseline ? baseline->delay.value_or(0us) : Microseconds();
   }
 
   void merge(const Findings& other);
