@@ -84,10 +84,11 @@ Expected<void> write_file_atomically(const std::filesystem::path& path, std::str
 }
 
 Expected<void> rename_durably(const std::filesystem::path& source,
-                              const std::filesystem::path& target) {
+                              const std::filesystem::path& target, unsigned flags) {
   const std::string operation = "cannot create " + target.string();
   const FileDescriptor parent(open((target.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC));
-  if (!parent.is_open() || rename(source.c_str(), target.c_str()) != 0 ||
+  if (!parent.is_open() ||
+      renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags) != 0 ||
       fsync(parent.get_value()) != 0) {
     return make_system_error(operation);
   }

@@ -28,9 +28,11 @@ inline constexpr std::size_t max_text_file_size = std::size_t{1} << 20;
 [[nodiscard]] Expected<void> write_file_atomically(const std::filesystem::path& path,
                                                    std::string_view content, unsigned mode = 0600);
 
-// Renames a file or directory within its parent directory, and syncs that directory.
+// Renames a file or directory within its parent directory, and syncs that directory. flags are
+// those of renameat2().
 [[nodiscard]] Expected<void> rename_durably(const std::filesystem::path& source,
-                                            const std::filesystem::path& target);
+                                            const std::filesystem::path& target,
+                                            unsigned flags = 0);
 
 // Creates path, and any missing parents, unless it exists. Only its owner can enter a new path.
 [[nodiscard]] Expected<void> create_private_directory(const std::filesystem::path& path);

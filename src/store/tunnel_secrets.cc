@@ -1,21 +1,19 @@
 #include "store/tunnel_secrets.h"
 
 namespace ipsecgw {
-namespace {
 
-std::string get_psk_context(const proto::TunnelRecord& tunnel) {
-  return fmt::format("psk/{:016x}", tunnel.uid());
+std::string get_secret_context(std::string_view label, const proto::TunnelRecord& tunnel) {
+  return fmt::format("{}/{:016x}", label, tunnel.uid());
 }
-
-}  // namespace
 
 void encrypt_psk(const MasterKey& master_key, RandomSource& random, ByteSpan psk,
                  proto::TunnelRecord& tunnel) {
-  tunnel.set_encrypted_psk(master_key.encrypt_secret(get_psk_context(tunnel), psk, random));
+  tunnel.set_encrypted_psk(
+      master_key.encrypt_secret(get_secret_context(psk_label, tunnel), psk, random));
 }
 
 Expected<SecretBytes> decrypt_psk(const MasterKey& master_key, const proto::TunnelRecord& tunnel) {
-  return master_key.decrypt_secret(get_psk_context(tunnel), tunnel.encrypted_psk());
+  return master_key.decrypt_secret(get_secret_context(psk_label, tunnel), tunnel.encrypted_psk());
 }
 
 }  // namespace ipsecgw

@@ -1,10 +1,17 @@
-// Encryption of the secrets in a TunnelRecord, bound to the tunnel's uid.
+// Encryption of the secrets of a tunnel, bound to its uid.
 #pragma once
 
 #include "crypto/master_key.h"
 #include "proto/configuration.pb.h"
 
 namespace ipsecgw {
+
+inline constexpr std::string_view psk_label = "psk";
+inline constexpr std::string_view session_state_label = "session";
+inline constexpr std::string_view sa_set_label = "sa_set";
+
+[[nodiscard]] std::string get_secret_context(std::string_view label,
+                                             const proto::TunnelRecord& tunnel);
 
 // Sets tunnel.encrypted_psk. tunnel.uid must already be set.
 void encrypt_psk(const MasterKey& master_key, RandomSource& random, ByteSpan psk,
