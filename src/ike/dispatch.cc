@@ -4,6 +4,7 @@
 
 #include "ike/exchanges.h"
 #include "ike/message.h"
+#include "ike/mobike.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -30,11 +31,13 @@ void confirm_children(Transition& transition, const IkeSa& sa) {
   }
 }
 
-Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, ExchangeType exchange_type,
-                                    const PayloadChain& chain) {
+Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, const Header& header,
+                                    const PayloadChain& chain, const Path& path) {
   ASSIGN_OR_RETURN(const Payloads request, parse_payloads(chain));
-  if (exchange_type == ExchangeType::informational) {
-    return answer_informational(transition, sa, request);
+  if (header.exchange_type == ExchangeType::informational) {
+    Payloads response = answer_informational(transition, sa, request);
+    if (sa.uses_mobike) answer_mobike_notifies(transition, sa, header, path, request, response);
+    return response;
   }
   if (request.proposals.empty()) {
     return make_failure(NotifyType::invalid_syntax, "the SA payload is missing");
@@ -46,15 +49,18 @@ Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, ExchangeT
 
 void process_new_request(Transition& transition, IkeSa& sa, const Header& header,
                          const PayloadChain& chain, const Path& path) {
-  const bool is_liveness_check = header.exchange_type == ExchangeType::informational &&
-                                 chain.first_type == PayloadType::none && chain.bytes.empty();
+  const bool is_liveness_check =
+      header.exchange_type == ExchangeType::informational &&
+      (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
+                      : chain.first_type == PayloadType::none && chain.bytes.empty());
   transition.restart_liveness_timer(sa);
   confirm_children(transition, sa);
   if (!is_liveness_check) {
     transition.effects.must_store = true;
-    update_path(transition, sa, path);
+    // With MOBIKE, only UPDATE_SA_ADDRESSES selects a path (RFC 4555, section 3.5).
+    if (!sa.uses_mobike) update_path(transition, sa, path);
   }
-  auto response = answer_request(transition, sa, header.exchange_type, chain);
+  auto response = answer_request(transition, sa, header, chain, path);
   if (!response) {
     const Failure failure = response.error();
     transition.report_failure(Side::peer, failure);
@@ -63,7 +69,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   }
   sa.is_last_response_for_liveness = is_liveness_check;
   transition.send_response(sa, header.exchange_type, header.message_id, *response, path);
-  if (is_liveness_check) probe_path(transition, sa, path);
+  if (is_liveness_check && !sa.uses_mobike) probe_path(transition, sa, path);
 }
 
 // Any message ID from next_peer_message_id up is accepted, because the IDs of liveness checks are

@@ -3,6 +3,7 @@
 // peer's request, and finish_task processes the response to a task that is no longer pending.
 #pragma once
 
+#include "ike/auth_verdict.h"
 #include "ike/half_open_sa.h"
 #include "ike/transition.h"
 
@@ -20,6 +21,8 @@ void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat
 void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
                              const Datagram& datagram);
 void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const Datagram& datagram);
+void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, ByteSpan first_request,
+                    const Datagram& last_request, const AuthVerdict& verdict);
 void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task, const Response& response);
 
 // child_exchange.cc: CREATE_CHILD_SA for a new or rekeyed child (sections 1.3.1 and 1.3.3).

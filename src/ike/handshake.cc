@@ -5,6 +5,7 @@
 #include "ike/exchanges.h"
 #include "ike/limits.h"
 #include "ike/message.h"
+#include "ike/mobike.h"
 #include "ike/nat_detection.h"
 #include "ike/signature_auth.h"
 #include "ike/wire.h"
@@ -164,9 +165,40 @@ void review_older_sas(Transition& transition, bool is_initial_contact) {
   }
 }
 
+HandshakeHistory::Entry get_history_entry(const HalfOpenSa& half_open_sa) {
+  return {half_open_sa.get_store_revision(), half_open_sa.get_local_spi()};
+}
+
+// Returns nullopt, and reports why, if the handshake is to be dropped.
+std::optional<AuthRequest> read_new_handshake(Transition& transition,
+                                              const HalfOpenSa& half_open_sa, ByteSpan message) {
+  const auto drop_handshake = [&](std::string reason) {
+    transition.report_event(EventKind::message_dropped, Side::peer, std::move(reason));
+    return std::nullopt;
+  };
+  if (transition.state.handshake_history.may_contain(get_history_entry(half_open_sa))) {
+    return drop_handshake("the handshake was accepted before, or is too old");
+  }
+  const std::size_t established_count = std::ranges::count_if(
+      transition.state.ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
+  if (transition.policy.may_be_abandoned && established_count >= max_established_ike_sa_count) {
+    return drop_handshake("the handshake overlaps with too many others");
+  }
+  auto request = half_open_sa.read_auth_request(message);
+  if (!request) return drop_handshake(request.error().to_string());
+  return std::move(*request);
+}
+
 void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
-                         const AuthRequest& request, const Path& path,
-                         std::shared_ptr<const proto::CertificatePath> peer_certificates) {
+                         const AuthRequest& request, const Datagram& last_request,
+                         AuthVerdict verdict) {
+  const Path& path = last_request.path;
+  if (half_open_sa.uses_encapsulation() && !path.is_nat_t_port) {
+    transition.report_event(EventKind::negotiation_failed, Side::peer,
+                            "the peer did not move to the NAT traversal port for IKE_AUTH");
+    return;
+  }
+  transition.state.handshake_history.add_entry(get_history_entry(half_open_sa));
   const Transcript& transcript = half_open_sa.get_transcript();
   const bool may_be_abandoned = transition.policy.may_be_abandoned;
   review_older_sas(transition, !may_be_abandoned && request.payloads.find_notify(
@@ -174,12 +206,12 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
   sa.max_message_size = half_open_sa.get_max_message_size();
-  sa.peer_certificates = std::move(peer_certificates);
+  sa.peer_certificates = std::move(verdict.peer_certificates);
   if (may_be_abandoned) sa.liveness_check_time = immediate_time;
   report_establishment(transition, sa, request.payloads.initiator_id_body);
 
-  Payloads response;
-  add_local_authentication(transition.policy, sa.keys, transcript, &request.payloads, response);
+  Payloads& response = verdict.response;
+  negotiate_mobike(sa, request.payloads, response);
   // The IKE SA is established even if its child is refused (section 2.21.2).
   const auto child =
       answer_first_child(transition, sa, transcript.nonces, request.payloads, response);
@@ -187,7 +219,8 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
     transition.report_failure(Side::peer, child.error());
     response.notifies.push_back(child.error().notify);
   }
-  transition.send_response(sa, ExchangeType::ike_auth, auth_message_id, response, path);
+  transition.send_response(sa, ExchangeType::ike_auth,
+                           parse_header(last_request.payload).value().message_id, response, path);
   transition.effects.must_store = true;
 }
 
@@ -224,25 +257,8 @@ void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& he
 }
 
 void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const Datagram& datagram) {
-  const HandshakeHistory::Entry entry{half_open_sa.get_store_revision(),
-                                      half_open_sa.get_local_spi()};
-  if (transition.state.handshake_history.may_contain(entry)) {
-    transition.report_event(EventKind::message_dropped, Side::peer,
-                            "the handshake was accepted before, or is too old");
-    return;
-  }
-  const std::size_t established_count = std::ranges::count_if(
-      transition.state.ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
-  if (transition.policy.may_be_abandoned && established_count >= max_established_ike_sa_count) {
-    transition.report_event(EventKind::message_dropped, Side::peer,
-                            "the handshake overlaps with too many others");
-    return;
-  }
-  const auto request = half_open_sa.read_auth_request(datagram.payload);
-  if (!request) {
-    transition.report_event(EventKind::message_dropped, Side::peer, request.error().to_string());
-    return;
-  }
+  const auto request = read_new_handshake(transition, half_open_sa, datagram.payload);
+  if (!request) return;
   const auto authentication =
       authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
                         request->payloads, transition.context.wall_time);
@@ -258,13 +274,17 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
         {datagram.path, half_open_sa.make_auth_failure(transition.context.random)});
     return;
   }
-  if (half_open_sa.uses_encapsulation() && !datagram.path.is_nat_t_port) {
-    transition.report_event(EventKind::negotiation_failed, Side::peer,
-                            "the peer did not move to the NAT traversal port for IKE_AUTH");
-    return;
+  AuthVerdict verdict{.peer_certificates = *authentication};
+  add_local_authentication(transition.policy, half_open_sa.get_keys(),
+                           half_open_sa.get_transcript(), &request->payloads, verdict.response);
+  accept_auth_request(transition, half_open_sa, *request, datagram, std::move(verdict));
+}
+
+void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, ByteSpan first_request,
+                    const Datagram& last_request, const AuthVerdict& verdict) {
+  if (const auto request = read_new_handshake(transition, half_open_sa, first_request)) {
+    accept_auth_request(transition, half_open_sa, *request, last_request, verdict);
   }
-  transition.state.handshake_history.add_entry(entry);
-  accept_auth_request(transition, half_open_sa, *request, datagram.path, *authentication);
 }
 
 void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,

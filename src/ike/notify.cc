@@ -18,8 +18,14 @@ std::string to_string(NotifyType type) {
       return "AUTHENTICATION_FAILED";
     case NotifyType::no_additional_sas:
       return "NO_ADDITIONAL_SAS";
+    case NotifyType::internal_address_failure:
+      return "INTERNAL_ADDRESS_FAILURE";
+    case NotifyType::failed_cp_required:
+      return "FAILED_CP_REQUIRED";
     case NotifyType::ts_unacceptable:
       return "TS_UNACCEPTABLE";
+    case NotifyType::unexpected_nat_detected:
+      return "UNEXPECTED_NAT_DETECTED";
     case NotifyType::temporary_failure:
       return "TEMPORARY_FAILURE";
     case NotifyType::child_sa_not_found:
@@ -34,6 +40,14 @@ std::string to_string(NotifyType type) {
       return "COOKIE";
     case NotifyType::rekey_sa:
       return "REKEY_SA";
+    case NotifyType::mobike_supported:
+      return "MOBIKE_SUPPORTED";
+    case NotifyType::update_sa_addresses:
+      return "UPDATE_SA_ADDRESSES";
+    case NotifyType::cookie2:
+      return "COOKIE2";
+    case NotifyType::no_nats_allowed:
+      return "NO_NATS_ALLOWED";
     case NotifyType::fragmentation_supported:
       return "IKEV2_FRAGMENTATION_SUPPORTED";
     case NotifyType::signature_hash_algorithms:

@@ -117,6 +117,10 @@ Expected<void> parse_body(PayloadType type, ByteSpan body, Payloads& payloads) {
       return {};
     case PayloadType::authentication:
       return parse_auth(body, payloads);
+    case PayloadType::configuration:
+      return parse_opaque_body("CP payload", body, payloads.configuration_body);
+    case PayloadType::eap:
+      return parse_opaque_body("EAP payload", body, payloads.eap_body);
     case PayloadType::nonce:
       return parse_nonce(body, payloads);
     case PayloadType::notify:
@@ -281,6 +285,8 @@ PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_typ
   }
   add_identity_payloads(payloads, writer);
   writer.add_payload(PayloadType::authentication, payloads.auth_body);
+  writer.add_payload(PayloadType::eap, payloads.eap_body);
+  writer.add_payload(PayloadType::configuration, payloads.configuration_body);
   writer.add_payload(PayloadType::security_association, encode_proposals(payloads.proposals));
   if (is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);
   writer.add_payload(PayloadType::key_exchange, encode_key_exchange(payloads.key_exchange));

@@ -27,6 +27,7 @@ enum class PayloadType : std::uint8_t {
   initiator_selectors = 44,
   responder_selectors = 45,
   encrypted = 46,
+  configuration = 47,
   eap = 48,
   encrypted_fragment = 53,
 };
@@ -55,6 +56,8 @@ struct Payloads {
   // The concatenated key hashes of the sender's authorities. It is never parsed, because the local
   // end sends its certificate in any case.
   std::optional<Bytes> certificate_request;
+  Bytes configuration_body;
+  Bytes eap_body;
 
   // Each returns the first match, or null.
   [[nodiscard]] const Notify* find_notify(NotifyType type) const;

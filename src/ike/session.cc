@@ -35,6 +35,17 @@ Effects Session::accept_handshake(const StepContext& context, const HalfOpenSa& 
   return finish_step(transition);
 }
 
+Effects Session::accept_sign_in(const StepContext& context, const HalfOpenSa& half_open_sa,
+                                ByteSpan first_request, const Datagram& last_request,
+                                const AuthVerdict& verdict) {
+  if (state_.find_ike_sa(half_open_sa.get_local_spi()) != nullptr) {
+    return handle_datagram(context, last_request);
+  }
+  Transition transition(state_, context);
+  answer_sign_in(transition, half_open_sa, first_request, last_request, verdict);
+  return finish_step(transition);
+}
+
 Effects Session::handle_datagram(const StepContext& context, const Datagram& datagram) {
   Transition transition(state_, context);
   dispatch_datagram(transition, datagram);

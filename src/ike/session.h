@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "ike/auth_verdict.h"
 #include "ike/half_open_sa.h"
 #include "ike/session_state.h"
 #include "ike/step.h"
@@ -40,6 +41,10 @@ class Session {
   // retransmission. One whose store revision precedes the last 16 accepted ones is dropped.
   [[nodiscard]] Effects accept_handshake(const StepContext& context, const HalfOpenSa& half_open_sa,
                                          const Datagram& auth_request);
+  // As accept_handshake(), for an initiator that a SignIn has authenticated.
+  [[nodiscard]] Effects accept_sign_in(const StepContext& context, const HalfOpenSa& half_open_sa,
+                                       ByteSpan first_request, const Datagram& last_request,
+                                       const AuthVerdict& verdict);
 
   // For a message whose Header::get_receiver_spi() is in get_local_ike_spis(). Drops any other.
   [[nodiscard]] Effects handle_datagram(const StepContext& context, const Datagram& datagram);

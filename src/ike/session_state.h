@@ -135,7 +135,8 @@ struct IkeSa {
   std::vector<Bytes> later_response_fragments;
   bool is_last_response_for_liveness = false;
 
-  // A rekey preserves these two.
+  // A rekey preserves these.
+  bool uses_mobike = false;
   std::size_t max_message_size = 0;  // A larger message is fragmented. Zero means never.
   std::shared_ptr<const proto::CertificatePath> peer_certificates;  // Null without a certificate.
 

@@ -234,6 +234,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   encode_value(sa.last_response, message->mutable_last_response());
   message->set_is_last_response_for_liveness(sa.is_last_response_for_liveness);
   encode_value(sa.later_response_fragments, message->mutable_later_response_fragments());
+  message->set_uses_mobike(sa.uses_mobike);
   message->set_max_message_size(static_cast<std::uint32_t>(sa.max_message_size));
   if (sa.peer_certificates) *message->mutable_peer_certificates() = *sa.peer_certificates;
 }
@@ -249,6 +250,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
            .last_response = decode_bytes(message.last_response()),
            .later_response_fragments = decode_value(message.later_response_fragments()),
            .is_last_response_for_liveness = message.is_last_response_for_liveness()};
+  sa.uses_mobike = message.uses_mobike();
   sa.max_message_size = message.max_message_size();
   if (message.has_peer_certificates()) {
     sa.peer_certificates = std::make_shared<proto::CertificatePath>(message.peer_certificates());
