@@ -47,7 +47,9 @@ PacketPath::~PacketPath() {
                              waiting_packet_count_ + delivery_queue_.get_record_count());
 }
 
-void PacketPath::process_packets(std::span<const ReceivedRecord> records) {
+void PacketPath::process_packets(std::span<const ReceivedRecord> records, TimePoint current_time) {
+  current_time_ = current_time;
+  path_mtus_.advance_time(current_time);
   batch_.clear();
   for (const ReceivedRecord& record : records) classify_packet(record);
   for (std::size_t index = 0; index < batch_.size() + prefetch_distance; ++index) {
@@ -287,8 +289,6 @@ void PacketPath::finish_egress_switch(TunnelIndex index) {
 }
 
 TimePoint PacketPath::expire_egress_switches(TimePoint current_time) {
-  current_time_ = current_time;
-  path_mtus_.advance_time(current_time);
   if (current_time >= switch_deadline_) {
     while (!switching_tunnels_.empty()) finish_egress_switch(*switching_tunnels_.begin());
   } else if (!switching_tunnels_.empty()) {

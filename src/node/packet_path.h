@@ -44,7 +44,7 @@ class PacketPath {
 
   // Processes the ESP and tenant packets among records, and the path MTU reports in probe
   // responses. Skips the other types.
-  void process_packets(std::span<const ReceivedRecord> records);
+  void process_packets(std::span<const ReceivedRecord> records, TimePoint current_time);
   // Returns the acquiring tunnels whose first packet has arrived since the last call.
   [[nodiscard]] std::vector<TunnelIndex> take_paused_tunnels() {
     return std::exchange(paused_tunnels_, {});

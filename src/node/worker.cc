@@ -40,7 +40,7 @@ void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
     enforcer_.start_batch(records.size(), datagrams.front().queue_delay,
                           datagrams.back().queue_delay, current_time);
   }
-  packets_.process_packets(records);
+  packets_.process_packets(records, current_time);
   for (const auto& [index, traffic_class] : enforcer_.take_newly_shed_classes()) {
     rate_limits_.start_limit(index, traffic_class);
   }
