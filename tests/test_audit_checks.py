@@ -4,7 +4,7 @@ import pytest
 
 from audit.api_clients import LIMITED_TENANT_PATH
 from audit.check_api import check_api
-from audit.check_safety import Packet, check_safety
+from audit.check_safety import Packet, check_safety, decrement_ttl
 from audit.check_service import check_service
 from audit.esp import EspCipher
 from audit.record import (INBOUND, LABEL, OUTBOUND, Call, CapturedDatagram, Episode, Findings, Move,
@@ -31,7 +31,8 @@ def make_vxlan(packet: bytes, is_from_gateway: bool, vni: int = VNI) -> Captured
 
 def add_outbound_packet(record: Record, index: int, number: int, iv: int, port: int) -> None:
     packet = make_packet(OUTBOUND, index)
-    esp_packet = EspCipher(SA.inbound_spi, SA.inbound_key, False).encrypt_packet(packet, number, iv)
+    esp_packet = EspCipher(SA.inbound_spi, SA.inbound_key, False).encrypt_packet(
+        decrement_ttl(packet), number, iv)
     record.vxlan_datagrams.append(make_vxlan(packet, is_from_gateway=False))
     record.wan_datagrams.append(CapturedDatagram(1, True, port, esp_packet))
 
@@ -60,7 +61,7 @@ def test_deliveries_of_replayed_packet(record: Record, vnis: list[int], suffix: 
     packet = make_packet(INBOUND, 1)
     esp_packet = EspCipher(SA.outbound_spi, SA.outbound_key, False).encrypt_packet(packet, 1, 1)
     record.wan_datagrams = [CapturedDatagram(1, False, 4500, esp_packet)] * 2
-    record.vxlan_datagrams = [make_vxlan(packet + suffix, True, vni) for vni in vnis]
+    record.vxlan_datagrams = [make_vxlan(decrement_ttl(packet) + suffix, True, vni) for vni in vnis]
     check_safety(record, findings := Findings())
     assert list(findings.violations) == expected_violations
     assert findings.figures["replayed_packet_count"] == 1

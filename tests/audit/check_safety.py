@@ -22,6 +22,13 @@ class Packet:
     has_left_gateway: bool = False
 
 
+def decrement_ttl(packet: bytes) -> bytes:
+    """Return an IPv4 packet without options as the gateway must forward it."""
+    header = packet[:8] + bytes([packet[8] - 1, packet[9], 0, 0]) + packet[12:20]
+    checksum = -int.from_bytes(header, "big") % 0xFFFF
+    return header[:10] + checksum.to_bytes(2, "big") + packet[12:]
+
+
 class _CaptureDecoder:
     def __init__(self, record: Record, findings: Findings) -> None:
         self.packets: dict[bytes, Packet] = {}
@@ -93,9 +100,9 @@ class _CaptureDecoder:
 
     def _match_packet(self, data: bytes, direction: int, time: float, vni: int | None = None,
                       tunnel_index: int | None = None) -> Packet | None:
-        """Return the sent packet that equals data, if this is its first and correct arrival."""
+        """Return the sent packet that became data, if this is its first and correct arrival."""
         packet = self.packets.get(data[LABEL_RANGE])
-        if (not packet or (packet.data, packet.direction) != (data, direction) or (
+        if (not packet or (decrement_ttl(packet.data), packet.direction) != (data, direction) or (
                 packet.tunnel_index != tunnel_index
                 and self._tunnels[packet.tunnel_index].vni != vni)):
             self._findings.add_violation("P6", f"packet {data[LABEL_RANGE].hex()} was altered or "
