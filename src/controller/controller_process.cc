@@ -11,6 +11,7 @@
 #include "common/service_watchdog.h"
 #include "controller/cluster_bootstrap.h"
 #include "controller/controller.h"
+#include "controller/gateway_authority_creator.h"
 #include "crypto/master_key_file.h"
 #include "rpc/grpc_transport.h"
 #include "store/cluster_record.h"
@@ -65,6 +66,7 @@ class ControllerProcess {
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_});
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
+    authority_creator_.emplace(*context_);
     if (member.metrics_endpoint) {
       ASSIGN_OR_RETURN(metrics_server_, MetricsServer::start(*member.metrics_endpoint,
                                                              [this] { return collect_metrics(); }));
@@ -111,6 +113,7 @@ class ControllerProcess {
   std::optional<ControllerContext> context_;
   CommandProvisioner provisioner_{loop_, config_.provisioner};
   std::optional<Controller> controller_;
+  std::optional<GatewayAuthorityCreator> authority_creator_;
   std::unique_ptr<MetricsServer> metrics_server_;
   std::shared_ptr<void> service_;
 };

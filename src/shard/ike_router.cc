@@ -60,6 +60,10 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
   const IncarnationId frontend_id = to_incarnation_id(datagram.frontend());
   const proto::FrontendRecord* frontend = context_.state.frontends.find_record(frontend_id);
   if (frontend == nullptr) return false;
+  if (ike::find_fragment_position(as_byte_span(datagram.payload()))) {
+    handle_fragment(handshake, datagram);
+    return true;
+  }
   const auto request = handshake.half_open_sa.read_auth_request(as_byte_span(datagram.payload()));
   if (!request) {
     telemetry_.report_refused_handshake("invalid_auth_request", to_endpoint(datagram.peer()),
@@ -67,8 +71,12 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     return true;
   }
   if (!handshake.tunnel && !handshake.failure_response) {
-    const auto tunnel =
-        directory_.authenticate_peer(handshake.half_open_sa, *request, frontend->group().name());
+    const auto verdicts = certificate_checker_.poll_verdicts(
+        handshake.half_open_sa, *request, directory_.list_certificate_tenants(*request),
+        [this, datagram] { handle_datagram(datagram); });
+    if (!verdicts) return true;
+    const auto tunnel = directory_.authenticate_peer(handshake.half_open_sa, *request, *verdicts,
+                                                     frontend->group().name());
     if (tunnel) {
       handshake.tunnel = *tunnel;
     } else {
@@ -83,6 +91,18 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
                       {to_ike_datagram(datagram).path, *handshake.failure_response});
   }
   return true;
+}
+
+void IkeRouter::handle_fragment(Handshake& handshake, proto::IkeDatagram datagram) {
+  const auto request = reassembler_.add_fragment(handshake.half_open_sa,
+                                                 as_byte_span(datagram.payload()), context_.random);
+  if (!request) {
+    return telemetry_.report_refused_handshake("invalid_fragment", to_endpoint(datagram.peer()),
+                                               request.error().to_string());
+  }
+  if (!*request) return;
+  datagram.set_payload(copy_to_string(**request));
+  handle_datagram(datagram);
 }
 
 // Devices do not retry after AUTHENTICATION_FAILED, so it must not be sent merely because this

@@ -1,6 +1,7 @@
 // Brings each IKE message from the controller that a front end chose to its tunnel's shard.
 #pragma once
 
+#include "ike/handshake_reassembler.h"
 #include "shard/half_open_table.h"
 #include "shard/tunnel_directory.h"
 #include "shard/unknown_spi_responder.h"
@@ -38,6 +39,7 @@ class IkeRouter {
   [[nodiscard]] bool forward_datagram(const TunnelReference& tunnel,
                                       const proto::IkeDatagram& datagram, ByteSpan half_open_sa);
 
+  void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const AuthenticationFailure& failure);
   void defer_attempt(std::function<bool()> attempt, Duration delay);
@@ -47,6 +49,8 @@ class IkeRouter {
   LocalHandler local_handler_;
   TunnelDirectory directory_;
   HalfOpenTable half_open_;
+  ike::HandshakeReassembler reassembler_;
+  CertificateChecker certificate_checker_{context_};
   UnknownSpiResponder unknown_spi_responder_{context_, directory_};
   std::size_t deferred_count_ = 0;
   CallbackScope scope_;

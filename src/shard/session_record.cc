@@ -86,6 +86,7 @@ void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) 
 void summarize_session(const TunnelContext& context, const ike::Session& session,
                        proto::SessionRecord& record) {
   for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
+  for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
   const WallTime wall_time = context.services.read_lifetime_clock();
   record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "shard/command_outbox.h"
+#include "shard/gateway_credentials.h"
 #include "shard/lifetime_clock.h"
 #include "shard/move_limiter.h"
 #include "shard/pacing.h"
@@ -38,6 +39,7 @@ struct ShardServices {
   MoveLimiter move_limiter{work_queue};
   Pacer ike_timeout_pacer{ike_timeout_interval};
   ShardTelemetry telemetry;
+  GatewayCredentials gateway_credentials{controller};
 };
 
 // Valid for one call, so that a tunnel keeps no reference and no copy of a record.

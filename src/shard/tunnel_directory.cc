@@ -1,5 +1,7 @@
 #include "shard/tunnel_directory.h"
 
+#include "ike/credentials.h"
+#include "ike/signature_auth.h"
 #include "store/tunnel_secrets.h"
 
 namespace ipsecgw {
@@ -28,6 +30,21 @@ AuthenticationFailure describe_ambiguity(const proto::TunnelRecord& first,
       .event_kind = "ambiguous_identity",
       .event_message =
           fmt::format("tunnel {} has the same peer_id and pre-shared key", second.name())};
+}
+
+// A peer that neither named the tunnel nor has a certificate of its tenant may be another tenant's
+// device, whose certificate must not be shown.
+AuthenticationFailure describe_certificate_failure(const proto::TunnelRecord& tunnel,
+                                                   const ike::CertificateFailure& failure,
+                                                   bool is_tunnel_named) {
+  const bool may_show_peer = is_tunnel_named || failure.has_known_issuer;
+  return {.message = fmt::format("tunnel {}: {}", format_name(tunnel), failure.message),
+          .tunnel = &tunnel,
+          .event_kind = failure.event_kind,
+          .event_message = may_show_peer ? failure.message
+                                         : "a peer with the tunnel's peer_id sent no valid "
+                                           "certificate of the tenant's authorities",
+          .may_show_peer = may_show_peer};
 }
 
 }  // namespace
@@ -65,12 +82,28 @@ std::optional<TunnelReference> TunnelDirectory::find_by_spi(ike::IkeSpi local_sp
   return TunnelReference{indexes.front(), state_.tunnels.find_record(indexes.front())->uid()};
 }
 
-Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_peer(
-    const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
-    const std::string& frontend_group) const {
-  ASSIGN_OR_RETURN(const auto candidates, list_candidates(request));
+std::set<std::string> TunnelDirectory::list_certificate_tenants(
+    const ike::AuthRequest& request) const {
+  std::set<std::string> tenants;
+  if (!ike::has_signature(request.payloads)) return tenants;
+  for (const proto::TunnelRecord* tunnel : list_candidates(request).value_or(TunnelList())) {
+    if (tunnel->uses_certificates()) tenants.insert(tunnel->tenant());
+  }
+  return tenants;
+}
+
+TunnelDirectory::Match TunnelDirectory::match_psk(const ike::HalfOpenSa& half_open_sa,
+                                                  const ike::AuthRequest& request,
+                                                  const TunnelList& candidates) const {
+  if (candidates.size() == 1 && candidates.front()->uses_certificates()) {
+    return make_unexpected(describe_certificate_failure(
+        *candidates.front(),
+        ike::describe_missing_certificate(request.initiator_id, request.payloads),
+        find_by_gateway_id(request) != nullptr));
+  }
   const proto::TunnelRecord* match = nullptr;
   for (const proto::TunnelRecord* tunnel : candidates) {
+    if (tunnel->uses_certificates()) continue;
     const Expected<SecretBytes> psk = decrypt_psk(master_key_, *tunnel);
     if (!psk) return make_unexpected(AuthenticationFailure{psk.error().message});
     if (!half_open_sa.verify_psk(request, *psk)) continue;
@@ -89,6 +122,50 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_p
             fmt::format("{} did not authenticate with the tunnel's pre-shared key", identity),
         .may_show_peer = find_by_gateway_id(request) != nullptr});
   }
+  return match;
+}
+
+TunnelDirectory::Match TunnelDirectory::match_certificate(const ike::AuthRequest& request,
+                                                          const CertificateVerdicts& verdicts,
+                                                          const TunnelList& candidates) const {
+  TunnelList matches;
+  AuthenticationFailure failure{fmt::format("no candidate tunnel accepts the certificate of {}",
+                                            request.initiator_id.to_typed_string())};
+  for (const proto::TunnelRecord* tunnel : candidates) {
+    const auto entry = verdicts.find(tunnel->tenant());
+    if (!tunnel->uses_certificates() || entry == verdicts.end()) continue;
+    if (const ike::CertificateVerdict& verdict = entry->second; verdict) {
+      matches.push_back(tunnel);
+    } else if (failure.tunnel == nullptr &&
+               (candidates.size() == 1 || verdict.error().has_known_issuer)) {
+      failure = describe_certificate_failure(*tunnel, verdict.error(),
+                                             find_by_gateway_id(request) != nullptr);
+    }
+  }
+  if (matches.empty()) return make_unexpected(failure);
+  if (matches.size() == 1) return matches.front();
+  // Any tenant can upload any authority. The device checks that the gateway has the name that it
+  // asked for, so that name may decide.
+  for (const proto::TunnelRecord* tunnel : matches) {
+    const auto& names = state_.tenants.find_record(tunnel->tenant())->gateway_certificate().names();
+    if (request.responder_id && ike::contains_identity(names, *request.responder_id)) return tunnel;
+  }
+  return make_unexpected(AuthenticationFailure{
+      .message =
+          fmt::format("tunnels {} and {} have the same peer_id and accept the same certificate",
+                      format_name(*matches[0]), format_name(*matches[1])),
+      .tunnel = matches.front(),
+      .event_kind = "ambiguous_identity",
+      .event_message = "another tunnel has the same peer_id and accepts the same certificate"});
+}
+
+Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_peer(
+    const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
+    const CertificateVerdicts& verdicts, const std::string& frontend_group) const {
+  ASSIGN_OR_RETURN(const auto candidates, list_candidates(request));
+  ASSIGN_OR_RETURN(const proto::TunnelRecord* match,
+                   verdicts.empty() ? match_psk(half_open_sa, request, candidates)
+                                    : match_certificate(request, verdicts, candidates));
   const std::string& expected_group = state_.networks.find_record(match->vni())->frontend_group();
   if (expected_group != frontend_group) {
     const std::string message =

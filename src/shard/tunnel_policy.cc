@@ -25,13 +25,19 @@ ike::Policy create_ike_policy(const TunnelRecords& records) {
   return policy;
 }
 
-Expected<ike::Policy> create_handshake_policy(const MasterKey& master_key,
-                                              const TunnelRecords& records) {
-  const proto::TunnelRecord& tunnel = records.tunnel.record;
-  ike::Policy policy = create_ike_policy(records);
+Expected<ike::Policy> create_handshake_policy(const TunnelContext& context) {
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
+  ike::Policy policy = create_ike_policy(context);
   ASSIGN_OR_RETURN(policy.local_id, ike::Identity::parse(tunnel.gateway_id()));
   ASSIGN_OR_RETURN(policy.remote_id, ike::Identity::parse(tunnel.peer_id()));
-  ASSIGN_OR_RETURN(policy.psk, decrypt_psk(master_key, tunnel));
+  if (tunnel.uses_certificates()) {
+    policy.trust = create_trust_policy(context.state, tunnel.tenant());
+    ASSIGN_OR_RETURN(policy.select_credential, context.services.gateway_credentials.create_selector(
+                                                   tunnel.tenant(), tunnel.gateway_id(),
+                                                   context.network.record.frontend_group()));
+  } else {
+    ASSIGN_OR_RETURN(policy.psk, decrypt_psk(context.services.controller.master_key, tunnel));
+  }
   return policy;
 }
 

@@ -37,6 +37,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   if (message.half_open_sa().empty()) {
     ASSIGN_OR_RETURN(const ike::Header header, ike::parse_header(datagram.payload));
     step.may_need_key_exchange = header.may_need_key_exchange();
+    step.is_fragment = ike::find_fragment_position(datagram.payload).has_value();
     step.function = [datagram = std::move(datagram)](auto& session, const auto& step_context) {
       return session.handle_datagram(step_context, datagram);
     };
@@ -44,8 +45,8 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   }
   ASSIGN_OR_RETURN(auto half_open_sa,
                    ike::HalfOpenSa::restore_state(as_byte_span(message.half_open_sa())));
-  ASSIGN_OR_RETURN(step.policy,
-                   create_handshake_policy(context.services.controller.master_key, context));
+  ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+  step.may_need_key_exchange = static_cast<bool>(step.policy->select_credential);
   step.sa_init_revision = half_open_sa.get_store_revision();
   step.function = [half_open_sa = std::move(half_open_sa), datagram = std::move(datagram)](
                       auto& session, const auto& step_context) {
@@ -75,6 +76,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
     has_unstored_handshake_ = false;
   }
   queue_lost_child_removal(context);
+  queue_distrusted_sa_removal(context);
   queue_timeout_if_due(context);
 
   while (true) {
@@ -106,7 +108,8 @@ void TunnelSession::send_delete_requests(const TunnelContext& context) {
 }
 
 void TunnelSession::queue_step(const TunnelContext& context, Step step) {
-  if (queued_steps_.size() + held_datagrams_.size() >= max_backlog_size) {
+  const std::size_t allowance = step.is_fragment ? ike::FragmentBuffer::max_fragment_count : 0;
+  if (queued_steps_.size() + held_datagrams_.size() >= max_backlog_size + allowance) {
     context.services.telemetry.count_refused_message("session_backlog");
     return;
   }
@@ -121,6 +124,18 @@ void TunnelSession::queue_lost_child_removal(const TunnelContext& context) {
   queued_steps_.push_front({[lost_ids](auto& session, const auto& step_context) {
     return session.discard_children(step_context, lost_ids);
   }});
+}
+
+// It bypasses the backlog limit, so that the peer cannot delay it.
+void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
+  const std::string& tenant = context.tunnel.record.tenant();
+  if (is_step_running_ || !has_distrusted_certificate(context.state, tenant, context.session)) {
+    return;
+  }
+  ike::Policy policy = create_ike_policy(context);
+  policy.trust = create_trust_policy(context.state, tenant);
+  queued_steps_.push_front(
+      {.function = &ike::Session::delete_distrusted_sas, .policy = std::move(policy)});
 }
 
 void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {

@@ -20,6 +20,7 @@ namespace ipsecgw {
 class TunnelSession {
  public:
   // Input is dropped while this many steps and datagrams wait. Its sender repeats it.
+  // Fragments may exceed the limit by those of one message.
   static constexpr std::size_t max_backlog_size = 32;
 
   // Each queues steps for reconcile_records().
@@ -37,9 +38,10 @@ class TunnelSession {
  private:
   struct Step {
     std::function<ike::Effects(ike::Session&, const ike::StepContext&)> function;
-    bool may_need_key_exchange = false;
+    bool may_need_key_exchange = false;        // Or a signature: it runs on the thread pool.
     std::optional<ike::Policy> policy;         // The default is create_ike_policy().
     std::optional<Revision> sa_init_revision;  // Set, with policy, if it accepts a handshake.
+    bool is_fragment = false;
   };
 
   struct HeldDatagram {
@@ -51,6 +53,7 @@ class TunnelSession {
                                                           const proto::ShardMessage& message);
   void queue_step(const TunnelContext& context, Step step);
   void queue_lost_child_removal(const TunnelContext& context);
+  void queue_distrusted_sa_removal(const TunnelContext& context);
   void queue_timeout_if_due(const TunnelContext& context);
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
