@@ -25,10 +25,15 @@ std::string format_name(const X509_NAME* name) {
 }
 
 // X509_NAME_hash_ex() ignores string types, letter case and spacing, as name comparison does.
-CertificateId compute_certificate_id(const X509_NAME* issuer, const ASN1_INTEGER* serial_number) {
-  std::array<std::uint8_t, sizeof(std::uint64_t)> issuer_hash{};
-  write_big_endian<std::uint64_t>(issuer_hash.data(),
-                                  X509_NAME_hash_ex(issuer, nullptr, nullptr, nullptr));
+using NameHash = std::array<std::uint8_t, sizeof(std::uint64_t)>;
+NameHash compute_name_hash(const X509_NAME* name) {
+  NameHash hash{};
+  write_big_endian<std::uint64_t>(hash.data(), X509_NAME_hash_ex(name, nullptr, nullptr, nullptr));
+  return hash;
+}
+
+CertificateId compute_certificate_id(const NameHash& issuer_hash,
+                                     const ASN1_INTEGER* serial_number) {
   return read_big_endian<CertificateId>(
       compute_digest(HashAlgorithm::sha256, {issuer_hash, get_string_bytes(serial_number)}).data());
 }
@@ -111,7 +116,7 @@ Expected<PublicKey> Certificate::get_public_key() const {
 }
 
 CertificateId Certificate::compute_id() const {
-  return compute_certificate_id(X509_get_issuer_name(get_handle()),
+  return compute_certificate_id(compute_name_hash(X509_get_issuer_name(get_handle())),
                                 X509_get0_serialNumber(get_handle()));
 }
 
@@ -120,19 +125,20 @@ Bytes Certificate::compute_key_hash() const {
                         {encode_der<i2d_X509_PUBKEY>(X509_get_X509_PUBKEY(get_handle()))});
 }
 
-Expected<RevocationList> RevocationList::parse(ByteSpan der) {
+Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der) {
   const OpenSslErrorScope error_scope;
   const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(decode_der<d2i_X509_CRL>(der));
   if (!parsed)
     return make_error(ErrorCode::invalid_argument, "a revocation list is not valid X.509");
-  RevocationList list;
+  const NameHash issuer_hash = compute_name_hash(X509_CRL_get_issuer(parsed.get()));
+  std::vector<CertificateId> ids;
   const auto* entries = X509_CRL_get_REVOKED(parsed.get());
+  ids.reserve(std::max(sk_X509_REVOKED_num(entries), 0));
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
-    list.revoked_ids.push_back(compute_certificate_id(
-        X509_CRL_get_issuer(parsed.get()),
-        X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
+    ids.push_back(compute_certificate_id(
+        issuer_hash, X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
   }
-  return list;
+  return ids;
 }
 
 }  // namespace ipsecgw::crypto

@@ -58,11 +58,7 @@ class Certificate {
   std::shared_ptr<X509> certificate_;
 };
 
-struct RevocationList {
-  // Does not verify the list's signature.
-  [[nodiscard]] static Expected<RevocationList> parse(ByteSpan der);
-
-  std::vector<CertificateId> revoked_ids;
-};
+// Returns the certificates that a revocation list names. Does not verify the list's signature.
+[[nodiscard]] Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der);
 
 }  // namespace ipsecgw::crypto

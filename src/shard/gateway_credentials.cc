@@ -34,7 +34,8 @@ struct GatewayCredentialSelector {
   }
 
   [[nodiscard]] ike::LocalCredential issue_credential(const ike::Identity& identity) const {
-    const CertificateProfile profile{.common_name = built_in_names.front(),
+    // Windows looks for the address that it connects to in the common name.
+    const CertificateProfile profile{.common_name = built_in_names.back(),
                                      .alternative_names = built_in_names,
                                      .lifetime = std::chrono::years(1)};
     const CertifiedKey issued =

@@ -154,6 +154,9 @@ class ShardHost::Implementation {
         state_.sessions.add_listener(schedule_key),
         state_.tunnels.add_listener(std::bind_front(&Implementation::handle_tunnel_change, this)),
         state_.networks.add_listener(std::bind_front(&Implementation::handle_network_change, this)),
+        state_.tenants.add_listener([this](const std::string& tenant, const auto*... /*entries*/) {
+          schedule_tenant_tunnels(tenant, /*vni=*/std::nullopt);
+        }),
         state_.nodes.add_listener(std::bind_front(&Implementation::handle_node_change, this)),
         state_.frontends.add_listener([this](const auto&...) { schedule_unconverged_tunnels(); })};
   }
@@ -173,12 +176,16 @@ class ShardHost::Implementation {
   void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* previous,
                              const Stored<proto::NetworkRecord>* current) {
     if (previous == nullptr || current == nullptr) return;
-    const std::string& tenant = current->record.tenant();
+    schedule_tenant_tunnels(current->record.tenant(), vni);
+  }
+
+  // vni limits them to one network.
+  void schedule_tenant_tunnels(const std::string& tenant, std::optional<Vni> vni) {
     const auto& tunnels = state_.get_tunnels_by_name();
     for (auto iterator = tunnels.lower_bound({tenant, ""});
          iterator != tunnels.end() && iterator->first.tenant == tenant; ++iterator) {
       const TunnelIndex index = iterator->second;
-      if (state_.tunnels.find_record(index)->vni() == vni) schedule_tunnel(index);
+      if (!vni || state_.tunnels.find_record(index)->vni() == vni) schedule_tunnel(index);
     }
   }
 

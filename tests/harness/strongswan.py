@@ -8,9 +8,11 @@ from pathlib import Path
 from harness.namespace import NetworkNamespace
 from harness.process import run_command, run_in_background, wait_until
 
+PLUGINS = ("random nonce pem pkcs1 pkcs8 x509 constraints openssl kdf kernel-libipsec "
+           "kernel-netlink socket-default vici")
 DAEMON_CONFIG = """
 charon {
-  load = random nonce openssl kdf kernel-libipsec kernel-netlink socket-default vici
+  load = PLUGINS
   filelog {
     stderr {
       default = 1
@@ -20,13 +22,16 @@ charon {
     }
   }
 }
-"""
+""".replace("PLUGINS", PLUGINS)
 
 # Private mounts hide the instance from any other strongSwan, and put its files at the standard
 # paths, which are the only ones that Debian's AppArmor profiles allow.
 START_SCRIPT = """
 mount -t tmpfs tmpfs /run
 mount --bind "$1/strongswan.conf" /etc/strongswan.conf
+mkdir -p "$1/swanctl"
+touch "$1/swanctl/swanctl.conf"
+mount --bind "$1/swanctl" /etc/swanctl
 mount --bind "$1/swanctl.conf" /etc/swanctl/swanctl.conf
 exec /usr/lib/ipsec/charon
 """
@@ -48,9 +53,12 @@ class StrongSwan:
 
 @contextlib.contextmanager
 def run_strongswan(namespace: NetworkNamespace, swanctl_config: str,
-                   directory: Path) -> Iterator[StrongSwan]:
-    """Start the daemon with its files in directory, and load swanctl_config."""
-    (directory / "strongswan.conf").write_text(DAEMON_CONFIG)
+                   directory: Path, daemon_settings: str = "") -> Iterator[StrongSwan]:
+    """Start the daemon with its files in directory, and load swanctl_config.
+
+    directory/swanctl becomes /etc/swanctl. daemon_settings overrides lines of the charon section.
+    """
+    (directory / "strongswan.conf").write_text(f"{DAEMON_CONFIG}charon {{\n{daemon_settings}\n}}\n")
     (directory / "swanctl.conf").write_text(swanctl_config)
     log_path = directory / "charon.log"
     command = [*namespace.command_prefix, "unshare", "--mount", "sh", "-ec", START_SCRIPT, "sh",
