@@ -24,6 +24,9 @@ TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
       {"keyid:branch-7", "ID_KEY_ID keyid:branch-7"},
       {"keyid:a b", "ID_KEY_ID keyid:#612062"},
       {"@#00FF", "ID_KEY_ID keyid:#00ff"},
+      {"/C=KE/o=Acme, Inc./CN=office", R"(ID_DER_ASN1_DN C=KE, O=Acme\2c Inc., CN=office)"},
+      {R"(subject=O = "A, B", E = a@b)", R"(ID_DER_ASN1_DN O=A\2c B, emailAddress=a@b)"},
+      {"CN=a\\\"\n}", R"(ID_DER_ASN1_DN CN=a\22\0a\7d)"},
   };
   for (const auto& [text, expected] : cases) {
     const auto identity = Identity::parse(text);
@@ -34,11 +37,18 @@ TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
 }
 
 TEST(IdentityTest, RejectsInvalidText) {
-  for (const std::string& text :
-       std::vector<std::string>{"", "@", "keyid:", "two words", "a..b", "*.example.com", "a@b@c",
-                                "user@", "@#abc", "@#xy", "a\"\n}", std::string(256, 'a')}) {
+  for (const std::string& text : std::vector<std::string>{
+           "", "@", "keyid:", "two words", "a..b", "*.example.com", "a@b@c", "user@", "@#abc",
+           "@#xy", "CN=", "X=1", "O=A, B", "C=Kenya", "a\"\n}", std::string(256, 'a')}) {
     EXPECT_FALSE(Identity::parse(text).has_value()) << text;
   }
+}
+
+TEST(IdentityTest, DistinguishedNamesMatchInAnyOrderAndCase) {
+  EXPECT_EQ(get_key("C=KE, O=Acme, CN=Office"), get_key("cn=office,o=ACME,c=KE"));
+  EXPECT_NE(get_key("CN=a, O=b"), get_key("CN=a"));
+  EXPECT_NE(get_key("CN=a, O=b"), get_key(R"(CN=a\,O=b)"));
+  EXPECT_NE(get_key("CN=a"), get_key("keyid:DNcn=a"));
 }
 
 TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {
