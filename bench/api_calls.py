@@ -1,0 +1,101 @@
+"""An HTTPS client of a local cluster, and a sequence of calls that uses every API operation."""
+
+import http.client
+import json
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REQUEST_TIMEOUT_SECONDS = 30
+ROUTE = {"prefix": "10.2.0.0/24", "vtep": "127.0.0.2", "router_mac": "02:00:00:00:00:02"}
+
+
+@dataclass(frozen=True)
+class ApiCall:
+    operation_id: str
+    method: str
+    path: str
+    body: object = None
+
+
+@dataclass(frozen=True)
+class ApiResponse:
+    status: int
+    headers: http.client.HTTPMessage
+    content: bytes
+
+    @property
+    def body(self) -> Any:
+        return json.loads(self.content)
+
+
+class ApiConnection:
+    """One persistent connection to a controller. The default token is the cluster's own."""
+
+    def __init__(self, endpoint: str, credentials_directory: Path, token: str = "") -> None:
+        context = ssl.create_default_context(cafile=credentials_directory / "api-ca.pem")
+        self.token = token or (credentials_directory / "api-token").read_text().strip()
+        self._connection = http.client.HTTPSConnection(
+            endpoint.removeprefix("https://"), context=context, timeout=REQUEST_TIMEOUT_SECONDS)
+
+    def send_request(self, method: str, path: str, body: object = None,
+                     headers: dict[str, str] | None = None) -> ApiResponse:
+        self._connection.request(method, path, None if body is None else json.dumps(body).encode(),
+                                 {"Authorization": f"Bearer {self.token}", **(headers or {})})
+        response = self._connection.getresponse()
+        return ApiResponse(response.status, response.headers, response.read())
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+def make_tunnel(name: str, prefix: str = "10.1.0.0/24") -> dict[str, object]:
+    return {"name": name, "network": "prod", "peer_id": f"{name}.example",
+            "remote_prefixes": [prefix], "committed_rate": "1mbit"}
+
+
+def make_resource_calls(noun: str, parent_path: str, body: dict[str, object],
+                        update: dict[str, object]) -> list[ApiCall]:
+    """Return the calls on one resource, with its deletion last."""
+    collection_path = f"{parent_path}/{noun.replace('_', '-')}s"
+    path = f"{collection_path}/{body['name']}"
+    calls = [ApiCall(f"create_{noun}", "POST", collection_path, body),
+             ApiCall(f"get_{noun}", "GET", path),
+             ApiCall(f"update_{noun}", "PATCH", path, update),
+             ApiCall(f"list_{noun}s", "GET", collection_path)]
+    if parent_path != "/v1":
+        calls.append(ApiCall(f"list_all_{noun}s", "GET", f"/v1/{noun}s"))
+    if not noun.endswith("token"):
+        calls.append(ApiCall(f"export_{noun}s", "GET", f"/v1/export/{noun}s"))
+    return calls + [ApiCall(f"delete_{noun}", "DELETE", path)]
+
+
+def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
+    """Return calls that succeed in this order, and leave the configuration as it was."""
+    tenant_path = f"/v1/tenants/{tenant}"
+    tunnel_path = f"{tenant_path}/tunnels/office"
+    resources = [
+        make_resource_calls("tenant", "/v1", {"name": tenant}, {"max_tunnels": 10}),
+        make_resource_calls("network", tenant_path, {"name": "prod", "vni": vni, "routes": [ROUTE]},
+                            {"routes": [ROUTE, {**ROUTE, "prefix": "10.3.0.0/24"}]}),
+        make_resource_calls("tunnel", tenant_path, make_tunnel("office"), {"committed_rate": "2M"}),
+        make_resource_calls("token", tenant_path, {"name": "pipeline"}, {"is_read_only": True}),
+        make_resource_calls("operator_token", "/v1", {"name": tenant}, {"description": "text"}),
+    ]
+    declaration = {"tenant": tenant, "name": "office", "peak_rate": "1gbit"}
+    return [
+        *(call for calls in resources for call in calls[:-1]),
+        ApiCall("get_tunnel_events", "GET", f"{tunnel_path}/events"),
+        ApiCall("get_tunnel_device_config", "GET", f"{tunnel_path}/device-config?device=strongswan"),
+        ApiCall("apply", "POST", "/v1/apply", {"tunnels": [declaration]}),
+        ApiCall("move_tunnel", "POST", f"{tunnel_path}/move", {}),
+        ApiCall("list_audit_entries", "GET", "/v1/audit"),
+        ApiCall("list_nodes", "GET", "/v1/nodes"),
+        ApiCall("get_node", "GET", f"/v1/nodes/{node}"),
+        ApiCall("get_cluster", "GET", "/v1/cluster"),
+        ApiCall("get_openapi_document", "GET", "/v1/openapi.json"),
+        *(calls[-1] for calls in reversed(resources)),
+        ApiCall("drain_nodes", "POST", "/v1/nodes/drain", {"nodes": [node]}),
+        ApiCall("undrain_nodes", "POST", "/v1/nodes/undrain", {"nodes": [node]}),
+    ]
