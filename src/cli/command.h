@@ -79,5 +79,6 @@ struct CommandGroup {
 [[nodiscard]] CommandGroup make_audit_commands();
 [[nodiscard]] CommandGroup make_node_commands();
 [[nodiscard]] CommandGroup make_store_commands();
+[[nodiscard]] CommandGroup make_credentials_commands();
 
 }  // namespace ipsecgw::cli

@@ -6,6 +6,7 @@
 #include "store/cluster_record.h"
 #include "store_admin/backup.h"
 #include "store_admin/backup_file.h"
+#include "store_admin/key_rotation.h"
 #include "store_admin/maintenance.h"
 
 namespace ipsecgw::cli {
@@ -120,6 +121,22 @@ Expected<Output> repair_store(StoreAccess& store, FieldReader& arguments) {
   return show_store(store, arguments);
 }
 
+Expected<Output> remove_member(StoreAccess& store, FieldReader& arguments) {
+  const std::string name = arguments.read_required("member", parse_member_name);
+  RETURN_IF_ERROR(arguments.get_status());
+  RETURN_IF_ERROR(remove_store_member(store.client, store.config.store_endpoints, name));
+  return show_store(store, arguments);
+}
+
+Expected<Output> rotate_key(StoreAccess& store, FieldReader& /*arguments*/) {
+  ASSIGN_OR_RETURN(const auto member,
+                   store.client.find_quorum_member(store.config.store_endpoints));
+  fmt::print(stderr, "Encrypting every stored secret under the last key of master_key_file\n");
+  ASSIGN_OR_RETURN(const std::size_t count,
+                   rotate_master_key(store.client, member, store.config.master_key));
+  return Output{{{"rewritten_record_count", count}}, fmt::format("Rewrote {} records.\n", count)};
+}
+
 Handler bind_store(Expected<Output> (*handler)(StoreAccess&, FieldReader&)) {
   return [handler](FieldReader& arguments) -> Expected<Output> {
     ASSIGN_OR_RETURN(StoreAccess store, open_store(arguments));
@@ -148,6 +165,16 @@ CommandGroup make_store_commands() {
             {file, config},
             bind_store(restore_store),
             "monday.backup"},
+           {"rotate-key",
+            "Switch to the newest master key, and encrypt every secret under it",
+            {config},
+            bind_store(rotate_key),
+            "--config /etc/ipsecgw/config/controller.yaml"},
+           {"remove-member",
+            "Remove a stopped member for good",
+            {{"MEMBER", "", "Its name", Arity::required}, config},
+            bind_store(remove_member),
+            "store-c3"},
            {"repair",
             "Free the space of a full store, or regain a quorum",
             {lost, config},

@@ -26,31 +26,13 @@ Manifest make_manifest(const Inventory& inventory) {
   return manifest;
 }
 
-// The authorities' keys are discarded, so the certificates can never gain an address.
 Expected<void> prepare_credentials(const Manifest& manifest, const path& output_directory) {
-  const path directory = get_credentials_directory(output_directory);
-  const path address_list_path = output_directory / "certified-addresses";
   std::vector<IpAddress> addresses;
-  std::string address_list;
   for (const ProcessRecord& process : manifest.processes) {
     if (process.role != ProcessRole::store && process.role != ProcessRole::controller) continue;
-    address_list += addresses.emplace_back(process.get_data_address()).to_string() + '\n';
+    addresses.push_back(process.get_data_address());
   }
-  if (std::error_code error; !std::filesystem::exists(directory, error)) {
-    RETURN_IF_ERROR(create_private_directory(output_directory));
-    RETURN_IF_ERROR(write_file_atomically(address_list_path, address_list));
-    return create_credentials(directory, addresses);
-  }
-  ASSIGN_OR_RETURN(address_list, read_text_file(address_list_path));
-  for (const IpAddress& address : addresses) {
-    if (('\n' + address_list).find('\n' + address.to_string() + '\n') == std::string::npos) {
-      return make_error(
-          ErrorCode::failed_precondition,
-          "the certificates in {} are not valid for a store member or controller on {}",
-          directory.string(), address.to_string());
-    }
-  }
-  return {};
+  return create_credentials(get_credentials_directory(output_directory), addresses);
 }
 
 Expected<void> copy_credential(const path& output_directory, const path& target) {

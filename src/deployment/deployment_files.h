@@ -10,9 +10,6 @@ namespace ipsecgw {
 //   client/                    The token and the CA certificate of the API.
 //   machines/NAME/config/      ROLE.yaml for each role of the machine.
 //   machines/NAME/credentials/ Only those that its roles need.
-//
-// Fails, and changes nothing, if existing credentials lack the address of a store member or a
-// controller.
 [[nodiscard]] Expected<std::vector<std::string>> write_deployment_files(
     const Inventory& inventory, const std::filesystem::path& output_directory);
 

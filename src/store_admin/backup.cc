@@ -4,28 +4,15 @@
 
 #include "store/cluster_record.h"
 #include "store/cluster_state.h"
+#include "store_admin/key_range.h"
 
 namespace ipsecgw {
 namespace {
 
 namespace etcd = proto::etcd;
 
-constexpr int page_size = 5000;
 constexpr int max_put_count = 127;  // etcd's limit, less the write of the cluster record.
 constexpr std::size_t max_batch_size = 256'000;
-
-struct KeyRange {
-  std::string first_key;
-  std::string end_key;  // Exclusive.
-
-  auto operator<=>(const KeyRange&) const = default;
-};
-
-KeyRange get_prefix_range(const std::string& prefix) {
-  KeyRange range{prefix, prefix};
-  ++range.end_key.back();
-  return range;
-}
 
 // Returns the gaps between the tables that belong to one generation.
 std::vector<KeyRange> list_configuration_ranges() {
@@ -33,7 +20,7 @@ std::vector<KeyRange> list_configuration_ranges() {
   for (const std::string_view table_name : generation_table_names) {
     omitted_ranges.insert(get_prefix_range(get_table_prefix(table_name)));
   }
-  std::vector<KeyRange> ranges{get_prefix_range(std::string(store_key_prefix))};
+  std::vector<KeyRange> ranges{get_prefix_range(store_key_prefix)};
   for (const KeyRange& omitted : omitted_ranges) {
     ranges.push_back({omitted.end_key, std::exchange(ranges.back().end_key, omitted.first_key)});
   }
@@ -44,12 +31,6 @@ void add_deletion(etcd::TxnRequest& request, const KeyRange& range) {
   etcd::DeleteRangeRequest& deletion = *request.add_success()->mutable_delete_range();
   deletion.set_key(range.first_key);
   deletion.set_range_end(range.end_key);
-}
-
-void add_put(etcd::TxnRequest& request, std::string_view key, const std::string& value) {
-  etcd::PutRequest& put = *request.add_success()->mutable_put();
-  put.set_key(std::string(key));
-  put.set_value(value);
 }
 
 // Returns a backup without records.
@@ -67,29 +48,9 @@ Expected<proto::Backup> read_cluster_record(StoreClient& client, const Endpoint&
   return backup;
 }
 
-Expected<void> append_range(StoreClient& client, const Endpoint& endpoint, const KeyRange& range,
-                            proto::Backup& backup) {
-  etcd::RangeRequest request;
-  request.set_key(range.first_key);
-  request.set_range_end(range.end_key);
-  request.set_limit(page_size);
-  request.set_revision(backup.revision());
-  while (true) {
-    ASSIGN_OR_RETURN(const auto page, client.call_method(endpoint, etcd_methods::range, request));
-    for (const etcd::KeyValue& entry : page.kvs()) {
-      if (entry.key() == cluster_record_key) continue;
-      proto::Backup::Record& record = *backup.add_records();
-      record.set_key(entry.key());
-      record.set_value(entry.value());
-    }
-    if (!page.more()) return {};
-    request.set_key(page.kvs().rbegin()->key() + '\0');
-  }
-}
-
 // The first transaction empties the store, and the last has no operation.
 std::vector<etcd::TxnRequest> plan_restore(const proto::Backup& backup) {
-  const KeyRange all_keys = get_prefix_range(std::string(store_key_prefix));
+  const KeyRange all_keys = get_prefix_range(store_key_prefix);
   std::vector<etcd::TxnRequest> requests(1);
   add_deletion(requests.back(), {all_keys.first_key, std::string(cluster_record_key)});
   add_deletion(requests.back(), {std::string(cluster_record_key) + '\0', all_keys.end_key});
@@ -99,7 +60,7 @@ std::vector<etcd::TxnRequest> plan_restore(const proto::Backup& backup) {
       requests.emplace_back();
       batch_size = 0;
     }
-    add_put(requests.back(), record.key(), record.value());
+    add_put_operation(requests.back(), record.key(), record.value());
     batch_size += record.ByteSizeLong();
   }
   requests.emplace_back();
@@ -114,7 +75,14 @@ Expected<proto::Backup> create_backup(StoreClient& client, const Endpoint& endpo
     return make_error(ErrorCode::failed_precondition, "a restore of the store has not finished");
   }
   for (const KeyRange& range : list_configuration_ranges()) {
-    RETURN_IF_ERROR(append_range(client, endpoint, range, backup));
+    ASSIGN_OR_RETURN(const auto entries,
+                     read_key_range(client, endpoint, range, backup.revision()));
+    for (const etcd::KeyValue& entry : entries) {
+      if (entry.key() == cluster_record_key) continue;
+      proto::Backup::Record& record = *backup.add_records();
+      record.set_key(entry.key());
+      record.set_value(entry.value());
+    }
   }
   return backup;
 }
@@ -130,13 +98,8 @@ Expected<void> restore_backup(StoreClient& client, const Endpoint& endpoint,
   Revision revision = 0;
   for (etcd::TxnRequest& request : requests) {
     cluster.set_is_restoring(&request != &requests.back());
-    add_put(request, cluster_record_key, encode_cluster_record(cluster));
-    if (revision != 0) {
-      etcd::Compare& comparison = *request.add_compare();
-      comparison.set_key(std::string(cluster_record_key));
-      comparison.set_target(etcd::Compare::MOD);
-      comparison.set_mod_revision(revision);
-    }
+    add_put_operation(request, cluster_record_key, encode_cluster_record(cluster));
+    if (revision != 0) add_revision_comparison(request, cluster_record_key, revision);
     const auto response = client.call_method(endpoint, etcd_methods::txn, request);
     if (!response || !response->succeeded()) {
       return make_error(ErrorCode::unavailable, "the restore has not finished, so run it again: {}",

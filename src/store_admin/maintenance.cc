@@ -99,6 +99,25 @@ Expected<void> recover_quorum(StoreClient& client, const std::vector<Endpoint>& 
                     fmt::join(reasons, "; "));
 }
 
+Expected<void> remove_store_member(StoreClient& client, const std::vector<Endpoint>& endpoints,
+                                   const std::string& name) {
+  for (const Endpoint& endpoint : endpoints) {
+    if (inspect_store_member(client, endpoint).name != name) continue;
+    return make_error(ErrorCode::failed_precondition, "member '{}' is running; stop it first",
+                      name);
+  }
+  ASSIGN_OR_RETURN(const Endpoint quorum_member, client.find_quorum_member(endpoints));
+  ASSIGN_OR_RETURN(const auto list, client.call_method(quorum_member, etcd_methods::list_members));
+  const auto member = std::ranges::find(list.members(), name, &etcd::Member::name);
+  if (member == list.members().end()) {
+    return make_error(ErrorCode::not_found, "the store has no member '{}'", name);
+  }
+  etcd::MemberRequest removal;
+  removal.set_id(member->id());
+  RETURN_IF_ERROR(client.call_method(quorum_member, etcd_methods::remove_member, removal));
+  return {};
+}
+
 Expected<void> reclaim_store_space(StoreClient& client, const std::vector<Endpoint>& endpoints) {
   ASSIGN_OR_RETURN(const Endpoint quorum_member, client.find_quorum_member(endpoints));
   RETURN_IF_ERROR(compact_history(client, quorum_member));

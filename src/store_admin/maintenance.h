@@ -29,6 +29,11 @@ struct StoreMemberReport {
                                             const std::vector<Endpoint>& endpoints,
                                             const std::vector<std::string>& lost_members);
 
+// Removes a stopped member, so that it no longer counts toward the size of a quorum.
+[[nodiscard]] Expected<void> remove_store_member(StoreClient& client,
+                                                 const std::vector<Endpoint>& endpoints,
+                                                 const std::string& name);
+
 // Discards old revisions, shrinks the database of each running member in turn, and clears the alarm
 // with which a full store refuses writes.
 [[nodiscard]] Expected<void> reclaim_store_space(StoreClient& client,

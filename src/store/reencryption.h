@@ -1,0 +1,14 @@
+#pragma once
+
+#include "crypto/master_key.h"
+#include "store/cluster_state.h"
+
+namespace ipsecgw {
+
+// Returns one transaction for each record of state that has a secret under another key than the
+// last version of master_key. It changes no plaintext, so the record's owner need not know.
+[[nodiscard]] Expected<std::vector<Transaction>> plan_reencryption(const ClusterState& state,
+                                                                   const MasterKey& master_key,
+                                                                   RandomSource& random);
+
+}  // namespace ipsecgw

@@ -1,0 +1,116 @@
+#include "store_admin/key_rotation.h"
+
+#include <algorithm>
+
+#include "common/proto_conversion.h"
+#include "store/cluster_record.h"
+#include "store/reencryption.h"
+#include "store_admin/key_range.h"
+
+namespace ipsecgw {
+namespace {
+
+// A rekey of any one tunnel fails its whole batch, which then waits for the next pass.
+constexpr int max_batch_count = 32;
+constexpr std::size_t max_batch_size = 256'000;
+constexpr int max_pass_count = 20;
+
+// Fills state, and returns every key.
+Expected<StoreUpdate> load_state(StoreClient& client, const Endpoint& endpoint,
+                                 ClusterState& state) {
+  ASSIGN_OR_RETURN(const auto entries,
+                   read_key_range(client, endpoint, get_prefix_range(store_key_prefix)));
+  StoreUpdate snapshot;
+  for (const proto::etcd::KeyValue& entry : entries) {
+    snapshot.revision = std::max(snapshot.revision, entry.mod_revision());
+    snapshot.events.push_back(
+        {entry.key(), entry.value(), entry.create_revision(), entry.mod_revision()});
+  }
+  RETURN_IF_ERROR(state.apply_update(snapshot));
+  const proto::ClusterRecord* cluster = state.cluster.find_record("");
+  if (cluster == nullptr || cluster->is_restoring()) {
+    return make_error(ErrorCode::failed_precondition, "the store is empty or is being restored");
+  }
+  return snapshot;
+}
+
+Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
+                                          const MasterKey& master_key) {
+  std::set<IncarnationId> holders;
+  for (const auto& [index, lease] : state.leases.get_entries()) {
+    holders.insert(to_incarnation_id(lease.record.holder()));
+  }
+  const auto missing_count = std::ranges::count_if(holders, [&](const IncarnationId& holder) {
+    const StoreWrite announcement =
+        make_key_announcement(/*controller_name=*/"", holder, master_key);
+    return std::ranges::count(snapshot.events, announcement.value, &StoreEvent::value) == 0;
+  });
+  if (missing_count == 0) return {};
+  return make_field_error(
+      ErrorCode::failed_precondition, "master_key_file",
+      "{} of {} running controllers lack its last key; give them the file and restart them",
+      missing_count, holders.size());
+}
+
+// Returns the number of writes that were applied. Each is conditional on the cluster record, so
+// none follows a restore or another rotation.
+Expected<std::size_t> commit_in_batches(StoreClient& client, const Endpoint& endpoint,
+                                        const ClusterState& state,
+                                        const std::vector<Transaction>& transactions) {
+  std::size_t write_count = 0;
+  for (auto transaction = transactions.begin(); transaction != transactions.end();) {
+    proto::etcd::TxnRequest request;
+    add_revision_comparison(request, cluster_record_key,
+                            state.cluster.get_condition("").mod_revision);
+    for (; transaction != transactions.end() && request.success_size() < max_batch_count &&
+           request.ByteSizeLong() < max_batch_size;
+         ++transaction) {
+      for (const StoreCondition& condition : transaction->conditions) {
+        add_revision_comparison(request, condition.key, condition.mod_revision);
+      }
+      for (const StoreWrite& write : transaction->writes) {
+        add_put_operation(request, write.key, write.value.value());
+      }
+    }
+    ASSIGN_OR_RETURN(const auto response, client.call_method(endpoint, etcd_methods::txn, request));
+    if (response.succeeded()) write_count += request.success_size();
+  }
+  return write_count;
+}
+
+// Returns the write of the cluster record if that is still to do, and otherwise those of secrets.
+Expected<std::vector<Transaction>> plan_pass(const ClusterState& state, const StoreUpdate& snapshot,
+                                             const SecretBytes& key_versions) {
+  SecureRandom random;
+  MasterKey master_key(key_versions);
+  const proto::ClusterRecord& cluster = *state.cluster.find_record("");
+  RETURN_IF_ERROR(open_master_key(cluster, master_key));
+  ASSIGN_OR_RETURN(const auto replacement, replace_master_key(cluster, key_versions, random));
+  if (replacement.master_key_check() == cluster.master_key_check()) {
+    return plan_reencryption(state, master_key, random);
+  }
+  RETURN_IF_ERROR(check_controllers_have_key(state, snapshot, master_key));
+  std::vector<Transaction> transactions(1);
+  state.cluster.add_put(transactions.front(), "", replacement);
+  return transactions;
+}
+
+}  // namespace
+
+Expected<std::size_t> rotate_master_key(StoreClient& client, const Endpoint& endpoint,
+                                        const SecretBytes& key_versions) {
+  std::size_t record_count = 0;
+  for (int pass = 0; pass < max_pass_count; ++pass) {
+    ClusterState state;
+    ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
+    ASSIGN_OR_RETURN(const auto transactions, plan_pass(state, snapshot, key_versions));
+    if (transactions.empty()) return record_count;
+    ASSIGN_OR_RETURN(const auto count, commit_in_batches(client, endpoint, state, transactions));
+    record_count += count;
+  }
+  return make_error(ErrorCode::unavailable,
+                    "secrets under an old key remain after {} passes, so run it again",
+                    max_pass_count);
+}
+
+}  // namespace ipsecgw
