@@ -3,12 +3,16 @@ PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
 NO_TESTS_STATUS := 5
+PREFIX := /usr/local
+PREVIOUS_RELEASE := ad12805aa7307176f326ceccefec95f02a1a3e1e
+BASELINE := 3d2ef0176bc3
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants
 .PHONY: audit bench bench-build interop interop-build
+.PHONY: installable-files install package earlier-releases
 .NOTPARALLEL:
 
 build:
@@ -19,6 +23,17 @@ build:
 demo: build
 	build/release/bin/ipsecgw-load demo
 
+installable-files: build
+	cmake --build --preset release --target manual
+
+install: installable-files
+	cmake --install build/release --component programs --strip --prefix $(PREFIX)
+
+package: installable-files
+	scripts/install-packages.sh package
+	rm -rf build/package
+	cpack --config build/release/CPackConfig.cmake -B build/package
+
 test: lint unit-test simulation-test end-to-end-test
 
 test-packages:
@@ -26,7 +41,7 @@ test-packages:
 
 lint: test-packages build
 	@clang-format --dry-run --Werror $(FORMATTED_FILES)
-	shellcheck .ci/run scripts/*.sh deploy/*/*.sh
+	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/debian/p*
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
@@ -60,8 +75,12 @@ simulation-full: simulator
 simulation-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py
 
+earlier-releases: build
+	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
+	scripts/build-commit.sh baseline $(BASELINE) ipsecgw
+
 # Some tests create network namespaces and TUN devices, which needs root.
-end-to-end-test: bench-build interop-build
+end-to-end-test: package earlier-releases bench-build interop-build
 	cmake --preset tsan
 	cmake --build --preset tsan --target ipsecgw
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m exclusive

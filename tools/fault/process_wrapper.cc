@@ -47,7 +47,7 @@ Expected<void> set_clock_offsets(const fs::path& state_directory,
 
 Expected<fs::path> write_process_wrapper(const fs::path& state_directory,
                                          const fs::path& binary_directory) {
-  const fs::path library = binary_directory / "libipsecgw-clock-offset.so";
+  const fs::path library = binary_directory / "../lib/ipsecgw/libipsecgw-clock-offset.so";
   if (std::error_code error; !fs::copy_file(library, state_directory / "clock-offset.so", error)) {
     return make_error(ErrorCode::not_found, "cannot copy {}: {}", library.string(),
                       error.message());
