@@ -15,7 +15,8 @@ std::vector<Bytes> make_seeds() {
 
 void run_input(ByteSpan input) {
   for (const auto parse_document : {parse_json_document, parse_yaml_document}) {
-    const Expected<nlohmann::json> document = parse_document(as_string_view(input));
+    const Expected<nlohmann::json> document =
+        parse_document(as_string_view(input), max_document_size);
     if (!document) continue;
     const std::string text = document->dump();
     IPSECGW_CHECK(nlohmann::json::parse(text) == *document, "{} does not round-trip", text);
