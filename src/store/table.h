@@ -1,9 +1,12 @@
 // The in-memory copy of all stored records of one kind.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "common/error.h"
@@ -44,13 +47,18 @@ class Table final : public TableUpdater {
   using Listener = std::function<void(const Key& key, const Entry* previous, const Entry* current)>;
 
   // indexer runs as each event is applied, so before any listener.
-  explicit Table(std::string_view name, Listener indexer = {})
-      : prefix_(get_table_prefix(name)), indexer_(std::move(indexer)) {}
+  // It is defined in cluster_state.cc, so that no other file instantiates the virtual methods.
+  explicit Table(std::string_view name, Listener indexer = {});
 
   // Each returns null if key is absent. The result is valid until the next update.
   [[nodiscard]] const Entry* find_entry(const Key& key) const {
-    const auto iterator = entries_.find(key);
-    return iterator == entries_.end() ? nullptr : &iterator->second;
+    if constexpr (has_hash_index) {
+      const auto iterator = hash_index_.find(key);
+      return iterator == hash_index_.end() ? nullptr : iterator->second;
+    } else {
+      const auto iterator = entries_.find(key);
+      return iterator == entries_.end() ? nullptr : &iterator->second;
+    }
   }
   [[nodiscard]] const Record* find_record(const Key& key) const {
     const Entry* entry = find_entry(key);
@@ -103,7 +111,12 @@ class Table final : public TableUpdater {
       ASSIGN_OR_RETURN(current, parse_entry(event));
     }
     const Change& change = changes_.emplace_back(Change{key, entries_.extract(key)});
-    if (current) entries_.emplace(key, std::move(*current));
+    if (current) {
+      const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
+      if constexpr (has_hash_index) hash_index_[key] = &entry;
+    } else if constexpr (has_hash_index) {
+      hash_index_.erase(key);
+    }
     if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
     return {};
   }
@@ -122,6 +135,10 @@ class Table final : public TableUpdater {
   }
 
  private:
+  // Each step of a tunnel looks up five records, and a tree costs a cache miss per level.
+  static constexpr bool has_hash_index = std::is_same_v<Key, std::uint32_t>;
+  using HashIndex = absl::flat_hash_map<std::uint32_t, const Entry*>;
+
   struct Change {
     Key key;
     typename std::map<Key, Entry>::node_type previous;
@@ -152,6 +169,7 @@ class Table final : public TableUpdater {
   std::string prefix_;
   Listener indexer_;
   std::map<Key, Entry> entries_;
+  std::conditional_t<has_hash_index, HashIndex, std::monostate> hash_index_;
   std::vector<Change> changes_;
   mutable std::vector<std::weak_ptr<Listener>> listeners_;
 };
