@@ -3,8 +3,9 @@ ipsecgw_add_module(common DEPENDS ipsecgw_proto
   nlohmann_json::nlohmann_json OpenSSL::Crypto spdlog::spdlog Threads::Threads tl::expected yaml-cpp
   PkgConfig::systemd ${PROMETHEUS_PULL_LIBRARY} ${PROMETHEUS_CORE_LIBRARY})
 
-# An executable that links this library zeroes freed memory. Sanitizers bring their own allocator.
+# An executable that links this library overwrites freed memory. Sanitizers bring their own allocator.
 add_library(ipsecgw_wipe_on_free INTERFACE)
 if(NOT IPSECGW_SANITIZERS)
   target_sources(ipsecgw_wipe_on_free INTERFACE allocator/wipe_on_free.cc)
+  target_link_libraries(ipsecgw_wipe_on_free INTERFACE ${JEMALLOC_LIBRARY})
 endif()

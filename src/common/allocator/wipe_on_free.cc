@@ -1,30 +1,24 @@
-// Replaces free() and realloc() in the ipsecgw executable, so that every heap block is zeroed when
-// it is released. Keys and PSKs pass through buffers of Protocol Buffers, gRPC, Beast and the JSON
-// parser, which offer no allocator hook. The packet path does not allocate, so it pays nothing.
-#include <malloc.h>
+// Configures jemalloc in the ipsecgw executable to overwrite every heap block when it is released.
+// Keys and PSKs pass through buffers of Protocol Buffers, gRPC, Beast and the JSON parser, which
+// offer no allocator hook. The packet path does not allocate, so it pays nothing.
+#include <jemalloc/jemalloc.h>
 
-#include <cstdlib>
 #include <cstring>
 
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-*): these are glibc's declarations.
+// NOLINTBEGIN(readability-*): these are the declarations of jemalloc and glibc.
 extern "C" {
 
-void __libc_free(void* block);
+// The default of four arenas per core would cost each of gRPC's idle threads its own pages.
+const char* malloc_conf = "junk:free,narenas:2";
 
-void free(void* block) noexcept {
-  if (block == nullptr) return;
-  explicit_bzero(block, malloc_usable_size(block));
-  __libc_free(block);
-}
-
-// glibc's realloc() would release a moved block without calling free().
+// jemalloc's realloc() would release a moved block without overwriting it.
 void* realloc(void* block, std::size_t size) noexcept {
   if (block == nullptr) return malloc(size);
   if (size == 0) {
     free(block);
     return nullptr;
   }
-  const std::size_t usable_size = malloc_usable_size(block);
+  const std::size_t usable_size = sallocx(block, /*flags=*/0);
   if (size <= usable_size) return block;
   void* larger_block = malloc(size);
   if (larger_block == nullptr) return nullptr;
@@ -33,4 +27,4 @@ void* realloc(void* block, std::size_t size) noexcept {
   return larger_block;
 }
 }
-// NOLINTEND(bugprone-reserved-identifier,readability-*)
+// NOLINTEND(readability-*)
