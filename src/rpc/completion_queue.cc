@@ -5,6 +5,8 @@
 namespace ipsecgw {
 namespace {
 
+constexpr Duration batch_interval = 5ms;
+
 struct Operation {
   CompletionQueue::Completion completion;
   std::function<bool()> try_finish;
@@ -36,6 +38,22 @@ void CompletionQueue::drain_operations() {
   if (!thread_.joinable()) return;
   queue_->Shutdown();
   thread_.join();
+}
+
+void CompletionQueue::post_batched_task(Task task) {
+  const std::lock_guard lock(batch_mutex_);
+  batched_tasks_.push_back(std::move(task));
+  if (!std::exchange(is_batch_scheduled_, true)) post_task([this] { run_batched_tasks(); });
+}
+
+void CompletionQueue::run_batched_tasks() {
+  std::unique_lock lock(batch_mutex_);
+  const std::vector<Task> tasks = std::exchange(batched_tasks_, {});
+  is_batch_scheduled_ = !tasks.empty();
+  lock.unlock();
+  if (tasks.empty()) return;
+  loop_.post_delayed_task(batch_interval, scope_.bind_callback([this] { run_batched_tasks(); }));
+  for (const Task& task : tasks) task();
 }
 
 void* CompletionQueue::create_tag(Completion completion, std::function<bool()> try_finish) {

@@ -4,7 +4,9 @@
 #include <grpcpp/completion_queue.h>
 
 #include <memory>
+#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "common/event_loop.h"
 
@@ -30,10 +32,18 @@ class CompletionQueue {
 
   // Runs task on the event loop, unless this object is destroyed first.
   void post_task(Task task) { loop_.post_task(scope_.bind_callback(std::move(task))); }
+  // As post_task(), but while such tasks keep arriving they run together every few milliseconds,
+  // which saves the loop's wake-ups and lets their replies share envelopes. Thread-safe.
+  void post_batched_task(Task task);
 
  private:
+  void run_batched_tasks();
+
   EventLoop& loop_;
   std::unique_ptr<grpc::CompletionQueue> queue_;
+  std::mutex batch_mutex_;  // Guards the next two.
+  std::vector<Task> batched_tasks_;
+  bool is_batch_scheduled_ = false;
   std::thread thread_;
   CallbackScope scope_;
 };

@@ -14,6 +14,17 @@ using EnvelopeCodec = grpc::SerializationTraits<proto::Envelope>;
 // Beyond it, gRPC's flow control slows the sender.
 constexpr std::size_t max_read_ahead_size = 256 << 10;
 
+// The kinds that arrive by the thousand each second, and for which no move or failover waits.
+bool may_wait_for_batch(const proto::ControlMessage& message) {
+  return message.has_ike_datagram() || message.has_shard_message() || message.has_node_load() ||
+         (message.has_node_status() && message.node_status().silent_owners().empty());
+}
+
+bool is_urgent(const proto::Envelope& envelope) {
+  return envelope.has_hello() ||
+         !std::all_of(envelope.messages().begin(), envelope.messages().end(), may_wait_for_batch);
+}
+
 class ClientStream final : public ControlStream {
  public:
   ClientStream(CompletionQueue& queue, Listener& listener,
@@ -134,8 +145,11 @@ bool ControlStream::queue_envelope() {
   if (!EnvelopeCodec::Deserialize(&read_buffer_, &envelope).ok()) return false;
   const std::lock_guard lock(read_mutex_);
   if (is_closing_) return false;
-  if (received_envelopes_.empty()) {
-    queue_.post_task([self = shared_from_this()] { self->deliver_envelopes(); });
+  const auto deliver_all = [self = shared_from_this()] { self->deliver_envelopes(); };
+  if (is_urgent(envelope)) {
+    if (!std::exchange(has_urgent_envelope_, true)) queue_.post_task(deliver_all);
+  } else if (received_envelopes_.empty()) {
+    queue_.post_batched_task(deliver_all);
   }
   received_envelopes_.push_back(std::move(envelope));
   received_byte_count_ += byte_count;
@@ -147,6 +161,7 @@ void ControlStream::deliver_envelopes() {
   std::unique_lock lock(read_mutex_);
   const std::vector<proto::Envelope> envelopes = std::exchange(received_envelopes_, {});
   const bool is_read_paused = std::exchange(received_byte_count_, 0) >= max_read_ahead_size;
+  has_urgent_envelope_ = false;
   lock.unlock();
   if (is_read_paused) read_envelope();
   for (const proto::Envelope& envelope : envelopes) {

@@ -80,6 +80,7 @@ class ControlStream : public std::enable_shared_from_this<ControlStream> {
   std::mutex read_mutex_;  // Guards the rest. Only the event loop changes is_closing_.
   std::vector<proto::Envelope> received_envelopes_;
   std::size_t received_byte_count_ = 0;
+  bool has_urgent_envelope_ = false;
   bool is_closing_ = false;
 };
 
