@@ -15,12 +15,13 @@ Controller::Controller(ControllerContext& context, const LeaseOptions& options,
       steering_publisher_(context),
       admin_client_(context) {
   context.transport.set_message_handler(
-      scope_.bind_callback(std::bind_front(&Controller::handle_message, this)));
+      scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
 }
 
 std::vector<Metric> Controller::collect_metrics() const {
   std::vector<Metric> metrics = shard_host_.collect_metrics();
   std::ranges::move(recovery_meter_.collect_metrics(), std::back_inserter(metrics));
+  std::ranges::move(backlog_.collect_metrics(), std::back_inserter(metrics));
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
     metrics.push_back({name, help, MetricType::gauge, {{.value = static_cast<double>(value)}}});
   };

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/lease_manager.h"
+#include "controller/message_backlog.h"
 #include "controller/recovery_meter.h"
 #include "scheduler/admin_client.h"
 #include "scheduler/scheduler.h"
@@ -38,6 +39,7 @@ class Controller final : private LeaseManager::Listener {
   AdminClient admin_client_;
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
   std::optional<Scheduler> scheduler_;
+  MessageBacklog backlog_{context_.loop, std::bind_front(&Controller::handle_message, this)};
   CallbackScope scope_;
 };
 

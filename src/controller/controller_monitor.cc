@@ -56,16 +56,14 @@ void ControllerMonitor::handle_heartbeat(const IncarnationId& sender,
   }
 }
 
-std::vector<IncarnationId> ControllerMonitor::get_connected_controllers(
-    Duration min_duration) const {
-  std::vector<IncarnationId> controllers{incarnation_};
+std::map<IncarnationId, Duration> ControllerMonitor::get_connection_durations() const {
+  std::map<IncarnationId, Duration> durations{{incarnation_, Duration::max()}};
   for (const auto& [incarnation, peer] : peers_) {
-    if (peer.connection_start_time &&
-        clock_.get_observed_time() - *peer.connection_start_time >= min_duration) {
-      controllers.push_back(incarnation);
+    if (peer.connection_start_time) {
+      durations.emplace(incarnation, clock_.get_observed_time() - *peer.connection_start_time);
     }
   }
-  return controllers;
+  return durations;
 }
 
 Duration ControllerMonitor::get_silence_duration(const IncarnationId& controller) const {

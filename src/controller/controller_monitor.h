@@ -25,8 +25,8 @@ class ControllerMonitor {
 
   [[nodiscard]] bool is_store_reachable() const { return is_store_reachable_; }
 
-  // Returns this controller, and those that have been connected to it for at least min_duration.
-  [[nodiscard]] std::vector<IncarnationId> get_connected_controllers(Duration min_duration) const;
+  // Returns for how long each controller has been connected. This one has Duration::max().
+  [[nodiscard]] std::map<IncarnationId, Duration> get_connection_durations() const;
 
   // Counts only time in which this controller ran and reached the store.
   [[nodiscard]] Duration get_silence_duration(const IncarnationId& controller) const;

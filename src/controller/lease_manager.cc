@@ -44,8 +44,16 @@ void LeaseManager::handle_message(const Member& sender, const proto::ControlMess
 void LeaseManager::handle_tick() {
   monitor_.handle_tick();
   if (!monitor_.is_store_reachable()) return;
-  const std::vector<IncarnationId> connected = monitor_.get_connected_controllers(0s);
-  const std::vector<IncarnationId> stable = monitor_.get_connected_controllers(handover_delay);
+  backoff_.remove_expired_entries(context_.loop.get_time());
+  std::vector<IncarnationId> connected;
+  std::vector<IncarnationId> stable;
+  for (const auto& [controller, duration] : monitor_.get_connection_durations()) {
+    backoff_.record_connection(controller);
+    connected.push_back(controller);
+    if (duration >= handover_delay * backoff_.get_handover_factor(controller)) {
+      stable.push_back(controller);
+    }
+  }
   const std::optional<Duration> takeover_timeout = get_takeover_timeout(connected.size());
 
   for (std::uint32_t index = 0; index <= scheduler_lease_index; ++index) {
@@ -57,9 +65,14 @@ void LeaseManager::handle_tick() {
     if (holder == incarnation_) {
       const IncarnationId preferred = *select_by_rendezvous_hash(index, stable);
       if (preferred != holder && index != scheduler_lease_index) write_lease(index, preferred);
-    } else if (takeover_timeout && monitor_.get_silence_duration(holder) >= *takeover_timeout &&
-               *select_by_rendezvous_hash(index, connected) == incarnation_) {
-      write_lease(index, incarnation_);
+    } else if (takeover_timeout &&
+               monitor_.get_silence_duration(holder) >=
+                   std::max(*takeover_timeout,
+                            options_.failure_timeout * backoff_.get_timeout_factor(holder))) {
+      backoff_.record_silence(holder, context_.loop.get_time());
+      if (*select_by_rendezvous_hash(index, connected) == incarnation_) {
+        write_lease(index, incarnation_);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/controller_monitor.h"
+#include "controller/takeover_backoff.h"
 
 namespace ipsecgw {
 
@@ -45,6 +46,7 @@ class LeaseManager {
   LeaseOptions options_;
   Listener& listener_;
   ControllerMonitor monitor_;
+  TakeoverBackoff backoff_;
   std::set<std::uint32_t> held_leases_;
   std::set<std::uint32_t> pending_writes_;
   std::optional<TimePoint> last_loss_time_;

@@ -124,6 +124,27 @@ TEST_F(LeaseManagerTest, ControllerThatCannotReceiveLosesItsLeases) {
   EXPECT_EQ(get_revision(), revision);
 }
 
+TEST_F(LeaseManagerTest, RepeatedShortSilencesStopMovingLeasesButACrashStillDoes) {
+  const auto run_silences = [this](int silence_count) {
+    for (int index = 0; index < silence_count; ++index) {
+      cut_links([](const auto& sender, const auto&) { return sender == "controller-0"; });
+      loop_.run_for(400ms);
+      cut_links([](const auto&...) { return false; });
+      loop_.run_for(5s);
+    }
+  };
+  run_silences(2);
+  const Revision revision = get_revision();
+
+  run_silences(10);
+
+  EXPECT_EQ(get_revision(), revision);
+  EXPECT_GT(count_leases(0), 0U);
+  holders_.erase(0);
+  loop_.run_for(1050ms);
+  EXPECT_EQ(count_leases(1) + count_leases(2), lease_count);
+}
+
 TEST_F(LeaseManagerTest, ControllerWithoutStoreLosesItsLeases) {
   set_store_reachable(0, false);
 

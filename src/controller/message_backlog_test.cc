@@ -1,0 +1,47 @@
+#include "controller/message_backlog.h"
+
+#include <gtest/gtest.h>
+
+#include "common/testing/hex.h"
+#include "common/testing/virtual_event_loop.h"
+
+namespace ipsecgw {
+namespace {
+
+proto::ControlMessage make_ike_message(std::string_view exchange_type_hex) {
+  proto::ControlMessage message;
+  message.mutable_ike_datagram()->set_payload(copy_to_string(decode_hex(
+      fmt::format("010101010101010100000000000000000020{}08000000000000001c", exchange_type_hex))));
+  return message;
+}
+
+TEST(MessageBacklogTest, FloodOfHandshakesDelaysNoHeartbeatAndDropsNoLivenessCheck) {
+  constexpr int flood_count = 100'000;
+  VirtualEventLoop loop;
+  std::map<std::string, int> counts;
+  MessageBacklog backlog(loop, [&](const Member&, const proto::ControlMessage& message) {
+    ++counts[message.SerializeAsString()];
+  });
+  const proto::ControlMessage sa_init = make_ike_message("22");
+  const proto::ControlMessage liveness_check = make_ike_message("25");
+  proto::ControlMessage heartbeat;
+  heartbeat.mutable_controller_heartbeat();
+
+  for (int index = 0; index < flood_count; ++index) backlog.handle_message({}, sa_init);
+  backlog.handle_message({}, liveness_check);
+  backlog.handle_message({}, heartbeat);
+
+  EXPECT_EQ(counts, (std::map<std::string, int>{{heartbeat.SerializeAsString(), 1}}));
+  loop.run_for(1ms);
+  EXPECT_EQ(counts[liveness_check.SerializeAsString()], 1);
+  const int handled_count = counts[sa_init.SerializeAsString()];
+  EXPECT_GT(handled_count, 10'000);
+  EXPECT_LT(handled_count, 20'000);
+  double drop_count = 0;
+  const Metric drops = backlog.collect_metrics().back();
+  for (const auto& sample : drops.samples) drop_count += sample.value;
+  EXPECT_EQ(drop_count, flood_count - handled_count);
+}
+
+}  // namespace
+}  // namespace ipsecgw
