@@ -211,6 +211,33 @@ TEST_F(FrontendControlTest, ReplacesDeadPublishersAndKeepsItsTableWithoutAny) {
   EXPECT_TRUE(is_table_current());
 }
 
+TEST_F(FrontendControlTest, NewPublisherSendsOnlyTheChangesThatTheTableLacks) {
+  for (TunnelIndex index = 1; index <= 1000; ++index) put_tunnel(index, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(publisher_);
+  put_tunnel(1, 1);
+  delete_tunnel(2);
+
+  EXPECT_TRUE(wait_for_table(3 * failure_timeout));
+  EXPECT_EQ(received_tunnel_count_, 1001);
+}
+
+TEST_F(FrontendControlTest, NewPublisherThatSkippedRevisionsRemovesATunnelThatItNeverSaw) {
+  ASSERT_TRUE(wait_for_table(100ms));
+  for (const auto& [id, controller] : controllers_) {
+    controller->store.set_watch_coalescing(true);
+    controller->store.set_watch_stalled(id != publisher_);
+  }
+  put_tunnel(1, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(publisher_);
+  delete_tunnel(1);
+  loop_.run_for(10ms);
+  for (const auto& [id, controller] : controllers_) controller->store.set_watch_stalled(false);
+
+  EXPECT_TRUE(wait_for_table(3 * failure_timeout));
+}
+
 TEST_F(FrontendControlTest, ReplacesAPublisherThatIsCutOffFromTheStore) {
   ASSERT_TRUE(wait_for_table(100ms));
   controllers_.at(publisher_)->store.set_watch_delay(1h);

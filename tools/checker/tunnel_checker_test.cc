@@ -488,5 +488,82 @@ TEST_F(TunnelCheckerTest, IgnoresLossOfExemptPacketsOnly) {
   EXPECT_EQ(findings_.other_losses.examples.front().number, 1);
 }
 
+class SlowNetworkTest : public TunnelCheckerTest {
+ protected:
+  SlowNetworkTest() { findings_.baseline.emplace(); }
+
+  // The delay alternates between 15 and 40 ms, with a period of two bins.
+  void send_slow_traffic(Duration duration) {
+    for (const TimePoint end = time_ + duration; time_ < end;) {
+      for (const Duration delay : {15ms, 40ms}) send_traffic(100ms, 500us, delay);
+    }
+  }
+};
+
+TEST_F(SlowNetworkTest, DelayThatPrecedesTheEventsIsNotChargedToThem) {
+  send_slow_traffic(12s);
+  record_move();
+  send_slow_traffic(2s);
+  checker_.record_fault(time_);
+  send_traffic(401ms, 1ms, lost);
+  send_slow_traffic(8s);
+  EXPECT_EQ(find_violations(), "");
+  EXPECT_EQ(findings_.max_outage.value, 400ms);
+  EXPECT_NEAR(to_seconds(findings_.get_baseline_delay()), 0.040, 0.001);
+}
+
+TEST_F(SlowNetworkTest, DetectsLongOutageByLoss) {
+  send_slow_traffic(12s);
+  checker_.record_fault(time_);
+  send_traffic(3100ms, 1ms, lost);
+  send_slow_traffic(4s);
+  EXPECT_EQ(find_violations(), "P3");
+}
+
+TEST_F(SlowNetworkTest, DetectsBacklogJustAboveTheBaseline) {
+  send_slow_traffic(12s);
+  checker_.record_fault(time_);
+  send_traffic(3100ms, 1ms, 42ms);
+  send_slow_traffic(4s);
+  EXPECT_EQ(find_violations(), "P3");
+}
+
+TEST_F(SlowNetworkTest, DetectsMoveThatAddsOverATenthOfABinToTheBaseline) {
+  send_slow_traffic(12s);
+  record_move();
+  send_traffic(100ms, 500us, 51ms);
+  send_slow_traffic(2s);
+  EXPECT_EQ(find_violations(), "P4");
+}
+
+TEST_F(SlowNetworkTest, MoveInTheMeasurementWindowCannotExcuseItself) {
+  send_traffic(2s, 500us);
+  record_move();
+  send_traffic(100ms, 500us, 30ms);
+  send_traffic(16s, 500us);
+  EXPECT_EQ(find_violations(), "P4");
+  EXPECT_EQ(findings_.get_baseline_delay(), 0s);
+}
+
+TEST_F(SlowNetworkTest, BaselineIsLimited) {
+  send_traffic(12s, 1ms, 150ms);
+  checker_.record_fault(time_);
+  send_traffic(8s, 1ms, 150ms);
+  EXPECT_EQ(find_violations(), "P3");
+}
+
+TEST_F(SlowNetworkTest, FastNetworkKeepsTheFixedThresholds) {
+  send_traffic(12s, 500us, 1900us);
+  record_move();
+  send_traffic(100ms, 500us, 11ms);
+  send_traffic(2s, 500us);
+  checker_.record_fault(time_);
+  send_traffic(3s, 1ms, 10100us);
+  send_traffic(4s, 1ms);
+  checker_.finalize_history();
+  EXPECT_NEAR(findings_.min_move_throughput_ratio.value.value(), 0.89, 1e-9);
+  EXPECT_GT(findings_.max_outage.value, outage_limit);
+}
+
 }  // namespace
 }  // namespace ipsecgw::checker
