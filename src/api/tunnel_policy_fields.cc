@@ -2,6 +2,7 @@
 
 #include "ike/algorithm_names.h"
 #include "ike/algorithm_policy.h"
+#include "packet_io/icmp_error.h"
 
 namespace ipsecgw {
 namespace {
@@ -11,6 +12,11 @@ using Tunnel = proto::TunnelRecord;
 constexpr std::uint64_t default_bits_per_packet = 500 * 8;
 constexpr SecondsParser parse_lifetime{2s, 30 * 24h};
 constexpr ListSizeRange algorithm_count_range{1, 64};
+
+Expected<std::uint64_t> parse_mtu(std::string_view text) {
+  constexpr std::uint64_t jumbo_frame_mtu = 9000;
+  return IntegerParser<std::uint64_t>{min_ipv4_mtu, jumbo_frame_mtu}(text);
+}
 
 void add_rate_fields(FieldTable<Tunnel>& fields) {
   fields.add_setting(
@@ -77,6 +83,14 @@ void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protoco
 
 void add_tunnel_policy_fields(FieldTable<Tunnel>& fields) {
   add_rate_fields(fields);
+  fields.add_setting(
+      {"mtu", FieldType::integer, "Largest inner packet in bytes, from 576 to 9000, or unlimited",
+       FieldFlag::nullable},
+      "mtu", parse_limit<parse_mtu>,
+      [](Tunnel& tunnel, std::optional<std::uint64_t> mtu) {
+        tunnel.set_mtu(static_cast<std::uint32_t>(mtu.value_or(0)));
+      },
+      [](const Tunnel& tunnel) { return make_nullable(tunnel.mtu() != 0, tunnel.mtu()); });
   fields.add_setting(
       {"child_lifetime", FieldType::duration, "Lifetime of a child SA", FieldFlag::none, "", 3600},
       "child_lifetime_seconds", parse_lifetime, &Tunnel::set_child_lifetime_seconds,

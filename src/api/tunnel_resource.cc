@@ -2,6 +2,7 @@
 
 #include "api/api_call.h"
 #include "api/device_config.h"
+#include "api/libreswan_config.h"
 #include "api/tunnel_events.h"
 #include "api/tunnel_policy_fields.h"
 #include "api/tunnel_status_fields.h"
@@ -141,9 +142,11 @@ Expected<void> get_events(ApiCall& call) {
   return call.send_json(list_tunnel_events(call.backend.context.state, tunnel->index()));
 }
 
+enum class OfficeDevice { strongswan, libreswan };
+
 Expected<void> get_device_config(ApiCall& call) {
-  call.query.read_required(
-      "device", [](std::string_view text) { return parse_choice(text, {"strongswan"}); });
+  const auto device =
+      call.query.read_required("device", EnumParser<OfficeDevice>{{"strongswan", "libreswan"}});
   RETURN_IF_ERROR(call.finish_reading());
   const ControllerContext& context = call.backend.context;
   ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
@@ -155,6 +158,14 @@ Expected<void> get_device_config(ApiCall& call) {
                       network.frontend_group());
   }
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
+  if (device == OfficeDevice::libreswan) {
+    ASSIGN_OR_RETURN(const std::string content,
+                     render_libreswan_config(*tunnel, network, *group, psk));
+    return call.send_json(
+        {{"device", "libreswan"},
+         {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
+         {"content", content}});
+  }
   return call.send_json({{"device", "strongswan"},
                          {"file_name", "swanctl.conf"},
                          {"content", render_swanctl_config(*tunnel, network, *group, psk)}});
@@ -166,7 +177,7 @@ ResourceAction make_device_config_action() {
           .summary = "Print the configuration of the tenant's device, with the pre-shared key",
           .access = OperationAccess::tenant_secret,
           .handler = get_device_config,
-          .parameters = {{"device", FieldType::text, "strongswan", required, "TYPE"}},
+          .parameters = {{"device", FieldType::text, "strongswan or libreswan", required, "TYPE"}},
           .result = {{"device", FieldType::text, "The type of device"},
                      {"file_name", FieldType::text, "The usual name of the file"},
                      {"content", FieldType::text, "The configuration"}},
