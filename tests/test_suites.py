@@ -76,8 +76,17 @@ class SuiteTunnel:
     def rekey_sa(self, device: StrongSwan, sa_kind: str, state: str) -> None:
         old_id = max(self._list_sa_ids(device, state))
         device.run_swanctl(f"--rekey --{sa_kind}-id {old_id}")
+        self.wait_for_replacement(device, state, old_id)
+
+    def wait_for_replacement(self, device: StrongSwan, state: str, old_id: int) -> None:
         wait_until(lambda: min(self._list_sa_ids(device, state), default=0) > old_id,
-                   f"the {sa_kind} SA of {self._suite} is replaced")
+                   f"the {state} SA of {self._suite} is replaced")
+
+    def start_gateway_rekeys(self, device: StrongSwan) -> int:
+        """Return the ID of a child SA whose lifetime only the gateway knows to be short."""
+        self._site.cluster.run_json(f"tunnel update {self.name}", child_lifetime="3s")
+        self.rekey_sa(device, "child", "INSTALLED")
+        return max(self._list_sa_ids(device, "INSTALLED"))
 
     def check_algorithms(self, device: StrongSwan) -> None:
         expected = f"ESP:{self._suite.esp_name}/{GROUP_NAMES[self._suite.group]}\n"
@@ -132,3 +141,14 @@ def test_every_suite_lasts_through_rekeys_a_move_and_a_node_kill(site: Namespace
     history.check_safety()
     assert history.count_requests(Exchange.IKE_AUTH, is_from_gateway=False) == len(tunnels)
     assert history.count_requests(Exchange.CREATE_CHILD_SA, is_from_gateway=True) == 0
+
+    old_ids = {tunnel: tunnel.start_gateway_rekeys(device) for tunnel in tunnels}
+    for tunnel, old_id in old_ids.items():
+        tunnel.wait_for_replacement(device, "INSTALLED", old_id)
+        tunnel.check_algorithms(device)
+    wait_for_replies(tunnels)
+    history = site.read_history()
+    history.check_safety()
+    assert history.count_requests(Exchange.CREATE_CHILD_SA, is_from_gateway=True) >= len(tunnels)
+    assert history.count_requests(Exchange.CREATE_CHILD_SA, is_from_gateway=False) == (
+        3 * len(tunnels))

@@ -1,4 +1,4 @@
-"""Lossless capture of the IPv4 UDP datagrams on an Ethernet interface."""
+"""Lossless capture of the IPv4 UDP datagrams and raw ESP on an Ethernet interface."""
 
 import mmap
 import socket
@@ -15,6 +15,7 @@ TPACKET_HEADER = struct.Struct("LIIHHII")
 SLOT_SIZE, SLOT_COUNT, SLOTS_PER_BLOCK = 2048, 65536, 32
 
 ETHERNET_HEADER_SIZE, UDP_HEADER_SIZE = 14, 8
+RAW_ESP_PORT = 0
 ETHER_TYPE_IPV4 = b"\x08\x00"
 
 
@@ -31,6 +32,10 @@ class Ipv4Packet:
     @property
     def protocol(self) -> int:
         return self.data[9]
+
+    @property
+    def fragment_offset(self) -> int:
+        return (int.from_bytes(self.data[6:8], "big") & 0x1FFF) * 8
 
     @property
     def source(self) -> str:
@@ -78,7 +83,12 @@ class Capture:
         while self._ring[self._offset] & TP_STATUS_USER:
             timestamp, frame = self._read_frame()
             packet = Ipv4Packet.parse_frame(frame)
-            if packet and packet.protocol == socket.IPPROTO_UDP:
+            if not packet or packet.fragment_offset:
+                continue
+            if packet.protocol == socket.IPPROTO_ESP:
+                datagrams.append(
+                    Datagram(timestamp, packet.source, RAW_ESP_PORT, packet.payload, frame))
+            elif packet.protocol == socket.IPPROTO_UDP:
                 port = int.from_bytes(packet.payload[2:4], "big")
                 datagrams.append(Datagram(timestamp, packet.source, port,
                                           packet.payload[UDP_HEADER_SIZE:], frame))

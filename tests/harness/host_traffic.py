@@ -13,18 +13,56 @@ PING_REPLY_PATTERN = re.compile(r"^\[([\d.]+)\] \d+ bytes from .* icmp_seq=(\d+)
 MIN_DATA_SEGMENT_SIZE = 100
 
 
-class HostTraffic:
+class PingTraffic:
+    """The replies of a `ping -D` whose output is the log named log_name."""
+
+    def __init__(self, site: NamespaceSite, log_name: str) -> None:
+        self._site = site
+        self._log_name = log_name
+
+    def start_ping(self, namespace: NetworkNamespace, arguments: str) -> None:
+        self._start_program(namespace, self._log_name, f"ping -n -D {arguments}")
+
+    def wait_for_replies(self) -> None:
+        expected_count = len(self._read_ping_replies()) + 20
+        wait_until(lambda: len(self._read_ping_replies()) >= expected_count,
+                   f"{self._log_name} has new replies")
+
+    def get_lost_ping_ratio(self) -> float:
+        numbers = {number for _, number in self._read_ping_replies()}
+        return 1 - len(numbers) / max(numbers)
+
+    def get_duplicate_ping_count(self) -> int:
+        numbers = [number for _, number in self._read_ping_replies()]
+        return len(numbers) - len(set(numbers))
+
+    def get_max_outage_seconds(self) -> float:
+        times = (timestamp for timestamp, _ in self._read_ping_replies())
+        return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+    def _read_ping_replies(self) -> list[tuple[float, int]]:
+        replies = PING_REPLY_PATTERN.findall(self._read_log(self._log_name))
+        return [(float(timestamp), int(number)) for timestamp, number in replies]
+
+    def _read_log(self, name: str) -> str:
+        return (self._site.directory / f"{name}.log").read_text()
+
+    def _start_program(self, namespace: NetworkNamespace, name: str, command: str) -> None:
+        self._site.resources.enter_context(run_in_background(
+            namespace.command_prefix + command.split(), self._site.directory / f"{name}.log"))
+
+
+class HostTraffic(PingTraffic):
     """200 pings a second, and a TCP connection with 5 Mbit/s in each direction."""
 
     def __init__(self, site: NamespaceSite) -> None:
-        self._site = site
+        super().__init__(site, "ping")
         self._start_program(site.cloud, "iperf3-server", "iperf3 --server --forceflush")
         wait_until(lambda: "listening" in self._read_log("iperf3-server"), "iperf3 listens")
         self._start_program(site.office, "iperf3-client",
                             f"iperf3 --client {CLOUD_HOST} --bind {OFFICE_HOST} --bidir "
                             "--bitrate 5M --length 1300 --time 600 --forceflush")
-        self._start_program(site.office, "ping",
-                            f"ping -n -D -i 0.005 -I {OFFICE_HOST} {CLOUD_HOST}")
+        self.start_ping(site.office, f"-i 0.005 -I {OFFICE_HOST} {CLOUD_HOST}")
         self.wait_for_progress()
 
     def wait_for_progress(self) -> None:
@@ -43,26 +81,3 @@ class HostTraffic:
             return min(upload_count, download_count, reply_count) >= 20
 
         wait_until(has_progressed, "ping and iperf3 make progress")
-
-    def get_lost_ping_ratio(self) -> float:
-        numbers = {number for _, number in self._read_ping_replies()}
-        return 1 - len(numbers) / max(numbers)
-
-    def get_duplicate_ping_count(self) -> int:
-        numbers = [number for _, number in self._read_ping_replies()]
-        return len(numbers) - len(set(numbers))
-
-    def get_max_outage_seconds(self) -> float:
-        times = (timestamp for timestamp, _ in self._read_ping_replies())
-        return max(later - earlier for earlier, later in itertools.pairwise(times))
-
-    def _read_ping_replies(self) -> list[tuple[float, int]]:
-        return [(float(timestamp), int(number))
-                for timestamp, number in PING_REPLY_PATTERN.findall(self._read_log("ping"))]
-
-    def _read_log(self, name: str) -> str:
-        return (self._site.directory / f"{name}.log").read_text()
-
-    def _start_program(self, namespace: NetworkNamespace, name: str, command: str) -> None:
-        self._site.resources.enter_context(run_in_background(
-            namespace.command_prefix + command.split(), self._site.directory / f"{name}.log"))

@@ -43,10 +43,11 @@ class NamespaceSite(NamespaceTopology):
     """Has the network acme/prod, and no tunnel or device yet. resources releases everything."""
 
     def __init__(self, directory: Path, resources: contextlib.ExitStack,
-                 edge: str = "sockets") -> None:
+                 edge: str = "sockets", **cluster_options: object) -> None:
         super().__init__(resources)
         self.directory = directory
         self.edge = edge
+        self._cluster_options = cluster_options
         self.cluster = resources.enter_context(
             manage_cluster(directory / "cluster", self.gateway.command_prefix))
         self._start_gateway()
@@ -87,7 +88,8 @@ class NamespaceSite(NamespaceTopology):
 
     def _start_gateway(self) -> None:
         self.cluster.run_json("cluster up", nodes=6, controllers=3, frontends=2, edge=self.edge,
-                              gateway_address=GATEWAY_ADDRESS, vxlan_address=VXLAN_ADDRESS)
+                              gateway_address=GATEWAY_ADDRESS, vxlan_address=VXLAN_ADDRESS,
+                              **self._cluster_options)
 
     def _create_network(self) -> None:
         self.cluster.run_json("tenant create acme")

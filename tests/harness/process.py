@@ -26,12 +26,12 @@ def run_command(command: Sequence[object], check: bool = True,
 
 
 @contextlib.contextmanager
-def run_in_background(command: Sequence[object],
-                      log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+def run_in_background(command: Sequence[object], log_path: Path,
+                      stdin: int = subprocess.DEVNULL) -> Iterator[subprocess.Popen[bytes]]:
     """Start command with its output in log_path, and kill it when the context exits."""
     with log_path.open("wb") as log:
         process = subprocess.Popen([str(argument) for argument in command],
-                                   stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                                   stdin=stdin, stdout=log, stderr=log)
     try:
         yield process
     finally:

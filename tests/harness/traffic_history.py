@@ -2,12 +2,13 @@
 
 import collections
 import enum
+import itertools
 import socket
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from harness.capture import Datagram, Ipv4Packet
+from harness.capture import RAW_ESP_PORT, Datagram, Ipv4Packet
 
 IKE_PORT, NAT_T_PORT, VXLAN_PORT = 500, 4500, 4789
 NON_ESP_MARKER, NAT_KEEPALIVE = bytes(4), b"\xff"
@@ -46,7 +47,7 @@ class TrafficHistory:
     """Inbound is from the device to the tenant network."""
 
     gateway_addresses: set[str]
-    ike_requests: set[IkeRequest] = field(default_factory=set)
+    ike_requests: dict[IkeRequest, float] = field(default_factory=dict)  # With their first times.
     inbound_esp: list[Datagram] = field(default_factory=list)
     outbound_esp: list[Datagram] = field(default_factory=list)
     delivered_packets: list[Ipv4Packet] = field(default_factory=list)
@@ -58,10 +59,11 @@ class TrafficHistory:
             if packet := Ipv4Packet.parse_frame(payload[VXLAN_HEADER_SIZE:]):  # Not for ARP.
                 self.delivered_packets.append(packet)
         elif port == IKE_PORT:
-            self._add_ike_message(payload, is_from_gateway)
+            self._add_ike_message(payload, is_from_gateway, datagram.timestamp)
         elif port == NAT_T_PORT and payload.startswith(NON_ESP_MARKER):
-            self._add_ike_message(payload[len(NON_ESP_MARKER):], is_from_gateway)
-        elif port == NAT_T_PORT and payload != NAT_KEEPALIVE:
+            self._add_ike_message(payload[len(NON_ESP_MARKER):], is_from_gateway,
+                                  datagram.timestamp)
+        elif port in (NAT_T_PORT, RAW_ESP_PORT) and payload != NAT_KEEPALIVE:
             (self.outbound_esp if is_from_gateway else self.inbound_esp).append(datagram)
 
     def count_requests(self, exchange: Exchange, is_from_gateway: bool) -> int:
@@ -72,6 +74,23 @@ class TrafficHistory:
         """Return the time of the first packet that the gateway sent with each SPI."""
         start_times = {packet.payload[:4]: packet.timestamp for packet in self.outbound_esp[::-1]}
         return sorted(start_times.values())
+
+    def list_completed_rekeys(self) -> set[tuple[str, str]]:
+        """Return pairs of "gateway" or "device", and "ike" or "child".
+
+        A request has completed a rekey if new SPIs are in use by the time of the next one.
+        """
+        requests = [(request, time) for request, time in self.ike_requests.items()
+                    if request.exchange == Exchange.CREATE_CHILD_SA]
+        start_times = self.get_outbound_sa_start_times()
+        rekeys = set()
+        for (request, time), (next_request, next_time) in itertools.pairwise(requests):
+            initiator = "gateway" if request.is_from_gateway else "device"
+            if next_request.spis != request.spis:
+                rekeys.add((initiator, "ike"))
+            elif any(time < start_time < next_time for start_time in start_times):
+                rekeys.add((initiator, "child"))
+        return rekeys
 
     def check_safety(self) -> None:
         """Fail on a reused sequence number or IV, or on a packet that was delivered twice."""
@@ -85,7 +104,8 @@ class TrafficHistory:
             packet.data for packet in self.delivered_packets if is_unique_by_construction(packet))
         assert not duplicates, "duplicate delivery"
 
-    def _add_ike_message(self, message: bytes, is_from_gateway: bool) -> None:
+    def _add_ike_message(self, message: bytes, is_from_gateway: bool, timestamp: float) -> None:
         spis, exchange, flags, message_id = struct.unpack_from("!16s2xBBI", message)
         if not flags & IKE_RESPONSE_FLAG:
-            self.ike_requests.add(IkeRequest(Exchange(exchange), is_from_gateway, spis, message_id))
+            self.ike_requests.setdefault(
+                IkeRequest(Exchange(exchange), is_from_gateway, spis, message_id), timestamp)
