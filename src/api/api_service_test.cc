@@ -1,11 +1,6 @@
-#include "api/api_service.h"
-
 #include <gmock/gmock.h>
 
-#include <nlohmann/json.hpp>
-
-#include "common/proto_conversion.h"
-#include "scheduler/testing/admin_harness.h"
+#include "api/testing/api_service_fixture.h"
 
 namespace ipsecgw {
 namespace {
@@ -15,65 +10,6 @@ using testing::AllOf;
 using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
-
-const std::string networks_path = "/v1/tenants/acme/networks";
-const std::string tunnels_path = "/v1/tenants/acme/tunnels";
-const std::string office_path = tunnels_path + "/office";
-
-Json patch_document(const char* document, const char* patch) {
-  Json result = Json::parse(document);
-  result.merge_patch(Json::parse(patch));
-  return result;
-}
-
-Json make_network(const char* patch = "{}") {
-  return patch_document(R"({"name": "lan", "vni": 100, "routes": [{"prefix": "10.2.0.0/24",
-      "vtep": "198.51.100.2", "router_mac": "02:00:00:00:00:02"}]})",
-                        patch);
-}
-
-Json make_tunnel(const char* patch = "{}") {
-  return patch_document(R"({"name": "office", "network": "lan", "peer_id": "office.acme.example",
-      "remote_prefixes": ["10.1.0.0/24"], "committed_rate": "20mbit"})",
-                        patch);
-}
-
-class ApiServiceTest : public testing::Test, public AdminHarness {
- protected:
-  ApiServiceTest() {
-    add_nodes(3);
-    EXPECT_EQ(send_request("POST", networks_path, make_network()).status, HttpStatus::created);
-  }
-
-  HttpResponse send_request(const HttpRequest& request) {
-    std::optional<HttpResponse> result;
-    service_.handle_request(request, [&](HttpResponse response) { result = std::move(response); });
-    EXPECT_TRUE(loop.run_until([&] { return result.has_value(); }, 1min));
-    return result.value_or(HttpResponse{});
-  }
-  HttpResponse send_request(const std::string& method, const std::string& target,
-                            const Json& body = {}) {
-    return send_request(
-        {.method = method, .target = target, .body = body.is_null() ? "" : body.dump()});
-  }
-  Json get_json(const std::string& target) { return Json::parse(send_request("GET", target).body); }
-  Json post_json(const std::string& target, const Json& body = {}) {
-    return Json::parse(send_request("POST", target, body).body);
-  }
-
-  void add_frontend_group(std::uint16_t ike_port, std::uint16_t nat_t_port) {
-    const IpAddress address = IpAddress::parse("192.0.2.1").value();
-    proto::FrontendGroupRecord group;
-    *group.mutable_ike_endpoint() = to_proto(Endpoint{address, ike_port});
-    *group.mutable_nat_t_endpoint() = to_proto(Endpoint{address, nat_t_port});
-    *group.mutable_vxlan_endpoint() = to_proto(Endpoint::parse("198.51.100.1:4789").value());
-    control_plane.put_record(&ClusterState::frontend_groups, "default", group);
-  }
-
-  // Does not hold the scheduler lease.
-  TestControlPlane::Controller& controller_ = control_plane.get_controller(2);
-  ApiService service_{controller_.context, controller_.client};
-};
 
 TEST_F(ApiServiceTest, ShowsANetwork) {
   add_frontend_group(500, 4500);

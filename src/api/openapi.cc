@@ -50,7 +50,7 @@ Json make_string_parameter(const char* name, const char* location, const char* d
 class DocumentBuilder {
  public:
   Json build_document() && {
-    Json document{{"openapi", "3.1.0"},
+    Json document{{"openapi", "3.0.3"},
                   {"info", {{"title", "ipsecgw"}, {"version", "1"}}},
                   {"security", Json::array({{{"token", Json::array()}}})}};
     for (const ApiOperation& operation : get_api_operations()) {
@@ -84,9 +84,10 @@ class DocumentBuilder {
 
   Json make_element_schema(const FieldSpec& spec, MessageKind kind) {
     if (spec.type != FieldType::object) {
-      const char* type = get_type_schema(spec.type).json_type;
-      const bool accepts_text = kind == MessageKind::request && spec.type != FieldType::text;
-      return {{"type", accepts_text ? Json::array({type, "string"}) : Json(type)}};
+      Json schema{{"type", get_type_schema(spec.type).json_type}};
+      if (schema["type"] == "integer") schema["format"] = "int64";
+      if (kind == MessageKind::response || spec.type == FieldType::text) return schema;
+      return {{"oneOf", Json::array({schema, Json{{"type", "string"}}})}};
     }
     Json schema = make_object_schema(spec.members, kind);
     if (spec.value_name.empty()) return schema;
@@ -97,10 +98,8 @@ class DocumentBuilder {
   Json make_schema(const FieldSpec& spec, MessageKind kind) {
     Json schema = make_element_schema(spec, kind);
     if (spec.has_flag(FieldFlag::list)) schema = {{"type", "array"}, {"items", schema}};
-    if (spec.has_flag(FieldFlag::nullable)) {
-      Json& type = schema["type"];
-      if (!type.is_array()) type = Json::array({type});
-      type.push_back("null");
+    if (kind == MessageKind::response && spec.has_flag(FieldFlag::nullable)) {
+      schema["nullable"] = true;
     }
     if (!spec.description.empty()) schema["description"] = describe_field(spec, kind);
     if (kind == MessageKind::request && !spec.default_value.is_null()) {

@@ -1,4 +1,4 @@
-// The OpenAPI 3.1 document, derived from get_api_operations().
+// The OpenAPI 3.0 document, derived from get_api_operations().
 #pragma once
 
 #include "api/operation.h"

@@ -1,0 +1,115 @@
+"""`ipsecgw apply` and `ipsecgw export`."""
+
+import json
+from pathlib import Path
+
+import pytest
+import yaml
+
+from bench.api_latency import write_resource_file
+from harness.cluster import Cluster, Resource
+from harness.process import REPOSITORY_DIRECTORY
+
+EXAMPLE = (REPOSITORY_DIRECTORY / "docs/acme.yaml").read_text()
+
+
+def write_example(directory: Path, tenant: str, vni: int, suffix: str = "") -> Path:
+    path = directory / f"{tenant}.yaml"
+    path.write_text(EXAMPLE.replace("acme", tenant).replace("vni: 100", f"vni: {vni}") + suffix)
+    return path
+
+
+def apply_file(cluster: Cluster, arguments: object) -> tuple[int, int, int]:
+    result = cluster.run_json(f"apply -f {arguments}")
+    return result["created_count"], result["updated_count"], result["unchanged_count"]
+
+
+def list_changes(cluster: Cluster) -> list[Resource]:
+    return [entry for entry in cluster.run_json("audit list", limit=10_000)["entries"]
+            if not entry["operation"].startswith("export_")]
+
+
+def test_large_file_is_applied_once(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "resources.yaml"
+    write_resource_file(path, tunnel_count=1200)
+    path.write_text(path.read_text().replace("1mbit", "10kbit"))
+
+    assert apply_file(cluster, f"{path} --dry-run") == (2400, 0, 0)
+    assert "tenant-0" not in cluster.run_text("tenant list")
+    assert apply_file(cluster, path) == (2400, 0, 0)
+    assert len(cluster.run_json("tunnel list", search="tenant-")["tunnels"]) == 1200
+
+    expected_changes = list_changes(cluster)
+    assert apply_file(cluster, path) == (0, 0, 2400)
+    assert list_changes(cluster) == expected_changes
+
+
+def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_example(tmp_path, "edited", 9001)
+    apply_file(cluster, path)
+    cluster.run_json("tunnel update edited/office", ike_lifetime="2h")
+    (tmp_path / "office.psk").write_text("new key\r\n")
+    text = path.read_text().replace("20mbit", "30 Mbps") + "    psk_file: office.psk\n"
+    path.write_bytes(text.replace("edited", "Edited").replace("\n", "\r\n").encode("utf-8-sig"))
+
+    assert cluster.run_text(f"apply -f {path}") == (
+        "update tunnel edited/office: committed_rate, psk\n0 created, 1 updated, 2 unchanged\n")
+
+    [tunnel] = cluster.run_json("export edited --secrets")["tunnels"]
+    assert (tunnel["committed_rate"], tunnel["psk"]) == (30_000_000, "new key")
+    assert tunnel["ike_lifetime"] == 7200
+    assert "new key" not in cluster.run_text("export")
+
+
+@pytest.mark.parametrize("output_format, vni", [("text", 9002), ("json", 9003)])
+def test_export_recreates_the_tenant(cluster: Cluster, tmp_path: Path, output_format: str,
+                                     vni: int) -> None:
+    tenant = f"0{vni}"
+    psk = ' null: "\\\t\n\x7f\u2028 \N{KEY} # '
+    path = write_example(tmp_path, tenant, vni,
+                         "    esp_ciphers: [aes128gcm16]\n    " + yaml.dump({"psk": psk}))
+    apply_file(cluster, path)
+    exported_text = cluster.run_text(f"export {tenant} --secrets", output=output_format)
+    path.write_text(exported_text)
+    assert apply_file(cluster, path) == (0, 0, 3)
+    for command in ("tunnel delete {}/office", "network delete {}/prod", "tenant delete {}"):
+        cluster.run_json(command.format(tenant))
+
+    assert apply_file(cluster, path) == (3, 0, 0)
+
+    assert cluster.run_text(f"export {tenant} --secrets", output=output_format) == exported_text
+    document = cluster.run_json(f"export {tenant} --secrets")
+    assert document["tunnels"][0]["psk"] == psk
+    path.write_text(json.dumps(document))  # It escapes the emoji as a surrogate pair.
+    assert apply_file(cluster, path) == (0, 0, 3)
+
+
+@pytest.mark.parametrize("original, replacement, expected_error", [
+    ("20mbit", "20MB", "tunnels[0] (tunnel invalid/office): committed_rate: "),
+    ("child_lifetime", "lifetime", "lifetime: unknown field"),
+    ("    vni: 9004\n", "", "networks[0] (network invalid/prod): vni: is required"),
+    ("network: prod", "network: test", "network invalid/test is neither in the cluster nor in"),
+    ("tunnels:", "tunnel:", 'got "tunnel"'),
+    ("name: office", "name: a/b", "tunnels[0]: name: expected"),
+    ("networks:", "  - name: INVALID\nnetworks:", "tenants[1]: tenant invalid is declared twice"),
+    ("    name: office", "\tname: office", "line 12"),
+])
+def test_invalid_file_changes_nothing(cluster: Cluster, tmp_path: Path, original: str,
+                                      replacement: str, expected_error: str) -> None:
+    path = write_example(tmp_path, "invalid", 9004)
+    path.write_text(path.read_text().replace(original, replacement))
+
+    assert expected_error in cluster.run_expecting_error(f"apply -f {path}")
+    assert "does not exist" in cluster.run_expecting_error("tenant show invalid")
+
+
+def test_refusal_by_admission_leaves_the_other_changes(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_example(tmp_path, "limited", 9005)
+    valid_text = path.read_text()
+    path.write_text(valid_text.replace("20mbit", "2gbit"))
+
+    error = cluster.run_expecting_error(f"apply -f {path}")
+
+    assert "1 of 3 changes failed" in error and "would exceed its quota" in error
+    path.write_text(valid_text)
+    assert apply_file(cluster, path) == (1, 0, 2)
