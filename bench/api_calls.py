@@ -50,7 +50,7 @@ class ApiConnection:
         self._connection.close()
 
 
-def make_tunnel(name: str, prefix: str = "10.1.0.0/24") -> dict[str, object]:
+def make_tunnel(name: str, prefix: str = "10.1.0.0/24") -> dict[str, Any]:
     return {"name": name, "network": "prod", "peer_id": f"{name}.example",
             "remote_prefixes": [prefix], "committed_rate": "1mbit"}
 
@@ -87,7 +87,8 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
     return [
         *(call for calls in resources for call in calls[:-1]),
         ApiCall("get_tunnel_events", "GET", f"{tunnel_path}/events"),
-        ApiCall("get_tunnel_device_config", "GET", f"{tunnel_path}/device-config?device=strongswan"),
+        ApiCall("get_tunnel_device_config", "GET",
+                f"{tunnel_path}/device-config?device=strongswan"),
         ApiCall("apply", "POST", "/v1/apply", {"tunnels": [declaration]}),
         ApiCall("move_tunnel", "POST", f"{tunnel_path}/move", {}),
         ApiCall("list_audit_entries", "GET", "/v1/audit"),

@@ -20,7 +20,8 @@ def api(cluster: Cluster) -> CheckedConnection:
     connection.call_api("POST", "/v1/tenants/acme/networks",
                         {"name": "prod", "vni": 100, "routes": [ROUTE]})
     for index in range(10):
-        connection.call_api("POST", TUNNELS_PATH, make_tunnel(f"site-{index}", f"10.1.{index}.0/24"))
+        tunnel = make_tunnel(f"site-{index}", f"10.1.{index}.0/24")
+        connection.call_api("POST", TUNNELS_PATH, tunnel)
     wait_until(lambda: not connection.list_items("/v1/tunnels?state=pending"), "all are placed")
     return connection
 

@@ -50,7 +50,7 @@ def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_
     cluster.run_json("tunnel update edited/office", ike_lifetime="2h")
     (tmp_path / "office.psk").write_text("new key\r\n")
     text = path.read_text().replace("20mbit", "30 Mbps") + "    psk_file: office.psk\n"
-    path.write_bytes(text.replace("edited", "Edited").replace("\n", "\r\n").encode("utf-8-sig"))
+    path.write_bytes(text.replace(" edit", " Edit").replace("\n", "\r\n").encode("utf-8-sig"))
 
     assert cluster.run_text(f"apply -f {path}") == (
         "update tunnel edited/office: committed_rate, psk\n0 created, 1 updated, 2 unchanged\n")
@@ -80,6 +80,7 @@ def test_export_recreates_the_tenant(cluster: Cluster, tmp_path: Path, output_fo
     assert cluster.run_text(f"export {tenant} --secrets", output=output_format) == exported_text
     document = cluster.run_json(f"export {tenant} --secrets")
     assert document["tunnels"][0]["psk"] == psk
+    path = path.with_suffix(".json")
     path.write_text(json.dumps(document))  # It escapes the emoji as a surrogate pair.
     assert apply_file(cluster, path) == (0, 0, 3)
 

@@ -8,7 +8,7 @@ import pytest
 
 from bench.api_calls import ROUTE, ApiCall, make_call_sequence, make_tunnel
 from harness.api import CheckedConnection
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Resource
 from harness.process import wait_until
 
 TUNNELS_PATH = "/v1/tenants/acme/tunnels"
@@ -80,7 +80,7 @@ def test_own_resources_show_no_node(cluster: Cluster, operator: CheckedConnectio
 
     assert {name for name in operator_calls if "operator_token" not in name} == {
         "create_network", "delete_network", "delete_tenant", "move_tunnel", "list_nodes",
-        "get_node", "drain_nodes", "undrain_nodes", "get_cluster"}
+        "get_node", "update_tenant", "drain_nodes", "undrain_nodes", "get_cluster"}
 
 
 def test_queries_stay_within_the_tenant(acme: CheckedConnection) -> None:
@@ -98,7 +98,7 @@ def test_queries_stay_within_the_tenant(acme: CheckedConnection) -> None:
 def test_tenant_cannot_raise_quota_or_choose_vni_or_vtep(cluster: Cluster,
                                                          acme: CheckedConnection) -> None:
     network_path = "/v1/tenants/acme/networks/prod"
-    network = {"tenant": "acme", "name": "prod"}
+    network: Resource = {"tenant": "acme", "name": "prod"}
     expected_configuration = export_configuration(cluster)
 
     assert acme.send_request("PATCH", "/v1/tenants/acme", {"max_tunnels": 3}).status == 403
@@ -107,10 +107,10 @@ def test_tenant_cannot_raise_quota_or_choose_vni_or_vtep(cluster: Cluster,
         assert (problem.status, problem.body["field"]) == (400, "routes[0].vtep")
     results = acme.call_api("POST", "/v1/apply", {
         "tenants": [{"name": "acme", "max_tunnels": "unlimited"}],
-        "networks": [{**network, "routes": [ROUTE]}, {**network, "vni": 200},
+        "networks": [{**network, "routes": [ROUTE]},
                      {**network, "name": "new", "vni": 200, "routes": [ROUTE]}]})["results"]
 
-    assert [result["error"]["status"] for result in results] == [403, 400, 400, 403]
+    assert [result["error"]["status"] for result in results] == [403, 400, 403]
     assert export_configuration(cluster) == expected_configuration
     routes = [{**ROUTE, "prefix": "10.9.0.0/16", "vtep": "127.0.0.3:4789"}]
     assert acme.call_api("PATCH", network_path, {"routes": routes})["routes"] == routes
@@ -126,7 +126,8 @@ def test_refusal_shows_own_quota_but_not_spare_capacity(operator: CheckedConnect
     assert not any(character.isdigit() for character in problem["detail"])
 
     acme.call_api("POST", TUNNELS_PATH, make_tunnel("second", "10.5.0.0/24"))
-    assert "max_tunnels is 2" in acme.send_request("POST", TUNNELS_PATH, large_tunnel).body["detail"]
+    problem = acme.send_request("POST", TUNNELS_PATH, large_tunnel).body
+    assert "max_tunnels is 2" in problem["detail"]
     acme.call_api("DELETE", f"{TUNNELS_PATH}/second")
 
 

@@ -50,7 +50,6 @@ Expected<void> ApiCall::send_resource() {
   response.entity_tag = make_entity_tag(backend.entity_tag_key, *record, response.body);
   if (request.method == "GET" && matches_entity_tag(request.if_none_match, response.entity_tag)) {
     response.status = HttpStatus::not_modified;
-    response.body.clear();
   }
   send_response(std::move(response));
   return {};

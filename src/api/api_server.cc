@@ -13,6 +13,9 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::size_t min_token_size = 16;
+// Requests in progress, of one tenant and of one stored operator token.
+constexpr std::size_t max_concurrent_tenant_count = 16;
+constexpr std::size_t max_concurrent_operator_count = 256;
 
 Expected<SecretBytes> read_token_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(SecretBytes token, read_secret_file(path));
@@ -34,12 +37,11 @@ Expected<std::string> read_token_digest(std::string_view authorization) {
   return compute_token_digest(trim_whitespace(authorization.substr(scheme.size())));
 }
 
-HttpResponse make_rate_limit_response(std::uint32_t request_rate, Duration delay) {
+HttpResponse make_rate_limit_response(const RequestRateLimiter& limiter, Duration delay) {
   const auto seconds = static_cast<unsigned>(std::chrono::ceil<std::chrono::seconds>(delay) / 1s);
   HttpResponse response = make_error_response(
       {ErrorCode::rate_limited, "",
-       fmt::format("the limit of {} requests per second is exceeded; retry after {} s",
-                   request_rate, seconds)});
+       fmt::format("the limits are {}; retry after {} s", limiter.describe_limits(), seconds)});
   response.retry_after_seconds = seconds;
   return response;
 }
@@ -48,8 +50,8 @@ class HttpsApiServer final : public ApiServer {
  public:
   HttpsApiServer(const ApiConfig& config, ControllerContext& context, AdminClient& admin_client)
       : configured_token_digest_(compute_token_digest(as_string_view(config.token))),
-        tenant_limiter_(config.tenant_request_rate),
-        operator_limiter_(config.operator_request_rate),
+        tenant_limiter_(config.tenant_request_rate, max_concurrent_tenant_count),
+        operator_limiter_(config.operator_request_rate, max_concurrent_operator_count),
         service_(context, admin_client) {}
 
   Expected<void> start_listening(const ApiConfig& config) {
@@ -88,10 +90,10 @@ class HttpsApiServer final : public ApiServer {
     if (principal) client = is_operator ? principal->token_name : principal->tenant;
     if (const Duration delay = limiter.admit_request(client, request.body.size(), Clock::now());
         delay > 0s) {
-      return send_response(make_rate_limit_response(limiter.get_request_rate(), delay));
+      return send_response(make_rate_limit_response(limiter, delay));
     }
     const auto charge_and_send = [&limiter, client, send_response](HttpResponse response) {
-      limiter.charge_response(client, response.body.size());
+      limiter.finish_request(client, response.body.size(), response.change_count);
       send_response(std::move(response));
     };
     service_.handle_request(std::move(request), charge_and_send, token_digest);

@@ -61,7 +61,10 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
       return false;
     }
     if (is_at_end) {
-      call_->send_response(make_json_response(HttpStatus::ok, {{"results", std::move(results_)}}));
+      HttpResponse response =
+          make_json_response(HttpStatus::ok, {{"results", std::move(results_)}});
+      response.change_count = change_count_;
+      call_->send_response(std::move(response));
       return false;
     }
     const std::size_t index = next_index_++;
@@ -80,6 +83,10 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
         index};
     RETURN_IF_ERROR(body.get_status());
     RETURN_IF_ERROR(check_access(call_->principal, OperationAccess::tenant, target.name.tenant));
+    if (!declared_names_.emplace(type.noun, target.name).second) {
+      return make_field_error(ErrorCode::invalid_argument, "name", "{} '{}' is declared twice",
+                              type.noun, format_resource_name(target.name));
+    }
     const RecordMessage* record =
         type.source.find_record(call_->backend.context.state, target.name);
     return record == nullptr ? create_resource(target) : update_resource(target, *record);
@@ -122,6 +129,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   void submit_change(std::size_t index, proto::AdminRequest request) {
     if (is_dry_run_) return;
     ++pending_count_;
+    ++change_count_;
     call_->submit_numbered_change(
         std::move(request), index,
         [job = shared_from_this(), index](const Expected<void>& outcome) {
@@ -142,7 +150,9 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   std::vector<Declaration> declarations_;
   bool is_dry_run_;
   Json::array_t results_;
+  std::set<std::pair<std::string, QualifiedName>> declared_names_;
   std::size_t next_index_ = 0;
+  std::size_t change_count_ = 0;
   std::size_t pending_count_ = 0;
   bool is_suspended_ = false;
 };

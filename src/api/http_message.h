@@ -52,6 +52,7 @@ struct HttpResponse {
   bool is_stale = false;  // The server could not confirm that its copy of the store is current.
   std::string entity_tag;
   unsigned retry_after_seconds = 0;  // Only with too_many_requests.
+  std::size_t change_count = 0;      // Of a batch, for the rate limit. It is not sent.
 
   [[nodiscard]] bool is_error() const { return status >= HttpStatus::bad_request; }
 };

@@ -61,6 +61,7 @@ class Connection {
   }
 
   void send_response(HttpResponse response) {
+    if (response.status == HttpStatus::not_modified) response.body.clear();
     response_ = {};
     response_.result(static_cast<unsigned>(response.status));
     response_.keep_alive(is_persistent_ && response.status != HttpStatus::unauthorized);

@@ -1,26 +1,39 @@
 #include "api/rate_limiter.h"
 
+#include <fmt/core.h>
+
 namespace ipsecgw {
+
+std::string RequestRateLimiter::describe_limits() const {
+  return fmt::format("{} requests per second and {} at a time", request_rate_,
+                     max_concurrent_count_);
+}
 
 Duration RequestRateLimiter::admit_request(const std::string& client, std::size_t body_size,
                                            TimePoint current_time) {
   const std::scoped_lock lock(mutex_);
   if (current_time >= next_cleanup_time_) {
-    absl::erase_if(refill_times_,
-                   [&](const auto& entry) { return entry.second + burst_interval < current_time; });
+    absl::erase_if(clients_, [&](const auto& entry) {
+      return entry.second.concurrent_count == 0 && entry.second.refill_time < current_time;
+    });
     next_cleanup_time_ = current_time + burst_interval;
   }
-  TimePoint& refill_time = refill_times_[client];
+  auto& [refill_time, concurrent_count] = clients_[client];
+  if (concurrent_count == max_concurrent_count_) return get_cost(bytes_per_request);
   refill_time = std::max(refill_time, current_time);
   const Duration delay = refill_time + get_cost(bytes_per_request) - current_time - burst_interval;
   if (delay > 0s) return delay;
   refill_time += get_cost(bytes_per_request + body_size);
+  ++concurrent_count;
   return 0s;
 }
 
-void RequestRateLimiter::charge_response(const std::string& client, std::size_t body_size) {
+void RequestRateLimiter::finish_request(const std::string& client, std::size_t response_size,
+                                        std::size_t change_count) {
   const std::scoped_lock lock(mutex_);
-  refill_times_[client] += get_cost(body_size);
+  ClientUsage& usage = clients_.at(client);
+  usage.refill_time += get_cost(response_size + change_count * bytes_per_request);
+  --usage.concurrent_count;
 }
 
 Duration RequestRateLimiter::get_cost(std::size_t byte_count) const {

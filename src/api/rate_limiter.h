@@ -17,22 +17,31 @@ class RequestRateLimiter {
   // The cost of a request grows with its size, so this much of a body counts as another request.
   static constexpr std::size_t bytes_per_request = 16 * 1024;
 
-  explicit RequestRateLimiter(std::uint32_t request_rate) : request_rate_(request_rate) {}
+  // Most of a request's cost is known only at its end, so concurrent requests are limited too.
+  RequestRateLimiter(std::uint32_t request_rate, std::size_t max_concurrent_count)
+      : request_rate_(request_rate), max_concurrent_count_(max_concurrent_count) {}
 
-  [[nodiscard]] std::uint32_t get_request_rate() const { return request_rate_; }
+  [[nodiscard]] std::string describe_limits() const;
 
   // Returns zero and charges client, or returns how long client must wait.
   [[nodiscard]] Duration admit_request(const std::string& client, std::size_t body_size,
                                        TimePoint current_time);
-  void charge_response(const std::string& client, std::size_t body_size);
+  // Call it for each admitted request. Each of the changes of a batch counts as another request.
+  void finish_request(const std::string& client, std::size_t response_size,
+                      std::size_t change_count);
 
  private:
+  struct ClientUsage {
+    TimePoint refill_time;  // When it has its whole burst again.
+    std::size_t concurrent_count = 0;
+  };
+
   [[nodiscard]] Duration get_cost(std::size_t byte_count) const;
 
   std::uint32_t request_rate_;
+  std::size_t max_concurrent_count_;
   std::mutex mutex_;
-  // By client, the time at which it has its whole burst again.
-  absl::flat_hash_map<std::string, TimePoint> refill_times_;
+  absl::flat_hash_map<std::string, ClientUsage> clients_;
   TimePoint next_cleanup_time_;
 };
 

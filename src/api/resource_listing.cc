@@ -14,6 +14,8 @@ using Json = nlohmann::json;
 // A step ends at either limit, and takes about 0.2 ms.
 constexpr std::size_t max_step_name_count = 256;
 constexpr std::size_t max_step_byte_count = 8 * 1024;
+// Only items with thousands of routes or with certificates reach it.
+constexpr std::size_t max_page_byte_count = std::size_t{4} << 20U;
 
 std::string format_page_token(const QualifiedName& name) {
   return name.name.empty() ? name.tenant : name.tenant + '~' + name.name;
@@ -81,7 +83,7 @@ class PageBuilder {
         next_name_ = name;
         is_interrupted = true;
       } else if (const RecordMessage* record = find_match(name)) {
-        if (item_count_ == limit_) {
+        if (item_count_ == limit_ || items_.size() > max_page_byte_count) {
           next_page_token = format_page_token(name);
         } else {
           if (item_count_++ > 0) items_ += ',';

@@ -120,7 +120,8 @@ Command make_node_command(std::string name, std::string description,
   return {std::move(name),
           std::move(description),
           {{"NODE", "", "Name of a data node", Arity::required}},
-          handler};
+          handler,
+          "node-5"};
 }
 
 Expected<Output> generate_deployment(FieldReader& arguments) {

@@ -93,7 +93,11 @@ void emit_value(YAML::Emitter& emitter, const Json& value) {
 
 Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_file_size));
-  ASSIGN_OR_RETURN(Json document, parse_yaml_document(text, max_file_size));
+  // YAML includes JSON, except for escaped surrogate pairs.
+  const auto parse_document = equals_ignoring_case(path.extension().string(), ".json")
+                                  ? parse_json_document
+                                  : parse_yaml_document;
+  ASSIGN_OR_RETURN(Json document, parse_document(text, max_file_size));
   std::vector<DeclaredResource> resources;
   std::vector<std::string> collection_names;
   for (const ResourceType& type : get_resource_types()) {

@@ -51,7 +51,7 @@ Expected<void> configure_server_process() {
   return raise_open_file_limit();  // A controller has a socket for every member.
 }
 
-Command make_serve_command(std::string role, std::string description,
+Command make_serve_command(const std::string& role, std::string description,
                            Expected<void> (*serve_role)(FieldReader&)) {
   const auto handler = [serve_role](FieldReader& arguments) -> Expected<Output> {
     RETURN_IF_ERROR(configure_server_process());
@@ -60,10 +60,11 @@ Command make_serve_command(std::string role, std::string description,
     RETURN_IF_ERROR(serve_role(file));
     return Output{};
   };
-  return {std::move(role),
+  return {role,
           std::move(description),
           {{"--config", "FILE", "YAML file of the role", Arity::required}},
-          handler};
+          handler,
+          "--config " + role + ".yaml"};
 }
 
 }  // namespace

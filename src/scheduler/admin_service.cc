@@ -196,6 +196,7 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
     case proto::AdminRequest::kCreateNetwork:
       return catalog_.create_network(request.create_network());
     case proto::AdminRequest::kUpdateNetwork:
+      RETURN_IF_ERROR(remote_access_.check_outside_pools(request.update_network().network()));
       return catalog_.update_network(request.update_network());
     case proto::AdminRequest::kDeleteNetwork:
       RETURN_IF_ERROR(

@@ -149,6 +149,22 @@ Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::TunnelRecor
   return {};
 }
 
+Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::NetworkRecord& network) const {
+  const auto endpoint = find_endpoint({network.tenant(), network.name()});
+  if (!endpoint) return {};
+  for (const proto::IpPrefix& message : (*endpoint)->address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    for (const proto::VxlanRoute& route : network.routes()) {
+      const IpPrefix prefix = to_ip_prefix(route.prefix());
+      if (prefix.length < pool.length || !pool.contains(prefix.address)) continue;
+      return make_field_error(ErrorCode::already_exists, "routes",
+                              "{} is in the address pool {} of the network's endpoint",
+                              prefix.to_string(), pool.to_string());
+    }
+  }
+  return {};
+}
+
 Expected<void> RemoteAccessCatalog::check_network_unused(const QualifiedName& name) const {
   if (find_endpoint(name)) {
     return make_error(ErrorCode::failed_precondition, "network '{}/{}' still has an endpoint",

@@ -38,6 +38,7 @@ class RemoteAccessCatalog {
 
   // What Catalog's own changes must not violate.
   [[nodiscard]] Expected<void> check_outside_pools(const proto::TunnelRecord& tunnel) const;
+  [[nodiscard]] Expected<void> check_outside_pools(const proto::NetworkRecord& network) const;
   [[nodiscard]] Expected<void> check_network_unused(const QualifiedName& name) const;
 
  private:
