@@ -33,6 +33,10 @@ bool parse_key(std::string_view text, QualifiedName& key) {
   return true;
 }
 
+template <typename Key, typename Record>
+Table<Key, Record>::Table(std::string_view name, Listener indexer)
+    : prefix_(get_table_prefix(name)), indexer_(std::move(indexer)) {}
+
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
       tunnels("tunnels", make_name_indexer(tunnels_by_name_)),
