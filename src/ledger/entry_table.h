@@ -29,6 +29,9 @@ class EntryTable {
     record.peer = peer;
     mark_changed(handle);
   }
+  void clear_peer(LedgerHandle handle) {
+    if (std::exchange(get_entry(handle).record.peer, {}).port != 0) mark_changed(handle);
+  }
   void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
     LedgerRecord& record = get_entry(handle).record;
     if (limit <= record.outbound_limit) return;

@@ -37,6 +37,8 @@ void LedgerRecord::merge_counters(const LedgerRecord& other) {
   if (other.inbound_mark > inbound_mark) {
     inbound_mark = other.inbound_mark;
     peer = other.peer;
+  } else if (other.inbound_mark == inbound_mark && other.peer.port == 0) {
+    peer = {};
   }
   outbound_limit = std::max(outbound_limit, other.outbound_limit);
 }

@@ -26,7 +26,8 @@ struct LedgerRecord {
   Endpoint peer;  // Source of the packet that set inbound_mark. Port 0 means unknown.
 
   [[nodiscard]] std::size_t get_encoded_size() const;
-  // Takes the maximum of each counter, and the peer of the higher inbound_mark.
+  // Takes the maximum of each counter, and the peer of the higher inbound_mark. With equal marks, a
+  // cleared peer is the later value.
   void merge_counters(const LedgerRecord& other);
   bool operator==(const LedgerRecord&) const = default;
 };

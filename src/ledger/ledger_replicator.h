@@ -64,6 +64,8 @@ class LedgerReplicator {
   void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
     entries_.raise_outbound_limit(handle, limit);
   }
+  // For when IKE has a newer endpoint than the source of the packet that set the mark.
+  void clear_peer(LedgerHandle handle) { entries_.clear_peer(handle); }
 
   // Returns the round whose commit covers every change so far. It never decreases, and it equals
   // get_committed_round() if no change is outstanding.

@@ -41,16 +41,19 @@ bool admit_fragment(const IpPacketInfo& fragment, esp::FragmentTracker& tracker,
 InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
     : selectors_(child_sa.parameters()),
       first_epoch_(child_sa.first_epoch()),
+      is_outbound_enabled_(child_sa.parameters().is_outbound_enabled()),
+      ike_peer_(to_endpoint(child_sa.peer())),
       id_(child_sa.parameters().sa_id()),
       inbound_(esp::Transform::create_inbound(child_sa.parameters())),
-      outbound_(esp::Transform::create_outbound(child_sa.parameters())) {
-  update_settings(child_sa);
-}
+      outbound_(esp::Transform::create_outbound(child_sa.parameters())) {}
 
-void InstalledSa::update_settings(const proto::ChildSa& child_sa) {
+void InstalledSa::update_settings(const proto::ChildSa& child_sa, LedgerReplicator& ledger) {
+  selectors_ = esp::SelectorMatcher(child_sa.parameters());
   is_outbound_enabled_ = child_sa.parameters().is_outbound_enabled();
   const Endpoint ike_peer = to_endpoint(child_sa.peer());
-  if (std::exchange(ike_peer_, ike_peer) != ike_peer) counters_.observed_peer = {};
+  if (std::exchange(ike_peer_, ike_peer) == ike_peer) return;
+  counters_.observed_peer = {};
+  if (epoch_ != 0) ledger.clear_peer(ledger_handle_);
 }
 
 LedgerRound InstalledSa::register_counters(Epoch epoch, LedgerReplicator& ledger) {

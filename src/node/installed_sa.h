@@ -26,7 +26,7 @@ class InstalledSa {
   InstalledSa& operator=(const InstalledSa&) = delete;
 
   // Applies the fields that a later SA set can change. Keys and counters stay.
-  void update_settings(const proto::ChildSa& child_sa);
+  void update_settings(const proto::ChildSa& child_sa, LedgerReplicator& ledger);
 
   // Raises the ledger to the counters and reserves outbound numbers, once per epoch. Returns the
   // round that must commit before the tunnel activates. It precedes every use of the keys.

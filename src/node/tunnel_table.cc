@@ -90,7 +90,7 @@ bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
       children.push_back(
           {child_sa.parameters().inbound_spi(), sa_pool_.create_object<InstalledSa>(child_sa)});
     } else {
-      installed->sa->update_settings(child_sa);
+      installed->sa->update_settings(child_sa, ledger_);
       children.push_back(std::move(*installed));
     }
   }

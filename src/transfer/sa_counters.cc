@@ -10,6 +10,9 @@ namespace {
 void merge_counters(SaCounters& counters, const SaCounters& other) {
   if (other.window.get_highest_number() > counters.window.get_highest_number()) {
     counters.observed_peer = other.observed_peer;
+  } else if (other.window.get_highest_number() == counters.window.get_highest_number() &&
+             other.observed_peer.port == 0) {
+    counters.observed_peer = {};  // As in LedgerRecord::merge_counters().
   }
   counters.window.merge_window(other.window);
   counters.next_outbound_number =

@@ -25,8 +25,9 @@ class MemoryNetwork::MemoryTransport final : public Transport {
   }
 
  private:
-  void deliver_message(const Member& sender, const proto::ControlMessage& message) {
+  void deliver_message(const Member& sender, proto::ControlMessage message) {
     if (sender.role != Role::controller && member_.role != Role::controller) return;
+    if (network_.rewriter_) network_.rewriter_(message);
     for (const Duration delay : network_.policy_(sender, member_, message)) {
       loop_.post_delayed_task(delay, scope_.bind_callback([this, sender, message] {
         if (handler_) handler_(sender, message);

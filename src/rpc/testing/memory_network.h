@@ -21,11 +21,16 @@ class MemoryNetwork {
 
   // The default policy delivers each message once after 100 microseconds.
   void set_delivery_policy(DeliveryPolicy policy) { policy_ = std::move(policy); }
+  // rewriter, unless it is empty, changes each message that is sent from now on.
+  void set_message_rewriter(std::function<void(proto::ControlMessage&)> rewriter) {
+    rewriter_ = std::move(rewriter);
+  }
 
  private:
   class MemoryTransport;
 
   std::map<IncarnationId, MemoryTransport*> transports_;
+  std::function<void(proto::ControlMessage&)> rewriter_;
   DeliveryPolicy policy_ = [](const auto&...) { return std::vector<Duration>{100us}; };
 };
 

@@ -1,0 +1,97 @@
+// An office and its tenant network, whose every IKE message a test can delay or lose.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "esp/selector_matcher.h"
+#include "esp/transform.h"
+#include "ike/testing/session_pair.h"
+#include "simulator/cluster.h"
+
+namespace ipsecgw::simulator {
+
+// It reports a violation of P1 or P2 to the cluster's trace.
+class ScriptedSite {
+ public:
+  // Returns the delay of an IKE message, or nullopt to lose it.
+  using IkeRule = std::function<std::optional<Duration>(const ike::Header&, bool is_from_gateway)>;
+
+  struct Flow {
+    IpAddress office_host;
+    IpAddress cloud_host;
+  };
+
+  // Receives everything that the front ends send from now on. cluster must outlive this object,
+  // and its loop must not run afterwards. The device matches tunnel, and has no SA.
+  ScriptedSite(Cluster& cluster, const proto::TunnelRecord& tunnel);
+
+  // As SessionHost::run_step(), and sends the result.
+  template <typename Method, typename... Args>
+  void run_step(Method method, const Args&... args) {
+    set_clocks();
+    device.run_step(method, args...);
+    finish_step();
+  }
+  void start_handshake();
+  void rekey_child();
+
+  // Sends one packet of packet_size bytes each way on each flow in every interval.
+  void start_traffic(Duration interval, std::size_t packet_size = 100);
+  void stop_traffic() { traffic_timer_.cancel(); }
+  // Returns the send time of each packet that has not arrived.
+  [[nodiscard]] std::vector<TimePoint> list_missing_packets() const;
+
+  void replay_last_packets(const Endpoint& source);
+  void set_next_sequence_number(std::uint64_t number);
+
+  ike::SessionHost device{/*seed=*/7, "203.0.113.7"};
+  IkeRule ike_rule;
+  Endpoint nat_t_mapping{device.address, 4500};  // As the gateway sees the device's port 4500.
+  std::vector<Flow> flows;
+  bool is_office_sending = true;
+  std::size_t ike_message_count = 0;
+  std::size_t delivered_packet_count = 0;
+  std::uint64_t highest_gateway_sequence_number = 0;
+
+ private:
+  struct Child {
+    explicit Child(const proto::ChildSaParameters& parameters);
+
+    esp::SelectorMatcher selectors;
+    esp::Transform inbound;
+    esp::Transform outbound;
+    bool is_outbound_enabled = false;
+    std::uint64_t next_number = 1;
+    absl::flat_hash_set<std::uint64_t> received_numbers;
+  };
+
+  void set_clocks();
+  void finish_step();
+  void install_children();
+  void apply_ike_rule(ByteSpan message, bool is_from_gateway, Task deliver_message);
+  void send_ike_message(const ike::Datagram& datagram);
+
+  [[nodiscard]] Bytes create_packet(const IpAddress& source, const IpAddress& destination,
+                                    std::size_t size);
+  void send_esp_packet(const Bytes& packet);
+  void send_vxlan_packet(Bytes packet);
+
+  void handle_datagram(const ReceivedDatagram& datagram);
+  void handle_ike_message(const ike::Path& path, ByteSpan message);
+  void handle_esp_packet(ByteSpan packet);
+  void record_arrival(ByteSpan packet);
+
+  Cluster& cluster_;
+  const proto::NetworkRecord network_;
+  const ike::Path ike_path_;
+  const ike::Path nat_t_path_;
+  std::map<Spi, Child> children_;  // By inbound SPI.
+  std::map<std::uint64_t, TimePoint> missing_packets_;
+  std::uint64_t sent_packet_count_ = 0;
+  EdgeDatagram last_ike_datagram_;
+  EdgeDatagram last_esp_datagram_;
+  Timer ike_timer_;
+  Timer traffic_timer_;
+};
+
+}  // namespace ipsecgw::simulator
