@@ -1,3 +1,4 @@
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -6,6 +7,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster, manage_cluster  # noqa: E402
+from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
 
 
 @pytest.fixture
@@ -21,3 +23,17 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster:
         managed_cluster.run_json("cluster up")
         yield managed_cluster
+
+
+@pytest.fixture(scope="module")
+def office_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[OfficeSite]:
+    with contextlib.ExitStack() as resources:
+        yield OfficeSite(tmp_path_factory.mktemp("site"), resources)
+
+
+@pytest.fixture
+def office(office_site: OfficeSite) -> Iterator[Office]:
+    """A new tunnel without a device, on the site that the tests of one module share."""
+    office_site.set_cloud_prefixes(CLOUD_HOSTS[:1])
+    with contextlib.ExitStack() as resources:
+        yield Office(office_site, resources)

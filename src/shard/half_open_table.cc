@@ -54,19 +54,21 @@ void HalfOpenTable::handle_sa_init(const IncarnationId& frontend, const ike::Hea
                     max_request_size));
   }
   std::optional<ike::CookieRule> cookie_rule;
-  if (entries_.size() >= cookie_threshold) {
+  const IpAddress& source = datagram.path.remote.address;
+  if (entries_.size() >= cookie_threshold ||
+      sources_.count_entries(source) >= source_cookie_threshold) {
     cookie_rule = {cookie_secret_, context_.loop.get_wall_time()};
   }
   const proto::FrontendRecord* record = context_.state.frontends.find_record(frontend);
   const bool forces_encapsulation = record == nullptr || !record->group().accepts_raw_esp();
   auto request = screen_request(datagram, cookie_rule, forces_encapsulation);
   if (!request) return refuse_request(frontend, datagram.path.remote, request.error());
-  if (entries_.size() >= max_entry_count)
-    return telemetry_.count_refused_message("half_open_limit");
+  if (!admit_source(source)) return;
 
   entries_.emplace(++last_id_, Entry{initiator, frontend, context_.loop.get_time() + entry_lifetime,
                                      std::move(*request)});
   ids_by_initiator_.emplace(initiator, last_id_);
+  sources_.add_entry(source, last_id_);
   start_key_exchanges();
 }
 
@@ -91,10 +93,23 @@ void HalfOpenTable::refuse_request(const IncarnationId& frontend, const Endpoint
   }
 }
 
+bool HalfOpenTable::admit_source(const IpAddress& source) {
+  if (sources_.count_entries(source) >= max_source_entry_count) {
+    telemetry_.count_refused_message("source_limit");
+    return false;
+  }
+  if (entries_.size() < max_entry_count) return true;
+  telemetry_.count_refused_message("half_open_limit");
+  const std::optional<EntryId> evicted_id = sources_.find_evictable_entry(source);
+  if (evicted_id) remove_entry(*evicted_id);
+  return evicted_id.has_value();
+}
+
 void HalfOpenTable::start_key_exchanges() {
-  for (auto iterator = entries_.upper_bound(last_started_id_);
-       iterator != entries_.end() && key_exchange_count_ < max_key_exchange_count; ++iterator) {
-    last_started_id_ = iterator->first;
+  while (key_exchange_count_ < max_key_exchange_count) {
+    const std::optional<EntryId> next_id = sources_.take_waiting_entry();
+    if (!next_id) return;
+    const auto iterator = entries_.find(*next_id);
     ++key_exchange_count_;
     const auto result = std::make_shared<std::optional<Expected<ike::HalfOpenSa>>>();
     // The scope also covers the work, which must not use the random source of a killed controller.
@@ -145,6 +160,7 @@ void HalfOpenTable::remove_expired_entries() {
 void HalfOpenTable::remove_entry(EntryId id) {
   const Entry& entry = entries_.at(id);
   ids_by_initiator_.erase(entry.initiator);
+  sources_.remove_entry(entry.initiator.first.address, id);
   if (const auto* handshake = std::get_if<Handshake>(&entry.stage)) {
     ids_by_local_spi_.erase(handshake->half_open_sa.get_local_spi());
   }

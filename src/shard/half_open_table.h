@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "ike/half_open_sa.h"
+#include "shard/handshake_sources.h"
 #include "shard/shard_telemetry.h"
 #include "shard/tunnel_directory.h"
 #include "store/controller_context.h"
@@ -29,6 +30,9 @@ class HalfOpenTable {
  public:
   static constexpr std::size_t max_entry_count = 16'384;
   static constexpr std::size_t cookie_threshold = 512;  // In entries.
+  // The same two for one source, which may be a carrier-grade NAT.
+  static constexpr std::size_t max_source_entry_count = 2'048;
+  static constexpr std::size_t source_cookie_threshold = 64;
   // RFC 7296, section 2, asks for 3,000 bytes. An entry keeps its request.
   static constexpr std::size_t max_request_size = 8'192;
   // Covers the third retransmission of IKE_AUTH by strongSwan, after 24 s.
@@ -47,7 +51,7 @@ class HalfOpenTable {
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
 
  private:
-  using EntryId = std::uint64_t;  // In order of arrival.
+  using EntryId = HandshakeSources::EntryId;
   using Initiator = std::pair<Endpoint, ike::IkeSpi>;
 
   struct Entry {
@@ -59,6 +63,8 @@ class HalfOpenTable {
 
   void refuse_request(const IncarnationId& frontend, const Endpoint& peer,
                       const ike::SaInitRefusal& refusal);
+  // Returns false if source may have no further entry. May evict an entry of another source.
+  [[nodiscard]] bool admit_source(const IpAddress& source);
   void start_key_exchanges();
   void finish_key_exchange(EntryId id, Expected<ike::HalfOpenSa> half_open_sa);
   void remove_stored_entries(const proto::SessionRecord& session);
@@ -73,7 +79,7 @@ class HalfOpenTable {
   absl::flat_hash_map<Initiator, EntryId> ids_by_initiator_;
   absl::flat_hash_map<ike::IkeSpi, EntryId> ids_by_local_spi_;
   EntryId last_id_ = 0;
-  EntryId last_started_id_ = 0;  // Later entries wait for their key exchange.
+  HandshakeSources sources_;
   std::size_t key_exchange_count_ = 0;
 
   Timer expiry_timer_;

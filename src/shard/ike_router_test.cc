@@ -7,6 +7,10 @@
 namespace ipsecgw {
 namespace {
 
+IpAddress make_source_address(std::size_t index) {
+  return IpAddress::parse(fmt::format("198.19.{}.{}", index / 256, index % 256)).value();
+}
+
 using ike::EventKind;
 
 // Controller 1 receives the datagrams, and controller 0 runs the shards.
@@ -46,10 +50,27 @@ struct IkeRouterTest : ::testing::Test, ShardCluster {
     peer.start_handshake();
     ike::Datagram request = peer.sent_datagrams.back();
     for (ike::IkeSpi spi = 1; spi < count; ++spi) {
+      request.path.local.address = make_source_address(spi);
       write_big_endian(request.payload.data(), spi);
       send_from_peer(request);
     }
     loop.run_for(10ms);
+  }
+
+  // Sends count requests with a valid cookie from one new address. Requires that cookies are due.
+  void flood_from_new_address(std::size_t count) {
+    TestPeer& peer = add_peer(1);
+    peer.is_paused = true;
+    peer.start_handshake();
+    loop.run_for(1ms);
+    peer.is_paused = false;
+    peer.handle_datagram(ike::Datagram(peer.received_datagrams.at(0)));
+    peer.is_paused = true;
+    ike::Datagram request = peer.sent_datagrams.at(1);
+    for (std::size_t index = 1; index < count; ++index) {
+      ++request.path.local.port;
+      send_from_peer(request);
+    }
   }
 };
 
@@ -198,20 +219,22 @@ TEST_F(IkeRouterTest, RequiresCookiesUnderLoadAndExpiresAbandonedHandshakes) {
   EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 0);
 }
 
-TEST_F(IkeRouterTest, BoundsHalfOpenSasThatHaveValidCookies) {
+TEST_F(IkeRouterTest, BoundsHalfOpenSasThatHaveValidCookiesAndStillAdmitsAnotherSource) {
   create_tunnel(1);
   abandon_handshakes(HalfOpenTable::cookie_threshold);
-  TestPeer& peer = add_peer(1);
-  ASSERT_EQ(run_handshake(peer), 1);
-  loop.run_for(10ms);
+  constexpr std::size_t source_limit = HalfOpenTable::max_source_entry_count;
 
-  ike::Datagram request_with_cookie = peer.sent_datagrams.at(1);
-  for (std::size_t count = 0; count < HalfOpenTable::max_entry_count; ++count) {
-    ++request_with_cookie.path.local.port;
-    send_from_peer(request_with_cookie);
+  flood_from_new_address(source_limit + 10);
+  loop.run_for(10ms);
+  EXPECT_EQ(count_refusals("source_limit"), 10);
+
+  for (std::size_t count = source_limit; count < HalfOpenTable::max_entry_count;
+       count += source_limit) {
+    flood_from_new_address(source_limit);
   }
   ASSERT_TRUE(loop.run_until([&] { return count_refusals("half_open_limit") > 0; }, 1ms));
   EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), HalfOpenTable::max_entry_count);
+  EXPECT_EQ(run_handshake(add_peer(1)), 1);
 }
 
 TEST_F(IkeRouterTest, CountsMalformedMessagesAndBoundsThoseWithUnknownSpis) {

@@ -90,7 +90,7 @@ void find_tunnel_in_large_network(benchmark::State& state) {
   }
   while (state.KeepRunningBatch(state.range(0))) {
     for (const IpAddress& address : destinations)
-      benchmark::DoNotOptimize(network.find_tunnel(address));
+      benchmark::DoNotOptimize(network.find_tunnel({.destination = address}));
   }
 }
 BENCHMARK(find_tunnel_in_large_network)->Arg(10'000)->Arg(100'000);

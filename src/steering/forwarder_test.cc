@@ -14,7 +14,8 @@ class ForwarderTest : public ForwarderFixture {
            make_link_member_id(workers_[worker_index].id);
   }
   std::optional<TunnelIndex> find_tunnel(Vni vni, std::string_view address) const {
-    return forwarder_.get_table().find_network(vni)->find_tunnel(make_address(address));
+    return forwarder_.get_table().find_network(vni)->find_tunnel(
+        {.destination = make_address(address)});
   }
   int take_acknowledgement_count() {
     return forwarder_.take_events().acknowledgements[controller_id].targets_size();

@@ -8,6 +8,8 @@ namespace {
 // RFC 7296, section 3.1. Controllers validate the rest, because some errors have a response.
 constexpr std::size_t ike_header_size = 28;
 constexpr std::size_t responder_spi_offset = 8;
+constexpr std::size_t first_payload_type_offset = 16;
+constexpr std::uint8_t notify_payload_type = 41;
 
 }  // namespace
 
@@ -17,9 +19,8 @@ Expected<void, DropReason> IkeQueue::add_datagram(const ReceivedDatagram& datagr
   if (payload.size() < ike_header_size) return make_unexpected(DropReason::malformed_ike);
 
   const auto unit_count = static_cast<std::int64_t>((payload.size() + unit_size - 1) / unit_size);
-  const bool is_sa_init = read_big_endian<std::uint64_t>(&payload[responder_spi_offset]) == 0;
-  RateLimiter& limiter = is_sa_init ? sa_init_limiter_ : other_limiter_;
-  if (unit_count_ + unit_count > max_unit_count || !limiter.take_tokens(current_time, unit_count)) {
+  if (unit_count_ + unit_count > max_unit_count ||
+      !select_limiter(payload).take_tokens(datagram.source.address, current_time, unit_count)) {
     return make_unexpected(DropReason::ike_overload);
   }
   if (datagrams_.empty()) {
@@ -33,6 +34,13 @@ Expected<void, DropReason> IkeQueue::add_datagram(const ReceivedDatagram& datagr
   message.set_is_nat_t_port(is_nat_t_port);
   message.set_payload(payload.data(), payload.size());
   return {};
+}
+
+// A cookie is the first payload of its request (RFC 7296, section 2.6).
+SourceRateLimiter& IkeQueue::select_limiter(ByteSpan message) {
+  if (read_big_endian<std::uint64_t>(&message[responder_spi_offset]) != 0) return other_limiter_;
+  return message[first_payload_type_offset] == notify_payload_type ? cookie_limiter_
+                                                                   : sa_init_limiter_;
 }
 
 std::vector<proto::IkeDatagram> IkeQueue::take_datagrams() {

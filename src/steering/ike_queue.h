@@ -6,6 +6,7 @@
 #include "packet_io/drop_reason.h"
 #include "packet_io/rate_limiter.h"
 #include "proto/session.pb.h"
+#include "steering/source_rate_limiter.h"
 
 namespace ipsecgw {
 
@@ -15,7 +16,8 @@ inline constexpr std::array<std::uint8_t, 4> non_esp_marker{};
 
 // The IKE messages that wait for a front end's control thread. Its size and rates are limited, so a
 // flood neither exhausts memory nor delays the other control messages much. IKE_SA_INIT requests
-// have a rate of their own, so a flood of them leaves established SAs alone.
+// have a rate of their own, so a flood of them leaves established SAs alone. Those with a cookie
+// have another, so a handshake competes with a flood of first requests only once.
 class IkeQueue {
  public:
   // A message counts as one unit for each unit_size bytes or part of them.
@@ -42,8 +44,11 @@ class IkeQueue {
   [[nodiscard]] std::vector<proto::IkeDatagram> take_datagrams();
 
  private:
-  RateLimiter sa_init_limiter_{Duration(1s) / sa_init_units_per_second, burst_unit_count};
-  RateLimiter other_limiter_{Duration(1s) / other_units_per_second, burst_unit_count};
+  [[nodiscard]] SourceRateLimiter& select_limiter(ByteSpan message);
+
+  SourceRateLimiter sa_init_limiter_{sa_init_units_per_second, burst_unit_count};
+  SourceRateLimiter cookie_limiter_{sa_init_units_per_second, burst_unit_count};
+  SourceRateLimiter other_limiter_{other_units_per_second, burst_unit_count};
   RateLimiter batch_limiter_{batch_interval, burst_batch_count};
   TimePoint relay_time_;
   std::vector<proto::IkeDatagram> datagrams_;

@@ -19,9 +19,36 @@ std::int64_t fill_queue(IkeQueue& queue, Bytes message, Duration interval) {
 
 TEST(IkeQueueTest, AcceptsMessagesOfEstablishedSasDuringAFloodOfSaInit) {
   IkeQueue queue;
+  const std::int64_t burst_count =
+      IkeQueue::burst_unit_count + SourceRateLimiter::source_burst_size;
 
-  EXPECT_EQ(fill_queue(queue, make_ike_header(1, 0), 0s), IkeQueue::burst_unit_count);
-  EXPECT_EQ(fill_queue(queue, make_ike_header(1, 2), 0s), IkeQueue::burst_unit_count);
+  EXPECT_EQ(fill_queue(queue, make_ike_header(1, 0), 0s), burst_count);
+  EXPECT_EQ(fill_queue(queue, make_ike_header(1, 2), 0s), burst_count);
+}
+
+TEST(IkeQueueTest, AcceptsFiftyPeersBehindOneAddressDuringAFloodFromAnotherSite) {
+  for (const std::uint64_t responder_spi : {0, 2}) {
+    IkeQueue queue;
+    Bytes message = make_ike_header(1, responder_spi);
+    TimePoint time(1h);
+    const auto add_message = [&](const std::string& source) {
+      std::ignore = queue.take_datagrams();
+      return queue
+          .add_datagram({.source = Endpoint::parse(source).value(), .payload = message},
+                        /*is_nat_t_port=*/false, time)
+          .has_value();
+    };
+    int accepted_count = 0;
+    for (int index = 0; index < 60'000; ++index) {
+      time += 1us;
+      accepted_count += add_message(fmt::format("[2001:db8:1:{:x}::1]:500", index)) ? 1 : 0;
+    }
+    EXPECT_LT(accepted_count, 6'200);  // The bursts, and 60 ms of the higher rate.
+
+    for (int port = 1; port <= 50; ++port) {
+      EXPECT_TRUE(add_message(fmt::format("203.0.113.1:{}", port)));
+    }
+  }
 }
 
 TEST(IkeQueueTest, BoundsItsBytesWhileNothingIsTaken) {

@@ -168,7 +168,7 @@ PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram
   if (headers.ether_type != get_ether_type(info.destination.get_family())) {
     return make_unexpected(DropReason::malformed_ip_packet);
   }
-  const std::optional<TunnelIndex> tunnel_index = network->find_tunnel(info.destination);
+  const std::optional<TunnelIndex> tunnel_index = network->find_tunnel(info);
   // A router does not forward link-layer broadcasts or multicasts, even by a default route.
   if (!tunnel_index || is_group_address(headers.destination_mac)) {
     return make_unexpected(DropReason::no_route);

@@ -1,6 +1,7 @@
 #include "steering/steering_publisher.h"
 
 #include "common/proto_conversion.h"
+#include "store/tunnel_liveness.h"
 
 namespace ipsecgw {
 namespace {
@@ -49,6 +50,8 @@ void append_tunnel(const ClusterState& state, const std::string& group, TunnelIn
   proto::SteeringTunnel& tunnel = *update.add_tunnels();
   tunnel.set_vni(record.vni());
   *tunnel.mutable_remote_prefixes() = record.remote_prefixes();
+  tunnel.set_route_priority(record.route_priority());
+  tunnel.set_is_withdrawn(are_routes_withdrawn(record, state.sessions.find_record(index)));
   proto::TunnelTarget& target = *tunnel.mutable_target();
   target.set_tunnel_index(index);
   target.set_tunnel_uid(record.uid());
@@ -127,6 +130,15 @@ void SteeringPublisher::watch_tables() {
       mark_pending(tunnel_changes_, index, &network->frontend_group());
     }
   });
+  table_subscriptions_.push_back(state.sessions.add_listener(
+      [this](TunnelIndex index, const auto* previous, const auto* current) {
+        const proto::TunnelRecord* tunnel = context_.state.tunnels.find_record(index);
+        if (tunnel != nullptr && current != nullptr &&
+            are_routes_withdrawn(*tunnel, previous == nullptr ? nullptr : &previous->record) !=
+                are_routes_withdrawn(*tunnel, &current->record)) {
+          mark_pending(tunnel_changes_, index);
+        }
+      }));
   watch_table(state.frontends, [this](const IncarnationId& frontend) {
     if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
       iterator->second.is_membership_pending = true;

@@ -79,7 +79,8 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
   tunnel.stream_number = stream_number_;
   for (const proto::IpPrefix& prefix : message.remote_prefixes()) {
     tunnel.remote_prefixes.push_back(to_ip_prefix(prefix));
-    networks_[tunnel.vni].network.add_route(tunnel.remote_prefixes.back(), index);
+    networks_[tunnel.vni].network.add_route(tunnel.remote_prefixes.back(), index,
+                                            {message.is_withdrawn(), message.route_priority()});
   }
   // The target of a planned move may not be ready for packets before the shard's SteerCommand.
   if (message.is_target_active() || !nodes_.contains(tunnel.owner)) set_target(tunnel, target);

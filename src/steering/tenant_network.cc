@@ -1,6 +1,7 @@
 #include "steering/tenant_network.h"
 
 #include "common/proto_conversion.h"
+#include "packet_io/rendezvous_hash.h"
 
 namespace ipsecgw {
 namespace {
@@ -15,6 +16,27 @@ bool has_first_host(std::span<const IpPrefix> prefixes, const IpAddress& address
   return address != even_address && std::ranges::any_of(prefixes, [&](const IpPrefix& prefix) {
            return prefix.address == even_address && prefix.contains(address);
          });
+}
+
+// All fragments of a packet have the same hash, because an office may reassemble on each device.
+std::uint64_t hash_flow(const IpPacketInfo& packet) {
+  std::uint64_t hash = packet.protocol;
+  if (!packet.is_fragment)
+    hash = (hash << 16U | packet.source_port) << 16U | packet.destination_port;
+  for (const ByteSpan address : {packet.source.get_bytes(), packet.destination.get_bytes()}) {
+    for (std::size_t offset = 0; offset < address.size(); offset += sizeof(std::uint32_t)) {
+      hash = mix_bits(hash) ^ read_big_endian<std::uint32_t>(&address[offset]);
+    }
+  }
+  return mix_bits(hash);
+}
+
+// By rendezvous hashing, so that withdrawing a tunnel moves only its own flows.
+[[gnu::noinline]] TunnelIndex select_by_flow(std::span<const TunnelIndex> tunnels,
+                                             const IpPacketInfo& packet) {
+  const std::uint64_t hash = hash_flow(packet);
+  return std::ranges::max(tunnels, {},
+                          [hash](TunnelIndex index) { return mix_bits(hash ^ index); });
 }
 
 }  // namespace
@@ -32,21 +54,31 @@ void TenantNetwork::configure_network(const proto::NetworkRecord& record) {
   std::ranges::sort(vteps_);
 }
 
-void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index) {
-  const TunnelList* current_tunnels = routes_.find_exact_match(remote_prefix);
-  TunnelList tunnels = current_tunnels == nullptr ? TunnelList() : *current_tunnels;
-  tunnels.push_back(tunnel_index);
-  routes_.insert_prefix(remote_prefix, std::move(tunnels));
+void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
+                              RoutePreference preference) {
+  candidates_[remote_prefix].push_back({tunnel_index, preference});
+  select_tunnels(remote_prefix);
 }
 
 void TenantNetwork::remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index) {
-  TunnelList tunnels = *routes_.find_exact_match(remote_prefix);
-  tunnels.erase(std::ranges::find(tunnels, tunnel_index));
-  if (tunnels.empty()) {
-    routes_.erase_prefix(remote_prefix);
-  } else {
-    routes_.insert_prefix(remote_prefix, std::move(tunnels));
+  auto& candidates = candidates_.at(remote_prefix);
+  candidates.erase(std::ranges::find(candidates, tunnel_index, &Candidate::tunnel_index));
+  if (!candidates.empty()) return select_tunnels(remote_prefix);
+  candidates_.erase(remote_prefix);
+  routes_.erase_prefix(remote_prefix);
+}
+
+// If every route is withdrawn, one stays in use, because its peer may be slow rather than dead.
+void TenantNetwork::select_tunnels(const IpPrefix& remote_prefix) {
+  const auto& candidates = candidates_.at(remote_prefix);
+  const RoutePreference best = std::ranges::min(candidates, {}, &Candidate::preference).preference;
+  TunnelList tunnels;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.preference != best) continue;
+    if (best.priority == 0) tunnels.clear();
+    tunnels.push_back(candidate.tunnel_index);
   }
+  routes_.insert_prefix(remote_prefix, std::move(tunnels));
 }
 
 const Endpoint* TenantNetwork::find_vtep(const IpAddress& address) const {
@@ -55,9 +87,10 @@ const Endpoint* TenantNetwork::find_vtep(const IpAddress& address) const {
   return vtep != vteps_.end() && vtep->address == address ? vtep : nullptr;
 }
 
-std::optional<TunnelIndex> TenantNetwork::find_tunnel(const IpAddress& destination) const {
-  const TunnelList* tunnels = routes_.find_longest_match(destination);
-  return tunnels == nullptr ? std::nullopt : std::optional(tunnels->back());
+std::optional<TunnelIndex> TenantNetwork::find_tunnel(const IpPacketInfo& packet) const {
+  const TunnelList* tunnels = routes_.find_longest_match(packet.destination);
+  if (tunnels == nullptr) return std::nullopt;
+  return tunnels->size() == 1 ? tunnels->front() : select_by_flow(*tunnels, packet);
 }
 
 bool TenantNetwork::is_next_hop(const MacAddress& requester, const IpAddress& target) const {
@@ -65,7 +98,7 @@ bool TenantNetwork::is_next_hop(const MacAddress& requester, const IpAddress& ta
                                                  IpPrefix::parse("fe80::/64").value()};
   return std::ranges::find(router_macs_, requester) != router_macs_.end() &&
          (has_first_host(local_prefixes_, target) || has_first_host(link_local_prefixes, target) ||
-          (find_tunnel(target) && !has_host(local_prefixes_, target) &&
+          (routes_.find_longest_match(target) != nullptr && !has_host(local_prefixes_, target) &&
            !has_host(link_local_prefixes, target)));
 }
 

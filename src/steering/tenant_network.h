@@ -2,15 +2,25 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "packet_io/ip_packet.h"
 #include "packet_io/prefetch.h"
 #include "packet_io/prefix_table.h"
 #include "proto/configuration.pb.h"
 
 namespace ipsecgw {
+
+// Of the tunnels that share a prefix, those with the lowest value carry it.
+struct RoutePreference {
+  bool is_withdrawn = false;
+  std::uint32_t priority = 0;  // Zero for a tunnel that shares no prefix.
+
+  auto operator<=>(const RoutePreference&) const = default;
+};
 
 // What a front end knows about one VNI. Routes and configuration may arrive in either order.
 class TenantNetwork {
@@ -19,7 +29,8 @@ class TenantNetwork {
   void configure_network(const proto::NetworkRecord& record);
 
   // While a prefix passes from a deleted tunnel to a new one, both hold it and the later is used.
-  void add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index);
+  void add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
+                 RoutePreference preference = {});
   // The route must have been added.
   void remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index);
 
@@ -29,8 +40,9 @@ class TenantNetwork {
 
   // Returns null unless address is that of one of the network's VTEPs.
   [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const;
-  // Returns the tunnel with the longest remote prefix that contains destination.
-  [[nodiscard]] std::optional<TunnelIndex> find_tunnel(const IpAddress& destination) const;
+  // Returns the tunnel with the longest remote prefix that contains packet.destination. Of several
+  // with equal preference, every front end returns the same one for a flow.
+  [[nodiscard]] std::optional<TunnelIndex> find_tunnel(const IpPacketInfo& packet) const;
   // Starts loading what find_tunnel() reads in a network with few routes.
   void prefetch_routes() const { prefetch_range(&routes_, &gateway_mac_); }
 
@@ -41,12 +53,19 @@ class TenantNetwork {
 
  private:
   using TunnelList = absl::InlinedVector<TunnelIndex, 2>;
+  struct Candidate {
+    TunnelIndex tunnel_index = 0;
+    RoutePreference preference;
+  };
+
+  void select_tunnels(const IpPrefix& remote_prefix);
 
   absl::InlinedVector<Endpoint, 1> vteps_;  // Sorted.
-  PrefixTable<TunnelList> routes_;
+  PrefixTable<TunnelList> routes_;          // The preferred ones of candidates_.
   MacAddress gateway_mac_;
   std::vector<MacAddress> router_macs_;
   std::vector<IpPrefix> local_prefixes_;
+  std::map<IpPrefix, absl::InlinedVector<Candidate, 1>> candidates_;  // In order of addition.
 };
 
 }  // namespace ipsecgw

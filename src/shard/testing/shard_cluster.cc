@@ -269,7 +269,8 @@ void ShardCluster::add_network() {
 }
 
 void ShardCluster::send_to_peer(const ike::Datagram& datagram) {
-  peers_by_address_.at(datagram.path.remote.address)->handle_datagram(reverse_path(datagram));
+  const auto peer = peers_by_address_.find(datagram.path.remote.address);
+  if (peer != peers_by_address_.end()) peer->second->handle_datagram(reverse_path(datagram));
 }
 
 void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer_child) {
