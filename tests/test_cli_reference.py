@@ -35,11 +35,12 @@ def help_texts() -> dict[tuple[str, ...], str]:
 
 def test_examples_have_required_and_known_options(help_texts: dict[tuple[str, ...], str]) -> None:
     assert ("tunnel", "create") in help_texts
+    global_help = run_command([IPSECGW, "--help"]).stdout
     for path, text in help_texts.items():
         reference, example = text.split("Example:")
         arguments = shlex.split(re.split("[|>]", example.replace("\\\n", ""))[0])[1 + len(path):]
         options = {argument for argument in arguments if argument.startswith("-")}
-        assert options <= set(re.findall(r"-[\w-]+", reference)), path
+        assert options <= set(re.findall(r"-[\w-]+", global_help + reference)), path
         for names in re.findall(r"^  (\S+) .*REQUIRED", reference, re.MULTILINE):
             assert options & set(names.split(",")) if names.startswith("-") else arguments, path
 
