@@ -1,6 +1,6 @@
 """Times every API operation and client command on a local cluster, with few and many tunnels.
 
-Run it as `python3 -m bench.api_latency` after `make build`.
+Run it as `PYTHONPATH=tests python3 -m bench.api_latency` after `make build`.
 """
 
 import argparse
@@ -12,13 +12,14 @@ import subprocess
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import yaml
 
 from bench.api_calls import ROUTE, ApiCall, ApiConnection, make_call_sequence, make_tunnel
+from harness.cluster import IPSECGW
 
-IPSECGW = Path(__file__).resolve().parents[1] / "build/release/bin/ipsecgw"
 MAX_VNI = 2**24 - 1
 NEXT_HOP = f"--vtep {ROUTE['vtep']} --router-mac {ROUTE['router_mac']}"
 CLIENT_COMMANDS = (
@@ -88,10 +89,23 @@ def write_resource_file(path: Path, tunnel_count: int) -> None:
     path.write_text(yaml.dump(document, Dumper=yaml.CDumper, sort_keys=False))
 
 
+@contextlib.contextmanager
+def start_loaded_cluster(tunnel_count: int, node_count: int) -> Iterator[TimedCluster]:
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = TimedCluster(Path(directory))
+        write_resource_file(cluster.directory / "resources.yaml", tunnel_count)
+        try:
+            cluster.run_command(f"cluster up --nodes {node_count} --node-rate 10G --frontend-rate "
+                                "400G --node-packet-rate 2M --frontend-packet-rate 100M")
+            cluster.run_command("apply -f {directory}/resources.yaml", "ipsecgw apply, first time")
+            while "pending" in cluster.run_command("tunnel list --state pending"):
+                time.sleep(0.5)
+            yield cluster
+        finally:
+            cluster.run_command("cluster down")
+
+
 def measure_cluster(cluster: TimedCluster, arguments: argparse.Namespace) -> None:
-    cluster.run_command("apply -f {directory}/resources.yaml", "ipsecgw apply, first time")
-    while json.loads(cluster.run_command("tunnel list --state pending --output json"))["tunnels"]:
-        time.sleep(0.5)
     # A drain moves tunnels long after its response, so those calls come last.
     *calls, drain, undrain = make_call_sequence("z", MAX_VNI, "node-1")
     calls += [ApiCall(f"GET {path}", "GET", path) for path in LIST_PATHS]
@@ -124,17 +138,9 @@ def main() -> None:
     arguments = parser.parse_args()
     for tunnel_count in arguments.tunnels:
         print(f"\n{tunnel_count} tunnels on {arguments.nodes} nodes")
-        with tempfile.TemporaryDirectory() as directory:
-            cluster = TimedCluster(Path(directory))
-            write_resource_file(cluster.directory / "resources.yaml", tunnel_count)
-            try:
-                cluster.run_command(
-                    f"cluster up --nodes {arguments.nodes} --node-rate 10G --node-packet-rate 2M "
-                    "--frontend-rate 400G --frontend-packet-rate 100M")
-                measure_cluster(cluster, arguments)
-            finally:
-                cluster.run_command("cluster down")
-                print_samples(cluster.samples)
+        with start_loaded_cluster(tunnel_count, arguments.nodes) as cluster:
+            measure_cluster(cluster, arguments)
+        print_samples(cluster.samples)
 
 
 if __name__ == "__main__":

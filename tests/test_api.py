@@ -64,7 +64,7 @@ def test_pages_and_filters_select_tunnels(api: CheckedConnection) -> None:
     assert api.call_api("GET", f"{TUNNELS_PATH}?limit=1&fields=state")["items"] == [
         {"tenant": "acme", "name": "site-0", "state": "down"}]
     assert "psk" not in api.call_api("GET", f"{TUNNELS_PATH}?fields=psk")["items"][0]
-    for query in ("limit=0", "limit=1001", "fields=color", "color=red", "psk=guess"):
+    for query in ("limit=0", "limit=1001", "fields=color", "color=red", "psk=guess", "state=upp"):
         problem = api.send_request("GET", f"{TUNNELS_PATH}?{query}").body
         assert (problem["status"], problem["field"]) == (400, query.split("=")[0])
 

@@ -56,6 +56,12 @@ std::vector<Bytes> make_seeds() {
        R"(POST /v1/nodes/drain {"nodes": ["n0"]})", "DELETE /v1/tenants/acme/tunnels/office",
        "GET /v1/tenants/acme/tunnels/office/device-config?device=strongswan",
        "GET /v1/tunnels?limit=1", "GET /v1/tenants/%61cme/networks/prod", "GET /v1/nodes/n0",
+       R"(PATCH /v1/tenants/acme/tunnels/office {"psk": "a", "remote_prefixes": "10.7.0.0/16"})",
+       R"(POST /v1/tenants/acme/tokens {"name": "a", "is_read_only": true, "description": "b"})",
+       R"(POST /v1/apply?dry_run=off {"tenants": [{"name": "b", "max_tunnels": 1}], "tunnels":
+       [{"tenant": "acme", "name": "office", "network": "prod", "peak_rate": "2M"}]})",
+       "GET /v1/tunnels?state=up,down&search=o&fields=node,vni&page_token=a~b",
+       "GET /v1/export/tunnels?secrets=true&tenant=acme", "GET /v1/audit?limit=1&page_token=AQ",
        "GET /v1/cluster"});
 }
 

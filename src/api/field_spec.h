@@ -35,7 +35,8 @@ struct FieldSpec {
   FieldType type = FieldType::text;
   std::string description;  // One line without a final period.
   FieldFlag flags = FieldFlag::none;
-  // The placeholder in the CLI's help, such as "PREFIX". For an object, the name of its schema.
+  // The placeholder in the CLI's help, such as "PREFIX", or the only values, as in "up|down".
+  // For an object, the name of its schema.
   std::string value_name;
   nlohmann::json default_value;  // Applies in a creation. In the form that responses use.
   std::string option;            // Replaces the CLI option that is derived from name.

@@ -38,16 +38,23 @@ bool matches_filter(const Json& value, const FilterValues& accepted) {
                      [&](const Json& element) { return matches_filter(element, accepted); });
 }
 
+Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::string& text) {
+  const auto format_value = [](auto value) { return Json(value).dump(); };
+  if (spec.type == FieldType::boolean) return parse_boolean(text).map(format_value);
+  if (spec.type == FieldType::integer) return parse_count(text).map(format_value);
+  const std::vector<std::string> choices = absl::StrSplit(spec.value_name, '|');
+  if (choices.size() > 1) RETURN_IF_ERROR(parse_choice(text, {choices.begin(), choices.end()}));
+  return text;
+}
+
 // A value may itself have commas, as a distinguished name does, so text as a whole also counts.
-Expected<FilterValues> parse_filter(FieldType type, std::string_view text) {
-  if (type == FieldType::boolean) {
-    ASSIGN_OR_RETURN(const bool value, parse_boolean(text));
-    return FilterValues{Json(value).dump()};
-  }
+Expected<FilterValues> parse_filter(const FieldSpec& spec, std::string_view text) {
   const std::string whole = absl::AsciiStrToLower(std::string(trim_whitespace(text)));
   FilterValues values{whole};
   for (const absl::string_view part : absl::StrSplit(whole, ',')) {
-    values.emplace(absl::StripAsciiWhitespace(part));
+    ASSIGN_OR_RETURN(std::string value,
+                     parse_filter_value(spec, std::string(absl::StripAsciiWhitespace(part))));
+    values.insert(std::move(value));
   }
   return values;
 }
@@ -179,7 +186,7 @@ Expected<void> list_resources(ApiCall& call) {
   for (const ResourceField* field : fields) {
     if (!field->spec.has_flag(FieldFlag::filter)) continue;
     const auto parse_values = [&](std::string_view text) {
-      return parse_filter(field->spec.type, text);
+      return parse_filter(field->spec, text);
     };
     if (auto values = call.query.read_optional(field->spec.name, parse_values)) {
       filter.field_values.emplace_back(field, std::move(*values));

@@ -81,7 +81,8 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
                       });
   };
   constexpr FieldFlag placement = nullable | operator_read;
-  add_field({"state", FieldType::text, "pending, down, up or recovering", filter, "STATE"},
+  add_field({"state", FieldType::text, "pending, down, up or recovering", filter,
+             "pending|down|up|recovering"},
             get_tunnel_state);
   add_field({"node", FieldType::text, "The node that holds it", placement | filter, "NODE"},
             get_node);
