@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from bench.api_calls import ROUTE, ApiCall, make_call_sequence, make_tunnel
 from harness.api import CheckedConnection
 from harness.cluster import Cluster, Resource
-from harness.process import wait_until
+from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command, wait_until
 
 TUNNELS_PATH = "/v1/tenants/acme/tunnels"
 GLOBEX_CALLS = make_call_sequence("globex", vni=200, node="node-4")
@@ -222,3 +223,23 @@ def test_backup_has_token_digests_and_audit_log(new_cluster: Cluster, tmp_path: 
     new_cluster.run_json("token create acme/second", token_file=tmp_path / "token")
     assert [entry["resource"] for entry in new_cluster.run_json("audit list")["entries"]] == [
         "acme/second", "acme/admin", "acme"]
+
+
+def test_commands_of_tenant_guide_succeed(new_cluster: Cluster, tmp_path: Path) -> None:
+    guide = (REPOSITORY_DIRECTORY / "docs/tenant-guide.md").read_text()
+    provider_script, _, *tenant_scripts = re.findall(
+        r"```sh\n(.*?)```", guide.replace("198.51.100.2", ROUTE["vtep"]), re.DOTALL)
+    status = new_cluster.run_json("cluster up", nodes=2, controllers=1, frontends=1)
+
+    def run_script(script: str, *variables: str) -> str:
+        return run_command(["env", "-C", tmp_path, f"PATH={BINARY_DIRECTORY}:/usr/bin", *variables,
+                            "bash", "-e", "-c", script]).stdout
+
+    output = run_script(provider_script, f"IPSECGW_STATE_DIR={new_cluster.state_directory}")
+    [token] = re.findall(r"ipsecgw_\w+", output)
+    output = run_script("".join(tenant_scripts), f"IPSECGW_TOKEN={token}",
+                        f"IPSECGW_ENDPOINT={status['api_endpoints'][0]}",
+                        f"IPSECGW_CA_FILE={new_cluster.credentials_directory}/api-ca.pem")
+
+    assert "0 created, 0 updated" in output and "node-" not in output
+    assert "secret = " in (tmp_path / "swanctl.conf").read_text()
