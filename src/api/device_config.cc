@@ -14,7 +14,7 @@ namespace {
 // Users' text cannot change the structure: names have a restricted alphabet, peer_id is an output
 // of ike::Identity::to_string(), and the PSK is in hexadecimal.
 constexpr std::string_view swanctl_template =
-    R"(# swanctl.conf for tunnel {tenant}/{name}. It contains the pre-shared key: keep it private.
+    R"(# swanctl.conf for tunnel {tenant}/{name}. {notice}
 # Load it with: swanctl --load-all --file swanctl.conf
 connections {{
   {connection} {{
@@ -27,15 +27,7 @@ connections {{
     over_time = {ike_margin}s
     dpd_delay = 10s
     keyingtries = 0
-    local {{
-      auth = psk
-      id = "{peer_id}"
-    }}
-    remote {{
-      auth = psk
-      id = "{gateway_id}"
-    }}
-    children {{
+{authentication}    children {{
       {connection} {{
         local_ts = {device_prefixes}
         remote_ts = {network_prefixes}
@@ -49,20 +41,83 @@ connections {{
     }}
   }}
 }}
+{secrets})";
 
+constexpr std::string_view psk_template = R"(    local {{
+      auth = psk
+      id = "{}"
+    }}
+    remote {{
+      auth = psk
+      id = "{}"
+    }}
+)";
+
+constexpr std::string_view secrets_template = R"(
 secrets {{
-  ike-{connection} {{
-    id = "{gateway_id}"
-    secret = 0x{psk:02x}
+  ike-{} {{
+    id = "{}"
+    secret = 0x{:02x}
   }}
 }}
 )";
+
+constexpr std::string_view certificate_template = R"(    send_cert = always
+    local {{
+      auth = pubkey
+      certs = {}.pem
+{}    }}
+    remote {{
+      auth = pubkey
+      id = "{}"
+{}    }}
+)";
+
+constexpr std::string_view certificate_notice_template = R"(It needs these files in its directory:
+#   x509/{0}.pem: the device's certificate, for {1}
+#   private/{0}.pem: its key
+#   x509ca/: one file for each of its authorities
+#   {2})";
+
+// The parts of swanctl_template that depend on the method.
+struct SwanctlAuthentication {
+  std::string notice;
+  std::string sections;
+  std::string secrets;
+};
 
 // strongSwan's syntax reserves the dot, and no name contains a plus sign.
 std::string make_section_name(const proto::TunnelRecord& tunnel) {
   std::string name = fmt::format("{}-{}", tunnel.tenant(), tunnel.name());
   std::replace(name.begin(), name.end(), '.', '+');
   return name;
+}
+
+SwanctlAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel, ByteSpan psk) {
+  return {"It contains the pre-shared key: keep it private.",
+          fmt::format(psk_template, tunnel.peer_id(), tunnel.gateway_id()),
+          fmt::format(secrets_template, make_section_name(tunnel), tunnel.gateway_id(),
+                      fmt::join(psk, ""))};
+}
+
+SwanctlAuthentication format_certificate_authentication(const proto::TenantRecord& tenant,
+                                                        const proto::TunnelRecord& tunnel) {
+  const auto& uploaded_names = tenant.gateway_certificate().names();
+  const bool is_built_in = uploaded_names.empty();
+  const std::string gateway_ca_notice =
+      is_built_in
+          ? fmt::format("x509ca/gateway-ca.pem: the output of `ipsecgw tenant gateway-ca {}`",
+                        tenant.name())
+          : "x509ca/: the root authority of the tenant's gateway_certificate";
+  // The default identity is the certificate's subject, whose attributes peer_id may reorder.
+  const bool is_subject =
+      ike::Identity::parse(tunnel.peer_id()).value().type == ike::IdentityType::distinguished_name;
+  const std::string name = make_section_name(tunnel);
+  return {fmt::format(certificate_notice_template, name, tunnel.peer_id(), gateway_ca_notice),
+          fmt::format(certificate_template, name,
+                      is_subject ? "" : fmt::format("      id = \"{}\"\n", tunnel.peer_id()),
+                      is_built_in ? tunnel.gateway_id() : uploaded_names[0],
+                      is_built_in ? "      cacerts = gateway-ca.pem\n" : "")};
 }
 
 // strongSwan's default margin of 10% rounds down, which leaves a short lifetime no time to rekey.
@@ -94,7 +149,8 @@ ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
 
 }  // namespace
 
-std::string render_swanctl_config(const proto::TunnelRecord& tunnel,
+std::string render_swanctl_config(const proto::TenantRecord& tenant,
+                                  const proto::TunnelRecord& tunnel,
                                   const proto::NetworkRecord& network,
                                   const proto::FrontendGroupRecord& group, ByteSpan psk) {
   std::vector<std::string> device_prefixes;
@@ -105,6 +161,9 @@ std::string render_swanctl_config(const proto::TunnelRecord& tunnel,
   for (const proto::VxlanRoute& route : network.routes()) {
     network_prefixes.push_back(to_ip_prefix(route.prefix()).to_string());
   }
+  const SwanctlAuthentication authentication =
+      tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel)
+                                 : format_psk_authentication(tunnel, psk);
   return fmt::format(
       fmt::runtime(swanctl_template), fmt::arg("tenant", tunnel.tenant()),
       fmt::arg("name", tunnel.name()), fmt::arg("connection", make_section_name(tunnel)),
@@ -117,10 +176,11 @@ std::string render_swanctl_config(const proto::TunnelRecord& tunnel,
       fmt::arg("child_lifetime", tunnel.child_lifetime_seconds()),
       fmt::arg("child_hard_lifetime",
                tunnel.child_lifetime_seconds() + get_rekey_margin(tunnel.child_lifetime_seconds())),
-      fmt::arg("peer_id", tunnel.peer_id()), fmt::arg("gateway_id", tunnel.gateway_id()),
+      fmt::arg("notice", authentication.notice),
+      fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
       fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),
-      fmt::arg("psk", fmt::join(psk, "")));
+      fmt::arg("secrets", authentication.secrets));
 }
 
 }  // namespace ipsecgw

@@ -9,8 +9,10 @@
 
 namespace ipsecgw {
 
-// Returns a complete swanctl.conf that contains psk and connects when it is loaded.
-[[nodiscard]] std::string render_swanctl_config(const proto::TunnelRecord& tunnel,
+// Returns a complete swanctl.conf that connects when it is loaded. It contains psk, or names the
+// files of the certificates.
+[[nodiscard]] std::string render_swanctl_config(const proto::TenantRecord& tenant,
+                                                const proto::TunnelRecord& tunnel,
                                                 const proto::NetworkRecord& network,
                                                 const proto::FrontendGroupRecord& group,
                                                 ByteSpan psk);

@@ -1,5 +1,6 @@
 #include "api/tenant_resource.h"
 
+#include "api/certificate_fields.h"
 #include "common/units.h"
 
 namespace ipsecgw {
@@ -33,6 +34,7 @@ FieldTable<Tenant> make_tenant_fields() {
                                   "the total committed bit rate");
   add_quota_field<parse_packet_rate>(fields, "max_committed_packet_rate", FieldType::packet_rate,
                                      "the total committed packet rate");
+  add_certificate_fields(fields);
   return fields;
 }
 
@@ -77,6 +79,7 @@ ResourceType make_tenant_type() {
           .begin_creation = begin_creation,
           .begin_update = begin_update,
           .request_deletion = request_deletion,
+          .actions = {make_gateway_ca_action()},
           .lifecycle_access = OperationAccess::operator_only,
           .columns = {"max_tunnels", "max_committed_rate", "max_committed_packet_rate"},
           .example_name = "acme",

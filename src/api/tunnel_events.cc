@@ -20,9 +20,22 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"identity_mismatch", "Set the device's local identity to the tunnel's peer_id."},
     {"ambiguous_identity", "Set the device's remote identity to its tunnel's gateway_id."},
     {"wrong_gateway_address", "Set the device's remote address to the tunnel's gateway_address."},
+    {"certificate_expired", "Renew that certificate, or correct the clock of its authority."},
+    {"certificate_revoked", "Give the device a new certificate."},
+    {"certificate_untrusted",
+     "Add the authority with `tenant update --ca-certificates-file`. Each intermediate authority "
+     "must be in that file, or be sent by the device."},
+    {"certificate_mismatch",
+     "Set the tunnel's peer_id and the device's local identity to the subject or a subject "
+     "alternative name of the device's certificate."},
+    {"certificate_missing", "Make the device authenticate with a certificate and always send it."},
+    {"certificate_invalid",
+     "Give the device a certificate for digital signatures that is signed with SHA-2, and its key: "
+     "RSA of 2048 to 4096 bits, P-256, P-384 or P-521."},
     {"authentication_failed",
      "Check that the device's remote identity is the tunnel's gateway_id, and that it uses the "
-     "same pre-shared key in both directions."},
+     "same pre-shared key in both directions. With certificates, it must trust `tenant gateway-ca` "
+     "or the issuer of the tenant's gateway_certificate."},
     {"peer_unresponsive",
      "Check that the device runs, and that UDP ports 500 and 4500 are open in both directions."},
     {"NO_PROPOSAL_CHOSEN",

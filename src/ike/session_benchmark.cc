@@ -1,7 +1,8 @@
 // The gateway's CPU time for each kind of step.
 #include <benchmark/benchmark.h>
 
-#include "ike/testing/session_pair.h"
+#include "ike/authentication.h"
+#include "ike/testing/test_authority.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -35,6 +36,49 @@ void measure_handshake(benchmark::State& state, DhGroup group) {
 BENCHMARK_CAPTURE(measure_handshake, x25519, DhGroup::x25519);
 BENCHMARK_CAPTURE(measure_handshake, p_256, DhGroup::p_256);
 BENCHMARK_CAPTURE(measure_handshake, modp_2048, DhGroup::modp_2048);
+
+// What a certificate adds to measure_handshake(). The device sends an intermediate, which is
+// verified in the controller that finds the tunnel and again in the shard. The gateway's key has
+// the device's type. Its certificate is issued for the handshake if is_built_in, and otherwise its
+// key is parsed.
+void measure_certificate_auth(benchmark::State& state, crypto::KeyType key_type, bool is_built_in) {
+  SessionPair pair;
+  const TestAuthority authority(pair.gateway.wall_time);
+  authority.configure_pair(pair, key_type);
+  pair.connect_peer();
+  const HalfOpenSa& sa = pair.gateway.half_open_sas.at(0);
+  IkeSaKeys peer_keys = sa.get_keys();
+  peer_keys.local_role = Role::initiator;
+  Payloads request;
+  add_local_authentication(pair.peer.policy, peer_keys, sa.get_transcript(), nullptr, request);
+  Policy& policy = pair.gateway.policy;
+  const SecretBytes key = get_test_key(key_type).encode_pkcs8();
+  policy.select_credential = [&](const auto& /*requested_id*/) {
+    return is_built_in
+               ? authority.issue_credential("gateway.example", key_type)
+               : LocalCredential{policy.local_id, {}, crypto::PrivateKey::parse(key).value()};
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    for (int count = 0; count < 2; ++count) {
+      const auto verdict = verify_certificate_auth(
+          *policy.trust, sa.get_keys(), sa.get_transcript(), request, authority.wall_time);
+      IPSECGW_CHECK(verdict, "{}", verdict.error().message);
+    }
+    Payloads response;
+    add_local_authentication(policy, sa.get_keys(), sa.get_transcript(), &request, response);
+  }
+}
+BENCHMARK_CAPTURE(measure_certificate_auth, rsa_2048_built_in, crypto::KeyType::rsa, true);
+BENCHMARK_CAPTURE(measure_certificate_auth, rsa_2048_uploaded, crypto::KeyType::rsa, false);
+BENCHMARK_CAPTURE(measure_certificate_auth, p_256_uploaded, crypto::KeyType::p_256, false);
+
+void measure_certificate_parsing(benchmark::State& state) {
+  const Bytes der = TestAuthority(WallTime::clock::now()).root.certificate.to_der();
+  for ([[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(crypto::Certificate::parse(der));
+  }
+}
+BENCHMARK(measure_certificate_parsing);
 
 void measure_cookie_response(benchmark::State& state) {
   SessionPair pair;

@@ -83,11 +83,15 @@ def require_lossless_tunnel(cluster: Cluster) -> Iterator[LoopbackSite]:
             traffic.result()
 
 
-def reconnect_in_new_generation(cluster: Cluster, site: LoopbackSite) -> None:
-    """Require every process to leave the old generation by itself, and site to connect again."""
+def wait_for_new_generation(cluster: Cluster) -> None:
+    """Require every process to leave the old generation by itself."""
     for name in cluster.list_processes().keys() - STORE_MEMBERS:
         wait_until(lambda: "restarting, because" in read_log(cluster, name), f"{name} restarts")
     cluster.run_json("cluster up")
+
+
+def reconnect_in_new_generation(cluster: Cluster, site: LoopbackSite) -> None:
+    wait_for_new_generation(cluster)
     assert cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] in ("pending", "down")
     site.peer = ScapyPeer(site.peer.socket, site.tunnel, site.config)
     site.check_round_trip()

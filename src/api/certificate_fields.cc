@@ -1,0 +1,121 @@
+#include "api/certificate_fields.h"
+
+#include "api/api_call.h"
+#include "api/certificate_parsers.h"
+#include "crypto/pem.h"
+#include "store/certificate_secrets.h"
+
+namespace ipsecgw {
+namespace {
+
+using Json = nlohmann::json;
+using Tenant = proto::TenantRecord;
+using Tunnel = proto::TunnelRecord;
+
+constexpr FieldFlag pem_flags = FieldFlag::file | FieldFlag::nullable;
+
+Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
+                std::string_view label) {
+  std::string text;
+  for (const std::string& der : objects) text += crypto::encode_pem(as_byte_span(der), label);
+  return make_nullable(!text.empty(), text);
+}
+
+void set_gateway_key(Tenant& tenant, const std::string& text, FieldInput& input) {
+  if (!tenant.has_gateway_certificate()) {
+    return input.body.reject_field("gateway_certificate", "is required with gateway_key");
+  }
+  const Expected<SecretBytes> key = parse_gateway_key(text, tenant.gateway_certificate());
+  if (!key) return input.body.reject_field("gateway_key", key.error().message);
+  encrypt_gateway_key(input.context.master_key, input.context.random, *key, tenant);
+}
+
+Json get_gateway_key(const Tenant& tenant, const ControllerContext& context) {
+  const Expected<SecretBytes> key = decrypt_gateway_key(context.master_key, tenant);
+  return key ? Json(crypto::encode_pem(*key, crypto::private_key_label)) : Json();
+}
+
+// A certificate that is renewed with the same key, or applied again, needs no gateway_key.
+void set_gateway_certificate(Tenant& tenant, proto::GatewayCertificate certificate,
+                             FieldInput& input) {
+  if (certificate.chain().empty()) return;
+  *tenant.mutable_gateway_certificate() = std::move(certificate);
+  if (input.body.has_field("gateway_key")) return;
+  const auto* current = static_cast<const Tenant*>(input.current_record);
+  const Json current_key = current != nullptr ? get_gateway_key(*current, input.context) : Json();
+  if (current_key.is_null()) {
+    return input.body.reject_field("gateway_key", "is required with gateway_certificate");
+  }
+  set_gateway_key(tenant, current_key.get<std::string>(), input);
+}
+
+Expected<void> get_gateway_ca(ApiCall& call) {
+  RETURN_IF_ERROR(call.find_record<Tenant>());
+  const auto* authority = call.backend.context.state.gateway_authority.find_record("");
+  if (authority == nullptr) {
+    return make_error(ErrorCode::unavailable, "the controllers are still generating the authority");
+  }
+  return call.send_json({{"content", authority->certificate()}});
+}
+
+}  // namespace
+
+void add_certificate_fields(FieldTable<Tenant>& fields) {
+  fields.add_setting(
+      {"ca_certificates", FieldType::text, "Authorities of the tenant's devices, in PEM",
+       pem_flags},
+      "ca_bundle", parse_ca_bundle,
+      [](Tenant& tenant, proto::CaBundle bundle) {
+        *tenant.mutable_ca_bundle() = std::move(bundle);
+      },
+      [](const Tenant& tenant) {
+        return format_pem(tenant.ca_bundle().certificates(), crypto::certificate_label);
+      });
+  fields.add_setting(
+      {"revocation_lists", FieldType::text, "CRLs of those authorities, in PEM", pem_flags},
+      "revocation_lists", parse_revocation_lists,
+      [](Tenant& tenant, proto::RevocationLists lists) {
+        *tenant.mutable_revocation_lists() = std::move(lists);
+      },
+      [](const Tenant& tenant) {
+        return format_pem(tenant.revocation_lists().lists(), crypto::revocation_list_label);
+      });
+  fields.add_status(
+      {"revoked_certificate_count", FieldType::integer, "Entries of revocation_lists"},
+      [](const Tenant& tenant) { return tenant.revocation_lists().revoked_ids_size(); });
+  fields.add_setting(
+      {"gateway_certificate", FieldType::text,
+       "Certificate and intermediates that replace the gateway's built-in one, in PEM", pem_flags},
+      "gateway_certificate", parse_gateway_certificate, set_gateway_certificate,
+      [](const Tenant& tenant) {
+        return format_pem(tenant.gateway_certificate().chain(), crypto::certificate_label);
+      });
+  fields.add_setting({"gateway_key", FieldType::text, "Private key of gateway_certificate, in PEM",
+                      pem_flags | FieldFlag::secret},
+                     "gateway_certificate", parse_string, set_gateway_key, get_gateway_key);
+}
+
+void add_certificate_fields(FieldTable<Tunnel>& fields) {
+  fields.add_setting(
+      {"authentication", FieldType::text, "How both ends authenticate: psk or certificate",
+       FieldFlag::filter, "METHOD", "psk"},
+      "uses_certificates",
+      [](std::string_view text) {
+        return parse_choice(text, {"psk", "certificate"});
+      },
+      [](Tunnel& tunnel, std::size_t choice) { tunnel.set_uses_certificates(choice == 1); },
+      [](const Tunnel& tunnel) { return tunnel.uses_certificates() ? "certificate" : "psk"; });
+}
+
+ResourceAction make_gateway_ca_action() {
+  return {
+      .name = "gateway-ca",
+      .method = "GET",
+      .summary = "Print the authority with which devices verify the gateway's built-in certificate",
+      .access = OperationAccess::tenant,
+      .handler = get_gateway_ca,
+      .result = {{"content", FieldType::text, "The authority's certificate, in PEM"}},
+      .example = "acme > gateway-ca.pem"};
+}
+
+}  // namespace ipsecgw

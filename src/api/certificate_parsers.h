@@ -1,0 +1,20 @@
+// Converts the PEM text that tenants upload to its stored form. Blank text gives an empty record.
+// The errors have no field.
+#pragma once
+
+#include "common/error.h"
+#include "common/secret.h"
+#include "proto/certificates.pb.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] Expected<proto::CaBundle> parse_ca_bundle(std::string_view text);
+[[nodiscard]] Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text);
+
+// The certificates may be in any order. The result has no key.
+[[nodiscard]] Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view text);
+// Returns PKCS #8. Fails unless the key is that of certificate, which must not be empty.
+[[nodiscard]] Expected<SecretBytes> parse_gateway_key(std::string_view text,
+                                                      const proto::GatewayCertificate& certificate);
+
+}  // namespace ipsecgw
