@@ -1,6 +1,7 @@
 #include "api/tunnel_resource.h"
 
 #include "api/api_call.h"
+#include "api/certificate_fields.h"
 #include "api/device_config.h"
 #include "api/libreswan_config.h"
 #include "api/tunnel_events.h"
@@ -92,6 +93,7 @@ FieldTable<Tunnel> make_tunnel_fields() {
                           "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,
                           set_remote_prefixes, get_remote_prefixes);
   add_tunnel_policy_fields(fields);
+  add_certificate_fields(fields);
   fields.add_setting({"psk", FieldType::text, "Pre-shared key (initially random)", secret},
                      "encrypted_psk", parse_string, set_psk, get_psk);
   fields.set_computed_default(generate_psk);
@@ -166,9 +168,11 @@ Expected<void> get_device_config(ApiCall& call) {
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
          {"content", content}});
   }
-  return call.send_json({{"device", "strongswan"},
-                         {"file_name", "swanctl.conf"},
-                         {"content", render_swanctl_config(*tunnel, network, *group, psk)}});
+  const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
+  return call.send_json(
+      {{"device", "strongswan"},
+       {"file_name", "swanctl.conf"},
+       {"content", render_swanctl_config(tenant, *tunnel, network, *group, psk)}});
 }
 
 ResourceAction make_device_config_action() {
