@@ -135,6 +135,11 @@ Expected<std::string> render_libreswan_config(const proto::TunnelRecord& tunnel,
                                               const proto::NetworkRecord& network,
                                               const proto::FrontendGroupRecord& group,
                                               ByteSpan psk) {
+  if (tunnel.uses_certificates()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the tunnel's authentication is certificate, for which only the device "
+                      "strongswan has a configuration");
+  }
   ike::IkePolicy ike_policy = ike::make_ike_policy(tunnel);
   ike::EspPolicy esp_policy = ike::make_esp_policy(tunnel);
   RETURN_IF_ERROR(remove_unsupported_groups(ike_policy.groups, "ike_groups"));
