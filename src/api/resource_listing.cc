@@ -5,6 +5,7 @@
 
 #include "api/authorization.h"
 #include "api/resource_json.h"
+#include "common/units.h"
 
 namespace ipsecgw {
 namespace {
