@@ -90,8 +90,9 @@ def test_upload_does_not_affect_a_device_that_asks_for_the_gateway_id(
 def test_revocation_ends_the_session_and_refuses_the_next(office: CertificateOffice) -> None:
     office.connect_device()
     other_device = issue_credential("other", office.issuer)
+    largest_list = office.issuer.encode_revocation_list([other_device] * 6_500)
     with office.expect_no_loss():
-        office.update_tenant(revocation_lists=office.issuer.encode_revocation_list([other_device]))
+        office.update_tenant(revocation_lists=largest_list)
 
     office.update_tenant(revocation_lists=office.root.encode_revocation_list([])
                          + office.issuer.encode_revocation_list([other_device, office.credential]))
@@ -156,7 +157,7 @@ def test_field_case_14_identity_of_another_type_or_a_private_address(
         cluster.run_json(f"tunnel create {name}", **options)
 
     def restart_device(local_id: str, remote_id: str) -> None:
-        config = re.sub(r'\n {6}id = ".*', "", office.get_device_config())
+        config = re.sub(r'\n +id = ".*', "", office.get_device_config())
         for section, identity in [("local", local_id), ("remote", remote_id)]:
             config = config.replace(f" {section} {{", f' {section} {{\nid = "{identity}"')
         office.kill_device()

@@ -221,6 +221,12 @@ class ChainWriter {
   std::size_t last_offset_ = 0;
 };
 
+void add_certificate_request(const Payloads& payloads, ChainWriter& writer) {
+  if (!payloads.certificate_request) return;
+  writer.add_payload(PayloadType::certificate_request,
+                     encode_certificate_body(*payloads.certificate_request));
+}
+
 // IDr follows the certificates of the initiator, and precedes those of the responder.
 void add_identity_payloads(const Payloads& payloads, ChainWriter& writer) {
   const bool is_request = !payloads.initiator_id_body.empty();
@@ -229,10 +235,7 @@ void add_identity_payloads(const Payloads& payloads, ChainWriter& writer) {
   for (const Bytes& certificate : payloads.certificates) {
     writer.add_payload(PayloadType::certificate, encode_certificate_body(certificate));
   }
-  if (payloads.certificate_request) {
-    writer.add_payload(PayloadType::certificate_request,
-                       encode_certificate_body(*payloads.certificate_request));
-  }
+  if (is_request) add_certificate_request(payloads, writer);
   if (is_request) writer.add_payload(PayloadType::responder_id, payloads.responder_id_body);
 }
 
@@ -291,6 +294,7 @@ PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_typ
   if (is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);
   writer.add_payload(PayloadType::key_exchange, encode_key_exchange(payloads.key_exchange));
   if (!is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);
+  if (exchange_type == ExchangeType::ike_sa_init) add_certificate_request(payloads, writer);
   writer.add_payload(PayloadType::initiator_selectors,
                      encode_selectors(payloads.initiator_selectors));
   writer.add_payload(PayloadType::responder_selectors,
