@@ -43,14 +43,13 @@ struct NodeChannel::Keys {
   // Caches the sender's key only if the tag is valid, so forged datagrams evict nothing.
   bool authenticate_datagram(const ChannelName& sender, std::uint64_t counter,
                              MutableByteSpan datagram) {
-    if (const auto iterator = sender_keys.find(sender); iterator != sender_keys.end()) {
-      return verify_tag(iterator->second, counter, datagram);
-    }
+    const auto cached = sender_keys.find(sender);
+    if (cached != sender_keys.end() && verify_tag(cached->second, counter, datagram)) return true;
     for (const SecretBytes& ledger_key : ledger_keys) {
       const AesGcmKey key = derive_channel_key(ledger_key, sender);
       if (!verify_tag(key, counter, datagram)) continue;
       if (sender_keys.size() == max_cached_key_count) sender_keys.clear();
-      sender_keys.emplace(sender, key);
+      sender_keys.insert_or_assign(sender, key);
       return true;
     }
     return false;
