@@ -3,16 +3,10 @@
 #include "crypto/pem.h"
 
 namespace ipsecgw {
-namespace {
 
-constexpr std::string_view authority_key_context = "gateway_authority/authority_key";
-constexpr std::string_view gateway_key_context = "gateway_authority/gateway_key";
-
-std::string get_key_context(const proto::TenantRecord& tenant) {
+std::string get_uploaded_key_context(const proto::TenantRecord& tenant) {
   return "gateway_key/" + tenant.name();
 }
-
-}  // namespace
 
 proto::GatewayAuthorityRecord encrypt_gateway_authority(const MasterKey& master_key,
                                                         RandomSource& random,
@@ -44,12 +38,12 @@ Expected<GatewayAuthority> decrypt_gateway_authority(const MasterKey& master_key
 void encrypt_gateway_key(const MasterKey& master_key, RandomSource& random, ByteSpan key,
                          proto::TenantRecord& tenant) {
   tenant.mutable_gateway_certificate()->set_encrypted_private_key(
-      master_key.encrypt_secret(get_key_context(tenant), key, random));
+      master_key.encrypt_secret(get_uploaded_key_context(tenant), key, random));
 }
 
 Expected<SecretBytes> decrypt_gateway_key(const MasterKey& master_key,
                                           const proto::TenantRecord& tenant) {
-  return master_key.decrypt_secret(get_key_context(tenant),
+  return master_key.decrypt_secret(get_uploaded_key_context(tenant),
                                    tenant.gateway_certificate().encrypted_private_key());
 }
 

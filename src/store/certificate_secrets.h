@@ -7,6 +7,11 @@
 
 namespace ipsecgw {
 
+// The MasterKey contexts of the keys in a GatewayAuthorityRecord, and in a TenantRecord.
+inline constexpr std::string_view authority_key_context = "gateway_authority/authority_key";
+inline constexpr std::string_view gateway_key_context = "gateway_authority/gateway_key";
+[[nodiscard]] std::string get_uploaded_key_context(const proto::TenantRecord& tenant);
+
 struct GatewayAuthority {
   CertifiedKey issuer;
   crypto::PrivateKey gateway_key;

@@ -1,5 +1,6 @@
 #include "store/reencryption.h"
 
+#include "store/certificate_secrets.h"
 #include "store/remote_users.h"
 #include "store/tunnel_secrets.h"
 
@@ -77,6 +78,16 @@ Expected<std::vector<Transaction>> plan_reencryption(const ClusterState& state,
   }));
   RETURN_IF_ERROR(plan.add_table(state.users, [](const QualifiedName& /*name*/, auto& user) {
     return SecretFields{{get_password_context(user), user.mutable_encrypted_password_hash()}};
+  }));
+  RETURN_IF_ERROR(plan.add_table(state.tenants, [](const std::string& /*name*/, auto& tenant) {
+    if (!tenant.has_gateway_certificate()) return SecretFields{};
+    return SecretFields{{get_uploaded_key_context(tenant),
+                         tenant.mutable_gateway_certificate()->mutable_encrypted_private_key()}};
+  }));
+  RETURN_IF_ERROR(plan.add_table(state.gateway_authority, [](const auto& /*key*/, auto& authority) {
+    return SecretFields{
+        {std::string(authority_key_context), authority.mutable_encrypted_authority_key()},
+        {std::string(gateway_key_context), authority.mutable_encrypted_gateway_key()}};
   }));
   return plan.take_transactions();
 }
