@@ -9,14 +9,15 @@ import secrets
 import socket
 from pathlib import Path
 
-from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, OFFICE_PREFIX, PEER_ID,
-                             make_network_options, make_tunnel_options, manage_cluster)
+from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, Resource, make_network_options,
+                             make_tunnel_options, manage_cluster)
 from harness.ike_initiator import InitiatorConfig
 from harness.namespace import NetworkNamespace
 from harness.process import TIMEOUT_SECONDS, wait_until
 from harness.scapy_endpoints import ScapyPeer, ScapyVtep, build_udp_packet
 
 PROBE_TIMEOUT_SECONDS = 0.1
+CLOUD_IPV6_PREFIX, CLOUD_IPV6_HOST = "fd00:2::/64", "fd00:2::1"
 WAN_SUBNET, VTEP_SUBNET, DEVICE_SUBNET = 1, 2, 3
 
 
@@ -31,9 +32,7 @@ class RoutedSite:
             resources.enter_context(contextlib.closing(NetworkNamespace())) for _ in range(2))
         self._add_link("wan0", WAN_SUBNET, queue_count)
         self._add_link("vtep0", VTEP_SUBNET, queue_count)
-        self.device_address = self.make_address(DEVICE_SUBNET, 2)
-        self.outside.run_commands(f"ip address add {self.device_address} dev lo")
-        self.set_device_route(f"via {self.make_address(WAN_SUBNET, 2)}")
+        self.device_address = self.add_device_address(host=2)
 
         self.cluster = resources.enter_context(
             manage_cluster(directory / "cluster", self.gateway.command_prefix))
@@ -41,29 +40,42 @@ class RoutedSite:
                               vxlan_address=self.make_address(VTEP_SUBNET, 1), **cluster_options)
         self.cluster.run_json("tenant create acme")
         vtep_address = self.make_address(VTEP_SUBNET, 2)
-        network = self.cluster.run_json("network create acme/prod",
-                                        **make_network_options(vtep=vtep_address))
-        self._vtep_socket = self._open_socket(vtep_address, 4789)
-        self.vtep = ScapyVtep(self._vtep_socket, network)
-        self._psk = secrets.token_urlsafe()
-        (directory / "psk").write_text(self._psk)
-        self._tunnel = self.cluster.run_json("tunnel create acme/office",
-                                             **make_tunnel_options(psk_file=directory / "psk"))
+        network = self.cluster.run_json("network create acme/prod", **make_network_options(
+            vtep=vtep_address, prefix=f"{CLOUD_PREFIX},{CLOUD_IPV6_PREFIX}"))
+        self.vtep_socket = self.open_socket(vtep_address, 4789)
+        self.vtep = ScapyVtep(self.vtep_socket, network)
+        self._psk_path = directory / "psk"
+        self._psk_path.write_text(secrets.token_urlsafe())
+        self._tunnel = self.create_tunnel("acme/office")
+
+    def create_tunnel(self, name: str, **options: object) -> Resource:
+        return self.cluster.run_json(f"tunnel create {name}",
+                                     **make_tunnel_options(psk_file=self._psk_path, **options))
 
     def make_address(self, subnet: int, host: int) -> str:
         return f"198.18.{subnet}.{host}" if self._ip_version == 4 else f"2001:db8:{subnet}::{host}"
+
+    def add_device_address(self, host: int) -> str:
+        address = self.make_address(DEVICE_SUBNET, host)
+        self.outside.run_commands(f"ip address add {address} dev lo")
+        self.gateway.run_commands(f"ip route add {address} via {self.make_address(WAN_SUBNET, 2)}")
+        return address
 
     def set_device_route(self, route: str) -> None:
         self.gateway.run_commands(f"ip route replace {self.device_address} {route}")
 
     def connect_peer(self, uses_raw_esp: bool = False) -> None:
-        config = InitiatorConfig(PEER_ID, self._tunnel["gateway_id"], self._psk, OFFICE_PREFIX,
-                                 CLOUD_PREFIX, has_nat_traversal=not uses_raw_esp)
+        self.peer = self.open_peer(self._tunnel, self.device_address, uses_raw_esp)
+
+    def open_peer(self, tunnel: Resource, address: str, uses_raw_esp: bool) -> ScapyPeer:
+        office_prefix = tunnel["remote_prefixes"][0]
+        cloud_prefix = CLOUD_IPV6_PREFIX if ":" in office_prefix else CLOUD_PREFIX
+        config = InitiatorConfig(tunnel["peer_id"], tunnel["gateway_id"], self._psk_path.read_text(),
+                                 office_prefix, cloud_prefix, has_nat_traversal=not uses_raw_esp)
         raw_socket = None
         if uses_raw_esp:
-            raw_socket = self._open_socket(self.device_address, 0, socket.IPPROTO_ESP)
-        self.peer = ScapyPeer(self._open_socket(self.device_address, 0), self._tunnel, config,
-                              raw_socket)
+            raw_socket = self.open_socket(address, 0, socket.IPPROTO_ESP)
+        return ScapyPeer(self.open_socket(address, 0), tunnel, config, raw_socket)
 
     def check_round_trip(self, payload_size: int = 32) -> None:
         self.peer.check_round_trip(self.vtep, payload_size)
@@ -86,7 +98,7 @@ class RoutedSite:
 
     def _set_socket_timeout(self, seconds: float) -> None:
         self.peer.esp_socket.settimeout(seconds)
-        self._vtep_socket.settimeout(seconds)
+        self.vtep_socket.settimeout(seconds)
 
     def _add_link(self, interface: str, subnet: int, queue_count: int) -> None:
         self.gateway.add_veth_pair(interface, self.outside, interface, queue_count)
@@ -96,8 +108,8 @@ class RoutedSite:
                 f"ip address add {self.make_address(subnet, host)}{suffix} dev {interface}",
                 f"ip link set {interface} up")
 
-    def _open_socket(self, address: str, port: int, raw_protocol: int = 0) -> socket.socket:
-        family = socket.AF_INET if self._ip_version == 4 else socket.AF_INET6
+    def open_socket(self, address: str, port: int, raw_protocol: int = 0) -> socket.socket:
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
         socket_type = socket.SOCK_RAW if raw_protocol else socket.SOCK_DGRAM
         new_socket = self._resources.enter_context(
             self.outside.call_function(lambda: socket.socket(family, socket_type, raw_protocol)))

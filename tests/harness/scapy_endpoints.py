@@ -68,6 +68,7 @@ class ScapyPeer:
             raw_socket.connect((tunnel["gateway_address"], 0))
         self.ike = IkeInitiator(config, self._send_ike_request)
         child_sa = self.ike.establish_child_sa()
+        self.inbound_spi = child_sa.inbound_spi
         self.keys = (child_sa.outbound_key, child_sa.inbound_key)
         self._outer_header = IP(src="127.0.0.1", dst="127.0.0.1", proto="esp")
         self._outbound_sa, self._inbound_sa = (
