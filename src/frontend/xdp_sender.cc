@@ -1,5 +1,6 @@
 #include "frontend/xdp_sender.h"
 
+#include "packet_io/prefetch.h"
 #include "packet_io/udp_sender.h"
 
 namespace ipsecgw {
@@ -41,7 +42,7 @@ void XdpSender::send_batch(std::span<const OutgoingDatagram> datagrams) {
     destination.is_request_pending = false;
   }
   for (const OutgoingDatagram& datagram : datagrams) {
-    destinations_.prefetch(datagram.destination.address);
+    prefetch_table_entry(destinations_, datagram.destination.address);
   }
   const TimePoint current_time = Clock::now();
   while (!datagrams.empty()) {

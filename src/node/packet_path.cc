@@ -16,6 +16,14 @@ constexpr std::size_t prefetch_distance = 2;
 
 constexpr Duration egress_switch_timeout = 100ms;
 
+void prefetch_lookups(const TunnelTable& tunnels, std::span<const ReceivedRecord> records) {
+  for (const ReceivedRecord& record : records) {
+    const std::optional<esp::Header> header = esp::parse_header(record.payload);
+    const bool is_esp = record.type == LinkRecordType::esp_packet && header;
+    tunnels.prefetch_lookup(is_esp ? get_tunnel_index(header->spi) : record.tunnel_index);
+  }
+}
+
 void prefetch_sa(const HostedTunnel& tunnel, const ReceivedRecord& record) {
   if (tunnel.children.empty()) return;
   if (record.type == LinkRecordType::tenant_packet) {
@@ -51,6 +59,7 @@ void PacketPath::process_packets(std::span<const ReceivedRecord> records, TimePo
   current_time_ = current_time;
   path_mtus_.advance_time(current_time);
   batch_.clear();
+  prefetch_lookups(tunnels_, records);
   for (const ReceivedRecord& record : records) classify_packet(record);
   for (std::size_t index = 0; index < batch_.size() + prefetch_distance; ++index) {
     if (index < batch_.size()) prefetch_sa(*batch_[index].tunnel, *batch_[index].record);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "node/hosted_tunnel.h"
+#include "packet_io/prefetch.h"
 
 namespace ipsecgw {
 namespace proto {
@@ -27,6 +28,8 @@ class TunnelTable {
     const auto position = lookup_table_.find(index);
     return position == lookup_table_.end() ? nullptr : position->second;
   }
+  // Starts loading what find_tunnel() reads.
+  void prefetch_lookup(TunnelIndex index) const { prefetch_table_entry(lookup_table_, index); }
   // One step of a scan that is short enough not to delay packets. Visits the next tunnels after
   // index cursor and advances it. At the end of the table, resets it to 0 and returns true.
   bool visit_next_tunnels(TunnelIndex& cursor, absl::FunctionRef<void(HostedTunnel&)> visit_tunnel);

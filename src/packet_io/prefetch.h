@@ -4,6 +4,9 @@
 
 namespace ipsecgw {
 
+// GCC takes a function that only prefetches to have no effect, and removes the calls to it.
+inline void keep_prefetches() { asm volatile(""); }
+
 // Starts loading the cache lines from first to last, both inclusive and in one object.
 inline void prefetch_range(const void* first, const void* last) {
   constexpr std::size_t cache_line_size = 64;
@@ -12,6 +15,14 @@ inline void prefetch_range(const void* first, const void* last) {
     __builtin_prefetch(line);
   }
   __builtin_prefetch(last);
+  keep_prefetches();
+}
+
+// Starts loading what an Abseil hash table reads to find key.
+template <typename Table, typename Key>
+[[gnu::flatten]] void prefetch_table_entry(const Table& table, const Key& key) {
+  table.prefetch(key);
+  keep_prefetches();
 }
 
 }  // namespace ipsecgw

@@ -53,7 +53,7 @@ class SteeringTable {
   }
 
   // Each starts loading what its find method reads.
-  void prefetch_network(Vni vni) const { networks_.prefetch(vni); }
+  void prefetch_network(Vni vni) const { prefetch_table_entry(networks_, vni); }
   void prefetch_worker(TunnelIndex tunnel_index) const {
     if (tunnel_index >= workers_.size()) return;
     prefetch_range(&workers_[tunnel_index], &workers_[tunnel_index]);
