@@ -6,6 +6,7 @@
 #include "api/libreswan_config.h"
 #include "api/tunnel_events.h"
 #include "api/tunnel_policy_fields.h"
+#include "api/tunnel_session_fields.h"
 #include "api/tunnel_status_fields.h"
 #include "common/proto_conversion.h"
 #include "ike/identity.h"
@@ -94,6 +95,7 @@ FieldTable<Tunnel> make_tunnel_fields() {
                           set_remote_prefixes, get_remote_prefixes);
   add_tunnel_policy_fields(fields);
   add_certificate_fields(fields);
+  add_tunnel_session_fields(fields);
   fields.add_setting({"psk", FieldType::text, "Pre-shared key (initially random)", secret},
                      "encrypted_psk", parse_string, set_psk, get_psk);
   fields.set_computed_default(generate_psk);

@@ -28,6 +28,19 @@ ProvisionerCommands read_provisioner(FieldReader& reader) {
           reader.read_list("stop_command", parse_string)};
 }
 
+// The store has the addresses of every role but these two.
+PeerAddressRules read_peer_address_rules(FieldReader& reader, const ControllerConfig& config) {
+  PeerAddressRules rules{reader.read_optional_list("allowed_peer_prefixes", IpPrefix::parse),
+                         reader.read_optional_list("denied_peer_prefixes", IpPrefix::parse)};
+  for (const auto* endpoints : {&config.member.controllers, &config.store_endpoints}) {
+    for (const auto& [address, port] : *endpoints) {
+      rules.denied_prefixes.push_back(
+          {address, static_cast<std::uint8_t>(address.get_bit_count())});
+    }
+  }
+  return rules;
+}
+
 class ControllerProcess {
  public:
   ControllerProcess(const ControllerConfig& config, const ServiceFactory& start_service)
@@ -63,7 +76,8 @@ class ControllerProcess {
                          loop_, {Role::controller, incarnation, member, config_.control_endpoint,
                                  cluster_generation, [this] { verify_generation(); }}));
     announce_master_key(incarnation);
-    context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_});
+    context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
+                                       config_.peer_address_rules});
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
     authority_creator_.emplace(*context_);
@@ -129,6 +143,7 @@ Expected<ControllerConfig> read_controller_config(FieldReader& reader) {
       .store_tls = reader.read_required("store_tls", read_tls_credentials),
       .master_key =
           reader.read_required("master_key_file", reader.bind_path(read_master_key_file))};
+  config.peer_address_rules = read_peer_address_rules(reader, config);
   const auto read_pool = [](FieldReader& fields) { return read_pool_options(fields, {}); };
   config.pool = reader.read_optional("pool", read_pool).value_or(PoolOptions{});
   if (config.pool.max_node_count > 0) {

@@ -8,6 +8,7 @@
 #include "controller/command_provisioner.h"
 #include "rpc/member_config.h"
 #include "scheduler/pool_options.h"
+#include "store/peer_address_rules.h"
 
 namespace ipsecgw {
 
@@ -23,6 +24,7 @@ struct ControllerConfig {
   SecretBytes master_key;  // The versions of a MasterKey.
   PoolOptions pool;
   ProvisionerCommands provisioner;
+  PeerAddressRules peer_address_rules;
 };
 
 // Leaves other fields unread.

@@ -2,6 +2,7 @@
 #include "ike/child_negotiation.h"
 #include "ike/exchanges.h"
 #include "ike/limits.h"
+#include "ike/policy_enforcement.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -73,12 +74,17 @@ void complete_rekey(Transition& transition, const CreateChildTask& task, const N
   report_child(transition, EventKind::child_rekeyed, Side::local, new_child);
 }
 
-void plan_child(Transition& transition, PlannedChild planned) {
-  const bool is_redundant = std::ranges::any_of(transition.state.children, [&](const auto& child) {
-    return child.chain_id == planned.chain_id && child.lifecycle.is_established() &&
-           child.selectors.contains(planned.selectors);
+bool has_covering_child(const SessionState& state, ChainId chain_id,
+                        const ChildSelectors& selectors) {
+  return std::ranges::any_of(state.children, [&](const auto& child) {
+    return child.chain_id == chain_id && child.lifecycle.is_established() &&
+           child.selectors.contains(selectors);
   });
-  if (!is_redundant) transition.state.planned_children.push_back(std::move(planned));
+}
+
+void plan_child(Transition& transition, PlannedChild planned) {
+  if (has_covering_child(transition.state, planned.chain_id, planned.selectors)) return;
+  transition.state.planned_children.push_back(std::move(planned));
 }
 
 void handle_rekey_failure(Transition& transition, ChildSa& child, Failure failure) {
@@ -128,7 +134,7 @@ bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateC
 
 void start_child_creation(Transition& transition, IkeSa& sa, ChildSelectors selectors) {
   selectors = selectors.narrow_to(get_policy_selectors(transition.policy));
-  if (selectors.is_empty()) return;
+  if (selectors.is_empty() || has_covering_child(transition.state, sa.chain_id, selectors)) return;
   send_child_request(transition, sa, {allocate_inbound_spi(transition), std::move(selectors)},
                      nullptr, choose_group(transition.policy.esp.groups, sa.keys.suite.group),
                      /*retry_count=*/0);
@@ -138,7 +144,7 @@ void start_child_creation(Transition& transition, IkeSa& sa, ChildSelectors sele
 void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child) {
   ChildSelectors selectors = child.selectors.narrow_to(get_policy_selectors(transition.policy));
   if (selectors.is_empty()) {
-    transition.begin_deletion(child, "the tunnel's prefixes no longer include its selectors");
+    transition.begin_deletion(child, std::string(excluded_selectors_reason));
     return;
   }
   send_child_request(transition, sa, {allocate_inbound_spi(transition), std::move(selectors)},
@@ -200,6 +206,7 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
     handle_failure(transition, sa, task, child.error());
   } else if (task.rekeyed_child_id == 0) {
     report_child(transition, EventKind::child_created, Side::local, **child);
+    plan_remaining_children(transition, task.child_offer.selectors, **child);
   } else {
     complete_rekey(transition, task, {task.key_share.nonce, response.payloads.nonce}, **child);
   }

@@ -22,6 +22,9 @@ struct ChildConstraints {
   SaId rekeyed_child_id = 0;
 };
 
+inline constexpr std::string_view excluded_selectors_reason =
+    "the tunnel's prefixes no longer include its selectors";
+
 [[nodiscard]] ChildSelectors get_policy_selectors(const Policy& policy);
 [[nodiscard]] Spi allocate_inbound_spi(Transition& transition);
 

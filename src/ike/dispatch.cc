@@ -54,6 +54,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
       (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
                       : chain.first_type == PayloadType::none && chain.bytes.empty());
   transition.restart_liveness_timer(sa);
+  transition.effects.has_new_peer_request = true;
   confirm_children(transition, sa);
   if (!is_liveness_check) {
     transition.effects.must_store = true;
@@ -108,6 +109,7 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
 void process_response(Transition& transition, IkeSa& sa, const PayloadChain& chain,
                       const Path& path) {
   const PendingRequest request = *std::exchange(sa.request, std::nullopt);
+  sa.is_liveness_unconfirmed = false;
   transition.effects.must_store = true;
   transition.restart_liveness_timer(sa);
   if (sa.unverified_path == path) update_path(transition, sa, path);

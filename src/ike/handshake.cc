@@ -7,6 +7,7 @@
 #include "ike/message.h"
 #include "ike/mobike.h"
 #include "ike/nat_detection.h"
+#include "ike/policy_enforcement.h"
 #include "ike/signature_auth.h"
 #include "ike/wire.h"
 
@@ -138,6 +139,7 @@ Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, con
     return make_unexpected(terms.error());
   }
   add_first_child(transition, sa, *terms, offer.inbound_spi, task.transcript.nonces);
+  plan_remaining_children(transition, offer.selectors, transition.state.children.back());
   return {};
 }
 
@@ -208,6 +210,7 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   sa.max_message_size = half_open_sa.get_max_message_size();
   sa.peer_certificates = std::move(verdict.peer_certificates);
   if (may_be_abandoned) sa.liveness_check_time = immediate_time;
+  review_established_sa(transition, sa);
   report_establishment(transition, sa, request.payloads.initiator_id_body);
 
   Payloads& response = verdict.response;
@@ -309,6 +312,7 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
   }
   sa.peer_certificates = *authentication;
   sa.lifecycle = transition.start_lifecycle(transition.policy.ike_lifetime);
+  review_established_sa(transition, sa);
   report_establishment(transition, sa, payloads.responder_id_body);
   if (const auto child = accept_first_child(transition, sa, task, payloads); !child) {
     transition.report_failure(Side::local, child.error());

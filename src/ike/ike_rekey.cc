@@ -36,6 +36,7 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
   sa.uses_mobike = old_sa.uses_mobike;
   sa.max_message_size = old_sa.max_message_size;
   sa.peer_certificates = old_sa.peer_certificates;
+  sa.reauthentication = old_sa.reauthentication;
   return sa;
 }
 

@@ -38,6 +38,8 @@ std::string to_string(NotifyType type) {
       return "NAT_DETECTION_DESTINATION_IP";
     case NotifyType::cookie:
       return "COOKIE";
+    case NotifyType::auth_lifetime:
+      return "AUTH_LIFETIME";
     case NotifyType::rekey_sa:
       return "REKEY_SA";
     case NotifyType::mobike_supported:

@@ -31,6 +31,7 @@ enum class NotifyType : std::uint16_t {
   nat_detection_destination_ip = 16389,
   cookie = 16390,
   rekey_sa = 16393,
+  auth_lifetime = 16403,
   mobike_supported = 16396,
   update_sa_addresses = 16400,
   cookie2 = 16401,

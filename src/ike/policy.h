@@ -75,6 +75,12 @@ struct Policy {
   // For a responder: the handshake started before an earlier one was accepted, so the peer may have
   // abandoned it for that one. It then displaces no SA, and its own liveness is checked.
   bool may_be_abandoned = false;
+  // The caller starts a handshake whenever Session::needs_handshake(), and the session replaces its
+  // last child.
+  bool initiates_handshakes = false;
+  // The session requests children for added prefixes, and for those that the peer narrows away
+  // from a request, as a device that has one child for each pair of prefixes does.
+  bool requests_missing_children = false;
 
   IkePolicy ike;
   EspPolicy esp;
@@ -85,16 +91,29 @@ struct Policy {
   std::optional<Duration> child_lifetime = 1h;
   std::optional<Duration> ike_lifetime = 4h;
   double rekey_jitter = 0.1;
+  // An IKE SA and its successors by rekeying end this long after their handshake.
+  std::optional<Duration> authentication_lifetime;
 
   // How long a replaced child stays installed for inbound packets after its deletion.
   Duration inbound_linger_time = 5s;
   // Checks liveness after this long without a message from the peer. nullopt: only on command.
   std::optional<Duration> liveness_interval;
+  // Maintains Session::is_liveness_unconfirmed(), for one more exchange after each handshake.
+  bool confirms_liveness = false;
 
   // The timeout doubles with each transmission, up to 16 times this value. An IKE SA is removed
   // when max_transmission_count transmissions of a request time out: after 143 s by default.
   Duration retransmission_timeout = 1s;
   unsigned max_transmission_count = 12;
+
+  [[nodiscard]] Duration get_transmission_timeout(unsigned transmission_index) const {
+    return (1U << std::min(transmission_index, 4U)) * retransmission_timeout;
+  }
+  // Sets max_transmission_count to the lowest value whose transmissions take at least timeout.
+  void set_request_timeout(Duration timeout) {
+    max_transmission_count = 0;
+    while (timeout > 0s) timeout -= get_transmission_timeout(max_transmission_count++);
+  }
 };
 
 }  // namespace ipsecgw::ike

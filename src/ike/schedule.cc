@@ -1,14 +1,19 @@
 #include "ike/schedule.h"
 
 #include "ike/exchanges.h"
+#include "ike/reauthentication.h"
 
 namespace ipsecgw::ike {
 namespace {
+
+// These time out after 3 s by default, which is also the longest outage that a failover may cause.
+constexpr unsigned liveness_transmission_count = 2;
 
 // In order of priority among jobs with the same start time.
 enum class JobKind {
   delete_ike_sa,
   delete_children,
+  request_reauthentication,
   check_liveness,
   rekey_child,  // This and the following kinds need a key exchange.
   create_child,
@@ -38,6 +43,9 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
     }
   };
   if (sa.liveness_check_time) consider_job({*sa.liveness_check_time, JobKind::check_liveness});
+  if (sa.reauthentication.time && !sa.reauthentication.is_requested()) {
+    consider_job({*sa.reauthentication.time, JobKind::request_reauthentication});
+  }
   if (sa.lifecycle.rekey_time) consider_job({*sa.lifecycle.rekey_time, JobKind::rekey_ike_sa});
   for (const ChildSa& child : state.children) {
     if (child.chain_id != sa.chain_id) continue;
@@ -68,6 +76,8 @@ void start_job(Transition& transition, IkeSa& sa, const Job& job) {
       return start_ike_deletion(transition, sa);
     case JobKind::delete_children:
       return start_child_deletion(transition, sa);
+    case JobKind::request_reauthentication:
+      return request_reauthentication(transition, sa);
     case JobKind::check_liveness:
       return start_liveness_check(transition, sa);
     case JobKind::rekey_child:
@@ -96,6 +106,11 @@ void expire_phase(Transition& transition, Lifecycle& lifecycle) {
 // Transmissions are counted instead of time, so a process that was paused drops no SA.
 void expire_request(Transition& transition, IkeSa& sa) {
   if (!sa.request || sa.request->timeout_time > transition.context.current_time) return;
+  if (transition.policy.confirms_liveness && sa.lifecycle.is_established() &&
+      sa.request->transmission_count >= liveness_transmission_count &&
+      !std::exchange(sa.is_liveness_unconfirmed, true)) {
+    transition.effects.must_store = true;
+  }
   if (sa.request->transmission_count < transition.policy.max_transmission_count) {
     transition.transmit_request(sa);
     return;
@@ -115,6 +130,7 @@ void expire_request(Transition& transition, IkeSa& sa) {
 void expire_timers(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
     expire_request(transition, sa);
+    expire_authentication(transition, sa);
     expire_phase(transition, sa.lifecycle);
   }
   for (ChildSa& child : transition.state.children) expire_phase(transition, child.lifecycle);
@@ -141,6 +157,7 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
     if (sa.request) deadline = std::min(deadline, sa.request->timeout_time);
     if (const auto job = find_next_job(state, sa)) consider_wall_time(job->start_time);
     consider_wall_time(get_phase_end_time(sa.lifecycle));
+    consider_wall_time(sa.get_authentication_expiry_time());
   }
   for (const ChildSa& child : state.children) {
     consider_wall_time(get_phase_end_time(child.lifecycle));

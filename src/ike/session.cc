@@ -1,9 +1,11 @@
 #include "ike/session.h"
 
+#include "ike/child_negotiation.h"
 #include "ike/credentials.h"
 #include "ike/dispatch.h"
 #include "ike/exchanges.h"
 #include "ike/invariants.h"
+#include "ike/policy_enforcement.h"
 #include "ike/schedule.h"
 #include "ike/state_codec.h"
 
@@ -11,9 +13,20 @@ namespace ipsecgw::ike {
 namespace {
 
 Effects finish_step(Transition& transition, bool allows_key_exchange = false) {
+  if (transition.effects.must_store) enforce_policy(transition);
   restore_invariants(transition);
   start_due_requests(transition, allows_key_exchange);
   return std::move(transition.effects);
+}
+
+bool is_connecting_sa(const IkeSa& sa) { return sa.lifecycle.phase == SaPhase::connecting; }
+
+void close_connecting_sas(Transition& transition) {
+  for (IkeSa& sa : transition.state.ike_sas) {
+    if (!is_connecting_sa(sa)) continue;
+    sa.lifecycle.phase = SaPhase::closed;
+    transition.effects.must_store = true;
+  }
 }
 
 }  // namespace
@@ -114,13 +127,23 @@ Effects Session::delete_child(const StepContext& context, SaId child_id) {
   return finish_step(transition);
 }
 
+Effects Session::apply_policy(const StepContext& context) {
+  Transition transition(state_, context);
+  apply_policy_change(transition);
+  return finish_step(transition);
+}
+
+Effects Session::abandon_handshakes(const StepContext& context) {
+  Transition transition(state_, context);
+  close_connecting_sas(transition);
+  return finish_step(transition);
+}
+
 Effects Session::delete_all_sas(const StepContext& context) {
   Transition transition(state_, context);
+  close_connecting_sas(transition);
   for (IkeSa& sa : state_.ike_sas) {
-    if (sa.lifecycle.phase == SaPhase::connecting) {
-      sa.lifecycle.phase = SaPhase::closed;
-      transition.effects.must_store = true;
-    } else if (sa.lifecycle.is_usable()) {
+    if (sa.lifecycle.is_usable()) {
       transition.begin_deletion(sa, "deleted on command");
     }
   }
@@ -149,13 +172,17 @@ std::vector<const proto::CertificatePath*> Session::list_peer_certificates() con
   return paths;
 }
 
-std::vector<proto::ChildSaParameters> Session::get_children() const {
+std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy) const {
   std::vector<proto::ChildSaParameters> children;
   children.reserve(state_.children.size());
   for (const ChildSa& child : state_.children) {
     if (child.is_discarded()) continue;
     proto::ChildSaParameters& parameters = children.emplace_back();
-    encode_child_parameters(child, parameters);
+    encode_child_parameters(child,
+                            policy != nullptr
+                                ? child.selectors.narrow_to(get_policy_selectors(*policy))
+                                : child.selectors,
+                            parameters);
     parameters.set_is_outbound_enabled(state_.is_outbound_enabled(child));
   }
   return children;
@@ -188,6 +215,26 @@ bool Session::uses_encapsulation() const {
 bool Session::is_established() const {
   return std::ranges::any_of(
       state_.children, [&](const ChildSa& child) { return state_.is_outbound_enabled(child); });
+}
+
+bool Session::is_connecting() const {
+  return std::ranges::any_of(state_.ike_sas, is_connecting_sa);
+}
+
+bool Session::needs_handshake() const {
+  return std::ranges::none_of(state_.ike_sas, [](const IkeSa& sa) {
+    return sa.lifecycle.phase <= SaPhase::established && !sa.reauthentication.is_requested();
+  });
+}
+
+bool Session::is_liveness_unconfirmed() const {
+  bool has_established_sa = false;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (!sa.lifecycle.is_established()) continue;
+    if (!sa.is_liveness_unconfirmed) return false;
+    has_established_sa = true;
+  }
+  return has_established_sa;
 }
 
 bool Session::is_empty() const {

@@ -64,14 +64,21 @@ class Session {
   [[nodiscard]] Effects set_peer_endpoint(const StepContext& context, const Endpoint& endpoint);
   [[nodiscard]] Effects check_liveness(const StepContext& context);
   [[nodiscard]] Effects delete_child(const StepContext& context, SaId child_id);
+  // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
+  // response, deletes the children of removed prefixes and plans those of added ones.
+  [[nodiscard]] Effects apply_policy(const StepContext& context);
+  // Ends the local end's handshakes without a message.
+  [[nodiscard]] Effects abandon_handshakes(const StepContext& context);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
   // As delete_all_sas(), for the IKE SAs whose certificates the policy's trust no longer accepts.
   [[nodiscard]] Effects delete_distrusted_sas(const StepContext& context);
 
   // The children that ESP must hold, oldest first, with keys. Where the selectors of several with
-  // is_outbound_enabled match a packet, any of them may carry it.
-  [[nodiscard]] std::vector<proto::ChildSaParameters> get_children() const;
+  // is_outbound_enabled match a packet, any of them may carry it. With a policy, the selectors are
+  // narrowed to its prefixes, which may have changed since they were negotiated.
+  [[nodiscard]] std::vector<proto::ChildSaParameters> get_children(
+      const Policy* policy = nullptr) const;
   // The SPIs of requested children, on which the peer may send before its response arrives.
   [[nodiscard]] std::vector<Spi> get_pending_inbound_spis() const;
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
@@ -83,6 +90,12 @@ class Session {
   [[nodiscard]] bool uses_encapsulation() const;
   // Whether some child has is_outbound_enabled.
   [[nodiscard]] bool is_established() const;
+  // Whether a handshake of the local end is in progress.
+  [[nodiscard]] bool is_connecting() const;
+  // Whether it is not connecting, and every established IKE SA awaits its reauthentication.
+  [[nodiscard]] bool needs_handshake() const;
+  // Whether some IKE SA is established, and the peer is not known to answer on any of them.
+  [[nodiscard]] bool is_liveness_unconfirmed() const;
   // Whether there is no SA and no handshake in progress.
   [[nodiscard]] bool is_empty() const;
   // Not before current_time. nullopt if only a datagram or a command can cause work.

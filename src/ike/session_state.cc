@@ -22,6 +22,7 @@ void move_timers_back(Duration offset, SessionState& state) {
   for (IkeSa& sa : state.ike_sas) {
     move_lifecycle(sa.lifecycle);
     if (sa.liveness_check_time) move_time(*sa.liveness_check_time);
+    if (sa.reauthentication.time) move_time(*sa.reauthentication.time);
   }
   for (ChildSa& child : state.children) move_lifecycle(child.lifecycle);
   for (PlannedChild& planned : state.planned_children) move_time(planned.start_time);

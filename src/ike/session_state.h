@@ -118,6 +118,17 @@ struct PendingRequest {
   TimePoint timeout_time = TimePoint::min();
 };
 
+// The numeric values are stored.
+enum class ReauthenticationPhase : std::uint8_t { scheduled = 0, requested = 1 };
+
+// A successor by rekeying inherits it.
+struct Reauthentication {
+  ReauthenticationPhase phase = ReauthenticationPhase::scheduled;
+  std::optional<WallTime> time;  // The end of the phase.
+
+  [[nodiscard]] bool is_requested() const { return phase == ReauthenticationPhase::requested; }
+};
+
 struct IkeSa {
   ChainId chain_id = 0;
   Lifecycle lifecycle;
@@ -126,6 +137,9 @@ struct IkeSa {
   std::optional<Path> unverified_path;  // The source of a request that may be a replay.
   bool uses_encapsulation = false;
   std::optional<WallTime> liveness_check_time;
+  // The peer has answered no request yet, or leaves the pending one unanswered.
+  bool is_liveness_unconfirmed = false;
+  Reauthentication reauthentication;
 
   // The window is one request in each direction.
   MessageId next_local_message_id = 0;
@@ -143,6 +157,11 @@ struct IkeSa {
   FragmentBuffer request_fragments;
   FragmentBuffer response_fragments;
 
+  // nullopt unless the SA is established and its reauthentication is requested.
+  [[nodiscard]] std::optional<WallTime> get_authentication_expiry_time() const {
+    return lifecycle.is_established() && reauthentication.is_requested() ? reauthentication.time
+                                                                         : std::nullopt;
+  }
   // The inbound SPI of the child that the pending request creates, or zero.
   [[nodiscard]] Spi get_pending_inbound_spi() const;
   // Returns the task of the pending request if it has type T, or else null.
@@ -179,6 +198,7 @@ struct SessionState {
   std::list<PlannedChild> planned_children;
 
   HandshakeHistory handshake_history;
+  ChildSelectors policy_selectors;  // At the latest handshake or Session::apply_policy().
   Spi last_inbound_spi = 0;
   WallTime last_step_time;
 

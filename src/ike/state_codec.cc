@@ -222,6 +222,11 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   if (sa.liveness_check_time) {
     message->set_liveness_check_time(encode_time(*sa.liveness_check_time));
   }
+  message->set_is_liveness_unconfirmed(sa.is_liveness_unconfirmed);
+  message->set_reauthentication_phase(static_cast<std::uint32_t>(sa.reauthentication.phase));
+  if (sa.reauthentication.time) {
+    message->set_reauthentication_time(encode_time(*sa.reauthentication.time));
+  }
   message->set_next_local_message_id(sa.next_local_message_id);
   if (sa.request) {
     stored::PendingRequest* request = message->mutable_request();
@@ -259,6 +264,11 @@ IkeSa decode_value(const stored::IkeSa& message) {
   if (message.has_liveness_check_time()) {
     sa.liveness_check_time = decode_time(message.liveness_check_time());
   }
+  sa.is_liveness_unconfirmed = message.is_liveness_unconfirmed();
+  sa.reauthentication.phase = static_cast<ReauthenticationPhase>(message.reauthentication_phase());
+  if (message.has_reauthentication_time()) {
+    sa.reauthentication.time = decode_time(message.reauthentication_time());
+  }
   if (message.has_request()) {
     const stored::PendingRequest& request = message.request();
     sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count(),
@@ -268,7 +278,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
 }
 
 void encode_value(const ChildSa& child, stored::ChildSa* message) {
-  encode_child_parameters(child, *message->mutable_parameters());
+  encode_child_parameters(child, child.selectors, *message->mutable_parameters());
   message->set_chain_id(child.chain_id);
   encode_value(child.lifecycle, message->mutable_lifecycle());
   message->set_cipher(static_cast<TransformCode>(child.suite.cipher));
@@ -341,7 +351,8 @@ struct StoredState {
 
 }  // namespace
 
-void encode_child_parameters(const ChildSa& child, proto::ChildSaParameters& message) {
+void encode_child_parameters(const ChildSa& child, const ChildSelectors& selectors,
+                             proto::ChildSaParameters& message) {
   message.set_sa_id(child.id);
   message.set_inbound_spi(child.inbound_spi);
   message.set_outbound_spi(child.outbound_spi);
@@ -349,7 +360,7 @@ void encode_child_parameters(const ChildSa& child, proto::ChildSaParameters& mes
   message.set_uses_esn(child.suite.esn == Esn::enabled);
   encode_value(child.keys.inbound, message.mutable_inbound_key());
   encode_value(child.keys.outbound, message.mutable_outbound_key());
-  encode_selectors(child.selectors, &message);
+  encode_selectors(selectors, &message);
 }
 
 SecretBytes Session::serialize_state() const {
@@ -369,6 +380,8 @@ SecretBytes Session::serialize_state() const {
     element->set_local_spi(entry.local_spi);
   }
   message.set_min_store_revision(state_.handshake_history.min_store_revision);
+  encode_value(state_.policy_selectors.local, message.mutable_local_policy_selectors());
+  encode_value(state_.policy_selectors.remote, message.mutable_remote_policy_selectors());
   message.set_last_inbound_spi(state_.last_inbound_spi);
   message.set_last_step_time(encode_time(state_.last_step_time));
   return stored_state.serialize_message();
@@ -392,6 +405,8 @@ Expected<Session> Session::restore_state(ByteSpan serialized) {
     state.handshake_history.entries.push_back({entry.store_revision(), entry.local_spi()});
   }
   state.handshake_history.min_store_revision = message.min_store_revision();
+  state.policy_selectors = {decode_value(message.local_policy_selectors()),
+                            decode_value(message.remote_policy_selectors())};
   state.last_inbound_spi = message.last_inbound_spi();
   state.last_step_time = decode_time(message.last_step_time());
   return session;

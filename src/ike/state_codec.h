@@ -8,6 +8,7 @@
 namespace ipsecgw::ike {
 
 // Sets every field of message but is_outbound_enabled.
-void encode_child_parameters(const ChildSa& child, proto::ChildSaParameters& message);
+void encode_child_parameters(const ChildSa& child, const ChildSelectors& selectors,
+                             proto::ChildSaParameters& message);
 
 }  // namespace ipsecgw::ike

@@ -20,6 +20,8 @@ std::string_view to_string(EventKind kind) {
       return "peer_endpoint_changed";
     case EventKind::authentication_failed:
       return "authentication_failed";
+    case EventKind::authentication_expired:
+      return "authentication_expired";
     case EventKind::negotiation_failed:
       return "negotiation_failed";
     case EventKind::rekey_postponed:

@@ -53,6 +53,7 @@ enum class EventKind : std::uint8_t {
   child_deleted,
   peer_endpoint_changed,
   authentication_failed,
+  authentication_expired,
   negotiation_failed,  // An exchange created no SA.
   rekey_postponed,     // TEMPORARY_FAILURE, which is normal when exchanges cross.
   peer_unresponsive,   // A request timed out, and its IKE SA is removed.
@@ -78,6 +79,7 @@ struct Effects {
   // The datagrams make the peer start or stop using a child. They may leave only when ESP has
   // installed get_children() and get_pending_inbound_spis(). Also set for their retransmissions.
   bool must_install = false;
+  bool has_new_peer_request = false;  // As opposed to a retransmitted one.
 };
 
 }  // namespace ipsecgw::ike

@@ -29,12 +29,9 @@ bool is_subset(const TrafficSelector& inner, const TrafficSelector& outer) {
          outer.first_port <= inner.first_port && inner.last_port <= outer.last_port;
 }
 
-bool is_subset(const TrafficSelector& inner, const SelectorList& outer) {
-  return std::ranges::any_of(outer, [&](const auto& element) { return is_subset(inner, element); });
-}
-
 bool is_subset(const SelectorList& inner, const SelectorList& outer) {
-  return std::ranges::all_of(inner, [&](const auto& element) { return is_subset(element, outer); });
+  return std::ranges::all_of(inner,
+                             [&](const auto& element) { return is_within_any(element, outer); });
 }
 
 SelectorList narrow_list(const SelectorList& offered, const SelectorList& allowed) {
@@ -42,7 +39,7 @@ SelectorList narrow_list(const SelectorList& offered, const SelectorList& allowe
   for (const TrafficSelector& offered_selector : offered) {
     for (const TrafficSelector& allowed_selector : allowed) {
       const auto common = intersect_selectors(offered_selector, allowed_selector);
-      if (!common || is_subset(*common, narrowed)) continue;
+      if (!common || is_within_any(*common, narrowed)) continue;
       std::erase_if(narrowed, [&](const auto& element) { return is_subset(element, *common); });
       if (narrowed.size() == ChildSelectors::max_list_size) return narrowed;
       narrowed.push_back(*common);
@@ -82,6 +79,15 @@ std::string format_list(const SelectorList& selectors) {
 }
 
 }  // namespace
+
+bool is_within_any(const TrafficSelector& selector, const SelectorList& others) {
+  return std::ranges::any_of(others, [&](const auto& other) { return is_subset(selector, other); });
+}
+
+bool overlaps_any(const TrafficSelector& selector, const SelectorList& others) {
+  return std::ranges::any_of(
+      others, [&](const auto& other) { return intersect_selectors(selector, other).has_value(); });
+}
 
 std::string TrafficSelector::to_string() const {
   std::string text = format_address_range(first_address, last_address);

@@ -23,6 +23,9 @@ struct TrafficSelector {
 
 using SelectorList = std::vector<TrafficSelector>;
 
+[[nodiscard]] bool is_within_any(const TrafficSelector& selector, const SelectorList& others);
+[[nodiscard]] bool overlaps_any(const TrafficSelector& selector, const SelectorList& others);
+
 // The traffic of one child: every packet between an element of local and an element of remote.
 struct ChildSelectors {
   static constexpr std::size_t max_list_size = 255;  // The count on the wire has one byte.
@@ -40,6 +43,7 @@ struct ChildSelectors {
   // Returns the intersection with allowed, without selectors that lie within another.
   [[nodiscard]] ChildSelectors narrow_to(const ChildSelectors& allowed) const;
   [[nodiscard]] std::string to_string() const;
+  bool operator==(const ChildSelectors&) const = default;
 };
 
 }  // namespace ipsecgw::ike

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration peer_deletion_timeout = 3min;
 constexpr Duration temporary_failure_delay = 3s;
 constexpr Duration refusal_delay = 1min;
-constexpr unsigned max_backoff_exponent = 4;
 
 // Shortens duration by a random fraction of at most jitter.
 Duration apply_jitter(Duration duration, double jitter, RandomSource& random) {
@@ -71,8 +70,8 @@ void Transition::transmit_request(IkeSa& sa) {
   // Retransmissions take both, so that a spoofed path does not block the window.
   if (!sa.unverified_path || request.transmission_count > 0) transmit_request_on_path(sa, sa.path);
   if (sa.unverified_path) transmit_request_on_path(sa, *sa.unverified_path);
-  const unsigned backoff = 1U << std::min(request.transmission_count, max_backoff_exponent);
-  request.timeout_time = context.current_time + backoff * policy.retransmission_timeout;
+  request.timeout_time =
+      context.current_time + policy.get_transmission_timeout(request.transmission_count);
   ++request.transmission_count;
 }
 

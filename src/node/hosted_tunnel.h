@@ -74,6 +74,7 @@ struct HostedTunnel {
   std::uint64_t registered_sa_set_version = 0;  // The latest whose SAs can all carry packets.
   std::vector<Spi> pending_inbound_spis;
   int silent_scan_count = 0;
+  std::uint32_t dpd_delay_seconds = 0;
   TunnelIcmpState icmp;
 
   // For load reports.

@@ -11,16 +11,18 @@ proto::TunnelPhase get_tunnel_phase(const HostedTunnel& tunnel) {
                                                                 : proto::TUNNEL_PHASE_RELEASED;
 }
 
-// Returns true once per peer_silence_timeout that starts with a sent packet and has no received
-// one.
+// Returns true once per dpd_delay without a received packet. Without a dpd_delay, the period is
+// peer_silence_timeout, and starts with a sent packet.
 bool detect_silent_peer(HostedTunnel& tunnel) {
+  const bool has_dpd_delay = tunnel.dpd_delay_seconds != 0 && !tunnel.children.empty();
+  const Duration timeout = has_dpd_delay ? tunnel.dpd_delay_seconds * 1s : peer_silence_timeout;
   const bool has_sent = std::exchange(tunnel.has_sent, false);
   if (std::exchange(tunnel.has_received, false)) {
     tunnel.silent_scan_count = 0;
-  } else if (has_sent || tunnel.silent_scan_count > 0) {
+  } else if (has_dpd_delay || has_sent || tunnel.silent_scan_count > 0) {
     ++tunnel.silent_scan_count;
   }
-  if (tunnel.silent_scan_count * status_scan_interval < peer_silence_timeout) return false;
+  if (tunnel.silent_scan_count * status_scan_interval < timeout) return false;
   tunnel.silent_scan_count = 0;
   return true;
 }

@@ -59,6 +59,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.routes = TenantRoutes(network);
   tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
                           static_cast<double>(spec.peak_bits_per_second()));
+  tunnel.dpd_delay_seconds = spec.dpd_delay_seconds();
   tunnel.meters.tenant = share_tenant_usage(network.tenant());
 }
 

@@ -32,6 +32,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
       audit_trimmer_(state_, commits_),
       tokens_(state_),
       catalog_(state_),
+      peer_address_filter_(state_, context.peer_address_rules),
       remote_access_(state_, catalog_, std::bind_front(&AdminService::close_session, this)),
       session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
       reservations_(state_, options,
@@ -246,6 +247,7 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
 Expected<Change> AdminService::create_tunnel(const proto::CreateTunnelRequest& request) {
   ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
+  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, Rate{}));
   const auto assignment = planner_.admit_tunnel(tunnel, catalog_.get_frontend_group(tunnel.vni()));
   if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));
@@ -262,6 +264,7 @@ Expected<Change> AdminService::update_tunnel(const proto::UpdateTunnelRequest& r
                       tunnel.name());
   }
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
+  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, reservations_.find_tunnel(tunnel.index())->rate));
   const auto assignment = planner_.change_commitment(tunnel.index(), get_reserved_rate(tunnel));
   if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));

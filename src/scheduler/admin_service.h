@@ -14,6 +14,7 @@
 #include "scheduler/response_index.h"
 #include "scheduler/session_reaper.h"
 #include "scheduler/token_catalog.h"
+#include "store/peer_address_filter.h"
 
 namespace ipsecgw {
 
@@ -81,6 +82,7 @@ class AdminService {
   AuditTrimmer audit_trimmer_;
   TokenCatalog tokens_;
   Catalog catalog_;
+  PeerAddressFilter peer_address_filter_;
   RemoteAccessCatalog remote_access_;
   SessionReaper session_reaper_;
   ReservationTable reservations_;

@@ -137,7 +137,7 @@ Expected<Change> Catalog::delete_network(const QualifiedName& name) {
   const auto& tunnels = networks_.at(vni).tunnels_by_remote_prefix;
   if (!tunnels.empty()) {
     return make_error(ErrorCode::failed_precondition, "network '{}/{}' still has tunnel '{}'",
-                      name.tenant, name.name, tunnels.begin()->second);
+                      name.tenant, name.name, tunnels.begin()->second->name());
   }
   vnis_.erase(name);
   networks_.erase(vni);
@@ -217,7 +217,10 @@ Change Catalog::delete_tunnel(const QualifiedName& name) {
   return change;
 }
 
-Expected<void> Catalog::check_remote_prefix(const Network& network, const IpPrefix& prefix) {
+Expected<void> Catalog::check_remote_prefix(const Network& network,
+                                            const proto::TunnelRecord& tunnel,
+                                            const IpPrefix& prefix) {
+  constexpr std::size_t max_sharing_tunnel_count = 8;
   if (network.route_prefixes.contains(prefix)) {
     return make_field_error(ErrorCode::already_exists, "remote_prefixes",
                             "{} is also the prefix of a route of the network", prefix.to_string());
@@ -227,11 +230,19 @@ Expected<void> Catalog::check_remote_prefix(const Network& network, const IpPref
   const auto successor = tunnels.lower_bound(prefix);
   const auto predecessor = successor == tunnels.begin() ? tunnels.end() : std::prev(successor);
   for (const auto neighbor : {predecessor, successor}) {
-    if (neighbor != tunnels.end() && neighbor->first.overlaps(prefix)) {
+    if (neighbor == tunnels.end() || !neighbor->first.overlaps(prefix)) continue;
+    const auto& [other_prefix, other] = *neighbor;
+    if (other_prefix != prefix || tunnel.route_priority() == 0 || other->route_priority() == 0) {
       return make_field_error(ErrorCode::already_exists, "remote_prefixes",
-                              "{} overlaps {} of tunnel '{}' in the same network",
-                              prefix.to_string(), neighbor->first.to_string(), neighbor->second);
+                              "{} overlaps {} of tunnel '{}' in the same network; tunnels may "
+                              "share only equal prefixes, and each needs a route_priority",
+                              prefix.to_string(), other_prefix.to_string(), other->name());
     }
+  }
+  if (tunnels.count(prefix) >= max_sharing_tunnel_count) {
+    return make_field_error(ErrorCode::already_exists, "remote_prefixes",
+                            "{} has the maximum of {} tunnels", prefix.to_string(),
+                            max_sharing_tunnel_count);
   }
   return {};
 }
@@ -275,7 +286,7 @@ Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
 Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
   RETURN_IF_ERROR(check_peak_rate(tunnel));
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), to_ip_prefix(prefix)));
+    RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), tunnel, to_ip_prefix(prefix)));
   }
   const Tenant& tenant = tenants_.at(tunnel.tenant());
   QuotaUsage usage = tenant.usage;
@@ -284,21 +295,23 @@ Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
 }
 
 proto::TunnelRecord Catalog::extract_tunnel(const QualifiedName& name) {
-  proto::TunnelRecord tunnel = std::move(tunnels_.extract(name).mapped());
+  const proto::TunnelRecord& tunnel = tunnels_.at(name);
   tenants_.at(name.tenant).usage.remove_tunnel(tunnel);
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    networks_.at(tunnel.vni()).tunnels_by_remote_prefix.erase(to_ip_prefix(prefix));
+    auto& entries = networks_.at(tunnel.vni()).tunnels_by_remote_prefix;
+    entries.erase(std::find_if(entries.lower_bound(to_ip_prefix(prefix)), entries.end(),
+                               [&](const auto& entry) { return entry.second == &tunnel; }));
   }
-  return tunnel;
+  return std::move(tunnels_.extract(name).mapped());
 }
 
 void Catalog::insert_tunnel(const proto::TunnelRecord& record) {
   tenants_[record.tenant()].usage.add_tunnel(record);
-  tunnels_[{record.tenant(), record.name()}] = record;
+  const proto::TunnelRecord& tunnel = tunnels_[{record.tenant(), record.name()}] = record;
   // A scheduler that is deposed while it loads may not know the network.
   Network& network = networks_[record.vni()];
   for (const proto::IpPrefix& prefix : record.remote_prefixes()) {
-    network.tunnels_by_remote_prefix[to_ip_prefix(prefix)] = record.name();
+    network.tunnels_by_remote_prefix.emplace(to_ip_prefix(prefix), &tunnel);
   }
 }
 

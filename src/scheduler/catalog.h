@@ -65,10 +65,12 @@ class Catalog {
   struct Network {
     proto::NetworkRecord record;
     std::set<IpPrefix> route_prefixes;
-    std::map<IpPrefix, std::string> tunnels_by_remote_prefix;  // The prefixes are disjoint.
+    // Two prefixes are equal or disjoint. The values point into tunnels_.
+    std::multimap<IpPrefix, const proto::TunnelRecord*> tunnels_by_remote_prefix;
   };
 
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
+                                                          const proto::TunnelRecord& tunnel,
                                                           const IpPrefix& prefix);
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;

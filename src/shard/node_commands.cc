@@ -4,6 +4,7 @@
 
 #include "common/proto_conversion.h"
 #include "shard/session_record.h"
+#include "store/tunnel_liveness.h"
 
 namespace ipsecgw {
 namespace {
@@ -12,6 +13,7 @@ void fill_spec(const TunnelRecords& records, proto::TunnelSpec& spec) {
   spec.set_revision(records.get_spec_revision());
   *spec.mutable_network() = records.network.record;
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
+  spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
   spec.set_mtu(records.tunnel.record.mtu());
 }

@@ -4,6 +4,7 @@
 
 #include "common/proto_conversion.h"
 #include "packet_io/datagram.h"
+#include "shard/tunnel_policy.h"
 
 namespace ipsecgw {
 namespace {
@@ -47,17 +48,18 @@ const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
 
 // first_epoch comes from the stored set, never from memory: of several attempts to store one child
 // SA under different placements, only the store knows which was applied.
-proto::SaSet create_sa_set(const ike::Session& session, const proto::SaSet& stored_set,
-                           Epoch new_sa_epoch) {
+proto::SaSet create_sa_set(const TunnelRecords& records, const ike::Session& session,
+                           const proto::SaSet& stored_set) {
+  const ike::Policy policy = create_ike_policy(records);
   proto::SaSet sa_set;
   std::optional<ike::Path> path = session.get_path();
   if (path && !session.uses_encapsulation()) path->remote.port = raw_esp_port;
-  for (proto::ChildSaParameters& parameters : session.get_children()) {
+  for (proto::ChildSaParameters& parameters : session.get_children(&policy)) {
     proto::ChildSa& child = *sa_set.add_child_sas();
     if (const proto::ChildSa* stored_child = find_child_sa(stored_set, parameters.sa_id())) {
       child = *stored_child;
     } else {
-      child.set_first_epoch(new_sa_epoch);
+      child.set_first_epoch(records.get_new_sa_epoch());
     }
     *child.mutable_parameters() = std::move(parameters);
     if (path) *child.mutable_peer() = to_proto(path->remote);
@@ -87,6 +89,7 @@ void summarize_session(const TunnelContext& context, const ike::Session& session
                        proto::SessionRecord& record) {
   for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
   for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
+  record.set_is_liveness_unconfirmed(session.is_liveness_unconfirmed());
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
   const WallTime wall_time = context.services.read_lifetime_clock();
   record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);
@@ -133,13 +136,21 @@ Revision get_handshake_revision(const TunnelRecords& records) {
   return records.state.sessions.get_condition(records.index).mod_revision;
 }
 
+Revision get_policy_revision(const TunnelRecords& records) {
+  if (records.session.policy_revision() != 0) return records.session.policy_revision();
+  const auto* entry = records.state.sessions.find_entry(records.index);
+  return entry == nullptr ? 0 : entry->mod_revision;
+}
+
 Transaction create_session_write(const TunnelContext& context, const ike::Session& session,
-                                 std::uint64_t state_id, bool has_new_handshake) {
+                                 std::uint64_t state_id, bool has_new_handshake,
+                                 Revision policy_revision) {
   const proto::SaSet stored_set = decrypt_sa_set(context.services.controller.master_key, context);
-  const proto::SaSet sa_set = create_sa_set(session, stored_set, context.get_new_sa_epoch());
+  const proto::SaSet sa_set = create_sa_set(context, session, stored_set);
 
   proto::SessionRecord record;
   record.set_state_id(state_id);
+  record.set_policy_revision(policy_revision);
   if (!has_new_handshake) record.set_handshake_revision(get_handshake_revision(context));
   record.set_encrypted_state(encrypt_field(context, state_label, session.serialize_state()));
   record.set_encrypted_sa_set(encrypt_field(context, sa_set_label, serialize_sa_set(sa_set)));

@@ -23,9 +23,12 @@ namespace ipsecgw {
 // Returns a revision by which the stored session had its latest handshake, or zero without one.
 [[nodiscard]] Revision get_handshake_revision(const TunnelRecords& records);
 
+// Returns the latest spec revision that the stored session is known to reflect.
+[[nodiscard]] Revision get_policy_revision(const TunnelRecords& records);
+
 // Returns the transaction that replaces the stored session with session.
 [[nodiscard]] Transaction create_session_write(const TunnelContext& context,
                                                const ike::Session& session, std::uint64_t state_id,
-                                               bool has_new_handshake);
+                                               bool has_new_handshake, Revision policy_revision);
 
 }  // namespace ipsecgw

@@ -7,6 +7,7 @@ namespace {
 
 bool is_failure(ike::EventKind kind) {
   return kind == ike::EventKind::authentication_failed ||
+         kind == ike::EventKind::authentication_expired ||
          kind == ike::EventKind::negotiation_failed || kind == ike::EventKind::peer_unresponsive;
 }
 

@@ -11,6 +11,7 @@
 #include "shard/tunnel_records.h"
 #include "shard/work_queue.h"
 #include "store/controller_context.h"
+#include "store/peer_address_filter.h"
 
 namespace ipsecgw {
 
@@ -19,6 +20,7 @@ struct ShardServices {
   // Every exchange that the gateway starts begins in an IKE timeout. When all are due at once, as
   // after a loss of counters or a long outage, this interval leaves the store room for failovers.
   static constexpr Duration ike_timeout_interval = 500us;
+  static constexpr Duration liveness_check_interval = 2ms;
 
   ShardServices(ControllerContext& context, WorkQueue::Handler reconcile_tunnel)
       : controller(context),
@@ -38,6 +40,8 @@ struct ShardServices {
   WorkQueue work_queue;
   MoveLimiter move_limiter{work_queue};
   Pacer ike_timeout_pacer{ike_timeout_interval};
+  Pacer liveness_pacer{liveness_check_interval};
+  PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
   ShardTelemetry telemetry;
   GatewayCredentials gateway_credentials{controller};
 };

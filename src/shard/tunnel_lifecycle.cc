@@ -1,6 +1,27 @@
 #include "shard/tunnel_lifecycle.h"
 
+#include "store/tunnel_liveness.h"
+
 namespace ipsecgw {
+namespace {
+
+void report_route_change(const TunnelContext& context, std::optional<bool>& was_withdrawn) {
+  const bool is_withdrawn = are_routes_withdrawn(context.tunnel.record, &context.session);
+  if (std::exchange(was_withdrawn, is_withdrawn).value_or(is_withdrawn) == is_withdrawn) return;
+  TunnelEventLog& log = context.services.telemetry.get_event_log();
+  if (is_withdrawn) {
+    log.record_event(context.tunnel.record, "routes_withdrawn",
+                     context.session.child_sa_count() == 0
+                         ? "the tunnel has no child SA"
+                         : "the peer does not answer a liveness check",
+                     /*is_authenticated=*/true);
+  } else if (log.has_events(context.index)) {
+    log.record_event(context.tunnel.record, "routes_restored",
+                     "the tunnel's routes are in use again", /*is_authenticated=*/true);
+  }
+}
+
+}  // namespace
 
 TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   auto* service = std::get_if<InService>(&stage_);
@@ -9,6 +30,7 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
     service->session.send_delete_requests(context);
     return stage_.emplace<TunnelRemoval>().reconcile_records(context);
   }
+  report_route_change(context, service->are_routes_withdrawn);
   const TimePoint placement_deadline = service->placement.reconcile_records(context);
   const TimePoint session_deadline =
       service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));

@@ -25,6 +25,7 @@ class TunnelLifecycle {
   struct InService {
     TunnelPlacement placement;
     TunnelSession session;
+    std::optional<bool> are_routes_withdrawn;  // When the records were last reconciled.
   };
 
   std::variant<InService, TunnelRemoval> stage_;

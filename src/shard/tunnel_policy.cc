@@ -2,19 +2,42 @@
 
 #include "common/proto_conversion.h"
 #include "ike/algorithm_policy.h"
+#include "ike/network_selectors.h"
+#include "store/tunnel_liveness.h"
 #include "store/tunnel_secrets.h"
 
 namespace ipsecgw {
+namespace {
+
+void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
+  const proto::TunnelRecord& tunnel = records.tunnel.record;
+  policy.initiates_handshakes = !tunnel.peer_address().empty();
+  if (policy.initiates_handshakes) {
+    const proto::FrontendGroupRecord* group =
+        records.state.frontend_groups.find_record(records.network.record.frontend_group());
+    policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
+  }
+  policy.requests_missing_children =
+      !tunnel.has_remote_session();  // A laptop accepts only one child.
+  policy.confirms_liveness = tunnel.route_priority() != 0;
+  if (tunnel.dpd_timeout_seconds() != 0) {
+    policy.set_request_timeout(std::chrono::seconds(tunnel.dpd_timeout_seconds()));
+  }
+  if (tunnel.reauth_lifetime_seconds() != 0) {
+    policy.authentication_lifetime = std::chrono::seconds(tunnel.reauth_lifetime_seconds());
+  }
+}
+
+}  // namespace
 
 ike::Policy create_ike_policy(const TunnelRecords& records) {
   const proto::TunnelRecord& tunnel = records.tunnel.record;
   ike::Policy policy{.ike = ike::make_ike_policy(tunnel), .esp = ike::make_esp_policy(tunnel)};
-  for (const proto::VxlanRoute& route : records.network.record.routes()) {
-    policy.local_prefixes.push_back(to_ip_prefix(route.prefix()));
-  }
+  policy.local_prefixes = ike::list_selector_prefixes(records.network.record);
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     policy.remote_prefixes.push_back(to_ip_prefix(prefix));
   }
+  set_session_policy(records, policy);
   policy.inbound_spis = {make_inbound_spi(records.index, 0), spi_slot_count};
   if (tunnel.child_lifetime_seconds() != 0) {
     policy.child_lifetime = std::chrono::seconds(tunnel.child_lifetime_seconds());

@@ -6,6 +6,7 @@
 #include "shard/ike_datagrams.h"
 #include "shard/session_record.h"
 #include "shard/tunnel_policy.h"
+#include "store/tunnel_liveness.h"
 
 namespace ipsecgw {
 namespace {
@@ -37,6 +38,10 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   if (message.half_open_sa().empty()) {
     ASSIGN_OR_RETURN(const ike::Header header, ike::parse_header(datagram.payload));
     step.may_need_key_exchange = header.may_need_key_exchange();
+    if (header.is_response && header.exchange_type <= ike::ExchangeType::ike_auth) {
+      ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+      step.may_need_key_exchange = true;  // A signature costs as much.
+    }
     step.is_fragment = ike::find_fragment_position(datagram.payload).has_value();
     step.function = [datagram = std::move(datagram)](auto& session, const auto& step_context) {
       return session.handle_datagram(step_context, datagram);
@@ -67,7 +72,10 @@ void TunnelSession::handle_status(const TunnelContext& context, const proto::Tun
                  return session.set_peer_endpoint(step_context, peer);
                }});
   }
-  if (status.is_peer_silent()) queue_step(context, {&ike::Session::check_liveness});
+  if (status.is_peer_silent()) {
+    liveness_.record_silence(context.current_time,
+                             get_dpd_delay_seconds(context.tunnel.record) * 1s);
+  }
 }
 
 TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is_sa_set_installed) {
@@ -77,6 +85,10 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   }
   queue_lost_child_removal(context);
   queue_distrusted_sa_removal(context);
+  queue_policy_change(context);
+  if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
+    queue_step(context, {&ike::Session::check_liveness});
+  }
   queue_timeout_if_due(context);
 
   while (true) {
@@ -93,11 +105,12 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   }
 
   if (unstored_state_id_ && !writer_.is_busy()) {
-    writer_.commit_transaction(
-        context,
-        create_session_write(context, *session_, *unstored_state_id_, has_unstored_handshake_));
+    writer_.commit_transaction(context,
+                               create_session_write(context, *session_, *unstored_state_id_,
+                                                    has_unstored_handshake_, policy_revision_));
   }
-  return get_timeout_deadline(context);
+  schedule_handshake(context);
+  return std::min(get_timeout_deadline(context), liveness_.get_deadline());
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
@@ -138,6 +151,39 @@ void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
       {.function = &ike::Session::delete_distrusted_sas, .policy = std::move(policy)});
 }
 
+// The step precedes every other one, and so every write with the new policy_revision_.
+void TunnelSession::queue_policy_change(const TunnelContext& context) {
+  if (policy_revision_ == 0) policy_revision_ = get_policy_revision(context);
+  if (policy_revision_ >= context.get_spec_revision() || is_step_running_) return;
+  policy_revision_ = context.get_spec_revision();
+  initiation_.reset_backoff();
+  if (!session_ && context.session.local_ike_spis().empty()) return;
+  queued_steps_.push_front({&ike::Session::apply_policy});
+}
+
+void TunnelSession::schedule_handshake(const TunnelContext& context) {
+  if (context.tunnel.record.peer_address().empty()) return initiation_.cancel_attempt();
+  if (!session_) restore_session(context);
+  if (!session_->needs_handshake()) return initiation_.cancel_attempt();
+  initiation_.schedule_attempt(context.current_time, context.services.controller.random);
+}
+
+void TunnelSession::queue_handshake(const TunnelContext& context) {
+  initiation_.start_attempt(context.current_time);
+  if (context.tunnel.record.peer_address().empty()) return;
+  const Expected<InitiationPaths> paths = get_initiation_paths(context);
+  if (!paths) {
+    return context.services.telemetry.get_event_log().record_event(
+        context.tunnel.record, "unusable_peer_address", paths.error().message,
+        /*is_authenticated=*/true);
+  }
+  const auto start_handshake = [paths = *paths](auto& session, const auto& step_context) {
+    return session.needs_handshake() ? session.start_handshake(step_context, paths.ike, paths.nat_t)
+                                     : ike::Effects{};
+  };
+  queued_steps_.push_back({.function = start_handshake, .may_need_key_exchange = true});
+}
+
 void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
   if (get_timeout_deadline(context) > context.current_time) return;
   if (!paced_timeout_time_) {
@@ -146,6 +192,7 @@ void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
     if (*paced_timeout_time_ > context.current_time) return;
   }
   paced_timeout_time_.reset();
+  if (initiation_.get_start_time() <= context.current_time) return queue_handshake(context);
   queued_steps_.push_back(
       {.function = &ike::Session::handle_timeout, .may_need_key_exchange = true});
 }
@@ -156,7 +203,9 @@ TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) cons
   if (paced_timeout_time_) return *paced_timeout_time_;
   if (!session_) return get_stored_deadline(context);
   const WallTime wall_time = context.services.read_lifetime_clock();
-  return session_->get_next_deadline(context.current_time, wall_time).value_or(no_deadline);
+  return std::min(
+      initiation_.get_start_time(),
+      session_->get_next_deadline(context.current_time, wall_time).value_or(no_deadline));
 }
 
 void TunnelSession::restore_session(const TunnelContext& context) {
@@ -205,8 +254,12 @@ void TunnelSession::run_step(const TunnelContext& context, Step step) {
 void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects effects) {
   for (const ike::Event& event : effects.events) {
     context.services.telemetry.report_ike_event(context.tunnel.record, event);
-    has_unstored_handshake_ |= event.kind == ike::EventKind::ike_sa_established;
+    if (event.kind == ike::EventKind::ike_sa_established) {
+      has_unstored_handshake_ = true;
+      initiation_.reset_backoff();
+    }
   }
+  if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
   if (effects.must_store) {
     unstored_state_id_ = context.services.controller.random.generate_integer<std::uint64_t>();
   }

@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "ike/session.h"
+#include "shard/liveness_schedule.h"
 #include "shard/record_writer.h"
 #include "shard/tunnel_context.h"
+#include "shard/tunnel_initiation.h"
 
 namespace ipsecgw {
 
@@ -54,6 +56,9 @@ class TunnelSession {
   void queue_step(const TunnelContext& context, Step step);
   void queue_lost_child_removal(const TunnelContext& context);
   void queue_distrusted_sa_removal(const TunnelContext& context);
+  void queue_policy_change(const TunnelContext& context);
+  void queue_handshake(const TunnelContext& context);
+  void schedule_handshake(const TunnelContext& context);
   void queue_timeout_if_due(const TunnelContext& context);
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
@@ -75,6 +80,10 @@ class TunnelSession {
   bool has_unstored_handshake_ = false;
   std::vector<HeldDatagram> held_datagrams_;
   RecordWriter writer_;
+
+  Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
+  InitiationSchedule initiation_;
+  LivenessSchedule liveness_;
 
   IncarnationId last_ingress_frontend_;
   std::optional<TimePoint> paced_timeout_time_;

@@ -1,15 +1,11 @@
 #include "steering/tenant_network.h"
 
+#include "common/prefix_list.h"
 #include "common/proto_conversion.h"
 #include "packet_io/rendezvous_hash.h"
 
 namespace ipsecgw {
 namespace {
-
-bool has_host(std::span<const IpPrefix> prefixes, const IpAddress& address) {
-  return std::ranges::any_of(prefixes,
-                             [&](const IpPrefix& prefix) { return prefix.contains(address); });
-}
 
 bool has_first_host(std::span<const IpPrefix> prefixes, const IpAddress& address) {
   const IpAddress even_address = address.fill_host_bits(address.get_bit_count() - 1, false);
@@ -98,8 +94,9 @@ bool TenantNetwork::is_next_hop(const MacAddress& requester, const IpAddress& ta
                                                  IpPrefix::parse("fe80::/64").value()};
   return std::ranges::find(router_macs_, requester) != router_macs_.end() &&
          (has_first_host(local_prefixes_, target) || has_first_host(link_local_prefixes, target) ||
-          (routes_.find_longest_match(target) != nullptr && !has_host(local_prefixes_, target) &&
-           !has_host(link_local_prefixes, target)));
+          (routes_.find_longest_match(target) != nullptr &&
+           !contains_address(local_prefixes_, target) &&
+           !contains_address(link_local_prefixes, target)));
 }
 
 }  // namespace ipsecgw

@@ -56,6 +56,11 @@ class Cluster:
         assert result.returncode in (1, 2) and not result.stdout, f"unexpected {result}"
         return result.stderr
 
+    def try_command(self, command: str, **options: object) -> bool:
+        """Return whether the command succeeds."""
+        arguments = self._executable + command.split() + format_options(options)
+        return run_command(arguments, check=False).returncode == 0
+
     def read_role_config(self, role: str) -> Resource:
         """Return the generated configuration file of the first process of role."""
         path = self.state_directory / "config" / f"{role}-1.yaml"

@@ -271,6 +271,37 @@ TEST_P(FieldCases, FieldCase06DelayedKeyInstallationLosesNothingAtTheCommittedRa
   EXPECT_EQ(device_.count_events(EventKind::child_rekeyed), 1U);
 }
 
+TEST_P(FieldCases, FieldCase07SimultaneousInitiationInEveryOrder) {
+  update_tunnel("peer_address",
+                [&](auto& tunnel) { tunnel.set_peer_address(to_proto(device_.address)); });
+  // Each bit delays one of the four IKE_AUTH messages. Both requests have INITIAL_CONTACT.
+  for (unsigned order = 0; order < 16; ++order) {
+    bool has_started = false;
+    site_.ike_rule = [&](const ike::Header& header, bool is_from_gateway) {
+      if (header.is_sa_init_request() && !std::exchange(has_started, true)) site_.start_handshake();
+      const unsigned bit = 1U << ((is_from_gateway ? 2U : 0U) + (header.is_response ? 1U : 0U));
+      return header.exchange_type == ExchangeType::ike_auth && (order & bit) != 0 ? 200ms : 20ms;
+    };
+    for (int count = 0; count < 1000 && !has_started; ++count) run_for(10ms);
+    run_for(60ms);
+    disturb_tunnel();
+    run_for(3s);
+    start_traffic();
+    run_for(3s);
+    EXPECT_LE(device_.session.get_children().size(), 2U) << "order=" << order;
+    EXPECT_LE(get_session().child_sas_size(), 2) << "order=" << order;
+
+    site_.stop_traffic();
+    site_.ike_rule = {};
+    run_for(100ms);
+    site_.run_step(&ike::Session::delete_all_sas);
+    simulation_.wait_until([&]() -> Expected<void> {
+      if (!get_session().has_peer()) return {};
+      return make_error(ErrorCode::unavailable, "the gateway still has an IKE SA");
+    });
+  }
+}
+
 TEST_P(FieldCases, FieldCase10FollowsANatsPortAndAddressButNotAReplay) {
   set_office_prefix_count(2);
   connect_device();
