@@ -2,15 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "common/field_reader.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "local_cluster/core_partition.h"
 #include "local_cluster/credentials.h"
 #include "local_cluster/process_launcher.h"
 #include "local_cluster/readiness.h"
@@ -22,7 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration termination_timeout = 2s;
 constexpr Duration kill_timeout = 30s;
-constexpr std::uint32_t min_niced_node_count = 100;
 constexpr Duration lock_poll_interval = 10ms;
 
 // Defers the signals by which a terminal or a supervisor ends the calling thread's process.
@@ -137,18 +135,10 @@ Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOpt
   return manifest;
 }
 
-// The kernel shares the cores equally between sessions, so hundreds of nodes would starve the few
-// processes on which all of them depend, and which in a deployment have machines of their own.
 Expected<void> launch_member(const fs::path& directory, const Manifest& manifest,
                              ProcessRecord& process) {
-  constexpr int node_niceness = 15;
-  RETURN_IF_ERROR(launch_process(directory, manifest, process));
-  if (process.role == ProcessRole::node && manifest.options.node_count >= min_niced_node_count) {
-    // Which of the two has an effect depends on the cgroup. The cluster works without either.
-    setpriority(PRIO_PGRP, process.identity.pid, node_niceness);
-    std::ofstream(fmt::format("/proc/{}/autogroup", process.identity.pid)) << node_niceness;
-  }
-  return {};
+  const ScopedCoreAffinity affinity(partition_cores(manifest.options).get_role_cores(process.role));
+  return launch_process(directory, manifest, process);
 }
 
 // Appends each process that it starts to started_processes, also if it then fails.

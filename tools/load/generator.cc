@@ -20,7 +20,8 @@ double estimate_utilization(const scenario::PlannedTunnel& tunnel) {
   return (tunnel.get_packet_rate() + background_packets_per_second) * to_seconds(packet_cost);
 }
 
-std::size_t choose_thread_count(const scenario::Scenario& scenario, const scenario::Plan& plan) {
+std::size_t choose_thread_count(const scenario::Scenario& scenario, const scenario::Plan& plan,
+                                const CoreIndexes& cores) {
   if (scenario.generator_thread_count) return *scenario.generator_thread_count;
   double max_load_factor = 1;
   for (const scenario::Event& event : scenario.events) {
@@ -32,20 +33,22 @@ std::size_t choose_thread_count(const scenario::Scenario& scenario, const scenar
   for (const auto& tunnel : plan.tunnels) utilization += estimate_utilization(tunnel);
   const double required_count =
       std::ceil(max_load_factor * utilization / target_thread_utilization);
-  return std::min<std::size_t>(std::lround(required_count), (count_available_cores() + 1) / 2);
+  return std::min<std::size_t>(std::lround(required_count),
+                               cores.empty() ? (count_available_cores() + 1) / 2 : cores.size());
 }
 
 }  // namespace
 
 Expected<std::unique_ptr<Generator>> Generator::start(
     const scenario::Scenario& scenario, const scenario::Plan& plan,
-    const peer::GatewayEndpoints& gateway, std::uint64_t seed,
+    const peer::GatewayEndpoints& gateway, std::uint64_t seed, const CoreIndexes& cores,
     const HostTransportFactory& create_transport) {
   std::unique_ptr<Generator> generator(new Generator(plan));
   peer::RandomEngine engine(seed);
   const std::uint64_t salt = engine();
-  const std::size_t thread_count = choose_thread_count(scenario, plan);
+  const std::size_t thread_count = choose_thread_count(scenario, plan, cores);
   for (std::size_t index = 0; index < thread_count; ++index) {
+    const ScopedCoreAffinity affinity(cores);
     ASSIGN_OR_RETURN(std::unique_ptr<HostTransport> transport, create_transport());
     generator->threads_.push_back(
         std::make_unique<GeneratorThread>(std::move(transport), gateway, salt, engine()));

@@ -2,6 +2,7 @@
 
 #include "load/generator_thread.h"
 #include "load/stall_monitor.h"
+#include "local_cluster/core_partition.h"
 #include "scenario/plan.h"
 
 namespace ipsecgw::load {
@@ -13,10 +14,10 @@ using TunnelIds = std::vector<TunnelId>;
 // returns when the threads have done its work, and its callback runs on several of them at once.
 class Generator {
  public:
-  // plan outlives the result.
+  // plan outlives the result. The threads run on cores, or anywhere if that is empty.
   [[nodiscard]] static Expected<std::unique_ptr<Generator>> start(
       const scenario::Scenario& scenario, const scenario::Plan& plan,
-      const peer::GatewayEndpoints& gateway, std::uint64_t seed,
+      const peer::GatewayEndpoints& gateway, std::uint64_t seed, const CoreIndexes& cores,
       const HostTransportFactory& create_transport = create_socket_transport);
 
   [[nodiscard]] std::size_t get_thread_index(std::size_t network_index) const {

@@ -186,7 +186,10 @@ Expected<void> run_on_cluster(const LocalCluster& cluster, const scenario::Scena
 
   ASSIGN_OR_RETURN(const peer::GatewayEndpoints gateway, api.get_gateway_endpoints());
   RETURN_IF_ERROR(require_loopback(gateway));
-  ASSIGN_OR_RETURN(const auto generator, Generator::start(scenario, plan, gateway, options.seed));
+  ASSIGN_OR_RETURN(const LocalClusterOptions cluster_options, cluster.get_options());
+  ASSIGN_OR_RETURN(const auto generator,
+                   Generator::start(scenario, plan, gateway, options.seed,
+                                    partition_cores(cluster_options).clients));
 
   const RunContext context{scenario, plan,       all_ids,       TestedCluster(cluster),
                            api,      *generator, shared_record, stop_token};
@@ -236,8 +239,8 @@ Expected<void> run_on_deployment(const DeploymentOptions& deployment,
   const auto create_transport = [&] {
     return create_router_transport(deployment.local_address, gateway, next_hops);
   };
-  ASSIGN_OR_RETURN(const auto generator,
-                   Generator::start(scenario, plan, gateway, part_seed, create_transport));
+  ASSIGN_OR_RETURN(const auto generator, Generator::start(scenario, plan, gateway, part_seed,
+                                                          /*cores=*/{}, create_transport));
 
   ASSIGN_OR_RETURN(const std::vector<LocalProcess> members, api.list_active_nodes());
   const RunContext context{scenario, plan,       all_ids,       TestedCluster(members),

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "common/error.h"
+#include "local_cluster/core_partition.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -42,11 +43,7 @@ void watch_cpu(const std::stop_token& stop_token, int cpu_index,
 }  // namespace
 
 StallMonitor::StallMonitor(const std::shared_ptr<checker::StallLog>& log) {
-  cpu_set_t cpus{};
-  IPSECGW_CHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0, "cannot list the usable CPUs");
-  for (int index = 0; index < CPU_SETSIZE; ++index) {
-    if (CPU_ISSET(index, &cpus)) threads_.emplace_back(watch_cpu, index, log);
-  }
+  for (const int index : list_available_cores()) threads_.emplace_back(watch_cpu, index, log);
 }
 
 }  // namespace ipsecgw::load

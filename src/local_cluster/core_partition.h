@@ -1,0 +1,44 @@
+// The division of a machine's cores among the roles of a large local cluster.
+//
+// In a deployment each role has machines of its own. On one busy machine, the kernel stops looking
+// for an idle core at a wake-up, so the few threads that every packet needs queue behind each other
+// and behind hundreds of nodes. See journal/full-scale.md.
+#pragma once
+
+#include "local_cluster/local_cluster.h"
+
+namespace ipsecgw {
+
+using CoreIndexes = std::vector<int>;
+
+struct CorePartition {
+  CoreIndexes frontends;
+  CoreIndexes clients;        // No member runs on them, so they are free for a load generator.
+  CoreIndexes control_plane;  // Controllers and store members.
+  CoreIndexes nodes;
+
+  [[nodiscard]] const CoreIndexes& get_role_cores(ProcessRole role) const;
+};
+
+// Returns the cores in the calling thread's affinity mask.
+[[nodiscard]] CoreIndexes list_available_cores();
+
+// Returns empty sets, which restrict nothing, unless options describes a fixed pool of at least 100
+// nodes and cores has at least 16 elements.
+[[nodiscard]] CorePartition partition_cores(const LocalClusterOptions& options,
+                                            const CoreIndexes& cores = list_available_cores());
+
+// Restricts the calling thread to cores, unless that is empty, until it is destroyed. Threads and
+// processes that start meanwhile keep the restriction.
+class ScopedCoreAffinity {
+ public:
+  explicit ScopedCoreAffinity(const CoreIndexes& cores);
+  ScopedCoreAffinity(const ScopedCoreAffinity&) = delete;
+  ScopedCoreAffinity& operator=(const ScopedCoreAffinity&) = delete;
+  ~ScopedCoreAffinity();
+
+ private:
+  CoreIndexes previous_cores_ = list_available_cores();
+};
+
+}  // namespace ipsecgw
