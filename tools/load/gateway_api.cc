@@ -1,5 +1,7 @@
 #include "load/gateway_api.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/field_reader.h"
@@ -214,8 +216,15 @@ Expected<void> GatewayApi::delete_tunnel(peer::TunnelId id) {
   return delete_resource(get_tunnel_path(id));
 }
 
-Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes() {
-  ASSIGN_OR_RETURN(const Json tunnels, list_resources("/v1/tunnels"));
+Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes(
+    const std::vector<std::string>& node_names) {
+  const std::string query =
+      node_names.empty() ? "" : fmt::format("?node={}", fmt::join(node_names, ","));
+  Expected<Json> result = list_resources("/v1/tunnels" + query);
+  // The filter takes a limited number of names, and earlier releases lack it.
+  if (!result && result.error().code == ErrorCode::invalid_argument)
+    result = list_resources("/v1/tunnels");
+  ASSIGN_OR_RETURN(const Json tunnels, std::move(result));
   std::vector<std::string> nodes(plan_.tunnels.size());
   for (const Json& tunnel : tunnels) {
     if (!get_field(tunnel, "tenant").starts_with(tenant_prefix_)) continue;

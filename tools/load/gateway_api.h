@@ -52,8 +52,10 @@ class GatewayApi {
   [[nodiscard]] Expected<void> delete_network(std::size_t network_index);
   [[nodiscard]] Expected<void> delete_tunnel(peer::TunnelId id);
 
-  // Returns node names by TunnelId. A name is empty if the tunnel is on no node.
-  [[nodiscard]] Expected<std::vector<std::string>> list_tunnel_nodes();
+  // Returns node names by TunnelId. A name is empty if the tunnel is on no node. Unless node_names
+  // is empty, it may also be empty for a tunnel on none of those nodes.
+  [[nodiscard]] Expected<std::vector<std::string>> list_tunnel_nodes(
+      const std::vector<std::string>& node_names = {});
   [[nodiscard]] Expected<std::string> get_tunnel_node(peer::TunnelId id);
   // Returns the tunnel's node when the move is complete.
   [[nodiscard]] Expected<std::string> move_tunnel(peer::TunnelId id,

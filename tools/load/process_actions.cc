@@ -8,6 +8,8 @@ namespace ipsecgw::load {
 namespace {
 
 constexpr Duration node_state_timeout = 60s;
+// Listing a large pool without a pause would take much of a controller's event loop.
+constexpr Duration poll_delay_per_node = 400us;
 constexpr Duration election_timeout = 10s;
 constexpr int max_election_count = 30;
 
@@ -180,7 +182,10 @@ Expected<void> ActionExecutor::wait_for_nodes(const Targets& targets, bool NodeS
     for (const NodeStatus& node : nodes) {
       if (node.*condition) std::erase(remaining_names, node.name);
     }
-    return remaining_names.empty();
+    if (remaining_names.empty()) return true;
+    RETURN_IF_ERROR(
+        sleep_until(context_.stop_token, Clock::now() + std::ssize(nodes) * poll_delay_per_node));
+    return false;
   };
   ASSIGN_OR_RETURN(const bool is_done,
                    wait_until(context_.stop_token, Clock::now() + node_state_timeout, poll_nodes));

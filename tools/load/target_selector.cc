@@ -56,21 +56,30 @@ Expected<TunnelIds> TargetSelector::select_tunnels(const scenario::TunnelSelecto
 
 Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelector& selector,
                                                    const ProcessFilter& is_eligible) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> tunnel_nodes, context_.api.list_tunnel_nodes());
   TunnelIds ids = context_.generator.filter_tunnels(context_.all_tunnel_ids,
                                                     &peer::SimulatedTunnel::is_acknowledged);
+  sort_by_packet_rate(ids);
+  // A list of every tunnel would delay the action by seconds in a large run.
+  std::vector<std::string> tunnel_nodes(context_.plan.tunnels.size());
   std::map<std::string, double> packet_rates;
-  for (const TunnelId id : ids) {
-    packet_rates[tunnel_nodes[id]] += context_.plan.tunnels[id].get_packet_rate();
+  if (selector.selection == Selection::busiest) {
+    ASSIGN_OR_RETURN(tunnel_nodes, context_.api.list_tunnel_nodes());
+    for (const TunnelId id : ids) {
+      packet_rates[tunnel_nodes[id]] += context_.plan.tunnels[id].get_packet_rate();
+    }
   }
   Targets targets;
   ASSIGN_OR_RETURN(targets.processes, choose_processes(selector, is_eligible, packet_rates));
-  sort_by_packet_rate(ids);
-  std::ranges::copy_if(ids, std::back_inserter(targets.hosted_tunnel_ids),
-                       [&](TunnelId id) { return targets.has_process(tunnel_nodes[id]); });
   const auto is_node = [](const LocalProcess& process) {
     return process.role == ProcessRole::node;
   };
+  if (selector.selection != Selection::busiest && std::ranges::any_of(targets.processes, is_node)) {
+    Targets nodes = targets;
+    std::erase_if(nodes.processes, std::not_fn(is_node));
+    ASSIGN_OR_RETURN(tunnel_nodes, context_.api.list_tunnel_nodes(nodes.get_process_names()));
+  }
+  std::ranges::copy_if(ids, std::back_inserter(targets.hosted_tunnel_ids),
+                       [&](TunnelId id) { return targets.has_process(tunnel_nodes[id]); });
   targets.tunnel_ids =
       std::ranges::all_of(targets.processes, is_node) ? targets.hosted_tunnel_ids : ids;
   return targets;
