@@ -10,6 +10,10 @@ namespace {
 
 // See journal/placement-policy.md.
 constexpr std::size_t sampled_node_count = 16;
+// A node's tunnels fail over to this many nodes, so that their commands, statuses and ledger rounds
+// are batched. Further nodes are used before one reserves more than the given share of itself.
+constexpr std::size_t fallback_node_count = 8;
+constexpr double max_preferred_standby_utilization = 1.0 / 16;
 
 // Lower wins, and an earlier field outweighs every later one.
 struct NodeCost {
@@ -25,6 +29,8 @@ struct NodeCost {
 struct Search {
   std::string_view subject;  // Names the capacity in an error.
   Rate rate;
+  std::uint32_t start_index = 0;  // Of the sample.
+  std::size_t sample_size = 0;
   PlacementPolicy::NodeFilter is_candidate;
   absl::FunctionRef<NodeCost(const PoolNode&)> get_cost;
   absl::FunctionRef<double(const WorkerReservation&)> get_utilization;
@@ -63,18 +69,17 @@ tl::unexpected<Error> explain_refusal(const std::vector<PoolNode>& nodes, const 
   });
 }
 
-// Random start indexes choose the sample and break ties. Full and foreign nodes do not count toward
+// The start indexes choose the sample and break ties. Full and foreign nodes do not count toward
 // its size, so they are chosen only if no other node has room.
 Expected<WorkerId> run_search(const std::vector<PoolNode>& nodes, std::mt19937_64& engine,
                               const Search& search) {
-  const auto start_index = static_cast<std::uint32_t>(engine());
   std::optional<WorkerId> best_worker;
   NodeCost best_cost;
   std::size_t sample_size = 0;
   for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
-    const PoolNode& node = nodes[(start_index + offset) % nodes.size()];
+    const PoolNode& node = nodes[(search.start_index + offset) % nodes.size()];
     if (!search.is_candidate(node)) continue;
-    if (best_worker && (best_cost == NodeCost{} || sample_size >= sampled_node_count)) break;
+    if (best_worker && (best_cost == NodeCost{} || sample_size >= search.sample_size)) break;
     const NodeCost cost = search.get_cost(node);
     if (!cost.is_full && !cost.is_foreign) ++sample_size;
     if (best_worker && cost >= best_cost) continue;
@@ -132,7 +137,8 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
   };
   return run_search(pool_.get_nodes(), engine_,
                     {"the capacity that any one worker has free beside its failure reserve",
-                     tunnel.rate, is_candidate, get_cost, get_utilization, has_room});
+                     tunnel.rate, static_cast<std::uint32_t>(engine_()), sampled_node_count,
+                     is_candidate, get_cost, get_utilization, has_room});
 }
 
 Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tunnel,
@@ -144,8 +150,10 @@ Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tun
     return worker.get_standby(tunnel.domain).get_utilization(worker.get_capacity());
   };
   const auto get_cost = [&](const PoolNode& node) {
-    return NodeCost{.utilization =
-                        get_utilization(node.total) / static_cast<double>(node.workers.size())};
+    const double utilization =
+        get_utilization(node.total) / static_cast<double>(node.workers.size());
+    return NodeCost{.is_full = utilization > max_preferred_standby_utilization,
+                    .utilization = utilization};
   };
   const auto has_room = [&](const WorkerReservation& worker, const Rate& rate) {
     return check == CapacityCheck::skip || worker.has_standby_room(tunnel.domain, rate);
@@ -153,7 +161,8 @@ Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tun
   return run_search(
       pool_.get_nodes(), engine_,
       {"the capacity that any one worker in another failure domain has for a fallback", tunnel.rate,
-       is_candidate, get_cost, get_utilization, has_room});
+       static_cast<std::uint32_t>(tunnel.worker.owner.low), fallback_node_count, is_candidate,
+       get_cost, get_utilization, has_room});
 }
 
 }  // namespace ipsecgw

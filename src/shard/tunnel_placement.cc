@@ -156,6 +156,12 @@ void TunnelPlacement::commit_activation(const TunnelContext& context) {
   activation.set_is_active(true);
   activation.clear_predecessors();
   Transaction transaction = context.create_transaction();
+  const auto has_failed = [&](const proto::Predecessor& predecessor) {
+    return get_owner_state(context.state, predecessor.worker()) != proto::OWNER_STATE_ACTIVE;
+  };
+  if (absl::c_any_of(context.placement->predecessors(), has_failed)) {
+    transaction.priority = CommitPriority::failover;
+  }
   context.state.placements.add_put(transaction, context.index, activation);
   writer_.commit_transaction(context, std::move(transaction));
 }
