@@ -29,6 +29,10 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
   apply_update(*header, worker_ledger);
   clock_.advance_time(current_time);
   worker_ledger.last_heard_time = clock_.get_observed_time();
+  // A detection that is due soon runs now, which saves it a wake-up of its own.
+  if (detection_time_ - current_time < get_ledger_heartbeat_interval(failure_timeout_) * 3 / 4) {
+    detection_time_ = current_time;
+  }
   queue_acknowledgement(
       message.sender,
       {.worker = header->worker, .revision = ledger.revision, .received = worker_ledger.received});

@@ -9,7 +9,7 @@ namespace ipsecgw {
 std::shared_ptr<grpc::Channel> create_tls_channel(const Endpoint& endpoint,
                                                   const TlsCredentials& tls,
                                                   const std::string& server_name,
-                                                  int keepalive_interval_ms) {
+                                                  int keepalive_interval_ms, int max_backoff_ms) {
   // This reference to the library is never released, because its shutdown delays exit by a second.
   grpc_init();
   grpc::ChannelArguments arguments;
@@ -17,8 +17,8 @@ std::shared_ptr<grpc::Channel> create_tls_channel(const Endpoint& endpoint,
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, max_backoff_ms * 2 / 5);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, max_backoff_ms);
   // Despite its name, this argument is the timeout of one connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, keepalive_timeout_ms);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);

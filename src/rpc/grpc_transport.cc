@@ -18,6 +18,8 @@ namespace {
 
 constexpr std::uint32_t protocol_version = 1;
 constexpr int keepalive_interval_ms = 2000;
+// Nodes are many, and each attempt to connect costs about a millisecond of CPU time.
+constexpr int max_node_backoff_ms = 750;
 constexpr Duration reconnect_delay = 100ms;
 constexpr Duration connect_warning_interval = 10s;
 
@@ -54,8 +56,9 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
       queue_.emplace(loop_, std::make_unique<grpc::CompletionQueue>());
     }
     for (const Endpoint& endpoint : options.member.controllers) {
-      channels_[endpoint] =
-          create_tls_channel(endpoint, options.member.tls, "controller", keepalive_interval_ms);
+      channels_[endpoint] = create_tls_channel(
+          endpoint, options.member.tls, "controller", keepalive_interval_ms,
+          options.role == Role::node ? max_node_backoff_ms : default_max_backoff_ms);
       connect_stream(endpoint);
     }
     warning_timer_.start_periodic(connect_warning_interval, [this] { log_missing_connections(); });
