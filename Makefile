@@ -2,6 +2,7 @@
 PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
+GUEST_IMAGE := build/guest/initramfs.cpio
 NO_TESTS_STATUS := 5
 PREFIX := /usr/local
 PREVIOUS_RELEASE := ad12805aa7307176f326ceccefec95f02a1a3e1e
@@ -86,10 +87,18 @@ end-to-end-test: package earlier-releases bench-build interop-build
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m exclusive
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive" --numprocesses $$(($$(nproc) / 6))
 
-interop-build: test-packages build
+interop-build: test-packages build $(GUEST_IMAGE)
+	scripts/install-packages.sh interop
 
-# A subset of end-to-end-test.
+$(GUEST_IMAGE): scripts/build-guest-image.sh scripts/guest-init.sh
+	scripts/install-packages.sh test interop
+	$(AS_ROOT) apt-get update
+	scripts/build-guest-image.sh $(@D)
+
+# A subset of unit-test and end-to-end-test.
 interop: interop-build
+	cmake --build --preset release --target simulator_test
+	build/release/bin/simulator_test --gtest_filter='*FieldCase*'
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and exclusive" || [ $$? = $(NO_TESTS_STATUS) ]
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive" --numprocesses $$(($$(nproc) / 6))
 

@@ -70,8 +70,9 @@ class RoutedSite:
     def open_peer(self, tunnel: Resource, address: str, uses_raw_esp: bool) -> ScapyPeer:
         office_prefix = tunnel["remote_prefixes"][0]
         cloud_prefix = CLOUD_IPV6_PREFIX if ":" in office_prefix else CLOUD_PREFIX
-        config = InitiatorConfig(tunnel["peer_id"], tunnel["gateway_id"], self._psk_path.read_text(),
-                                 office_prefix, cloud_prefix, has_nat_traversal=not uses_raw_esp)
+        psk = self._psk_path.read_text()
+        config = InitiatorConfig(tunnel["peer_id"], tunnel["gateway_id"], psk, office_prefix,
+                                 cloud_prefix, has_nat_traversal=not uses_raw_esp)
         raw_socket = None
         if uses_raw_esp:
             raw_socket = self.open_socket(address, 0, socket.IPPROTO_ESP)
