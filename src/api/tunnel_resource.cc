@@ -162,15 +162,15 @@ Expected<void> get_device_config(ApiCall& call) {
                       network.frontend_group());
   }
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
+  const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
   if (device == OfficeDevice::libreswan) {
     ASSIGN_OR_RETURN(const std::string content,
-                     render_libreswan_config(*tunnel, network, *group, psk));
+                     render_libreswan_config(tenant, *tunnel, network, *group, psk));
     return call.send_json(
         {{"device", "libreswan"},
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
          {"content", content}});
   }
-  const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
   return call.send_json(
       {{"device", "strongswan"},
        {"file_name", "swanctl.conf"},
