@@ -12,7 +12,7 @@ from harness.certificate_office import GATEWAY_NAME, SUBJECT, CertificateOffice,
 from harness.cluster import PEER_ID, make_network_options, make_tunnel_options
 from harness.fragment_relay import run_fragment_relay
 from harness.namespace_site import DEVICE_ADDRESS
-from harness.office import OfficeSite
+from harness.office import RESPONDER_ONLY, OfficeSite
 from harness.pki import create_authority, issue_credential
 from harness.store import wait_for_new_generation
 from harness.traffic_history import Exchange
@@ -41,16 +41,10 @@ METHODS = {
 }
 
 
-@pytest.fixture(scope="module")
-def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[OfficeSite]:
-    with contextlib.ExitStack() as resources:
-        yield OfficeSite(tmp_path_factory.mktemp("certificates"), resources)
-
-
 @pytest.fixture
-def office(site: OfficeSite) -> Iterator[CertificateOffice]:
+def office(office_site: OfficeSite) -> Iterator[CertificateOffice]:
     with contextlib.ExitStack() as resources:
-        yield CertificateOffice(site, resources)
+        yield CertificateOffice(office_site, resources)
 
 
 def count_handshakes(site: OfficeSite) -> int:
@@ -76,6 +70,23 @@ def test_method_lasts_through_rekeys_a_move_and_a_node_kill(office: CertificateO
     for _ in office.iterate_placements():
         office.wait_for_paths()
     assert count_handshakes(office.site) == expected_handshake_count
+
+
+@pytest.mark.parametrize("peer_id", [PEER_ID, SUBJECT])
+def test_gateway_initiates_and_requests_the_certificate(office: CertificateOffice,
+                                                        peer_id: str) -> None:
+    office.update_tunnel(peer_id=peer_id)
+    office.start_device(office.get_device_config(send_cert="ifasked", **RESPONDER_ONLY),
+                        "fragment_size = 576")
+    office.update_tunnel(peer_address=DEVICE_ADDRESS)
+    office.wait_for_paths()
+    log = office.read_device_log()
+    assert 'received cert request for "C=KE, O=Acme, CN=root"' in log
+    assert "reassembled fragmented IKE message" in log and "splitting IKE message" in log
+
+    office.update_tenant(revocation_lists=office.root.encode_revocation_list([office.issuer]))
+    assert "is on the revocation list" in office.wait_for_event("authentication_failed")["message"]
+    assert office.show_tunnel()["state"] == "down"
 
 
 def test_upload_does_not_affect_a_device_that_asks_for_the_gateway_id(

@@ -37,7 +37,8 @@ class CertificateOffice(Office):
         self.install_credential(issue_credential("office", self.issuer, dns_names=[PEER_ID]))
 
     def update_tenant(self, **texts: str) -> None:
-        self.site.cluster.run_json("tenant update acme", **write_pem_files(self.site.cluster, texts))
+        cluster = self.site.cluster
+        cluster.run_json("tenant update acme", **write_pem_files(cluster, texts))
 
     def install_credential(self, credential: Credential) -> None:
         self.credential = credential
