@@ -33,7 +33,7 @@ over applies a revocation that its predecessor missed.
 
 The controller that holds the half-open SA verifies the certificate to find the tunnel, and the shard verifies it again, as
 with a pre-shared key. Passing the verdict along would save about 0.7 of 2 ms. It was not done: the session would then accept
-a handshake on another process's word, and the four threads of a controller's pool already suffice for about 1,800 setups a second.
+a handshake on another process's word, and at 2 ms a pool thread has time for about 450 setups a second (computed, not measured under load).
 
 ## A copied authority
 
