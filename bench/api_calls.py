@@ -86,6 +86,7 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
     declaration = {"tenant": tenant, "name": "office", "peak_rate": "1gbit"}
     return [
         *(call for calls in resources for call in calls[:-1]),
+        ApiCall("get_tenant_gateway_ca", "GET", f"{tenant_path}/gateway-ca"),
         ApiCall("get_tunnel_events", "GET", f"{tunnel_path}/events"),
         ApiCall("get_tunnel_device_config", "GET",
                 f"{tunnel_path}/device-config?device=strongswan"),

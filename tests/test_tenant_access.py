@@ -117,6 +117,18 @@ def test_tenant_cannot_raise_quota_or_choose_vni_or_vtep(cluster: Cluster,
     assert acme.call_api("PATCH", network_path, {"routes": routes})["routes"] == routes
 
 
+def test_tenant_can_name_only_a_public_peer_address(acme: CheckedConnection) -> None:
+    def plan_update(address: str) -> Resource:
+        body = {"tunnels": [{"tenant": "acme", "name": "office", "peer_address": address}]}
+        result: Resource = acme.call_api("POST", "/v1/apply?dry_run=true", body)["results"][0]
+        return result
+
+    for address in ("127.0.0.1", "10.0.0.1", "::1", "fd00::1", "::ffff:127.0.0.1"):
+        assert plan_update(address)["error"]["field"] == "peer_address"
+    for address in ("203.0.113.9", "2001:db8::9"):
+        assert plan_update(address)["action"] == "update"
+
+
 def test_refusal_shows_own_quota_but_not_spare_capacity(operator: CheckedConnection,
                                                         acme: CheckedConnection) -> None:
     large_tunnel = {**make_tunnel("large", "10.4.0.0/24"), "committed_rate": "9000G"}

@@ -57,8 +57,8 @@ class FieldTable {
  public:
   // Adds a field that only responses have.
   template <typename Getter>
-  void add_status(FieldSpec spec, Getter getter) {
-    fields_.push_back({.spec = std::move(spec), .get_value = bind_getter(getter)});
+  void add_status(const FieldSpec& spec, Getter getter) {
+    fields_.push_back({.spec = spec, .get_value = bind_getter(getter)});
   }
 
   template <typename Parser, typename Setter, typename Getter>

@@ -119,12 +119,11 @@ void add_status_fields(FieldTable<Network>& fields) {
   fields.add_status(
       {"gateway_mac", FieldType::text, "The next hop toward the tunnels' remote prefixes"},
       [](const Network& network) { return to_mac_address(network.gateway_mac()).to_string(); });
-  const auto add_endpoint_field = [&](FieldSpec spec, Json (*get_part)(const Endpoint&)) {
-    fields.add_status(
-        std::move(spec), [get_part](const Network& network, const ControllerContext& context) {
-          const auto* group = context.state.frontend_groups.find_record(network.frontend_group());
-          return group == nullptr ? Json() : get_part(to_endpoint(group->vxlan_endpoint()));
-        });
+  const auto add_endpoint_field = [&](const FieldSpec& spec, Json (*get_part)(const Endpoint&)) {
+    fields.add_status(spec, [get_part](const Network& network, const ControllerContext& context) {
+      const auto* group = context.state.frontend_groups.find_record(network.frontend_group());
+      return group == nullptr ? Json() : get_part(to_endpoint(group->vxlan_endpoint()));
+    });
   };
   add_endpoint_field({"vxlan_address", FieldType::text, "Where VTEPs send VXLAN", nullable},
                      [](const Endpoint& endpoint) { return Json(endpoint.address.to_string()); });

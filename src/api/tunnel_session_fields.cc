@@ -23,6 +23,31 @@ Expected<std::string> parse_address_bytes(std::string_view text) {
   return to_proto(address);
 }
 
+bool is_public_unicast(const IpAddress& address) {
+  const auto is_within = [&](const char* prefix) {
+    return IpPrefix::parse(prefix)->contains(address);
+  };
+  constexpr auto reserved_prefixes =
+      std::to_array({"0.0.0.0/8", "10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16",
+                     "172.16.0.0/12", "192.168.0.0/16", "224.0.0.0/3"});
+  return is_within("2000::/3") ||
+         (is_within("0.0.0.0/0") &&
+          std::none_of(reserved_prefixes.begin(), reserved_prefixes.end(), is_within));
+}
+
+// The gateway sends to this address, so a tenant must not name one in the provider's network.
+void set_peer_address(Tunnel& tunnel, const std::string& bytes, FieldInput& input) {
+  tunnel.set_peer_address(bytes);
+  const auto* current = static_cast<const Tunnel*>(input.current_record);
+  if (input.principal.is_operator() || bytes.empty() || is_public_unicast(to_ip_address(bytes)))
+    return;
+  input.depends_on_current_record = true;
+  if (current != nullptr && current->peer_address() == bytes) return;
+  input.body.reject_field("peer_address",
+                          fmt::format("{} is not a public address, so only an operator can set it",
+                                      to_ip_address(bytes).to_string()));
+}
+
 nlohmann::json get_peer_address(const Tunnel& tunnel) {
   if (tunnel.peer_address().empty()) return nullptr;
   return to_ip_address(tunnel.peer_address()).to_string();
@@ -39,13 +64,11 @@ void add_tunnel_session_fields(FieldTable<Tunnel>& fields) {
                          return make_nullable((tunnel.*getter)() != 0, (tunnel.*getter)());
                        });
   };
-  fields.add_setting(
-      {"peer_address", FieldType::text,
-       "The device's public address, to which the gateway then initiates, or none",
-       FieldFlag::nullable, "ADDRESS"},
-      "peer_address", make_optional_parser<std::string>(parse_address_bytes),
-      [](Tunnel& tunnel, const std::string& bytes) { tunnel.set_peer_address(bytes); },
-      get_peer_address);
+  fields.add_setting({"peer_address", FieldType::text,
+                      "The device's public address, to which the gateway then initiates, or none",
+                      FieldFlag::nullable, "ADDRESS"},
+                     "peer_address", make_optional_parser<std::string>(parse_address_bytes),
+                     set_peer_address, get_peer_address);
   add_number({"route_priority", FieldType::integer,
               "Lets tunnels share a remote prefix: the lowest that is up carries it. Or none"},
              "route_priority", IntegerParser<std::uint32_t>{1, 65'535}, &Tunnel::set_route_priority,

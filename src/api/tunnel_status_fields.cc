@@ -51,13 +51,12 @@ Json get_peer_endpoint(const ClusterState& state, TunnelIndex index) {
 
 void add_gateway_fields(FieldTable<Tunnel>& fields) {
   using Group = proto::FrontendGroupRecord;
-  const auto add_field = [&](FieldSpec spec, auto get_value) {
-    fields.add_status(std::move(spec),
-                      [get_value](const Tunnel& tunnel, const ControllerContext& context) {
-                        const Group* group = context.state.frontend_groups.find_record(
-                            context.state.networks.find_record(tunnel.vni())->frontend_group());
-                        return group == nullptr ? Json() : Json(get_value(*group));
-                      });
+  const auto add_field = [&](const FieldSpec& spec, auto get_value) {
+    fields.add_status(spec, [get_value](const Tunnel& tunnel, const ControllerContext& context) {
+      const Group* group = context.state.frontend_groups.find_record(
+          context.state.networks.find_record(tunnel.vni())->frontend_group());
+      return group == nullptr ? Json() : Json(get_value(*group));
+    });
   };
   fields.add_status({"gateway_id", FieldType::text, "The gateway's IKE identity"},
                     &Tunnel::gateway_id);
@@ -74,11 +73,10 @@ void add_gateway_fields(FieldTable<Tunnel>& fields) {
 }  // namespace
 
 void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
-  const auto add_field = [&](FieldSpec spec, auto get_value) {
-    fields.add_status(std::move(spec),
-                      [get_value](const Tunnel& tunnel, const ControllerContext& context) {
-                        return get_value(context.state, tunnel.index());
-                      });
+  const auto add_field = [&](const FieldSpec& spec, auto get_value) {
+    fields.add_status(spec, [get_value](const Tunnel& tunnel, const ControllerContext& context) {
+      return get_value(context.state, tunnel.index());
+    });
   };
   constexpr FieldFlag placement = nullable | operator_read;
   add_field({"state", FieldType::text, "pending, down, up or recovering", filter,
