@@ -55,8 +55,7 @@ void HalfOpenTable::handle_sa_init(const IncarnationId& frontend, const ike::Hea
   }
   std::optional<ike::CookieRule> cookie_rule;
   const IpAddress& source = datagram.path.remote.address;
-  if (entries_.size() >= cookie_threshold ||
-      sources_.count_entries(source) >= source_cookie_threshold) {
+  if (update_cookie_requirement(source)) {
     cookie_rule = {cookie_secret_, context_.loop.get_wall_time()};
   }
   const proto::FrontendRecord* record = context_.state.frontends.find_record(frontend);
@@ -76,6 +75,22 @@ Handshake* HalfOpenTable::find_handshake(ike::IkeSpi local_spi) {
   const auto iterator = ids_by_local_spi_.find(local_spi);
   if (iterator == ids_by_local_spi_.end()) return nullptr;
   return &std::get<Handshake>(entries_.at(iterator->second).stage);
+}
+
+// A peer signs the last request that it sent. If it was asked for a cookie, and a retransmission
+// without one were then accepted, its IKE_AUTH would get AUTHENTICATION_FAILED. The requirement
+// must therefore outlast the load that caused it.
+bool HalfOpenTable::update_cookie_requirement(const IpAddress& source) {
+  const TimePoint current_time = context_.loop.get_time();
+  if (entries_.size() >= cookie_threshold || current_time < cookie_end_time_) {
+    cookie_end_time_ = current_time + cookie_hold_time;
+  } else if (sources_.count_entries(source) >= source_cookie_threshold ||
+             source_cookie_end_times_.contains(source)) {
+    source_cookie_end_times_[source] = current_time + cookie_hold_time;
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void HalfOpenTable::refuse_request(const IncarnationId& frontend, const Endpoint& peer,
@@ -152,6 +167,8 @@ void HalfOpenTable::remove_stored_entries(const proto::SessionRecord& session) {
 
 void HalfOpenTable::remove_expired_entries() {
   const TimePoint current_time = context_.loop.get_time();
+  absl::erase_if(source_cookie_end_times_,
+                 [&](const auto& entry) { return entry.second <= current_time; });
   while (!entries_.empty() && entries_.begin()->second.expiry_time <= current_time) {
     remove_entry(entries_.begin()->first);
   }

@@ -33,6 +33,8 @@ class HalfOpenTable {
   // The same two for one source, which may be a carrier-grade NAT.
   static constexpr std::size_t max_source_entry_count = 2'048;
   static constexpr std::size_t source_cookie_threshold = 64;
+  // Cookies stay required until no request has arrived for this long.
+  static constexpr Duration cookie_hold_time = 10s;
   // RFC 7296, section 2, asks for 3,000 bytes. An entry keeps its request.
   static constexpr std::size_t max_request_size = 8'192;
   // Covers the third retransmission of IKE_AUTH by strongSwan, after 24 s.
@@ -61,6 +63,7 @@ class HalfOpenTable {
     std::variant<ike::SaInitRequest, Handshake> stage;
   };
 
+  [[nodiscard]] bool update_cookie_requirement(const IpAddress& source);
   void refuse_request(const IncarnationId& frontend, const Endpoint& peer,
                       const ike::SaInitRefusal& refusal);
   // Returns false if source may have no further entry. May evict an entry of another source.
@@ -81,6 +84,9 @@ class HalfOpenTable {
   EntryId last_id_ = 0;
   HandshakeSources sources_;
   std::size_t key_exchange_count_ = 0;
+  TimePoint cookie_end_time_;
+  // Of the sources that reached their own threshold while no cookie was required of all.
+  absl::flat_hash_map<IpAddress, TimePoint> source_cookie_end_times_;
 
   Timer expiry_timer_;
   Subscription session_subscription_;

@@ -219,6 +219,25 @@ TEST_F(IkeRouterTest, RequiresCookiesUnderLoadAndExpiresAbandonedHandshakes) {
   EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 0);
 }
 
+TEST_F(IkeRouterTest, PeerWhoseCookieArrivesAfterTheLoadHasEndedAuthenticates) {
+  create_tunnel(1);
+  abandon_handshakes(HalfOpenTable::cookie_threshold);
+  loop.run_for(HalfOpenTable::entry_lifetime - 500ms);
+  TestPeer& peer = add_peer(1);
+  peer.is_paused = true;
+  peer.start_handshake();
+  ASSERT_TRUE(loop.run_until([&] { return peer.received_datagrams.size() == 3; }, 5s));
+
+  peer.is_paused = false;
+  for (const auto& response : std::exchange(peer.received_datagrams, {})) {
+    peer.handle_datagram(response);
+  }
+  loop.run_for(500ms);
+
+  EXPECT_EQ(count_refusals("authentication_failed"), 0);
+  EXPECT_TRUE(peer.session.is_established());
+}
+
 TEST_F(IkeRouterTest, BoundsHalfOpenSasThatHaveValidCookiesAndStillAdmitsAnotherSource) {
   create_tunnel(1);
   abandon_handshakes(HalfOpenTable::cookie_threshold);

@@ -1,5 +1,7 @@
 #include "shard/shard_host.h"
 
+#include <absl/container/node_hash_map.h>
+
 #include "common/proto_conversion.h"
 #include "shard/ike_router.h"
 #include "shard/node_commands.h"
@@ -82,7 +84,8 @@ class ShardHost::Implementation {
  private:
   struct Shard {
     Lease lease;
-    std::map<TunnelIndex, TunnelLifecycle> tunnels;  // An element is created on first use.
+    // An element is created on first use.
+    absl::node_hash_map<TunnelIndex, TunnelLifecycle> tunnels;
   };
 
   struct RunningTunnel {
