@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/testing/virtual_event_loop.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -35,14 +37,6 @@ class LowPriorityQueueTest : public testing::Test {
     }
   }
 
-  // Runs step_count ordinary tasks, each posted by the one before it, and then on_completion.
-  void post_steps(int step_count, Duration step_duration, const Task& on_completion) {
-    loop_.post_task([=, this] {
-      loop_.spend_time(step_duration);
-      step_count == 1 ? on_completion() : post_steps(step_count - 1, step_duration, on_completion);
-    });
-  }
-
   static constexpr int backlog_count = 100'000;
   WorkingEventLoop loop_;
   LowPriorityQueue queue_{loop_};
@@ -65,7 +59,7 @@ TEST_F(LowPriorityQueueTest, TenSecondBacklogDelaysAnOrdinaryTaskByOneSlice) {
   post_backlog();
   const TimePoint start_time = loop_.get_time();
   Duration latency = Duration::max();
-  post_steps(1, 0s, [&] { latency = loop_.get_time() - start_time; });
+  loop_.post_task([&] { latency = loop_.get_time() - start_time; });
 
   loop_.run_all_tasks();
 
@@ -73,14 +67,36 @@ TEST_F(LowPriorityQueueTest, TenSecondBacklogDelaysAnOrdinaryTaskByOneSlice) {
   EXPECT_EQ(finished_count_, backlog_count);
 }
 
-TEST_F(LowPriorityQueueTest, BusyLoopRunsOneSlicePerInterval) {
+TEST_F(LowPriorityQueueTest, BacklogDoesNotStarveAnotherQueue) {
   post_backlog();
+  LowPriorityQueue other_queue(loop_);
   int concurrent_count = 0;
-  post_steps(200, 5ms, [&] { concurrent_count = finished_count_; });
+  for (int index = 0; index < 1000; ++index) {
+    other_queue.post_task([&] {
+      loop_.spend_time(100us);
+      concurrent_count = finished_count_;
+    });
+  }
 
   loop_.run_all_tasks();
 
-  EXPECT_EQ(concurrent_count * 100us, 25 * LowPriorityQueue::slice_duration);
+  EXPECT_EQ(concurrent_count, 1000);
+}
+
+TEST(ThrottledQueueTest, WaitsForTheNextSliceOnAnIdleLoop) {
+  VirtualEventLoop loop;
+  LowPriorityQueue queue(loop);
+  int finished_count = 0;
+  queue.throttle_until(loop.get_time() + 1s);
+
+  for (int index = 0; index < 2; ++index) {
+    queue.post_task([&] { ++finished_count; });
+    loop.run_for(LowPriorityQueue::throttled_slice_interval / 2 - 1ms);
+    EXPECT_EQ(finished_count, 1);
+  }
+  loop.run_for(2ms);
+
+  EXPECT_EQ(finished_count, 2);
 }
 
 }  // namespace

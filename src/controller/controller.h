@@ -39,7 +39,8 @@ class Controller final : private LeaseManager::Listener {
   AdminClient admin_client_;
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
   std::optional<Scheduler> scheduler_;
-  MessageBacklog backlog_{context_.loop, std::bind_front(&Controller::handle_message, this)};
+  MessageBacklog backlog_{context_.loop, context_.state,
+                          std::bind_front(&Controller::handle_message, this)};
   CallbackScope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "common/proto_conversion.h"
 #include "ike/datagram.h"
 
 namespace ipsecgw {
@@ -14,6 +15,18 @@ constexpr std::string_view other_ike_class = "ike";
 
 // What a waiting message occupies beyond its serialized size.
 constexpr std::size_t message_overhead_size = 256;
+// Above this backlog of other IKE messages, new handshakes wait. Otherwise they would cause drops
+// of liveness checks and of IKE_AUTH requests, whose key exchange is already paid for.
+constexpr std::size_t max_ike_byte_count_for_handshakes = MessageBacklog::max_byte_count / 8;
+constexpr Duration handshake_throttle_duration = 20ms;
+// A failover is a chain of round trips, each of which would otherwise wait behind a slice.
+constexpr Duration failover_throttle_duration = 150ms;
+
+bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>* placement) {
+  if (placement == nullptr || placement->record.predecessors().empty()) return false;
+  return !state.is_owner_active(
+      to_owner_id(placement->record.predecessors().rbegin()->worker().owner()));
+}
 
 // Returns nullopt if message must not wait.
 std::optional<std::string_view> classify_message(const proto::ControlMessage& message) {
@@ -27,17 +40,38 @@ std::optional<std::string_view> classify_message(const proto::ControlMessage& me
 
 }  // namespace
 
-MessageBacklog::MessageBacklog(EventLoop& loop, Transport::MessageHandler handler)
-    : handler_(std::move(handler)) {
+MessageBacklog::MessageBacklog(EventLoop& loop, const ClusterState& state,
+                               Transport::MessageHandler handler)
+    : loop_(loop), handler_(std::move(handler)) {
   for (const std::string_view name : {admin_class, load_class, sa_init_class, other_ike_class}) {
     classes_.try_emplace(name, loop);
   }
+  const auto watch_node = [this](const OwnerId& /*owner*/, const auto* /*previous*/,
+                                 const auto* current) {
+    if (current != nullptr && current->record.state() >= proto::OWNER_STATE_FAILED) {
+      throttle_for_failover();
+    }
+  };
+  const auto watch_placement = [this, &state](TunnelIndex /*index*/, const auto* previous,
+                                              const auto* current) {
+    if (is_failover(state, previous) || is_failover(state, current)) throttle_for_failover();
+  };
+  subscriptions_ = {state.nodes.add_listener(watch_node),
+                    state.placements.add_listener(watch_placement)};
+}
+
+void MessageBacklog::throttle_for_failover() {
+  const TimePoint end_time = loop_.get_time() + failover_throttle_duration;
+  for (auto& [name, entry] : classes_) entry.queue.throttle_until(end_time);
 }
 
 void MessageBacklog::handle_message(const Member& sender, const proto::ControlMessage& message) {
   const std::optional<std::string_view> name = classify_message(message);
   if (!name) return handler_(sender, message);
   auto& [queue, drop_count] = classes_.at(*name);
+  if (name == other_ike_class && queue.get_byte_count() > max_ike_byte_count_for_handshakes) {
+    classes_.at(sa_init_class).queue.throttle_until(loop_.get_time() + handshake_throttle_duration);
+  }
   if (queue.get_byte_count() >= max_byte_count) {
     ++drop_count;
     return;

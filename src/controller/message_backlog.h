@@ -5,18 +5,20 @@
 #include "common/low_priority_queue.h"
 #include "common/metrics.h"
 #include "rpc/transport.h"
+#include "store/cluster_state.h"
 
 namespace ipsecgw {
 
 // Orders a controller's incoming messages by urgency. Heartbeats, membership and the steps of moves
 // and failovers are handled at once. The kinds whose rate devices and API clients decide wait in
 // one low-priority queue per class, and are dropped when that is full: their senders repeat them.
+// The queues are throttled for as long as the store shows a failover making progress.
 class MessageBacklog {
  public:
   // Per class. About two seconds of work, so a device gets its answer before it retransmits.
   static constexpr std::size_t max_byte_count = 4 << 20;
 
-  MessageBacklog(EventLoop& loop, Transport::MessageHandler handler);
+  MessageBacklog(EventLoop& loop, const ClusterState& state, Transport::MessageHandler handler);
 
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
@@ -30,8 +32,12 @@ class MessageBacklog {
     std::uint64_t drop_count = 0;
   };
 
+  void throttle_for_failover();
+
+  EventLoop& loop_;
   Transport::MessageHandler handler_;
   std::map<std::string_view, MessageClass> classes_;  // By metric label.
+  std::vector<Subscription> subscriptions_;
 };
 
 }  // namespace ipsecgw

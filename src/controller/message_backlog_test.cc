@@ -19,7 +19,8 @@ TEST(MessageBacklogTest, FloodOfHandshakesDelaysNoHeartbeatAndDropsNoLivenessChe
   constexpr int flood_count = 100'000;
   VirtualEventLoop loop;
   std::map<std::string, int> counts;
-  MessageBacklog backlog(loop, [&](const Member&, const proto::ControlMessage& message) {
+  const ClusterState state;
+  MessageBacklog backlog(loop, state, [&](const Member&, const proto::ControlMessage& message) {
     ++counts[message.SerializeAsString()];
   });
   const proto::ControlMessage sa_init = make_ike_message("22");
@@ -41,6 +42,30 @@ TEST(MessageBacklogTest, FloodOfHandshakesDelaysNoHeartbeatAndDropsNoLivenessChe
   const Metric drops = backlog.collect_metrics().back();
   for (const auto& sample : drops.samples) drop_count += sample.value;
   EXPECT_EQ(drop_count, flood_count - handled_count);
+}
+
+TEST(MessageBacklogTest, EvictionThrottlesIkeForAShortTime) {
+  VirtualEventLoop loop;
+  ClusterState state;
+  int handled_count = 0;
+  MessageBacklog backlog(loop, state, [&](const auto&...) { ++handled_count; });
+  const auto send_liveness_checks = [&] {
+    for (int index = 0; index < 10; ++index) {
+      backlog.handle_message({}, make_ike_message("25"));
+      loop.run_for(1ms);
+    }
+  };
+  proto::NodeRecord node;
+  node.set_state(proto::OWNER_STATE_FAILED);
+  Transaction eviction;
+  state.nodes.add_put(eviction, OwnerId{1, 1}, node);
+  ASSERT_TRUE(state.apply_update({1, {{eviction.writes[0].key, eviction.writes[0].value, 1, 1}}}));
+
+  send_liveness_checks();
+  EXPECT_EQ(handled_count, 1);
+  loop.run_for(200ms);
+  send_liveness_checks();
+  EXPECT_EQ(handled_count, 20);
 }
 
 }  // namespace
