@@ -5,29 +5,25 @@
 #include "common/proto_conversion.h"
 #include "packet_io/datagram.h"
 #include "shard/tunnel_policy.h"
+#include "store/tunnel_secrets.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr std::string_view state_label = "session";
-constexpr std::string_view sa_set_label = "sa_set";
 // Above the usual skew between controllers, so that a takeover restores few sessions.
 constexpr Duration max_deadline_error = 1s;
-
-std::string get_secret_context(std::string_view label, const TunnelRecords& records) {
-  return fmt::format("{}/{:016x}", label, records.tunnel.record.uid());
-}
 
 std::string encrypt_field(const TunnelContext& context, std::string_view label,
                           ByteSpan plaintext) {
   const ControllerContext& controller = context.services.controller;
-  return controller.master_key.encrypt_secret(get_secret_context(label, context), plaintext,
-                                              controller.random);
+  return controller.master_key.encrypt_secret(get_secret_context(label, context.tunnel.record),
+                                              plaintext, controller.random);
 }
 
 SecretBytes decrypt_field(const MasterKey& master_key, const TunnelRecords& records,
                           std::string_view label, std::string_view encrypted) {
-  auto plaintext = master_key.decrypt_secret(get_secret_context(label, records), encrypted);
+  auto plaintext =
+      master_key.decrypt_secret(get_secret_context(label, records.tunnel.record), encrypted);
   IPSECGW_CHECK(plaintext.has_value(), "{} of tunnel {}: {}", label, records.index,
                 plaintext.error().message);
   return std::move(*plaintext);
@@ -115,7 +111,7 @@ proto::SaSet decrypt_sa_set(const MasterKey& master_key, const TunnelRecords& re
 ike::Session decrypt_session(const MasterKey& master_key, const TunnelRecords& records) {
   if (records.session.encrypted_state().empty()) return {};
   auto session = ike::Session::restore_state(
-      decrypt_field(master_key, records, state_label, records.session.encrypted_state()));
+      decrypt_field(master_key, records, session_state_label, records.session.encrypted_state()));
   IPSECGW_CHECK(session.has_value(), "session of tunnel {}: {}", records.index,
                 session.error().message);
   return std::move(*session);
@@ -152,7 +148,8 @@ Transaction create_session_write(const TunnelContext& context, const ike::Sessio
   record.set_state_id(state_id);
   record.set_policy_revision(policy_revision);
   if (!has_new_handshake) record.set_handshake_revision(get_handshake_revision(context));
-  record.set_encrypted_state(encrypt_field(context, state_label, session.serialize_state()));
+  record.set_encrypted_state(
+      encrypt_field(context, session_state_label, session.serialize_state()));
   record.set_encrypted_sa_set(encrypt_field(context, sa_set_label, serialize_sa_set(sa_set)));
   summarize_session(context, session, record);
   summarize_sa_set(sa_set, record);
