@@ -8,6 +8,7 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
     case Message::kNodeStatus:
     case Message::kNodeLoad:
     case Message::kSealResponse:
+    case Message::kTrafficResponse:
     case Message::kTunnelStatuses:
       return sender_role == Role::node;
     case Message::kFrontendStatus:

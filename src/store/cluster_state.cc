@@ -62,7 +62,9 @@ ClusterState::ClusterState()
              &users,
              &scheduler_commits,
              &tokens,
-             &audit_log};
+             &audit_log,
+             &traffic,
+             &pool_load};
 }
 
 Revision ClusterState::find_revision(std::string_view store_key) const {

@@ -13,6 +13,7 @@
 #include "proto/placement.pb.h"
 #include "proto/remote_access.pb.h"
 #include "proto/session.pb.h"
+#include "proto/traffic.pb.h"
 #include "store/table.h"
 
 namespace ipsecgw {
@@ -33,7 +34,7 @@ struct QualifiedName {
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
     {"clients", "deleted_owners", "endpoint_events", "frontends", "leases", "nodes", "placements",
-     "scheduler_commits", "sealed_ledgers", "sessions", "tunnel_events"});
+     "pool_load", "scheduler_commits", "sealed_ledgers", "sessions", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -93,6 +94,8 @@ class ClusterState {
   Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
   Table<QualifiedName, proto::TokenRecord> tokens{"tokens"};
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
+  Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};
+  Table<std::string, proto::PoolLoadRecord> pool_load{"pool_load"};
 
  private:
   std::vector<TableUpdater*> tables_;
