@@ -28,15 +28,12 @@ Bytes compute_cookie(ByteSpan secret, WallTime wall_time, const SaInitRequest& r
   return copy_to_bytes(ByteSpan(mac).first(cookie_size));
 }
 
+// The previous period's cookie is refused too. Its sender may already have been sent the current
+// one, for a retransmission, and would then sign a later request than the one that was accepted.
 Negotiated<void> check_cookie(const CookieRule& rule, const SaInitRequest& request) {
   Bytes cookie = compute_cookie(rule.secret, rule.wall_time, request);
-  if (const Notify* received = request.payloads.find_notify(NotifyType::cookie)) {
-    if (crypto::are_equal_in_constant_time(received->data, cookie) ||
-        crypto::are_equal_in_constant_time(
-            received->data, compute_cookie(rule.secret, rule.wall_time - cookie_period, request))) {
-      return {};
-    }
-  }
+  const Notify* received = request.payloads.find_notify(NotifyType::cookie);
+  if (received != nullptr && crypto::are_equal_in_constant_time(received->data, cookie)) return {};
   return make_unexpected(
       Failure{{NotifyType::cookie, std::move(cookie)}, "the request has no valid cookie"});
 }

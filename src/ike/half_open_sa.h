@@ -20,7 +20,7 @@
 namespace ipsecgw::ike {
 
 // Makes the initiator prove that it receives at its address (RFC 7296, section 2.6). Responders
-// that share secret accept each other's cookies, for one to two minutes.
+// that share secret accept each other's cookies, until the end of the minute.
 struct CookieRule {
   ByteSpan secret;
   WallTime wall_time;

@@ -81,7 +81,7 @@ TEST_F(HandshakeTest, RetriesWithCookieAndGroupDespiteDuplicateRefusals) {
   EXPECT_THAT(gateway.sa_init_refusals, SizeIs(2));
 }
 
-TEST_F(HandshakeTest, AcceptsCookieOnlyFromItsAddressAndForAtLeastOneMinute) {
+TEST_F(HandshakeTest, AcceptsCookieOnlyFromItsAddressAndInItsMinute) {
   gateway.requires_cookie = true;
   start_handshake(peer);
   deliver_from(peer);
@@ -91,13 +91,28 @@ TEST_F(HandshakeTest, AcceptsCookieOnlyFromItsAddressAndForAtLeastOneMinute) {
   Datagram from_other_address = request;
   from_other_address.path.remote.address = IpAddress::parse("203.0.113.8").value();
   gateway.receive_datagram(from_other_address);
-  gateway.wall_time += 2min;
+  gateway.wall_time += 1min;
   gateway.receive_datagram(request);
   EXPECT_THAT(gateway.half_open_sas, IsEmpty());
 
   gateway.wall_time -= 1min;
   gateway.receive_datagram(request);
   EXPECT_THAT(gateway.half_open_sas, SizeIs(1));
+}
+
+TEST_F(HandshakeTest, AuthenticatesPeerThatGetsTheCookiesOfTwoMinutes) {
+  gateway.requires_cookie = true;
+  start_handshake(peer);
+  const Datagram request = take_datagram(peer);
+  gateway.receive_datagram(request);
+  gateway.wall_time += 1min;
+  gateway.receive_datagram(request);
+  deliver_from(gateway);
+
+  run_until_idle();
+
+  EXPECT_EQ(peer.count_events(EventKind::authentication_failed), 0);
+  EXPECT_TRUE(can_carry_traffic());
 }
 
 TEST_F(HandshakeTest, NamesOfferedAndAllowedIkeProposals) {
