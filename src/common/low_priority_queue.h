@@ -16,7 +16,7 @@ class LowPriorityQueue {
   // throughput, because the messages and commits of a slice share envelopes and transactions.
   static constexpr Duration slice_duration = 4ms;
   // A throttled queue runs a short slice at this interval, so it never starves.
-  static constexpr Duration throttled_slice_duration = 1ms;
+  static constexpr Duration throttled_slice_duration = 250us;
   static constexpr Duration throttled_slice_interval = 40ms;
 
   explicit LowPriorityQueue(EventLoop& loop) : loop_(loop) {}

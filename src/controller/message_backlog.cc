@@ -12,12 +12,13 @@ constexpr std::string_view admin_class = "admin";
 constexpr std::string_view load_class = "load";
 constexpr std::string_view sa_init_class = "ike_sa_init";
 constexpr std::string_view other_ike_class = "ike";
+constexpr std::string_view routed_ike_class = "routed_ike";
 
 // What a waiting message occupies beyond its serialized size.
 constexpr std::size_t message_overhead_size = 256;
 // Above this backlog of other IKE messages, new handshakes wait. Otherwise they would cause drops
 // of liveness checks and of IKE_AUTH requests, whose key exchange is already paid for.
-constexpr std::size_t max_ike_byte_count_for_handshakes = MessageBacklog::max_byte_count / 8;
+constexpr std::size_t max_ike_byte_count_for_handshakes = MessageBacklog::max_byte_count / 16;
 constexpr Duration handshake_throttle_duration = 20ms;
 // A failover is a chain of round trips, each of which would otherwise wait behind a slice.
 constexpr Duration failover_throttle_duration = 150ms;
@@ -32,7 +33,7 @@ bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>
 std::optional<std::string_view> classify_message(const proto::ControlMessage& message) {
   if (message.has_admin_request()) return admin_class;
   if (message.has_node_load()) return load_class;
-  if (message.has_shard_message()) return other_ike_class;
+  if (message.has_shard_message()) return routed_ike_class;
   if (!message.has_ike_datagram()) return std::nullopt;
   const auto header = ike::parse_header(as_byte_span(message.ike_datagram().payload()));
   return header && header->is_sa_init_request() ? sa_init_class : other_ike_class;
@@ -43,7 +44,8 @@ std::optional<std::string_view> classify_message(const proto::ControlMessage& me
 MessageBacklog::MessageBacklog(EventLoop& loop, const ClusterState& state,
                                Transport::MessageHandler handler)
     : loop_(loop), handler_(std::move(handler)) {
-  for (const std::string_view name : {admin_class, load_class, sa_init_class, other_ike_class}) {
+  for (const std::string_view name :
+       {admin_class, load_class, sa_init_class, other_ike_class, routed_ike_class}) {
     classes_.try_emplace(name, loop);
   }
   const auto watch_node = [this](const OwnerId& /*owner*/, const auto* /*previous*/,
@@ -69,7 +71,8 @@ void MessageBacklog::handle_message(const Member& sender, const proto::ControlMe
   const std::optional<std::string_view> name = classify_message(message);
   if (!name) return handler_(sender, message);
   auto& [queue, drop_count] = classes_.at(*name);
-  if (name == other_ike_class && queue.get_byte_count() > max_ike_byte_count_for_handshakes) {
+  if ((name == other_ike_class || name == routed_ike_class) &&
+      queue.get_byte_count() > max_ike_byte_count_for_handshakes) {
     classes_.at(sa_init_class).queue.throttle_until(loop_.get_time() + handshake_throttle_duration);
   }
   if (queue.get_byte_count() >= max_byte_count) {

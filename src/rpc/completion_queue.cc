@@ -5,7 +5,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr Duration batch_interval = 5ms;
+constexpr Duration batch_interval = 10ms;
 
 struct Operation {
   CompletionQueue::Completion completion;

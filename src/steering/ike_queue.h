@@ -26,7 +26,7 @@ class IkeQueue {
   static constexpr std::int64_t burst_unit_count = 4096;
   static constexpr std::int64_t sa_init_units_per_second = 10'000;
   static constexpr std::int64_t other_units_per_second = 30'000;
-  static constexpr Duration batch_interval = 10ms;
+  static constexpr Duration batch_interval = 20ms;
   static constexpr std::int64_t burst_batch_count = 1024;
 
   // On the NAT-T port, datagram begins with non_esp_marker. Fails with malformed_ike or

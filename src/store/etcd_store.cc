@@ -4,6 +4,7 @@
 #include <list>
 
 #include "common/log.h"
+#include "packet_io/rate_limiter.h"
 #include "store/etcd_connection.h"
 #include "store/etcd_watcher.h"
 #include "store/record_key.h"
@@ -16,6 +17,11 @@ namespace {
 constexpr std::size_t slot_count = 4;
 // Bounds the work of filling one batch when many queued transactions name the same key.
 constexpr std::size_t max_skipped_transaction_count = 256;
+// A request costs etcd's members milliseconds of CPU time, however little it holds. Under sustained
+// load, a batch that is neither urgent nor large therefore starts only at this interval.
+constexpr Duration small_batch_interval = 15ms;
+constexpr std::int64_t small_batch_burst_count = 64;
+constexpr std::size_t large_batch_write_count = 48;
 constexpr Duration tick_interval = 50ms;
 constexpr Duration retry_interval = 250ms;
 constexpr Duration commit_timeout = 2s;
@@ -125,9 +131,27 @@ class EtcdStore final : public Store {
 
   void flush_queues() {
     for (std::size_t index = 0; index < slot_count && !queued_commits_.empty(); ++index) {
-      if (!slots_[index]) start_batch(index);
+      if (!slots_[index] && admit_batch()) start_batch(index);
     }
     if (!read_ && !queued_reads_.empty()) start_read();
+  }
+
+  // Returns false, and schedules another flush, if the queued transactions should wait for more.
+  bool admit_batch() {
+    std::size_t write_count = 0;
+    for (const auto& [transaction, callback] : queued_commits_) {
+      write_count += transaction.writes.size();
+      if (transaction.priority != CommitPriority::normal ||
+          write_count >= large_batch_write_count) {
+        return true;
+      }
+    }
+    if (small_batch_limiter_.take_tokens(loop_.get_time())) return true;
+    if (!batch_timer_.is_pending()) {
+      batch_timer_.start_once(small_batch_limiter_.get_available_time() - loop_.get_time(),
+                              [this] { flush_queues(); });
+    }
+    return false;
   }
 
   void start_batch(std::size_t slot_index) {
@@ -290,6 +314,8 @@ class EtcdStore final : public Store {
   TimePoint last_read_time_;
   std::string last_error_ = "none";
   TimePoint next_warning_time_;
+  RateLimiter small_batch_limiter_{small_batch_interval, small_batch_burst_count};
+  Timer batch_timer_{loop_};
   Timer flush_timer_;
   Timer tick_timer_;
   Timer status_timer_;
