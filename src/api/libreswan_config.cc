@@ -41,7 +41,7 @@ constexpr std::string_view psk_commands_template = R"(#   umask 077
 )";
 
 constexpr std::string_view psk_settings_template = R"(    authby=secret
-    #secret @{0} : PSK 0x{1:02x}
+    #secret {2} @{0} : PSK 0x{1:02x}
     leftid="{2}"
     rightid=@{0}
 )";
