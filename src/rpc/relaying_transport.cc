@@ -36,10 +36,13 @@ void RelayingTransport::send_message(const IncarnationId& recipient,
   if (const auto path = paths_.find(recipient); path != paths_.end()) {
     send_copy(recipient, path->second, message);
   }
-  // A recipient that was never heard is known from the store, and may have started behind the
-  // fault.
-  if (is_controller()) contacts_.try_emplace(recipient, Contact{0s, get_contact_expiry_time()});
+  expect_member(recipient);
   direct_->send_message(recipient, std::move(message));
+}
+
+// A member that was never heard is known from the store, and may have started behind the fault.
+void RelayingTransport::expect_member(const IncarnationId& member) {
+  if (is_controller()) contacts_.try_emplace(member, Contact{0s, get_contact_expiry_time()});
 }
 
 void RelayingTransport::send_to_controllers(const proto::ControlMessage& message) {

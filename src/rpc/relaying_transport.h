@@ -25,6 +25,7 @@ class RelayingTransport final : public Transport {
   void set_message_handler(MessageHandler handler) override { handler_ = std::move(handler); }
   void send_message(const IncarnationId& recipient, proto::ControlMessage message) override;
   void send_to_controllers(const proto::ControlMessage& message) override;
+  void expect_member(const IncarnationId& member) override;
 
  private:
   struct Path {

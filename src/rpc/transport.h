@@ -37,6 +37,9 @@ class Transport {
   // Neither blocks or calls a handler before it returns. A controller also reaches itself.
   virtual void send_message(const IncarnationId& recipient, proto::ControlMessage message) = 0;
   virtual void send_to_controllers(const proto::ControlMessage& message) = 0;
+
+  // Says that member should be sending to this process, so that a path to it can be sought.
+  virtual void expect_member(const IncarnationId& /*member*/) {}
 };
 
 }  // namespace ipsecgw

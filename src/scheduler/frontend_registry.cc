@@ -14,6 +14,7 @@ FrontendRegistry::FrontendRegistry(ControllerContext& context, Lease lease,
 void FrontendRegistry::reconcile_frontends() {
   const auto& table = context_.state.frontends;
   for (const auto& [incarnation, entry] : table.get_entries()) {
+    context_.transport.expect_member(incarnation);
     if (commits_.contains(incarnation) || !has_failed(entry.record)) continue;
     Transaction transaction;
     table.add_delete(transaction, incarnation);
