@@ -39,6 +39,7 @@ void Findings::merge(const Findings& other) {
   rekey_count += other.rekey_count;
   replayed_packet_count += other.replayed_packet_count;
   unreachable_tunnels.merge(other.unreachable_tunnels);
+  timeline.merge(other.timeline);
   fault_losses.merge(other.fault_losses);
   move_losses.merge(other.move_losses);
   other_losses.merge(other.other_losses);

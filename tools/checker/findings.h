@@ -10,6 +10,7 @@
 #include "checker/delay_histogram.h"
 #include "checker/packet_record.h"
 #include "checker/stall_log.h"
+#include "checker/timeline.h"
 
 namespace ipsecgw::checker {
 
@@ -87,6 +88,7 @@ struct Findings {
   IncidentLog unreachable_tunnels;
 
   // Updated as packets are finalized, loss_timeout after they were sent.
+  Timeline timeline;
   IncidentLog fault_losses;
   IncidentLog move_losses;
   IncidentLog other_losses;

@@ -174,6 +174,7 @@ void TunnelChecker::finalize_until(TimePoint time) {
 void TunnelChecker::finalize_packet(PacketRecord packet, std::uint64_t index) {
   finalized_deliveries_.push_back(packet.is_delivered);
   if (packet.is_exempt && !packet.is_delivered) return;
+  findings_.timeline.add_packet(packet);
   if (findings_.measurement_window.contains(packet.send_time)) measure_packet(packet);
   if (findings_.baseline && packet.send_time >= findings_.measurement_window.end) {
     findings_.baseline->complete_measurement();

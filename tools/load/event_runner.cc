@@ -78,8 +78,9 @@ Expected<Targets> EventRunner::run_event(std::size_t index, const Completion& pr
                          event.action);
     if (!targets) break;
     if (time >= next_print_time) {
-      print_timed_progress(Clock::now() - start_time_,
-                           fmt::format("{}: {}", event.name, describe_targets(*targets)));
+      const EventRecord entry{event.name, describe_targets(*targets), {time, Clock::now()}};
+      print_timed_progress(entry.period.end - start_time_, entry.name + ": " + entry.targets);
+      context_.record.access_value([&](RunRecord& record) { record.events.push_back(entry); });
       next_print_time = time + min_print_interval;
     }
     time = std::max(time + event.repeat_interval, Clock::now());

@@ -26,6 +26,7 @@ constexpr std::size_t max_record_size = std::size_t{16} << 20;
 struct Arguments {
   std::optional<std::string> scenario_path;  // nullopt for the demo.
   std::optional<std::string> report_path;
+  std::optional<std::string> html_path;
   std::optional<std::string> seed;
   std::optional<std::string> state_directory;
   std::optional<std::string> log_directory;
@@ -52,6 +53,36 @@ class OutputFile {
   std::string action_;
   std::ofstream stream_;
 };
+
+class ReportFiles {
+ public:
+  explicit ReportFiles(const Arguments& arguments)
+      : json_file_("--report", arguments.report_path), html_file_("--html", arguments.html_path) {}
+
+  Expected<void> check_access() { return write_files("", ""); }
+
+  // Returns whether the run passed.
+  Expected<bool> publish_report(const Report& report) {
+    std::cout << report.format_summary() << std::flush;
+    RETURN_IF_ERROR(write_files(report.format_json(), report.format_html()));
+    return report.has_passed();
+  }
+
+ private:
+  Expected<void> write_files(std::string_view json, std::string_view html) {
+    RETURN_IF_ERROR(json_file_.write_text(json));
+    return html_file_.write_text(html);
+  }
+
+  OutputFile json_file_;
+  OutputFile html_file_;
+};
+
+void define_report_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("--report", arguments.report_path, "Write the JSON report")->type_name("FILE");
+  command.add_option("--html", arguments.html_path, "Write a page with charts of each event")
+      ->type_name("FILE");
+}
 
 void define_deployment_options(CLI::App& run, Arguments& arguments) {
   DeploymentArguments& deployment = arguments.deployment;
@@ -89,7 +120,7 @@ void define_merge_command(CLI::App& app, Arguments& arguments) {
   merge->add_option("records", arguments.merged_record_paths, "Files from `run --record`")
       ->required()
       ->type_name("FILE");
-  merge->add_option("--report", arguments.report_path, "Write the JSON report")->type_name("FILE");
+  define_report_options(*merge, arguments);
 }
 
 void define_commands(CLI::App& app, Arguments& arguments) {
@@ -102,8 +133,7 @@ void define_commands(CLI::App& app, Arguments& arguments) {
   CLI::App* const demo =
       app.add_subcommand("demo", "Show moves and a failover, sized for this machine");
   for (CLI::App* const command : {run, demo}) {
-    command->add_option("--report", arguments.report_path, "Write the JSON report")
-        ->type_name("FILE");
+    define_report_options(*command, arguments);
     command
         ->add_option("--seed", arguments.seed, "Seed of traffic and selections (default: random)")
         ->type_name("N");
@@ -155,12 +185,6 @@ Expected<RunOptions> make_run_options(const Arguments& arguments,
                     .deployment = deployment};
 }
 
-Expected<bool> publish_report(const Report& report, OutputFile& report_file) {
-  std::cout << report.format_summary() << std::flush;
-  RETURN_IF_ERROR(report_file.write_text(report.format_json()));
-  return report.has_passed();
-}
-
 Expected<bool> merge_records(const Arguments& arguments, const scenario::Scenario& scenario) {
   std::vector<PartRecord> records;
   for (const std::string& path : arguments.merged_record_paths) {
@@ -171,8 +195,7 @@ Expected<bool> merge_records(const Arguments& arguments, const scenario::Scenari
   }
   ASSIGN_OR_RETURN(RunRecord record,
                    merge_part_records(std::move(records), scenario::describe_scenario(scenario)));
-  OutputFile report_file("--report", arguments.report_path);
-  return publish_report(Report(scenario, std::move(record)), report_file);
+  return ReportFiles(arguments).publish_report(Report(scenario, std::move(record)));
 }
 
 // Returns whether the run passed.
@@ -192,8 +215,8 @@ Expected<bool> run_command(const Arguments& arguments) {
     std::cout << scenario::describe_scenario(part_scenario);
     return true;
   }
-  OutputFile report_file("--report", arguments.report_path);
-  RETURN_IF_ERROR(report_file.write_text(""));
+  ReportFiles report_files(arguments);
+  RETURN_IF_ERROR(report_files.check_access());
   OutputFile record_file("--record", arguments.record_path);
   RETURN_IF_ERROR(record_file.write_text(""));
 
@@ -201,7 +224,7 @@ Expected<bool> run_command(const Arguments& arguments) {
   const PartRecord record{part, scenario::describe_scenario(scenario),
                           run_scenario(part_scenario, options, watch_termination_signals())};
   RETURN_IF_ERROR(record_file.write_text(encode_part_record(record)));
-  return publish_report(Report(part_scenario, record.run), report_file);
+  return report_files.publish_report(Report(part_scenario, record.run));
 }
 
 }  // namespace

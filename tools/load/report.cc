@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/units.h"
+#include "load/html_report.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -127,7 +128,8 @@ std::string format_losses(const RunRecord& record) {
 }  // namespace
 
 Report::Report(const scenario::Scenario& scenario, RunRecord record)
-    : record_(std::move(record)),
+    : title_(scenario.description.empty() ? "ipsecgw-load" : scenario.description),
+      record_(std::move(record)),
       figures_(compute_figures(record_)),
       promises_(checker::evaluate_promises(record_.generator.findings)),
       failures_(find_invalidity_reasons(record_)) {
@@ -163,6 +165,10 @@ std::string Report::format_json() const {
   report["faults"] = convert_faults(record_);
   report["memory"] = convert_memory(record_.memory);
   return report.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string Report::format_html() const {
+  return render_html_report(record_, title_, format_summary());
 }
 
 std::string Report::format_summary() const {

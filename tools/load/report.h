@@ -15,12 +15,14 @@ class Report {
   [[nodiscard]] bool has_passed() const { return failures_.empty(); }
 
   [[nodiscard]] std::string format_json() const;
+  [[nodiscard]] std::string format_html() const;
   [[nodiscard]] std::string format_summary() const;
 
  private:
   [[nodiscard]] std::optional<double> get_figure(std::string_view name) const;
   [[nodiscard]] std::string format_speed() const;
 
+  std::string title_;
   RunRecord record_;
   std::vector<Figure> figures_;
   std::vector<checker::PromiseResult> promises_;

@@ -28,6 +28,12 @@ struct GeneratorResults {
 using CpuTimes = std::map<std::string, Duration>;         // By role.
 using DropCounts = std::map<std::string, std::uint64_t>;  // By "role.reason".
 
+struct EventRecord {
+  std::string name;
+  std::string targets;
+  checker::TimeRange period;
+};
+
 struct FaultRecord {
   std::string name;
   std::vector<std::string> process_names;
@@ -65,6 +71,7 @@ struct RunRecord {
 
   std::uint64_t move_count = 0;
   std::optional<Duration> max_drain_time;
+  std::vector<EventRecord> events;  // Of an event that repeats, only the runs that were printed.
   std::vector<FaultRecord> faults;
   std::uint64_t failed_leader_count = 0;
   std::uint64_t failed_over_tunnel_count = 0;
