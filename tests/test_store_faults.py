@@ -2,9 +2,9 @@
 
 import shutil
 import signal
-import statistics
 from collections.abc import Iterator
 from pathlib import Path
+from statistics import median
 
 import pytest
 
@@ -178,14 +178,22 @@ events: [{at: 1s, every: 2s, action: replay, count: 500}]
 
 
 def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster) -> None:
-    def get_size_after_compactions(count: int) -> float:
-        series = "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"
-        wait_until(lambda: scrape_metrics(member)[series] >= count, f"{count} compactions ran")
-        # The file's own size is a high-water mark, which one late compaction raises for good.
-        return scrape_metrics(member)["etcd_mvcc_db_total_size_in_use_in_bytes"]
+    compaction_count = "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"
+    file_size = "etcd_mvcc_db_total_size_in_bytes"
+    used_size = "etcd_mvcc_db_total_size_in_use_in_bytes"
+    all_samples = []
+
+    def sample_after_compactions(count: int) -> dict[str, float]:
+        def has_compacted() -> bool:
+            all_samples.append(scrape_metrics(member))
+            return all_samples[-1][compaction_count] >= count
+
+        wait_until(has_compacted, f"{count} compactions ran")
+        listing = run_command([*etcdctl, "get", "--prefix", "", "--write-out", "json"]).stdout
+        return all_samples[-1] | {"live_size": len(listing)}
 
     new_cluster.run_json("cluster up")
-    member = new_cluster.list_processes()["store-1"]
+    member, etcdctl = new_cluster.list_processes()["store-1"], make_etcdctl_command(new_cluster)
     kill_processes(new_cluster, *STORE_MEMBERS)
     with serve_members(new_cluster, *STORE_MEMBERS, history_retention="1s"):
         wait_for_voters(new_cluster)
@@ -195,9 +203,21 @@ peers: [{name: frequent, child_lifetime: 2s}]
 groups: [{name: offices, count: 200, peer: frequent, committed_rate: 1M}]
 """) as report:
             # Sessions grow for the first 7 s, until as many old SAs expire as are added.
-            sizes = [get_size_after_compactions(count) for count in range(9, 25)]
+            samples = [sample_after_compactions(count) for count in range(9, 25)]
 
-    # The size in use swings twofold within each compaction cycle.
-    early_size, late_size = max(sizes[:6]), statistics.median(sizes[-6:])
+    def get_values(series: str, selected: list[dict[str, float]]) -> list[float]:
+        return [sample[series] for sample in selected]
+
+    early, late = samples[:6], samples[-6:]
     assert report["rekey_count"] >= 1000
-    assert late_size < 1.2 * early_size
+    # The records themselves do not grow.
+    assert median(get_values("live_size", late)) < 1.05 * median(get_values("live_size", early))
+    # History lasts for at most four compactions.
+    for before, after in zip(samples, samples[4:]):
+        assert (after["etcd_debugging_mvcc_compact_revision"]
+                >= before["etcd_debugging_mvcc_current_revision"])
+    # The size in use swings twofold within each compaction cycle.
+    assert median(get_values(used_size, late)) < 1.2 * max(get_values(used_size, early))
+    # Freed pages are reused. The file is a high-water mark, which one late compaction raises.
+    assert samples[-1][file_size] < 1.2 * max(samples[3][file_size],
+                                              *get_values(used_size, all_samples))

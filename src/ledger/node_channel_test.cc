@@ -6,6 +6,7 @@
 
 #include "common/testing/seeded_random.h"
 #include "packet_io/testing/recording_output.h"
+#include "proto/membership.pb.h"
 
 namespace ipsecgw {
 namespace {
@@ -42,6 +43,38 @@ TEST_F(NodeChannelTest, DeliversLargestPayloadWithItsSender) {
   EXPECT_EQ(message->kind, NodeMessageKind::transfer);
   EXPECT_EQ(message->sender, (NodeAddress{sender_id, source}));
   EXPECT_EQ(as_string_view(message->payload), payload);
+}
+
+TEST_F(NodeChannelTest, RotatesKeysWhicheverEndSwitchesFirst) {
+  const auto set_keys = [](NodeChannel& channel, Revision revision, const char* key,
+                           const char* other_key = nullptr) {
+    proto::NodeDirective directive;
+    directive.set_revision(revision);
+    directive.set_ledger_key(key);
+    if (other_key != nullptr) directive.add_other_ledger_keys(other_key);
+    channel.set_keys(directive);
+  };
+  for (const bool is_sender_first : {true, false}) {
+    NodeChannel sender = make_channel(sender_id);
+    NodeChannel recipient = make_channel(recipient_id);
+    const auto is_accepted = [&](NodeChannel& channel) {
+      Bytes datagram = encode_datagram(channel);
+      return recipient.open_datagram({.payload = datagram}).has_value();
+    };
+    const auto ends =
+        is_sender_first ? std::array{&sender, &recipient} : std::array{&recipient, &sender};
+    for (NodeChannel* channel : ends) set_keys(*channel, 1, "key", "new key");
+    for (NodeChannel* channel : ends) {
+      set_keys(*channel, 2, "new key", "key");
+      EXPECT_TRUE(is_accepted(sender));
+      EXPECT_TRUE(is_accepted(sender_));
+    }
+    set_keys(recipient, 3, "new key");
+    set_keys(recipient, 1, "key", "new key");
+
+    EXPECT_TRUE(is_accepted(sender));
+    EXPECT_FALSE(is_accepted(sender_));
+  }
 }
 
 TEST_F(NodeChannelTest, RejectsEveryBitFlipAndTruncation) {
