@@ -1,0 +1,90 @@
+"""The Debian package of `make package`, unpacked outside the checkout."""
+
+import shutil
+import signal
+import socket
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import IPSECGW, Cluster
+from harness.process import REPOSITORY_DIRECTORY, TIMEOUT_SECONDS, run_command, run_in_background
+from harness.store import kill_processes
+
+UNITS = ("controller", "frontend", "frontend@2", "node", "store")
+AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+
+
+@pytest.fixture(scope="module")
+def root() -> Iterator[Path]:
+    """A directory with the package's files, which every user can read."""
+    [package] = REPOSITORY_DIRECTORY.glob("build/package/*.deb")
+    with tempfile.TemporaryDirectory() as directory:
+        run_command(["dpkg", "--extract", package, directory])
+        Path(directory).chmod(0o755)
+        yield Path(directory)
+
+
+@pytest.mark.exclusive
+def test_demo_runs_without_root(root: Path) -> None:
+    result = run_command([*AS_NOBODY, "env", "--ignore-environment", "--chdir=/",
+                          f"PATH={root}/usr/bin:/usr/bin", "ipsecgw-load", "demo"], timeout=300)
+
+    assert all(f"P{number}  held" in result.stdout for number in range(1, 7))
+
+
+def test_manual_describes_every_command_group(root: Path) -> None:
+    result = run_command(["man", "--warnings", "--manpath", root / "usr/share/man", "ipsecgw"])
+
+    assert result.stderr == ""
+    for command in ("cluster up", "serve node", "tunnel move", "store rotate-key"):
+        assert command in result.stdout
+
+
+def test_units_are_valid_and_confined(root: Path) -> None:
+    shutil.copytree("/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True,
+                    dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.wants"))
+    shutil.copy("/bin/systemd-tmpfiles", root / "usr/bin")
+    for unit in (f"ipsecgw-{name}.service" for name in UNITS):
+        assert run_command(["systemd-analyze", "verify", "--root", root, "--man=no",
+                            unit]).stderr == ""
+        run_command(["systemd-analyze", "security", "--root", root, "--offline=yes",
+                     "--threshold=25", unit])
+
+
+def test_each_role_can_read_only_its_own_secrets(root: Path, tmp_path: Path) -> None:
+    run_command([root / "usr/bin/ipsecgw", "cluster", "generate", "--output-dir", tmp_path,
+                 "--inventory", root / "usr/share/doc/ipsecgw/examples/inventory.yaml"])
+    for machine in ("c1", "e1", "n1"):
+        shutil.copytree(tmp_path / "machines" / machine, root / "etc/ipsecgw", dirs_exist_ok=True)
+
+    run_command(["systemd-sysusers", "--root", root])
+    run_command(["systemd-tmpfiles", "--root", root, "--create"])
+
+    group_ids = {line.split(":")[0]: line.split(":")[2]
+                 for line in (root / "etc/group").read_text().splitlines()}
+    for role in ("controller", "frontend", "node", "store"):
+        as_role = ["setpriv", "--reuid=nobody", f"--regid={group_ids[f'ipsecgw-{role}']}",
+                   f"--groups={group_ids['ipsecgw']}"]
+        config = run_command([*as_role, "cat", root / f"etc/ipsecgw/config/{role}.yaml"]).stdout
+        for path in (root / "etc/ipsecgw/credentials").iterdir():
+            is_readable = run_command([*as_role, "cat", path], check=False).returncode == 0
+            assert is_readable == (path.suffix == ".pem" or f"/{path.name}" in config), (role, path)
+
+
+@pytest.mark.parametrize("role", ["controller", "frontend", "node"])
+def test_role_notifies_the_watchdog(cluster: Cluster, role: str, tmp_path: Path) -> None:
+    kill_processes(cluster, f"{role}-2")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as service_manager:
+        service_manager.bind("")  # Assigns an abstract address.
+        service_manager.settimeout(TIMEOUT_SECONDS)
+        address = service_manager.getsockname()[1:].decode()
+        with run_in_background(
+                ["env", f"NOTIFY_SOCKET=@{address}", "WATCHDOG_USEC=1000000", IPSECGW, "serve",
+                 role, "--config", cluster.state_directory / f"config/{role}-2.yaml"],
+                tmp_path / "role.log") as process:
+            assert [service_manager.recv(100) for _ in range(3)] == [b"WATCHDOG=1"] * 3
+            process.send_signal(signal.SIGTERM)
+            assert process.wait(TIMEOUT_SECONDS) == 0
