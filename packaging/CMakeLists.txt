@@ -23,7 +23,7 @@ install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME ipsecgw.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ipsecgw.conf)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "ipsecgw maintainers")
+set(CPACK_PACKAGE_CONTACT "ipsecgw maintainers <maintainers@ipsecgw.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared IPsec VPN gateway for cloud providers")
 set(CPACK_PACKAGE_DESCRIPTION "Runs many tenants' IKEv2 tunnels on one pool of machines. Live tunnels move
 between machines, and survive their failure without renegotiation.")

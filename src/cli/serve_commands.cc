@@ -6,6 +6,7 @@
 #include "api/api_server.h"
 #include "cli/command.h"
 #include "common/file.h"
+#include "common/log.h"
 #include "controller/controller_process.h"
 #include "frontend/frontend_process.h"
 #include "node/node_process.h"
@@ -54,6 +55,9 @@ Expected<void> configure_server_process() {
 Command make_serve_command(const std::string& role, std::string description,
                            Expected<void> (*serve_role)(FieldReader&)) {
   const auto handler = [serve_role](FieldReader& arguments) -> Expected<Output> {
+    const EnumParser<LogFormat> parse_format{{"text", "json"}};
+    set_log_format(arguments.read_optional("log_format", parse_format).value_or(LogFormat::text));
+    RETURN_IF_ERROR(arguments.get_status());
     RETURN_IF_ERROR(configure_server_process());
     ASSIGN_OR_RETURN(FieldReader file,
                      FieldReader::load_yaml_file(arguments.read_required("config", parse_string)));
@@ -62,7 +66,9 @@ Command make_serve_command(const std::string& role, std::string description,
   };
   return {role,
           std::move(description),
-          {{"--config", "FILE", "YAML file of the role", Arity::required}},
+          {{"--config", "FILE", "YAML file of the role", Arity::required},
+           {"--log-format", "text|json", "Format of the log (default: text)", Arity::optional,
+            "IPSECGW_LOG_FORMAT"}},
           handler,
           "--config " + role + ".yaml"};
 }

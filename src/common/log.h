@@ -1,35 +1,61 @@
 // Logging to standard error. Control characters are escaped, so one call writes one line.
+//
+// In a format, each `{name}` or `{}` stands for the next argument. A JSON log also has each named
+// one as a field.
 #pragma once
 
 #include <fmt/core.h>
 
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
 namespace ipsecgw {
 
 enum class LogLevel { debug, info, warning, error };
+enum class LogFormat { text, json };
 
 // Discards messages below level. The initial level is info, or that of the SPDLOG_LEVEL variable.
 void set_log_level(LogLevel level);
+// Call it before any other thread starts.
+void set_log_format(LogFormat format);
 
-void write_log(LogLevel level, fmt::string_view format, fmt::format_args args);
+// Returns the message as text, or as the members of a JSON object.
+[[nodiscard]] std::string format_log_entry(LogFormat log_format, std::string_view format,
+                                           std::initializer_list<std::string> values);
+void write_log(LogLevel level, std::string_view format, std::initializer_list<std::string> values);
+
+// Does not compile unless text has argument_count placeholders.
+template <std::size_t argument_count>
+struct LogTemplate {
+  // NOLINTNEXTLINE(google-explicit-constructor): a string literal converts to it.
+  consteval LogTemplate(const char* literal) : text(literal) {
+    std::size_t placeholder_count = 0;
+    for (const char character : text) placeholder_count += character == '{' ? 1 : 0;
+    if (placeholder_count != argument_count) __builtin_trap();
+  }
+
+  std::string_view text;
+};
 
 template <typename... Args>
-void log_debug(fmt::format_string<Args...> format, Args&&... args) {
-  write_log(LogLevel::debug, format, fmt::make_format_args(args...));
+void log_debug(LogTemplate<sizeof...(Args)> format, Args&&... args) {
+  write_log(LogLevel::debug, format.text, {fmt::format("{}", std::forward<Args>(args))...});
 }
 
 template <typename... Args>
-void log_info(fmt::format_string<Args...> format, Args&&... args) {
-  write_log(LogLevel::info, format, fmt::make_format_args(args...));
+void log_info(LogTemplate<sizeof...(Args)> format, Args&&... args) {
+  write_log(LogLevel::info, format.text, {fmt::format("{}", std::forward<Args>(args))...});
 }
 
 template <typename... Args>
-void log_warning(fmt::format_string<Args...> format, Args&&... args) {
-  write_log(LogLevel::warning, format, fmt::make_format_args(args...));
+void log_warning(LogTemplate<sizeof...(Args)> format, Args&&... args) {
+  write_log(LogLevel::warning, format.text, {fmt::format("{}", std::forward<Args>(args))...});
 }
 
 template <typename... Args>
-void log_error(fmt::format_string<Args...> format, Args&&... args) {
-  write_log(LogLevel::error, format, fmt::make_format_args(args...));
+void log_error(LogTemplate<sizeof...(Args)> format, Args&&... args) {
+  write_log(LogLevel::error, format.text, {fmt::format("{}", std::forward<Args>(args))...});
 }
 
 }  // namespace ipsecgw

@@ -1,4 +1,4 @@
-// Counters for the packet path, and their export to Prometheus.
+// Counters for the packet path, and the form in which they are exported.
 #pragma once
 
 #include <atomic>
@@ -37,17 +37,6 @@ struct Metric {
   std::string help;
   MetricType type = MetricType::counter;
   std::vector<MetricSample> samples;
-};
-
-// Serves GET /metrics until it is destroyed.
-class MetricsServer {
- public:
-  // Called on the server's thread for each scrape.
-  using Collector = std::function<std::vector<Metric>()>;
-
-  [[nodiscard]] static Expected<std::unique_ptr<MetricsServer>> start(const Endpoint& endpoint,
-                                                                      Collector collector);
-  virtual ~MetricsServer() = default;
 };
 
 }  // namespace ipsecgw

@@ -1,14 +1,14 @@
 #include "controller/controller_process.h"
 
 #include <algorithm>
-#include <future>
 #include <thread>
 
 #include "common/asio_event_loop.h"
+#include "common/blocking_call.h"
 #include "common/field_reader.h"
 #include "common/log.h"
 #include "common/process.h"
-#include "common/service_watchdog.h"
+#include "common/process_monitor.h"
 #include "controller/cluster_bootstrap.h"
 #include "controller/controller.h"
 #include "controller/gateway_authority_creator.h"
@@ -21,7 +21,6 @@ namespace ipsecgw {
 namespace {
 
 constexpr unsigned max_key_exchange_thread_count = 4;
-constexpr Duration scrape_timeout = 2s;
 
 ProvisionerCommands read_provisioner(FieldReader& reader) {
   return {reader.read_list("start_command", parse_string),
@@ -62,7 +61,11 @@ class ControllerProcess {
           if (!status) loop_.stop();
         },
         [] { restart_process("the store has a new cluster generation"); });
-    const ServiceWatchdog watchdog(loop_);
+    ASSIGN_OR_RETURN(
+        const auto monitor,
+        start_process_monitor(loop_, config_.member.metrics_endpoint,
+                              {[this] { return collect_metrics(); },
+                               std::bind_front(&ControllerProcess::check_readiness, this)}));
     loop_.run_until_signal();
     return status;
   }
@@ -81,12 +84,9 @@ class ControllerProcess {
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
     authority_creator_.emplace(*context_);
-    if (member.metrics_endpoint) {
-      ASSIGN_OR_RETURN(metrics_server_, MetricsServer::start(*member.metrics_endpoint,
-                                                             [this] { return collect_metrics(); }));
-    }
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
-    log_info("controller {} started as incarnation {}", member.name, incarnation.to_string());
+    log_info("controller {controller} started as incarnation {incarnation}", member.name,
+             incarnation.to_string());
     return {};
   }
 
@@ -107,13 +107,19 @@ class ControllerProcess {
     });
   }
 
-  // Runs on the metrics server's thread. The timeout ends a scrape that races with shutdown.
+  void check_readiness(const CheckCallback& callback) {
+    if (!controller_) return callback("the store is not loaded");
+    store_->synchronize_watch([callback](bool is_synchronized) {
+      callback(is_synchronized ? "" : "the store does not answer");
+    });
+  }
+
   std::vector<Metric> collect_metrics() {
-    const auto promise = std::make_shared<std::promise<std::vector<Metric>>>();
-    auto metrics = promise->get_future();
-    loop_.post_task([this, promise] { promise->set_value(controller_->collect_metrics()); });
-    if (metrics.wait_for(scrape_timeout) != std::future_status::ready) return {};
-    return metrics.get();
+    using Metrics = std::vector<Metric>;
+    const auto collect = [this](const auto& callback) {
+      callback(controller_ ? controller_->collect_metrics() : Metrics());
+    };
+    return call_on_loop<Metrics>(loop_, collect).value_or(Metrics());
   }
 
   const ControllerConfig& config_;
@@ -128,7 +134,6 @@ class ControllerProcess {
   CommandProvisioner provisioner_{loop_, config_.provisioner};
   std::optional<Controller> controller_;
   std::optional<GatewayAuthorityCreator> authority_creator_;
-  std::unique_ptr<MetricsServer> metrics_server_;
   std::shared_ptr<void> service_;
 };
 

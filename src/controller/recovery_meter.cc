@@ -5,6 +5,15 @@
 #include "scheduler/node_records.h"
 
 namespace ipsecgw {
+namespace {
+
+// A provisioner may never reuse a name, and each name is a series of the metric.
+void count_eviction(std::map<std::string, std::uint64_t>& counts, const std::string& name) {
+  constexpr std::size_t max_name_count = 1000;
+  ++counts[counts.size() < max_name_count || counts.contains(name) ? name : "(other)"];
+}
+
+}  // namespace
 
 RecoveryMeter::RecoveryMeter(const EventLoop& loop, const ClusterState& state)
     : loop_(loop), state_(state) {
@@ -13,7 +22,7 @@ RecoveryMeter::RecoveryMeter(const EventLoop& loop, const ClusterState& state)
         if (previous) handle_node_change(previous->record, current ? &current->record : nullptr);
       }),
       state.frontends.add_listener([this](auto& /*incarnation*/, auto* previous, auto* current) {
-        if (previous && !current) ++eviction_counts_[previous->record.name()];
+        if (previous && !current) count_eviction(eviction_counts_, previous->record.name());
       }),
       state.placements.add_listener([this](TunnelIndex index, auto* previous, auto* current) {
         if (previous && current) handle_placement_change(index, previous->record, current->record);
@@ -47,7 +56,7 @@ void RecoveryMeter::handle_node_change(const proto::NodeRecord& previous,
   }
   if (is_live(previous) && !is_live(*current)) {
     const std::string& name = current->node().name();
-    if (!state_.is_node_draining(name)) ++eviction_counts_[name];
+    if (!state_.is_node_draining(name)) count_eviction(eviction_counts_, name);
     evicted_node_ = get_incarnation(*current);
     step_times_.clear();
     record_step("evicted");

@@ -3,8 +3,8 @@
 #include "capacity/cpu_quota.h"
 #include "common/asio_event_loop.h"
 #include "common/log.h"
+#include "common/process_monitor.h"
 #include "common/proto_conversion.h"
-#include "common/service_watchdog.h"
 #include "frontend/forwarder_thread.h"
 #include "frontend/frontend_calibration.h"
 #include "frontend/health_checks.h"
@@ -68,25 +68,30 @@ class FrontendProcess {
                                                      read_thread_cpu_share(/*thread_count=*/1)));
     RETURN_IF_ERROR(start_forwarder(incarnation));
     RETURN_IF_ERROR(start_control(incarnation));
-    if (config_.member.metrics_endpoint) {
-      ASSIGN_OR_RETURN(metrics_server_, MetricsServer::start(*config_.member.metrics_endpoint,
-                                                             [this] { return collect_metrics(); }));
-    }
     ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
                      SiblingWatchdog::open(config_.edge.nat_t_endpoint,
                                            watchdog_timeout_factor * config_.member.failure_timeout,
                                            loop_.get_time()));
     watchdog_.emplace(std::move(watchdog));
-    log_info("front end {} started as incarnation {}", config_.member.name,
+    log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
              incarnation.to_string());
-    const ServiceWatchdog service_watchdog(
-        loop_, {[this](Task task) { on_next_status_ = std::move(task); }});
+    ASSIGN_OR_RETURN(const auto monitor,
+                     start_process_monitor(loop_, config_.member.metrics_endpoint, make_probes()));
     loop_.run_until_signal();
     if (edge_result_) hand_over_traffic();
     return edge_result_;
   }
 
  private:
+  ProcessProbes make_probes() {
+    return {[this] { return collect_metrics(); },
+            [this](const CheckCallback& callback) {
+              if (is_stopping_) return callback("the front end is stopping");
+              callback(forwarder_->is_edge_open() ? "" : "the edge is closed");
+            },
+            {[this](Task task) { next_status_tasks_.push_back(std::move(task)); }}};
+  }
+
   // Keeps forwarding while nodes select another egress, and while whatever holds the group's
   // addresses notices the failed health check. A second signal ends the wait.
   void hand_over_traffic() {
@@ -139,7 +144,7 @@ class FrontendProcess {
                                       .responsive_node_count = events.responsive_node_count};
     health_.set_status(status, loop_.get_time());
     watchdog_->answer_probes(status.is_edge_open && status.reaches_most_nodes());
-    if (on_next_status_) std::exchange(on_next_status_, {})();
+    for (const Task& task : std::exchange(next_status_tasks_, {})) task();
     if (is_stopping_) return forwarder_->set_standby(true);
     if (has_opened_edge_) watchdog_->kill_hung_siblings(loop_.get_time());
     // An open edge carries on with an old table, but a closed one would only take packets from
@@ -179,13 +184,12 @@ class FrontendProcess {
   Expected<void> edge_result_;
   bool has_opened_edge_ = false;
   bool is_stopping_ = false;
-  Task on_next_status_;
+  std::vector<Task> next_status_tasks_;
   HealthChecks health_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;
   std::unique_ptr<Transport> transport_;
   std::optional<FrontendControl> control_;
-  std::unique_ptr<MetricsServer> metrics_server_;
 };
 
 }  // namespace

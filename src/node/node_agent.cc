@@ -55,7 +55,7 @@ void NodeAgent::start_owner() {
 }
 
 void NodeAgent::replace_failed_owner() {
-  log_warning("owner {} of node {} is marked failed: wiping its keys and rejoining",
+  log_warning("owner {owner} of node {node} is marked failed: wiping its keys and rejoining",
               owner_.id.to_string(), descriptor_.name());
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.post_task([host = worker.host] { host->stop_owner(); });
@@ -94,7 +94,7 @@ void NodeAgent::handle_directive(const IncarnationId& scheduler,
   if (!directive.has_record() || state >= proto::OWNER_STATE_FAILED) return replace_failed_owner();
 
   if (std::exchange(owner_.state, state) != state && state == proto::OWNER_STATE_ACTIVE) {
-    log_info("node {} is active as owner {}", descriptor_.name(), owner_.id.to_string());
+    log_info("node {node} is active as owner {owner}", descriptor_.name(), owner_.id.to_string());
   }
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.post_task(

@@ -29,6 +29,7 @@ class NodeAgent {
             std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness);
 
   [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
+  [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
 
  private:
   // What starts afresh when the node rejoins.

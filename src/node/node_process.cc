@@ -4,8 +4,8 @@
 #include "common/asio_event_loop.h"
 #include "common/field_reader.h"
 #include "common/log.h"
+#include "common/process_monitor.h"
 #include "common/proto_conversion.h"
-#include "common/service_watchdog.h"
 #include "node/node_agent.h"
 #include "node/worker_calibration.h"
 #include "packet_io/packet_thread.h"
@@ -177,24 +177,21 @@ Expected<void> run_node(const NodeConfig& config) {
                         .measured_capacity = CapacityModel(cost_model)});
   RETURN_IF_ERROR(data_plane.open_sockets(config));
 
-  std::unique_ptr<MetricsServer> metrics_server;
-  if (config.member.metrics_endpoint) {
-    ASSIGN_OR_RETURN(metrics_server, MetricsServer::start(*config.member.metrics_endpoint, [&] {
-                       return data_plane.collect_metrics();
-                     }));
-  }
   ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
                    create_grpc_transport(loop, {Role::node, incarnation, config.member}));
   NodeAgent agent(
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
   data_plane.start_threads();
-  log_info("node {} started as incarnation {} with {} workers", config.member.name,
+  log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
-  std::vector<TaskPoster> worker_threads;
-  for (auto& worker : data_plane.bind_workers())
-    worker_threads.push_back(std::move(worker.post_task));
-  const ServiceWatchdog watchdog(loop, std::move(worker_threads));
+  ProcessProbes probes{[&] { return data_plane.collect_metrics(); },
+                       [&](const CheckCallback& callback) {
+                         callback(agent.is_active() ? "" : "the node has not joined the cluster");
+                       }};
+  for (const auto& worker : data_plane.bind_workers()) probes.threads.push_back(worker.post_task);
+  ASSIGN_OR_RETURN(const auto monitor,
+                   start_process_monitor(loop, config.member.metrics_endpoint, std::move(probes)));
   loop.run_until_signal();
   return {};
 }

@@ -20,17 +20,18 @@ void log_node_change(const OwnerId& owner, const Stored<proto::NodeRecord>* prev
   }
   std::vector<std::string_view> names;
   for (const auto& witness : record.witness_set().witnesses()) names.emplace_back(witness.name());
-  log_info("node {} (owner {}) is {} with witnesses [{}]", record.node().name(), owner.to_string(),
-           proto::OwnerState_Name(record.state()), fmt::join(names, ", "));
+  log_info("node {node} (owner {owner}) is {state} with witnesses [{witnesses}]",
+           record.node().name(), owner.to_string(), proto::OwnerState_Name(record.state()),
+           fmt::join(names, ", "));
 }
 
 void log_frontend_change(const IncarnationId& /*incarnation*/,
                          const Stored<proto::FrontendRecord>* previous,
                          const Stored<proto::FrontendRecord>* current) {
   if (current != nullptr) {
-    log_info("front end {} joined", current->record.name());
+    log_info("front end {frontend} joined", current->record.name());
   } else if (previous != nullptr) {
-    log_warning("front end {} was silent and is removed", previous->record.name());
+    log_warning("front end {frontend} was silent and is removed", previous->record.name());
   }
 }
 

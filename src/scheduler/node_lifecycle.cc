@@ -125,7 +125,7 @@ void NodeLifecycle::set_phase(const std::string& name, proto::ScalingPhase phase
   if (phase == proto::SCALING_PHASE_NONE) {
     state_.node_settings.add_delete(change.transaction, name);
   } else {
-    log_info("node {} enters {}", name, proto::ScalingPhase_Name(phase));
+    log_info("node {node} enters {phase}", name, proto::ScalingPhase_Name(phase));
     state_.node_settings.add_put(change.transaction, name, settings);
   }
   commits_.enqueue_change(std::move(change));
@@ -140,7 +140,7 @@ void NodeLifecycle::advance_start(const std::string& name, Transition& transitio
   const TimePoint current_time = loop_.get_time();
   const bool has_failed = transition.outcome && !transition.outcome->has_value();
   if (!has_failed && current_time < transition.deadline) return;
-  log_warning("node {} did not start: {}", name,
+  log_warning("node {node} did not start: {error}", name,
               has_failed ? transition.outcome->error().to_string() : "start_timeout has passed");
   if (current_time >= next_start_time_) {  // Starts that fail together count once.
     start_backoff_ = std::clamp(2 * start_backoff_, min_start_backoff, max_start_backoff);
@@ -155,7 +155,7 @@ void NodeLifecycle::advance_stop(const std::string& name, Transition& transition
     if (loop_.get_time() >= transition.deadline)
       provisioner_.stop_node(name, begin_request(transition));
   } else if (!transition.outcome->has_value()) {
-    log_warning("node {} did not stop: {}", name, transition.outcome->error().to_string());
+    log_warning("node {node} did not stop: {error}", name, transition.outcome->error().to_string());
     transition.outcome.reset();
     transition.deadline = loop_.get_time() + stop_retry_delay;
   } else if (reservations_.get_pool().find_node_by_name(name) == nullptr) {

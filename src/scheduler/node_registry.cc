@@ -71,7 +71,8 @@ void NodeRegistry::evict_owners(const OwnersByName& live_owners) {
         !is_stopping(state_, record.node().name()))
       continue;
     if (is_accused) {
-      log_warning("evicting node {}: accused by {}", record.node().name(), eviction->second);
+      log_warning("evicting node {node}: accused by {accusers}", record.node().name(),
+                  eviction->second);
       rejoin_backoff_.record_eviction(get_incarnation(record), owner,
                                       reports_.clock.get_observed_time());
     }
