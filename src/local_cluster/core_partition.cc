@@ -12,7 +12,17 @@ constexpr std::size_t min_core_count = 16;
 constexpr std::size_t total_share = 32;
 constexpr std::size_t frontend_share = 7;
 constexpr std::size_t client_share = 6;
-constexpr std::size_t control_plane_share = 7;
+constexpr std::size_t control_plane_share = 8;
+
+CoreIndexes list_thread_cores() {
+  cpu_set_t mask{};
+  IPSECGW_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0, "errno={}", errno);
+  CoreIndexes cores;
+  for (int index = 0; index < CPU_SETSIZE; ++index) {
+    if (CPU_ISSET(index, &mask)) cores.push_back(index);
+  }
+  return cores;
+}
 
 void set_thread_affinity(const CoreIndexes& cores) {
   if (cores.empty()) return;
@@ -28,13 +38,8 @@ const CoreIndexes& CorePartition::get_role_cores(ProcessRole role) const {
   return role == ProcessRole::frontend ? frontends : control_plane;
 }
 
-CoreIndexes list_available_cores() {
-  cpu_set_t mask{};
-  IPSECGW_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0, "errno={}", errno);
-  CoreIndexes cores;
-  for (int index = 0; index < CPU_SETSIZE; ++index) {
-    if (CPU_ISSET(index, &mask)) cores.push_back(index);
-  }
+const CoreIndexes& get_process_cores() {
+  static const CoreIndexes cores = list_thread_cores();
   return cores;
 }
 
@@ -56,7 +61,10 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
           .nodes = CoreIndexes(next_core, cores.end())};
 }
 
-ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores) { set_thread_affinity(cores); }
+ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores)
+    : previous_cores_(list_thread_cores()) {
+  set_thread_affinity(cores);
+}
 
 ScopedCoreAffinity::~ScopedCoreAffinity() { set_thread_affinity(previous_cores_); }
 

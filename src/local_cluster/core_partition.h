@@ -20,13 +20,14 @@ struct CorePartition {
   [[nodiscard]] const CoreIndexes& get_role_cores(ProcessRole role) const;
 };
 
-// Returns the cores in the calling thread's affinity mask.
-[[nodiscard]] CoreIndexes list_available_cores();
+// Returns the cores that the process could use at the first call, whatever restricts a thread
+// later.
+[[nodiscard]] const CoreIndexes& get_process_cores();
 
 // Returns empty sets, which restrict nothing, unless options describes a fixed pool of at least 100
 // nodes and cores has at least 16 elements.
 [[nodiscard]] CorePartition partition_cores(const LocalClusterOptions& options,
-                                            const CoreIndexes& cores = list_available_cores());
+                                            const CoreIndexes& cores = get_process_cores());
 
 // Restricts the calling thread to cores, unless that is empty, until it is destroyed. Threads and
 // processes that start meanwhile keep the restriction.
@@ -38,7 +39,7 @@ class ScopedCoreAffinity {
   ~ScopedCoreAffinity();
 
  private:
-  CoreIndexes previous_cores_ = list_available_cores();
+  CoreIndexes previous_cores_;
 };
 
 }  // namespace ipsecgw

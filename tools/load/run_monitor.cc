@@ -6,7 +6,9 @@
 namespace ipsecgw::load {
 namespace {
 
-constexpr Duration sample_interval = 100ms;
+// A sample costs about 0.1 ms of CPU time per node, so a large pool is sampled less often.
+constexpr Duration min_sample_interval = 100ms;
+constexpr Duration sample_interval_per_node = 2500us;
 constexpr Duration print_interval = 1s;
 constexpr Duration memory_sample_interval = 5s;
 
@@ -125,6 +127,9 @@ void RunMonitor::print_traffic(const RunRecord& record, const TrafficSample& sam
 // Skips the samples that are overdue, except those at the bounds of the measurement window.
 void RunMonitor::schedule_next_sample() {
   const scenario::MeasurementWindow& window = context_.scenario.measurement;
+  const Duration sample_interval =
+      std::clamp(context_.scenario.cluster.node_count * sample_interval_per_node,
+                 min_sample_interval, print_interval);
   Duration next_offset = ((Clock::now() - start_time_) / sample_interval + 1) * sample_interval;
   for (const Duration bound : {window.begin, window.end}) {
     if (bound > sample_offset_) next_offset = std::min(next_offset, bound);

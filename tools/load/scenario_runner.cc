@@ -187,9 +187,11 @@ Expected<void> run_on_cluster(const LocalCluster& cluster, const scenario::Scena
   ASSIGN_OR_RETURN(const peer::GatewayEndpoints gateway, api.get_gateway_endpoints());
   RETURN_IF_ERROR(require_loopback(gateway));
   ASSIGN_OR_RETURN(const LocalClusterOptions cluster_options, cluster.get_options());
+  const CorePartition cores = partition_cores(cluster_options);
   ASSIGN_OR_RETURN(const auto generator,
-                   Generator::start(scenario, plan, gateway, options.seed,
-                                    partition_cores(cluster_options).clients));
+                   Generator::start(scenario, plan, gateway, options.seed, cores.clients));
+  // Requests and samples would delay the packets on any other core.
+  const ScopedCoreAffinity affinity(cores.control_plane);
 
   const RunContext context{scenario, plan,       all_ids,       TestedCluster(cluster),
                            api,      *generator, shared_record, stop_token};

@@ -43,7 +43,7 @@ void watch_cpu(const std::stop_token& stop_token, int cpu_index,
 }  // namespace
 
 StallMonitor::StallMonitor(const std::shared_ptr<checker::StallLog>& log) {
-  for (const int index : list_available_cores()) threads_.emplace_back(watch_cpu, index, log);
+  for (const int index : get_process_cores()) threads_.emplace_back(watch_cpu, index, log);
 }
 
 }  // namespace ipsecgw::load
