@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "api/prefix_lists.h"
 #include "common/proto_conversion.h"
 #include "ike/algorithm_policy.h"
 #include "ike/negotiation.h"
+#include "ike/network_selectors.h"
 
 namespace ipsecgw {
 namespace {
@@ -21,7 +23,7 @@ connections {{
     version = 2
     remote_addrs = {gateway_address}
 {port_settings}    encap = yes
-    mobike = no
+    mobike = {mobike}
     proposals = {ike_proposals}
     rekey_time = {ike_lifetime}s
     over_time = {ike_margin}s
@@ -78,13 +80,6 @@ constexpr std::string_view certificate_notice_template = R"(It needs these files
 #   private/{0}.pem: its key
 #   x509ca/: one file for each of its authorities
 #   {2})";
-
-// The parts of swanctl_template that depend on the method.
-struct SwanctlAuthentication {
-  std::string notice;
-  std::string sections;
-  std::string secrets;
-};
 
 // strongSwan's syntax reserves the dot, and no name contains a plus sign.
 std::string make_section_name(const proto::TunnelRecord& tunnel) {
@@ -153,17 +148,21 @@ std::string render_swanctl_config(const proto::TenantRecord& tenant,
                                   const proto::TunnelRecord& tunnel,
                                   const proto::NetworkRecord& network,
                                   const proto::FrontendGroupRecord& group, ByteSpan psk) {
-  std::vector<std::string> device_prefixes;
-  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    device_prefixes.push_back(to_ip_prefix(prefix).to_string());
-  }
+  return render_swanctl_connection(tunnel, ike::list_selector_prefixes(network), group,
+                                   tunnel.uses_certificates()
+                                       ? format_certificate_authentication(tenant, tunnel)
+                                       : format_psk_authentication(tunnel, psk));
+}
+
+std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
+                                      const std::vector<IpPrefix>& routes,
+                                      const proto::FrontendGroupRecord& group,
+                                      const SwanctlAuthentication& authentication) {
+  const bool is_laptop = tunnel.remote_prefixes().empty();
+  std::vector<std::string> device_prefixes = format_prefixes(tunnel.remote_prefixes());
+  if (is_laptop) device_prefixes.emplace_back("dynamic");
   std::vector<std::string> network_prefixes;
-  for (const proto::VxlanRoute& route : network.routes()) {
-    network_prefixes.push_back(to_ip_prefix(route.prefix()).to_string());
-  }
-  const SwanctlAuthentication authentication =
-      tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel)
-                                 : format_psk_authentication(tunnel, psk);
+  std::ranges::transform(routes, std::back_inserter(network_prefixes), &IpPrefix::to_string);
   return fmt::format(
       fmt::runtime(swanctl_template), fmt::arg("tenant", tunnel.tenant()),
       fmt::arg("name", tunnel.name()), fmt::arg("connection", make_section_name(tunnel)),
@@ -176,7 +175,7 @@ std::string render_swanctl_config(const proto::TenantRecord& tenant,
       fmt::arg("child_lifetime", tunnel.child_lifetime_seconds()),
       fmt::arg("child_hard_lifetime",
                tunnel.child_lifetime_seconds() + get_rekey_margin(tunnel.child_lifetime_seconds())),
-      fmt::arg("notice", authentication.notice),
+      fmt::arg("mobike", is_laptop ? "yes" : "no"), fmt::arg("notice", authentication.notice),
       fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
       fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),

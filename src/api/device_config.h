@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "common/address.h"
 #include "common/bytes.h"
 #include "proto/configuration.pb.h"
 #include "proto/membership.pb.h"
@@ -16,5 +17,19 @@ namespace ipsecgw {
                                                 const proto::NetworkRecord& network,
                                                 const proto::FrontendGroupRecord& group,
                                                 ByteSpan psk);
+
+// The parts of a swanctl.conf that depend on the method.
+struct SwanctlAuthentication {
+  std::string notice;
+  std::string sections;
+  std::string secrets;
+};
+
+// As render_swanctl_config(). A tunnel without remote_prefixes is a laptop's, which leases its
+// address and uses MOBIKE.
+[[nodiscard]] std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
+                                                    const std::vector<IpPrefix>& routes,
+                                                    const proto::FrontendGroupRecord& group,
+                                                    const SwanctlAuthentication& authentication);
 
 }  // namespace ipsecgw

@@ -1,5 +1,6 @@
 // The list of resource types.
 #include "api/network_resource.h"
+#include "api/remote_access_resources.h"
 #include "api/tenant_resource.h"
 #include "api/token_resource.h"
 #include "api/tunnel_resource.h"
@@ -8,8 +9,8 @@ namespace ipsecgw {
 
 const std::vector<ResourceType>& get_resource_types() {
   static const std::vector<ResourceType> types{
-      make_tenant_type(),       make_network_type(),        make_tunnel_type(),
-      make_tenant_token_type(), make_operator_token_type(),
+      make_tenant_type(), make_network_type(), make_tunnel_type(),       make_endpoint_type(),
+      make_user_type(),   make_session_type(), make_tenant_token_type(), make_operator_token_type(),
   };
   return types;
 }

@@ -48,17 +48,42 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"INVALID_KE_PAYLOAD", "A device normally retries at once. If not, make that group its first."},
 });
 
-Json find_advice(const proto::TunnelEvent& event) {
-  for (const auto& [cause, text] : advice_table) {
-    if (event.kind() == cause || event.message().starts_with(cause)) return text;
+// It takes precedence over advice_table.
+constexpr auto sign_in_advice_table = std::to_array<Advice>({
+    {"wrong_password", "Type the password again, or set one with `user update --password-file`."},
+    {"unknown_user", "Correct the name on the laptop, or the user's name or certificate_id."},
+    {"access_denied", "Check is_revoked, networks and has_password in `user show`."},
+    {"too_many_failures", "Wait one minute, and then sign in with the right password."},
+    {"eap_failed", "Make the laptop use EAP-MSCHAPv2, as `user device-config` does."},
+    {"address_not_requested", "Make the laptop request a virtual IP address."},
+    {"no_address", "Add to the endpoint's address_pools, or end a session with `session delete`."},
+    {"session_refused",
+     "Lower the endpoint's committed_rate, end a session, or ask the operator for a higher quota."},
+    {"certificate_mismatch",
+     "Set the laptop's local identity to the subject or an alternative name of its certificate."},
+    {"wrong_gateway_address", "Connect to the address that `user device-config` prints."},
+    {"authentication_failed", "Make the laptop trust the output of `tenant gateway-ca`."},
+    {"peer_unresponsive",
+     "The laptop lost its connection or went to sleep, and can sign in again."},
+    {"NO_PROPOSAL_CHOSEN",
+     "Install the current `user device-config`, or allow the laptop's algorithms with the --ike-* "
+     "and --esp-* options of `endpoint update`."},
+    {"TS_UNACCEPTABLE", "Make the laptop propose its virtual address and the endpoint's routes."},
+});
+
+Json find_advice(const proto::TunnelEvent& event, std::span<const Advice> overrides) {
+  for (const std::span<const Advice> table : {overrides, std::span<const Advice>(advice_table)}) {
+    for (const auto& [cause, text] : table) {
+      if (event.kind() == cause || event.message().starts_with(cause)) return text;
+    }
   }
   return nullptr;
 }
 
-Json describe_event(const proto::TunnelEvent& event) {
+Json describe_event(const proto::TunnelEvent& event, std::span<const Advice> overrides = {}) {
   return {{"kind", event.kind()},
           {"message", event.message()},
-          {"advice", find_advice(event)},
+          {"advice", find_advice(event, overrides)},
           {"is_authenticated", event.is_authenticated()},
           {"count", event.count()},
           {"first_time", format_timestamp(event.first_unix_milliseconds())},
@@ -76,6 +101,16 @@ Json list_tunnel_events(const ClusterState& state, TunnelIndex index) {
       events.push_back(describe_event(event));
   }
   return Json{{"state", get_tunnel_state(state, index)}, {"events", std::move(events)}};
+}
+
+Json list_endpoint_events(const ClusterState& state, const proto::RemoteEndpointRecord& endpoint) {
+  Json events = Json::array();
+  if (const auto* record = state.endpoint_events.find_record(endpoint.vni())) {
+    for (const proto::TunnelEvent& event : record->events()) {
+      events.push_back(describe_event(event, sign_in_advice_table));
+    }
+  }
+  return Json{{"events", std::move(events)}};
 }
 
 }  // namespace ipsecgw

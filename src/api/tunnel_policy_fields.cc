@@ -81,7 +81,8 @@ void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protoco
 
 }  // namespace
 
-void add_tunnel_policy_fields(FieldTable<Tunnel>& fields) {
+void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
+                              std::uint32_t default_child_lifetime_seconds) {
   add_rate_fields(fields);
   fields.add_setting(
       {"mtu", FieldType::integer, "Largest inner packet in bytes, from 576 to 9000, or unlimited",
@@ -91,10 +92,10 @@ void add_tunnel_policy_fields(FieldTable<Tunnel>& fields) {
         tunnel.set_mtu(static_cast<std::uint32_t>(mtu.value_or(0)));
       },
       [](const Tunnel& tunnel) { return make_nullable(tunnel.mtu() != 0, tunnel.mtu()); });
-  fields.add_setting(
-      {"child_lifetime", FieldType::duration, "Lifetime of a child SA", FieldFlag::none, "", 3600},
-      "child_lifetime_seconds", parse_lifetime, &Tunnel::set_child_lifetime_seconds,
-      &Tunnel::child_lifetime_seconds);
+  fields.add_setting({"child_lifetime", FieldType::duration, "Lifetime of a child SA",
+                      FieldFlag::none, "", default_child_lifetime_seconds},
+                     "child_lifetime_seconds", parse_lifetime, &Tunnel::set_child_lifetime_seconds,
+                     &Tunnel::child_lifetime_seconds);
   fields.add_setting(
       {"ike_lifetime", FieldType::duration, "Lifetime of an IKE SA", FieldFlag::none, "", 8 * 3600},
       "ike_lifetime_seconds", parse_lifetime, &Tunnel::set_ike_lifetime_seconds,

@@ -30,6 +30,15 @@ Expected<void> check_peak_rate(const proto::TunnelRecord& tunnel) {
 
 }  // namespace
 
+void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
+                          proto::TunnelRecord& tunnel) {
+  const proto::Rate& rate = values.committed_rate();
+  if (rate.bits_per_second() != 0 && rate.packets_per_second() == 0) {
+    tunnel.mutable_committed_rate()->set_packets_per_second(
+        scale_packet_rate(original.committed_rate(), rate.bits_per_second()));
+  }
+}
+
 Catalog::Catalog(const ClusterState& state) : state_(state) {
   subscription_ = state.tunnels.add_listener(
       [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
@@ -182,11 +191,7 @@ Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelR
   ASSIGN_OR_RETURN(proto::TunnelRecord tunnel,
                    replace_fields(tunnels_.at(name), request.tunnel(), request.paths()));
   const proto::TunnelRecord original = extract_tunnel(name);
-  const proto::Rate& rate = request.tunnel().committed_rate();
-  if (rate.bits_per_second() != 0 && rate.packets_per_second() == 0) {
-    tunnel.mutable_committed_rate()->set_packets_per_second(
-        scale_packet_rate(original.committed_rate(), rate.bits_per_second()));
-  }
+  preserve_packet_size(original, request.tunnel(), tunnel);
   const Expected<void> status = check_tunnel(tunnel);
   insert_tunnel(original);
   RETURN_IF_ERROR(status);

@@ -10,6 +10,11 @@
 
 namespace ipsecgw {
 
+// tunnel is original updated with values. If those have only a bit rate, scales its packet rate
+// too.
+void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
+                          proto::TunnelRecord& tunnel);
+
 // It starts as a copy of the mirror and then runs ahead of it, so each request is checked against
 // every earlier one, stored or not. A method that fails changes nothing. The caller must enqueue
 // the returned changes in order.

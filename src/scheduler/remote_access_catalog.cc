@@ -3,11 +3,21 @@
 #include <absl/algorithm/container.h>
 
 #include "common/proto_conversion.h"
+#include "ike/identity.h"
 #include "scheduler/field_update.h"
 #include "scheduler/not_found_error.h"
 #include "store/remote_users.h"
 
 namespace ipsecgw {
+namespace {
+
+std::string get_certificate_key(const proto::UserRecord& user) {
+  return ike::Identity::parse(user.certificate_id())
+      .map(&ike::Identity::get_lookup_key)
+      .value_or("");
+}
+
+}  // namespace
 
 RemoteAccessCatalog::RemoteAccessCatalog(const ClusterState& state, const Catalog& catalog,
                                          std::function<void(const QualifiedName&)> close_session)
@@ -18,7 +28,9 @@ void RemoteAccessCatalog::load_endpoint(const proto::RemoteEndpointRecord& recor
 }
 
 void RemoteAccessCatalog::load_user(const proto::UserRecord& record) {
-  users_by_tenant_[record.tenant()][record.name()].record = record;
+  User& user = users_by_tenant_[record.tenant()][record.name()];
+  user.record = record;
+  user.certificate_key = get_certificate_key(record);
 }
 
 void RemoteAccessCatalog::add_session(const proto::TunnelRecord& tunnel) {
@@ -54,7 +66,9 @@ Expected<Change> RemoteAccessCatalog::create_endpoint(proto::RemoteEndpointRecor
 Expected<Change> RemoteAccessCatalog::update_endpoint(const proto::UpdateEndpointRequest& request) {
   const proto::RemoteEndpointRecord& values = request.endpoint();
   ASSIGN_OR_RETURN(const auto* original, find_endpoint({values.tenant(), values.name()}));
-  ASSIGN_OR_RETURN(const auto endpoint, replace_fields(*original, values, request.paths()));
+  ASSIGN_OR_RETURN(auto endpoint, replace_fields(*original, values, request.paths()));
+  preserve_packet_size(original->tunnel_template(), values.tunnel_template(),
+                       *endpoint.mutable_tunnel_template());
   return store_endpoint(endpoint);
 }
 
@@ -213,10 +227,10 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
   for (const std::string& network : user.networks()) {
     RETURN_IF_ERROR(catalog_.find_vni({user.tenant(), network}));
   }
-  // The API stores each identity in one canonical spelling.
+  const std::string certificate_key = get_certificate_key(user);
   for (const auto& [name, other] : get_users(user.tenant())) {
-    if (user.certificate_id().empty()) break;
-    if (name == user.name() || other.record.certificate_id() != user.certificate_id()) continue;
+    if (certificate_key.empty()) break;
+    if (name == user.name() || other.certificate_key != certificate_key) continue;
     return make_field_error(ErrorCode::already_exists, "certificate_id", "user '{}' also has {}",
                             name, user.certificate_id());
   }

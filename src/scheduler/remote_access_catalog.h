@@ -51,6 +51,7 @@ class RemoteAccessCatalog {
   };
   struct User {
     proto::UserRecord record;
+    std::string certificate_key;     // The lookup key of its certificate_id, or empty.
     std::set<OpenSession> sessions;  // Oldest first.
   };
   using UsersByName = std::map<std::string, User>;
