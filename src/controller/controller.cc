@@ -11,7 +11,7 @@ Controller::Controller(ControllerContext& context, const LeaseOptions& options,
       pool_options_(pool_options),
       provisioner_(provisioner),
       lease_manager_(context, options, *this),
-      shard_host_(context),
+      shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
       steering_publisher_(context),
       admin_client_(context) {
   context.transport.set_message_handler(

@@ -154,7 +154,7 @@ void HalfOpenTable::finish_key_exchange(EntryId id, Expected<ike::HalfOpenSa> ha
   }
   send_ike_datagram(context_.transport, entry.frontend, {path, half_open_sa->get_response()});
   ids_by_local_spi_.emplace(half_open_sa->get_local_spi(), id);
-  entry.stage = Handshake{std::move(*half_open_sa)};
+  entry.stage = Handshake{std::move(*half_open_sa), path.remote.address};
 }
 
 // An entry stays until its session is stored, so a slow store also limits new handshakes.

@@ -14,16 +14,20 @@
 
 namespace ipsecgw {
 
+class RemoteSignIn;
+
 struct Handshake {
   // The synchronization of the mirror that precedes a refusal.
   enum class MirrorCheck : std::uint8_t { none, running, finished };
 
   ike::HalfOpenSa half_open_sa;
+  IpAddress source_address;  // Of the IKE_SA_INIT request.
   MirrorCheck mirror_check = MirrorCheck::none;
   // At most one of these is set, and it never changes. The keys thus reach only one session, which
   // accepts them only once.
   std::optional<TunnelReference> tunnel;
   std::optional<Bytes> failure_response;
+  std::shared_ptr<RemoteSignIn> sign_in;
 };
 
 class HalfOpenTable {

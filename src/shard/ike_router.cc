@@ -6,11 +6,13 @@
 namespace ipsecgw {
 
 IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
-                     LocalHandler local_handler)
+                     LocalHandler local_handler, AdminSubmitter submit_request)
     : context_(context),
       telemetry_(telemetry),
       local_handler_(std::move(local_handler)),
       directory_(context.state, context.master_key),
+      sign_in_services_{context, telemetry, std::move(submit_request),
+                        std::bind_front(&IkeRouter::send_to_shard, this)},
       half_open_(context, telemetry) {}
 
 void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
@@ -35,6 +37,9 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
 }
 
 void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
+  if (message.has_password_failure()) {
+    return sign_in_services_.handle_password_failure(message.password_failure());
+  }
   if (message.tunnel_index() == 0) return handle_broadcast_auth_request(message.datagram());
   if (local_handler_(message)) return;
   defer_attempt([this, message] { return local_handler_(message); }, min_retry_delay);
@@ -64,6 +69,10 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     handle_fragment(handshake, datagram);
     return true;
   }
+  if (handshake.sign_in) {
+    handshake.sign_in->handle_request(datagram);
+    return true;
+  }
   const auto request = handshake.half_open_sa.read_auth_request(as_byte_span(datagram.payload()));
   if (!request) {
     telemetry_.report_refused_handshake("invalid_auth_request", to_endpoint(datagram.peer()),
@@ -71,6 +80,14 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     return true;
   }
   if (!handshake.tunnel && !handshake.failure_response) {
+    if (directory_.find_by_gateway_id(*request) == nullptr &&
+        sign_in_services_.is_sign_in(*request)) {
+      handshake.sign_in = std::make_shared<RemoteSignIn>(
+          sign_in_services_, handshake.half_open_sa, *request, datagram, frontend->group().name(),
+          handshake.source_address);
+      handshake.sign_in->handle_request(datagram);
+      return true;
+    }
     const auto verdicts = certificate_checker_.poll_verdicts(
         handshake.half_open_sa, *request, directory_.list_certificate_tenants(*request),
         [this, datagram] { handle_datagram(datagram); });
@@ -137,14 +154,19 @@ void IkeRouter::handle_authentication_failure(Handshake& handshake,
 
 bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::IkeDatagram& datagram,
                                  ByteSpan half_open_sa) {
-  const auto* lease = context_.state.leases.find_record(get_shard_index(tunnel.index));
-  if (lease == nullptr) return false;
-  proto::ControlMessage message;
-  proto::ShardMessage& body = *message.mutable_shard_message();
+  proto::ShardMessage body;
   body.set_tunnel_index(tunnel.index);
   body.set_tunnel_uid(tunnel.uid);
   *body.mutable_datagram() = datagram;
   body.set_half_open_sa(copy_to_string(half_open_sa));
+  return send_to_shard(std::move(body));
+}
+
+bool IkeRouter::send_to_shard(proto::ShardMessage body) {
+  const auto* lease = context_.state.leases.find_record(get_shard_index(body.tunnel_index()));
+  if (lease == nullptr) return false;
+  proto::ControlMessage message;
+  *message.mutable_shard_message() = std::move(body);
   context_.transport.send_message(to_incarnation_id(lease->holder()), std::move(message));
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include "ike/handshake_reassembler.h"
 #include "shard/half_open_table.h"
+#include "shard/remote_sign_in.h"
 #include "shard/tunnel_directory.h"
 #include "shard/unknown_spi_responder.h"
 
@@ -21,7 +22,8 @@ class IkeRouter {
   // Gives the message to its tunnel. Returns false if that does not run on this controller.
   using LocalHandler = std::function<bool(const proto::ShardMessage&)>;
 
-  IkeRouter(ControllerContext& context, ShardTelemetry& telemetry, LocalHandler local_handler);
+  IkeRouter(ControllerContext& context, ShardTelemetry& telemetry, LocalHandler local_handler,
+            AdminSubmitter submit_request);
 
   void handle_datagram(const proto::IkeDatagram& datagram);
   // Never forwards the message again, so controllers that disagree on a lease cannot loop it.
@@ -38,6 +40,7 @@ class IkeRouter {
   [[nodiscard]] bool route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram);
   [[nodiscard]] bool forward_datagram(const TunnelReference& tunnel,
                                       const proto::IkeDatagram& datagram, ByteSpan half_open_sa);
+  bool send_to_shard(proto::ShardMessage body);
 
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
@@ -48,6 +51,7 @@ class IkeRouter {
   ShardTelemetry& telemetry_;
   LocalHandler local_handler_;
   TunnelDirectory directory_;
+  SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;
   CertificateChecker certificate_checker_{context_};

@@ -3,19 +3,15 @@
 #include "common/proto_conversion.h"
 #include "ike/configuration_payload.h"
 #include "ike/wire.h"
-#include "shard/ike_datagrams.h"
-
 #include "proto/ike.pb.h"
+#include "shard/ike_datagrams.h"
 
 namespace ipsecgw {
 namespace {
 
-// A deleted tunnel can outlive its endpoint.
 const proto::RemoteEndpointRecord& get_endpoint(const TunnelRecords& records) {
-  const proto::TunnelRecord& tunnel = records.tunnel.record;
-  const auto* endpoint =
-      tunnel.has_remote_session() ? records.state.endpoints.find_record(tunnel.vni()) : nullptr;
-  return endpoint != nullptr ? *endpoint : proto::RemoteEndpointRecord::default_instance();
+  const auto* endpoint = records.find_endpoint();
+  return endpoint != nullptr ? endpoint->record : proto::RemoteEndpointRecord::default_instance();
 }
 
 }  // namespace

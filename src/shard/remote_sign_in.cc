@@ -45,11 +45,13 @@ void SignInServices::handle_password_failure(const proto::PasswordFailure& failu
 
 RemoteSignIn::RemoteSignIn(SignInServices& services, const ike::HalfOpenSa& half_open_sa,
                            const ike::AuthRequest& first_request,
-                           const proto::IkeDatagram& datagram, std::string frontend_group)
+                           const proto::IkeDatagram& datagram, std::string frontend_group,
+                           const IpAddress& source_address)
     : services_(services),
       exchange_(half_open_sa, first_request, as_byte_span(datagram.payload()),
                 services.context.random),
-      frontend_group_(std::move(frontend_group)) {
+      frontend_group_(std::move(frontend_group)),
+      source_address_(source_address) {
   RandomSource& random = services.context.random;
   admission_request_.mutable_request_id()->set_high(random.generate_integer<std::uint64_t>());
   admission_request_.mutable_request_id()->set_low(random.generate_integer<std::uint64_t>());
@@ -103,8 +105,7 @@ Expected<void, ike::SignInFailure> RemoteSignIn::start_first_round() {
   }
   // Without a tenant, it selects the built-in certificate, which every client's profile trusts.
   auto selector = services_.credentials.create_selector(
-      /*tenant_name=*/"", endpoint_ ? endpoint_->gateway_id() : shared_gateway_id,
-      frontend_group_);
+      /*tenant_name=*/"", endpoint_ ? endpoint_->gateway_id() : shared_gateway_id, frontend_group_);
   if (!selector) return make_failure("gateway_error", selector.error().message);
   ike::Policy policy{.select_credential = std::move(*selector)};
   if (!exchange_.uses_eap()) {
@@ -197,7 +198,9 @@ Expected<SecretBytes, ike::SignInFailure> RemoteSignIn::find_password(const std:
   }
   return services_.context.master_key
       .decrypt_secret(get_password_context(*user), user->encrypted_password_hash())
-      .map_error([](const Error& error) { return Failure{"gateway_error", error.message}; });
+      .map_error([](const Error& error) {
+        return Failure{"gateway_error", error.message};
+      });
 }
 
 void RemoteSignIn::report_password_failure() {
@@ -272,7 +275,7 @@ void RemoteSignIn::report_failure(const Failure& failure) {
   const bool is_authenticated = exchange_.is_authenticated();
   const std::string& user = admission_request_.open_session().session().user();
   telemetry.get_endpoint_event_log().record_event(
-      {endpoint_->vni(), endpoint_->uid()}, failure.event_kind,
+      endpoint_->vni(), endpoint_->uid(), failure.event_kind,
       fmt::format("{} ({}from {})", failure.message, is_authenticated ? "user " + user + " " : "",
                   source_address_.to_string()),
       is_authenticated);

@@ -35,10 +35,11 @@ struct SignInServices {
 
 class RemoteSignIn {
  public:
-  // first_request is the content of datagram, which arrived at frontend_group.
+  // first_request is the content of datagram, which arrived at frontend_group. source_address
+  // received the IKE_SA_INIT response, so unlike the source of a later request it is not forged.
   RemoteSignIn(SignInServices& services, const ike::HalfOpenSa& half_open_sa,
                const ike::AuthRequest& first_request, const proto::IkeDatagram& datagram,
-               std::string frontend_group);
+               std::string frontend_group, const IpAddress& source_address);
 
   // For each whole IKE_AUTH request, the first included.
   void handle_request(const proto::IkeDatagram& datagram);
@@ -75,11 +76,10 @@ class RemoteSignIn {
   void refuse_on_failure(const Expected<void, Failure>& status);
   void send_response();
 
-  [[nodiscard]] IpAddress get_source_address() const;
-
   SignInServices& services_;
   ike::SignIn exchange_;
   const std::string frontend_group_;
+  const IpAddress source_address_;
   proto::IkeDatagram latest_request_;
   Progress synchronization_ = Progress::idle;
   Progress admission_ = Progress::idle;

@@ -22,11 +22,13 @@ Metric make_gauge(std::string name, std::string help, std::size_t value) {
 
 class ShardHost::Implementation {
  public:
-  explicit Implementation(ControllerContext& context)
+  Implementation(ControllerContext& context, AdminSubmitter submit_request)
       : state_(context.state),
         services_(context, [this](TunnelIndex index) { return reconcile_tunnel(index); }),
-        router_(context, services_.telemetry,
-                [this](const proto::ShardMessage& message) { return deliver_message(message); }) {
+        router_(
+            context, services_.telemetry,
+            [this](const proto::ShardMessage& message) { return deliver_message(message); },
+            std::move(submit_request)) {
     subscribe_to_tables();
   }
 
@@ -160,6 +162,10 @@ class ShardHost::Implementation {
         state_.tenants.add_listener([this](const std::string& tenant, const auto*... /*entries*/) {
           schedule_tenant_tunnels(tenant, /*vni=*/std::nullopt);
         }),
+        state_.endpoints.add_listener(
+            [this](Vni vni, const auto* /*previous*/, const auto* current) {
+              if (current != nullptr) schedule_tenant_tunnels(current->record.tenant(), vni);
+            }),
         state_.nodes.add_listener(std::bind_front(&Implementation::handle_node_change, this)),
         state_.frontends.add_listener([this](const auto&...) { schedule_unconverged_tunnels(); })};
   }
@@ -217,8 +223,8 @@ class ShardHost::Implementation {
   std::vector<Subscription> subscriptions_;
 };
 
-ShardHost::ShardHost(ControllerContext& context)
-    : implementation_(std::make_unique<Implementation>(context)) {}
+ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request)
+    : implementation_(std::make_unique<Implementation>(context, std::move(submit_request))) {}
 
 ShardHost::~ShardHost() = default;
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/metrics.h"
+#include "shard/admin_submitter.h"
 #include "store/controller_context.h"
 
 namespace ipsecgw {
@@ -17,7 +18,8 @@ namespace ipsecgw {
 class ShardHost {
  public:
   // context.state must have had its first update. Must not be called from a table listener.
-  explicit ShardHost(ControllerContext& context);
+  // submit_request asks for the tunnels of remote users.
+  ShardHost(ControllerContext& context, AdminSubmitter submit_request);
   ~ShardHost();
 
   // Resumes every tunnel of the shard from its records. context.state must include the revision

@@ -56,6 +56,7 @@ void ShardTelemetry::report_ike_event(const proto::TunnelRecord& tunnel, const i
     log_failure(fmt::format("tunnel {}/{}: {}: {}", tunnel.tenant(), tunnel.name(),
                             ike::to_string(event.kind), event.reason));
   }
+  if (tunnel.has_remote_session()) return record_session_event(tunnel, event);
   // A creation shows that earlier failures have ended. A tunnel without any costs the store
   // nothing.
   if (is_failure(event.kind) || is_deletion(event.kind) ||
@@ -63,6 +64,20 @@ void ShardTelemetry::report_ike_event(const proto::TunnelRecord& tunnel, const i
     event_log_.record_event(tunnel, ike::to_string(event.kind), event.reason,
                             /*is_authenticated=*/true);
   }
+}
+
+// A remote user's tunnel is deleted when it goes down, so its events belong to the endpoint.
+void ShardTelemetry::record_session_event(const proto::TunnelRecord& tunnel,
+                                          const ike::Event& event) {
+  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(tunnel.vni());
+  const bool is_recorded = is_failure(event.kind) ||
+                           event.kind == ike::EventKind::ike_sa_established ||
+                           event.kind == ike::EventKind::ike_sa_deleted;
+  if (endpoint == nullptr || !is_recorded) return;
+  endpoint_event_log_.record_event(
+      endpoint->vni(), endpoint->uid(), ike::to_string(event.kind),
+      fmt::format("{} (user {})", event.reason, tunnel.remote_session().user()),
+      /*is_authenticated=*/true);
 }
 
 void ShardTelemetry::log_failure(std::string_view message) {

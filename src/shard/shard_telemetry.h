@@ -17,7 +17,11 @@ class ShardTelemetry {
  public:
   static constexpr std::size_t max_log_lines_per_second = 20;
 
-  explicit ShardTelemetry(ControllerContext& context) : loop_(context.loop), event_log_(context) {}
+  explicit ShardTelemetry(ControllerContext& context)
+      : loop_(context.loop),
+        state_(context.state),
+        event_log_(context),
+        endpoint_event_log_(context, TunnelEventLog::Subject::endpoint) {}
 
   void count_acquire(std::string_view kind) { ++acquire_counts_[kind]; }
   void count_commit(CommitOutcome outcome);
@@ -28,16 +32,20 @@ class ShardTelemetry {
                                 std::string_view description);
   void report_ike_event(const proto::TunnelRecord& tunnel, const ike::Event& event);
   [[nodiscard]] TunnelEventLog& get_event_log() { return event_log_; }
+  [[nodiscard]] TunnelEventLog& get_endpoint_event_log() { return endpoint_event_log_; }
 
   [[nodiscard]] std::vector<Metric> collect_metrics() const;
 
  private:
   using Counts = std::map<std::string_view, std::uint64_t>;
 
+  void record_session_event(const proto::TunnelRecord& tunnel, const ike::Event& event);
   void log_failure(std::string_view message);
 
   const EventLoop& loop_;
+  const ClusterState& state_;
   TunnelEventLog event_log_;
+  TunnelEventLog endpoint_event_log_;
   Counts acquire_counts_;
   Counts commit_counts_;
   Counts refused_message_counts_;

@@ -57,7 +57,8 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
       tunnels_by_gateway_id_.remove_entry(get_lookup_key(previous->record.gateway_id()), candidate);
       tunnels_by_peer_id_.remove_entry(get_lookup_key(previous->record.peer_id()), candidate);
     }
-    if (current != nullptr && !current->record.is_deleted()) {
+    if (current != nullptr && !current->record.is_deleted() &&
+        !current->record.has_remote_session()) {
       const Candidate candidate{current->create_revision, key};
       tunnels_by_gateway_id_.add_entry(get_lookup_key(current->record.gateway_id()), candidate);
       tunnels_by_peer_id_.add_entry(get_lookup_key(current->record.peer_id()), candidate);

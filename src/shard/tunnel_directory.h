@@ -36,6 +36,9 @@ class TunnelDirectory {
 
   TunnelDirectory(const ClusterState& state, const MasterKey& master_key);
 
+  // Returns the tunnel that request names as the responder, or null.
+  [[nodiscard]] const proto::TunnelRecord* find_by_gateway_id(
+      const ike::AuthRequest& request) const;
   // Searches the stored sessions.
   [[nodiscard]] std::optional<TunnelReference> find_by_spi(ike::IkeSpi local_spi) const;
 
@@ -57,8 +60,6 @@ class TunnelDirectory {
   using TunnelList = std::vector<const proto::TunnelRecord*>;
   using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
 
-  [[nodiscard]] const proto::TunnelRecord* find_by_gateway_id(
-      const ike::AuthRequest& request) const;
   [[nodiscard]] Expected<TunnelList, AuthenticationFailure> list_candidates(
       const ike::AuthRequest& request) const;
   [[nodiscard]] Match match_psk(const ike::HalfOpenSa& half_open_sa,

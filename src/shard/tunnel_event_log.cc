@@ -43,10 +43,26 @@ void merge_record(const proto::TunnelEventsRecord& additions, int max_count,
 
 }  // namespace
 
+TunnelEventLog::TunnelEventLog(ControllerContext& context, Subject subject)
+    : context_(context),
+      subject_(subject),
+      records_(subject == Subject::tunnel ? context.state.tunnel_events
+                                          : context.state.endpoint_events),
+      timer_(context.loop) {
+  if (subject == Subject::tunnel) return;
+  authenticated_.limits.event_count *= endpoint_event_count_factor;
+  unauthenticated_.limits.event_count *= endpoint_event_count_factor;
+}
+
 void TunnelEventLog::record_event(const proto::TunnelRecord& tunnel, std::string_view kind,
                                   std::string_view message, bool is_authenticated) {
+  record_event(tunnel.index(), tunnel.uid(), kind, message, is_authenticated);
+}
+
+void TunnelEventLog::record_event(std::uint32_t key, std::uint64_t uid, std::string_view kind,
+                                  std::string_view message, bool is_authenticated) {
   proto::TunnelEventsRecord additions;
-  additions.set_tunnel_uid(tunnel.uid());
+  additions.set_tunnel_uid(uid);
   proto::TunnelEvent& event = *additions.add_events();
   event.set_kind(std::string(kind));
   event.set_message(std::string(message.substr(0, max_message_size)));
@@ -54,12 +70,12 @@ void TunnelEventLog::record_event(const proto::TunnelRecord& tunnel, std::string
   event.set_count(1);
   event.set_first_unix_milliseconds(context_.loop.get_wall_time().time_since_epoch() / 1ms);
   event.set_last_unix_milliseconds(event.first_unix_milliseconds());
-  queue_additions(is_authenticated ? authenticated_ : unauthenticated_, tunnel.index(), additions);
+  queue_additions(is_authenticated ? authenticated_ : unauthenticated_, key, additions);
 }
 
 bool TunnelEventLog::has_events(TunnelIndex index) const {
-  return context_.state.tunnel_events.find_record(index) != nullptr ||
-         authenticated_.additions.contains(index) || unauthenticated_.additions.contains(index);
+  return records_.find_record(index) != nullptr || authenticated_.additions.contains(index) ||
+         unauthenticated_.additions.contains(index);
 }
 
 void TunnelEventLog::queue_additions(WriteQueue& queue, TunnelIndex index,
@@ -87,20 +103,32 @@ void TunnelEventLog::write_oldest_additions(WriteQueue& queue) {
   const TunnelIndex index = queue.order.front();
   queue.order.pop_front();
   const proto::TunnelEventsRecord additions = std::move(queue.additions.extract(index).mapped());
-  const ClusterState& state = context_.state;
-  const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
-  if (tunnel == nullptr || tunnel->uid() != additions.tunnel_uid() || tunnel->is_deleted()) return;
+  const auto condition = find_subject_condition(index, additions.tunnel_uid());
+  if (!condition) return;
 
   proto::TunnelEventsRecord record;
-  if (const auto* stored = state.tunnel_events.find_record(index)) record = *stored;
+  if (const auto* stored = records_.find_record(index)) record = *stored;
   merge_record(additions, queue.limits.event_count, record);
-  Transaction transaction{.conditions = {state.tunnels.get_condition(index)}};
-  state.tunnel_events.add_put(transaction, index, record);
+  Transaction transaction{.conditions = {*condition}};
+  records_.add_put(transaction, index, record);
   context_.store.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this, &queue, index, additions](CommitOutcome outcome) {
         if (outcome == CommitOutcome::conflict) queue_additions(queue, index, additions);
       }));
+}
+
+std::optional<StoreCondition> TunnelEventLog::find_subject_condition(std::uint32_t key,
+                                                                     std::uint64_t uid) const {
+  const ClusterState& state = context_.state;
+  if (subject_ == Subject::endpoint) {
+    const proto::RemoteEndpointRecord* endpoint = state.endpoints.find_record(key);
+    if (endpoint == nullptr || endpoint->uid() != uid) return std::nullopt;
+    return state.endpoints.get_condition(key);
+  }
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(key);
+  if (tunnel == nullptr || tunnel->uid() != uid || tunnel->is_deleted()) return std::nullopt;
+  return state.tunnels.get_condition(key);
 }
 
 }  // namespace ipsecgw

@@ -1,4 +1,4 @@
-// Stores why tunnels fail, where the API of every controller can read it.
+// Stores why tunnels and sign-ins fail, where the API of every controller can read it.
 #pragma once
 
 #include <deque>
@@ -23,10 +23,19 @@ class TunnelEventLog {
   static constexpr std::size_t max_waiting_tunnel_count = 1'024;
   static constexpr std::size_t max_message_size = 1'300;
 
-  explicit TunnelEventLog(ControllerContext& context) : context_(context), timer_(context.loop) {}
+  // The users of an endpoint share its record, which therefore keeps more events.
+  static constexpr int endpoint_event_count_factor = 4;
+
+  // What a record belongs to. The comments and names below say "tunnel" for both.
+  enum class Subject : std::uint8_t { tunnel, endpoint };
+
+  explicit TunnelEventLog(ControllerContext& context, Subject subject = Subject::tunnel);
 
   // message is ASCII, and has nothing that the tunnel's tenant may not see.
   void record_event(const proto::TunnelRecord& tunnel, std::string_view kind,
+                    std::string_view message, bool is_authenticated);
+  // key is the tunnel's index or the endpoint's VNI.
+  void record_event(std::uint32_t key, std::uint64_t uid, std::string_view kind,
                     std::string_view message, bool is_authenticated);
   // Includes the events that wait for their write on this controller.
   [[nodiscard]] bool has_events(TunnelIndex index) const;
@@ -42,8 +51,13 @@ class TunnelEventLog {
                        const proto::TunnelEventsRecord& additions);
   void schedule_writes();
   void write_oldest_additions(WriteQueue& queue);
+  // Returns the condition that the subject still exists, or nullopt if it is deleted.
+  [[nodiscard]] std::optional<StoreCondition> find_subject_condition(std::uint32_t key,
+                                                                     std::uint64_t uid) const;
 
   ControllerContext& context_;
+  const Subject subject_;
+  const Table<std::uint32_t, proto::TunnelEventsRecord>& records_;
   WriteQueue authenticated_{authenticated_limits};
   WriteQueue unauthenticated_{unauthenticated_limits};
   Timer timer_;

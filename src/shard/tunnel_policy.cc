@@ -3,6 +3,7 @@
 #include "common/proto_conversion.h"
 #include "ike/algorithm_policy.h"
 #include "ike/network_selectors.h"
+#include "shard/remote_session.h"
 #include "store/tunnel_liveness.h"
 #include "store/tunnel_secrets.h"
 
@@ -33,7 +34,10 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
 ike::Policy create_ike_policy(const TunnelRecords& records) {
   const proto::TunnelRecord& tunnel = records.tunnel.record;
   ike::Policy policy{.ike = ike::make_ike_policy(tunnel), .esp = ike::make_esp_policy(tunnel)};
-  policy.local_prefixes = ike::list_selector_prefixes(records.network.record);
+  policy.local_prefixes = list_split_routes(records);
+  if (policy.local_prefixes.empty()) {
+    policy.local_prefixes = ike::list_selector_prefixes(records.network.record);
+  }
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     policy.remote_prefixes.push_back(to_ip_prefix(prefix));
   }

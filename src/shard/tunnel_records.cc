@@ -34,7 +34,14 @@ Epoch TunnelRecords::get_new_sa_epoch() const {
 }
 
 Revision TunnelRecords::get_spec_revision() const {
-  return std::max(tunnel.mod_revision, network.mod_revision);
+  const auto* endpoint = find_endpoint();
+  return std::max({tunnel.mod_revision, network.mod_revision,
+                   endpoint != nullptr ? endpoint->mod_revision : 0});
+}
+
+const Stored<proto::RemoteEndpointRecord>* TunnelRecords::find_endpoint() const {
+  return tunnel.record.has_remote_session() ? state.endpoints.find_entry(tunnel.record.vni())
+                                            : nullptr;
 }
 
 std::optional<WorkerId> TunnelRecords::choose_target() const {

@@ -17,6 +17,8 @@ struct TunnelRecords {
   // Returns the lowest epoch whose target can get an SA that is stored under this placement.
   [[nodiscard]] Epoch get_new_sa_epoch() const;
   [[nodiscard]] Revision get_spec_revision() const;
+  // Returns null unless the tunnel is a remote user's. A deleted one can outlive its endpoint.
+  [[nodiscard]] const Stored<proto::RemoteEndpointRecord>* find_endpoint() const;
 
   // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
   [[nodiscard]] std::optional<WorkerId> choose_target() const;

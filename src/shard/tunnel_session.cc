@@ -4,6 +4,7 @@
 
 #include "common/proto_conversion.h"
 #include "shard/ike_datagrams.h"
+#include "shard/remote_session.h"
 #include "shard/session_record.h"
 #include "shard/tunnel_policy.h"
 #include "store/tunnel_liveness.h"
@@ -50,9 +51,14 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   }
   ASSIGN_OR_RETURN(auto half_open_sa,
                    ike::HalfOpenSa::restore_state(as_byte_span(message.half_open_sa())));
+  step.sa_init_revision = half_open_sa.get_store_revision();
+  if (!message.completed_sign_in().empty()) {
+    step.policy = create_ike_policy(context);
+    ASSIGN_OR_RETURN(step.function, create_sign_in_step(context, message, std::move(half_open_sa)));
+    return step;
+  }
   ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
   step.may_need_key_exchange = static_cast<bool>(step.policy->select_credential);
-  step.sa_init_revision = half_open_sa.get_store_revision();
   step.function = [half_open_sa = std::move(half_open_sa), datagram = std::move(datagram)](
                       auto& session, const auto& step_context) {
     return session.accept_handshake(step_context, half_open_sa, datagram);

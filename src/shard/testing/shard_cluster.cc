@@ -52,7 +52,10 @@ std::size_t ShardCluster::add_controller(EventLoop& controller_loop) {
   Controller& controller = *controllers.emplace_back(
       std::make_unique<Controller>(controller_loop, store, network, controllers.size() + 1));
   loop.run_until([&] { return controller.state.get_revision() > 0; }, wait_timeout);
-  ShardHost& host = controller.host.emplace(controller.context);
+  ShardHost& host =
+      controller.host.emplace(controller.context, [this](auto request, auto callback) {
+        submit_admin_request(std::move(request), std::move(callback));
+      });
   controller.transport->set_message_handler(std::bind_front(&ShardHost::handle_message, &host));
   controller.lease_subscription = controller.state.leases.add_listener(
       [&controller, &host](ShardIndex index, const auto* /*previous*/, const auto* current) {

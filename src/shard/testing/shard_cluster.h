@@ -96,6 +96,7 @@ class ShardCluster {
   std::vector<std::unique_ptr<Controller>> controllers;  // A killed one is null.
 
   std::size_t ingress_controller = 0;
+  AdminSubmitter submit_admin_request;  // Required for the sign-in of a remote user.
 
  private:
   void apply_unconditionally(Transaction transaction);
