@@ -3,10 +3,12 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -79,7 +81,8 @@ def load_tool(tmp_path: Path) -> Iterator[LoadTool]:
 
 @pytest.mark.exclusive
 def test_demo_measures_every_promise(load_tool: LoadTool) -> None:
-    output = load_tool.run_command("demo")
+    html_path = load_tool.directory / "report.html"
+    output = load_tool.run_command("demo", "--html", html_path)
     for number in range(1, 7):
         assert f"P{number}  held" in output
     report = load_tool.read_report()
@@ -89,6 +92,13 @@ def test_demo_measures_every_promise(load_tool: LoadTool) -> None:
     for role in ("node", "frontend", "controller", "store"):
         assert report["cpu_seconds"][role] > 0
     assert (load_tool.directory / "logs" / "node-1.log").read_text()
+
+    page = ElementTree.parse(html_path)
+    charts = dict(zip((heading.text or "" for heading in page.iter("h2")), page.iter("svg")))
+    for event, has_loss in (("move", False), ("kill", True)):
+        chart = next(chart for heading, chart in charts.items() if event in heading)
+        [loss_path] = chart.findall("path[@class='lost']")
+        assert (len(set(re.findall(r",([\d.]+)", loss_path.attrib["d"]))) > 1) == has_loss
 
 
 @pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])

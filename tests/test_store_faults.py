@@ -181,7 +181,7 @@ def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster) -> None:
     compaction_count = "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"
     file_size = "etcd_mvcc_db_total_size_in_bytes"
     used_size = "etcd_mvcc_db_total_size_in_use_in_bytes"
-    all_samples = []
+    all_samples: list[dict[str, float]] = []
 
     def sample_after_compactions(count: int) -> dict[str, float]:
         def has_compacted() -> bool:

@@ -108,11 +108,16 @@ def make_tunnel_options(**overrides: object) -> dict[str, object]:
             "committed_rate": "20mbit", **overrides}
 
 
-def scrape_metrics(process: Resource) -> dict[str, float]:
-    """Return the value of each Prometheus series of an element of list_processes()."""
+def fetch_page(process: Resource, path: str) -> tuple[int, str]:
     connection = http.client.HTTPConnection(process["metrics_endpoint"], timeout=TIMEOUT_SECONDS)
     with contextlib.closing(connection):
-        connection.request("GET", "/metrics")
-        lines = connection.getresponse().read().decode().splitlines()
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def scrape_metrics(process: Resource) -> dict[str, float]:
+    """Return the value of each Prometheus series of an element of list_processes()."""
+    lines = fetch_page(process, "/metrics")[1].splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
     return {series: float(value) for series, value in samples}

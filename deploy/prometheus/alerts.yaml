@@ -1,0 +1,72 @@
+# For one cluster whose processes, store members included, are scraped by the job "ipsecgw".
+groups:
+  - name: ipsecgw
+    rules:
+      - alert: IpsecgwNoScheduler
+        expr: absent(ipsecgw_controller_is_scheduler == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller runs the scheduler, so a failed node would not be replaced.
+      - alert: IpsecgwShardsWithoutController
+        expr: sum(ipsecgw_controller_shards) < 256
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some tunnels cannot connect, rekey or fail over. Run `ipsecgw cluster show`.
+      - alert: IpsecgwStoreWithoutQuorum
+        expr: absent(etcd_server_has_leader{job="ipsecgw"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The store has no leader. Run `ipsecgw store status`.
+      - alert: IpsecgwTunnelsNotPlaced
+        expr: sum(ipsecgw_shard_unconverged_tunnels) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some tunnels are not active on their nodes. Run `ipsecgw node list`.
+      - alert: IpsecgwProcessDown
+        expr: up{job="ipsecgw"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The process does not answer.
+      - alert: IpsecgwFrontendUnhealthy
+        expr: ipsecgw_frontend_health == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A health check of the front end fails.
+      - alert: IpsecgwMemberEvictedRepeatedly
+        expr: max by (member) (increase(ipsecgw_evictions_total[15m])) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The member keeps failing. Check its CPU time and its links.
+      - alert: IpsecgwBuffersOverflow
+        expr: rate(ipsecgw_dropped_packets_total{reason=~".*_full"}[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The process loses packets in a full buffer, so commitments are at risk.
+      - alert: IpsecgwControllerOverloaded
+        expr: sum by (instance) (rate(ipsecgw_controller_dropped_messages_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The controller sheds IKE messages or API changes. Add controllers.
+      - alert: IpsecgwLedgerRetransmits
+        expr: >
+          rate(ipsecgw_ledger_resent_datagrams_total[2m])
+          > 0.2 * rate(ipsecgw_ledger_sent_datagrams_total[2m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A witness of the node is slow, or the internal network loses packets.
+      - alert: IpsecgwStoreNearQuota
+        expr: >
+          etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.8 * etcd_server_quota_backend_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A full store refuses writes. Run `ipsecgw store repair`.
