@@ -1,7 +1,10 @@
 // What a tenant network sends: VXLAN, ARP, neighbor discovery, IP, and packets with offloads.
 #include "fuzz/fuzz_target.h"
+#include "packet_io/icmp_error.h"
+#include "packet_io/ipv4_fragmentation.h"
 #include "packet_io/neighbor_discovery.h"
 #include "packet_io/offload.h"
+#include "packet_io/tcp_header.h"
 #include "packet_io/testing/test_packets.h"
 
 namespace ipsecgw::fuzz {
@@ -20,6 +23,21 @@ void check_segments(ByteSpan packet, const IpPacketInfo& info) {
   }
 }
 
+void check_fragments(ByteSpan packet, const IpPacketInfo& info) {
+  constexpr std::size_t mtu = 100;
+  std::vector<Bytes> fragments;
+  fragment_ipv4_packet(packet, info, mtu, [&](std::size_t size) {
+    return MutableByteSpan(fragments.emplace_back(size));
+  });
+  std::size_t expected_offset = info.fragment_offset;
+  for (const Bytes& fragment : fragments) {
+    const auto parsed = parse_ip_packet(fragment);
+    IPSECGW_CHECK(parsed && parsed->fragment_offset == expected_offset && fragment.size() <= mtu,
+                  "invalid fragment at expected_offset={}", expected_offset);
+    expected_offset += fragment.size() - parsed->header_size;
+  }
+}
+
 void check_ip_packet(ByteSpan input) {
   const auto info = parse_ip_packet(input);
   if (!info) return;
@@ -30,6 +48,12 @@ void check_ip_packet(ByteSpan input) {
   const PendingOffload offload = detect_offload(packet, *info);
   if (offload == PendingOffload::checksum) complete_checksum(packet, *info);
   if (offload == PendingOffload::tcp_segmentation) check_segments(packet, *info);
+  if (is_tcp_syn(packet, *info)) clamp_tcp_mss(packet, *info, min_ipv6_mtu);
+  if (can_fragment_packet(packet, *info)) check_fragments(packet, *info);
+  IcmpErrorBuffer buffer;
+  const ByteSpan error = write_icmp_error({}, packet, *info, buffer);
+  IPSECGW_CHECK(error.empty() || parse_ip_packet(error), "invalid ICMP error of {} bytes",
+                error.size());
 }
 
 // Returns a packet whose checksum is left to a network card.
