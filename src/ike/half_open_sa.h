@@ -85,6 +85,7 @@ class HalfOpenSa {
   [[nodiscard]] const Transcript& get_transcript() const { return transcript_; }
   [[nodiscard]] Revision get_store_revision() const { return store_revision_; }
   [[nodiscard]] bool uses_encapsulation() const { return uses_encapsulation_; }
+  void disable_encapsulation() { uses_encapsulation_ = false; }
 
   // See negotiate_max_message_size() and adapt_max_message_size().
   [[nodiscard]] std::size_t get_max_message_size() const { return max_message_size_; }

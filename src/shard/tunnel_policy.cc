@@ -13,11 +13,9 @@ namespace {
 void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   const proto::TunnelRecord& tunnel = records.tunnel.record;
   policy.initiates_handshakes = !tunnel.peer_address().empty();
-  if (policy.initiates_handshakes) {
-    const proto::FrontendGroupRecord* group =
-        records.state.frontend_groups.find_record(records.network.record.frontend_group());
-    policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
-  }
+  const proto::FrontendGroupRecord* group =
+      records.state.frontend_groups.find_record(records.network.record.frontend_group());
+  policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
   policy.requests_missing_children =
       !tunnel.has_remote_session();  // A laptop accepts only one child.
   policy.confirms_liveness = tunnel.route_priority() != 0;

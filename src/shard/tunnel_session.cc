@@ -59,6 +59,11 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   }
   ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
   step.may_need_key_exchange = static_cast<bool>(step.policy->select_credential);
+  // A peer that stays on the IKE port has found no NAT in the response, whatever its own hashes
+  // said. OpenIKED hashes the wildcard address to which its socket is bound.
+  if (!datagram.path.is_nat_t_port && !step.policy->ike.forces_encapsulation) {
+    half_open_sa.disable_encapsulation();
+  }
   step.function = [half_open_sa = std::move(half_open_sa), datagram = std::move(datagram)](
                       auto& session, const auto& step_context) {
     return session.accept_handshake(step_context, half_open_sa, datagram);
