@@ -1,0 +1,152 @@
+"""A remote-access endpoint, and a strongSwan laptop in the office namespace of its site."""
+
+import contextlib
+import re
+import tempfile
+from pathlib import Path
+
+from harness.cluster import CLOUD_HOST, Resource
+from harness.namespace_site import NamespaceSite
+from harness.office import probe_path
+from harness.pki import Credential, create_authority, issue_credential, write_file
+from harness.process import wait_until
+from harness.strongswan import PLUGINS, run_strongswan
+
+ENDPOINT = "acme/prod"
+ADDRESS_POOL = "10.1.0.128/25"
+PASSWORD = 'pässword "𝄞" #1'
+DAEMON_SETTINGS = f"""
+load = {PLUGINS} eap-identity eap-mschapv2 updown
+plugins {{
+  updown {{
+    dns_handler = yes
+  }}
+}}
+"""
+# The laptop rekeys only on command, and stays disconnected once its session ends.
+OVERRIDES_TEMPLATE = """
+connections {{
+  {connection} {{
+    rekey_time = 0
+    {connection_settings}
+    children {{
+      {connection} {{
+        rekey_time = 0
+        life_time = 0
+        close_action = none
+        dpd_action = clear
+        {child_settings}
+      }}
+    }}
+  }}
+}}
+secrets {{
+  eap {{
+    secret = 0x{password}
+  }}
+}}
+"""
+WITHOUT_RESPONDER_ID = "remote {\n id = %any\n }"
+
+
+class RemoteEndpoint:
+    """Creates ENDPOINT and the tenant's authority. resources deletes it and its users."""
+
+    def __init__(self, site: NamespaceSite, resources: contextlib.ExitStack,
+                 **options: object) -> None:
+        self.site = site
+        self.cluster = site.cluster
+        self.resources = resources
+        self.authority = create_authority("Acme laptops")
+        self.cluster.run_json("tenant update acme", ca_certificates_file=write_file(
+            site.directory / "ca.pem", self.authority.encode_certificate()))
+        self.cluster.run_json(f"endpoint create {ENDPOINT}", address_pool=ADDRESS_POOL,
+                              committed_rate="5mbit", **options)
+        resources.callback(self.cluster.run_json, f"endpoint delete {ENDPOINT}")
+        self.gateway_id = self.cluster.run_json(f"endpoint show {ENDPOINT}")["gateway_id"]
+
+    def list_sessions(self) -> list[Resource]:
+        sessions: list[Resource] = self.cluster.run_json("session list")["sessions"]
+        return sessions
+
+    def wait_for_event(self, kind: str) -> Resource:
+        def find_event() -> Resource | None:
+            events = self.cluster.run_json(f"endpoint events {ENDPOINT}")["events"]
+            return next((event for event in events if event["kind"] == kind), None)
+
+        return wait_until(find_event, f"{ENDPOINT} has the event {kind}")
+
+
+class Laptop:
+    """Creates the user acme/NAME, with a password and a certificate."""
+
+    def __init__(self, endpoint: RemoteEndpoint, authentication: str, name: str = "alice",
+                 common_name: str = "") -> None:
+        self.user = f"acme/{name}"
+        self._endpoint = endpoint
+        self._authentication = authentication
+        self._directory = Path(tempfile.mkdtemp(prefix=name, dir=endpoint.site.directory))
+        self._file_name = f"{name}.pem"
+        cluster = endpoint.cluster
+        password_file = write_file(self._directory / "password", f"\ufeff{PASSWORD}\r\n")
+        cluster.run_json(f"user create {self.user}", network="prod", password_file=password_file,
+                         certificate_id=f"CN={common_name or name}, O=Acme, C=KE")
+        endpoint.resources.callback(cluster.run_json, f"user delete {self.user}")
+        write_file(self._directory / "swanctl/x509ca/gateway-ca.pem",
+                   cluster.run_text("tenant gateway-ca acme"))
+        self.install_credential(issue_credential(common_name or name, endpoint.authority))
+        self._daemon_resources = endpoint.resources.enter_context(contextlib.ExitStack())
+
+    def install_credential(self, credential: Credential) -> None:
+        self.credential = credential
+        directory = self._directory / "swanctl"
+        write_file(directory / "x509" / self._file_name, credential.encode_certificate())
+        write_file(directory / "private" / self._file_name, credential.encode_key())
+
+    def start_daemon(self, connection_settings: str = "", child_settings: str = "",
+                     password: str = PASSWORD, daemon_settings: str = "") -> None:
+        """Start strongSwan with the user's device-config, which the settings override."""
+        self.kill_daemon()
+        config = self._endpoint.cluster.run_text(
+            f"user device-config {self.user}", device="strongswan",
+            authentication=self._authentication)
+        config += OVERRIDES_TEMPLATE.format(
+            connection="acme-prod", connection_settings=connection_settings,
+            child_settings=child_settings, password=password.encode().hex())
+        self.daemon = self._daemon_resources.enter_context(run_strongswan(
+            self._endpoint.site.office, config, self._directory, DAEMON_SETTINGS + daemon_settings))
+
+    def kill_daemon(self) -> None:
+        self._daemon_resources.close()
+
+    def read_log(self) -> str:
+        return (self._directory / "charon.log").read_text()
+
+    def sign_in(self, **settings: str) -> Resource:
+        self.start_daemon(**settings)
+        return self.wait_for_session()
+
+    def expect_refusal(self, **settings: str) -> None:
+        self.start_daemon(**settings)
+        wait_until(lambda: re.search("EAP/FAIL|AUTH_FAILED", self.read_log()),
+                   "the gateway refuses the sign-in")
+
+    def wait_for_session(self) -> Resource:
+        """Return the session once it carries packets in both directions."""
+        wait_until(lambda: self.daemon.list_sa_ids("INSTALLED"), "strongSwan has a child SA")
+        wait_until(lambda: all(self.probe_paths()), "the laptop and the network reach each other")
+        (session,) = (session for session in self._endpoint.list_sessions()
+                      if self.get_address() in session["addresses"])
+        return session
+
+    def wait_for_disconnection(self) -> None:
+        wait_until(lambda: not self.daemon.list_sa_ids("ESTABLISHED"), "the IKE SA is deleted")
+
+    def get_address(self) -> str:
+        return str(re.findall(r"installing new virtual IP ([\d.]+)$", self.read_log(), re.M)[-1])
+
+    def probe_paths(self) -> list[bool]:
+        """Return whether a datagram passes in each direction."""
+        site, address = self._endpoint.site, self.get_address()
+        return [probe_path(site.office, address, site.cloud, CLOUD_HOST),
+                probe_path(site.cloud, CLOUD_HOST, site.office, address)]
