@@ -50,9 +50,8 @@ def test_laptop_gets_addresses_dns_and_routes(endpoint: RemoteEndpoint) -> None:
     site.office.run_commands(f"ping -c 1 -i 0.2 -w 30 -I {ipv6_address} fd02::5")
     assert site.cluster.run_json("tunnel list")["tunnels"] == []
 
-    site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.0/26")
-    wait_until(lambda: "remote 10.2.0.0/26\n" in laptop.daemon.run_swanctl("--list-sas"),
-               "the session has the new route")
+    site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.64/26")
+    wait_until(lambda: not any(laptop.probe_paths()), "the session has lost the removed route")
 
 
 @pytest.mark.parametrize("authentication", ["password", "certificate"])
@@ -171,3 +170,16 @@ def test_reauthentication_keeps_address(endpoint: RemoteEndpoint, make_before_br
     new_session = laptop.wait_for_session()
     assert new_session["name"] != session["name"]
     assert new_session["addresses"] == session["addresses"]
+
+
+def test_restored_backup_has_endpoint_and_password(endpoint: RemoteEndpoint) -> None:
+    cluster, path = endpoint.cluster, endpoint.site.directory / "backup"
+    laptop = Laptop(endpoint, "password")
+    cluster.run_json(f"store backup {path}")
+    cluster.run_json(f"user delete {laptop.user}")
+
+    cluster.run_json(f"store restore {path}")
+
+    wait_until(lambda: cluster.try_command(f"user show {laptop.user}"), "the user is restored")
+    cluster.run_json("cluster up")  # Waits until the nodes have joined again.
+    laptop.sign_in()
