@@ -19,7 +19,7 @@ def format_measurement(name: str, measurement: Measurement) -> str:
             f"{measurement.packets_per_second / 1000:,.0f} kpps; cores: {cores}")
     if report := measurement.report:
         text += (f"; loss {report['loss_ratio']:.3%}; p50 {report['p50_delay_us']} us, "
-                 f"p99 {report['p99_delay_us']} us")
+                 f"p99 {report['p99_delay_us']} us; steal {measurement.stolen_cores:.2f}")
         if not report["is_valid"]:
             text += f"; invalid: {report['failures'][0]}"
         if drops := report["diagnostics"]["gateway_drops"]:

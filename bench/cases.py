@@ -21,7 +21,8 @@ class Case:
     queues: int = 1  # Of each link.
     gso: int = 0  # If 1, a run of packets crosses a link as one GSO frame.
     coalescing_us: int = 0  # Interrupt coalescing at the gateway's ends of the links.
-    napi_cores: int = 0  # If 1, the gateway's NAPI threads do not share its packet threads' cores.
+    # How many cores the gateway's NAPI threads share. With 0 they share those of their readers.
+    napi_cores: int = 0
 
     busy_budget: int = 0  # For dpdk only: if not 0, its own thread polls NAPI.
 
@@ -31,7 +32,16 @@ class Case:
     frontends: int = 4
     nodes: int = 4
     workers: int = 1
+    worker_cores: int = 0  # How many the workers of all nodes share. 0 gives each its own.
     node: str = ""  # If not empty, every tunnel is on this node.
+
+    def count_cores(self) -> dict[str, int]:
+        """Return the gateway's number of cores for each kind of thread."""
+        is_cluster = self.system == "ipsecgw"
+        return {"edge": self.frontends if is_cluster else 1,
+                "napi": self.napi_cores,
+                "worker": (self.worker_cores or self.nodes * self.workers) if is_cluster else 0,
+                "other": 4 if self.system == "strongswan" else 1}
 
     def make_scenario(self, generator_thread_count: int) -> dict[str, Any]:
         traffic: dict[str, Any] = {"shape": self.shape, "packet_rate": self.packet_rate}
@@ -45,20 +55,20 @@ class Case:
                 "generator_threads": generator_thread_count, "groups": [group]}
 
 
-SOCKETS = Case(queues=4, napi_cores=1, packet_rate=400_000)
+SOCKETS = Case(queues=4, napi_cores=4, packet_rate=400_000)
 # Higher rates exceed the delay limit of the efficiency figure (journal/benchmark-method.md).
-MIXED = replace(SOCKETS, options=("--edge=xdp",), frontends=3, queues=3, coalescing_us=100,
-                packet_rate=750_000)
+MIXED = replace(SOCKETS, options=("--edge=xdp",), frontends=3, queues=3, napi_cores=3,
+                coalescing_us=150, packet_rate=1_000_000)
 NODE = replace(MIXED, tunnels=2000, node="node-1")
 # A competitor has the tunnels of one node.
-DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=1, coalescing_us=100)
+DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=2, coalescing_us=100)
 
 STANDARD_CASES = {
     "mixed": MIXED,
     "mixed_dpdk": DPDK,
     "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=0),
-    "bulk": replace(SOCKETS, shape="bulk", gso=1, packet_rate=750_000,
-                    options=("--vxlan-gro=on",)),
+    "bulk": replace(SOCKETS, shape="bulk", gso=1, frontends=3, queues=1, napi_cores=1,
+                    coalescing_us=150, packet_rate=750_000, options=("--vxlan-gro=on",)),
     "bulk_dpdk": replace(DPDK, shape="bulk"),
     "node": NODE,
     "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory"),

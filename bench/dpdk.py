@@ -78,7 +78,7 @@ class DpdkGateway(ExternalGateway):
                    "ipsec-secgw has started")
         assert process.poll() is None, self.log_path.read_text()[-2000:]
         self.process_roles = {process.pid: "ipsec-secgw"}
-        self.packet_threads = [process.pid]
+        self.edge_threads = [process.pid]
 
     def read_sent_counts(self) -> list[int]:
         """Return the totals that the option -t has printed so far."""

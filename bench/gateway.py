@@ -16,8 +16,9 @@ class Gateway(ABC):
     def __init__(self, testbed: Testbed) -> None:
         self.testbed = testbed
         self.process_roles: dict[int, str] = {}  # By PID.
-        # The IDs of the threads that get a core each, beginning with the readers of the queues.
-        self.packet_threads: list[int] = []
+        # The IDs of the threads that read the links' queues, in their order, and of the workers.
+        self.edge_threads: list[int] = []
+        self.worker_threads: list[int] = []
 
 
 class ExternalGateway(Gateway):

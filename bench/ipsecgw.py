@@ -19,5 +19,5 @@ class Ipsecgw(Gateway):
                                   frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
                                   vxlan_address=VXLAN_ADDRESS, **options)
         self.process_roles = {process["pid"]: process["role"] for process in status["processes"]}
-        self.packet_threads = (find_threads(self.process_roles, "forwarder") +
-                               find_threads(self.process_roles, "worker"))
+        self.edge_threads = find_threads(self.process_roles, "forwarder")
+        self.worker_threads = find_threads(self.process_roles, "worker")

@@ -7,10 +7,11 @@ on their own side's cores, so that the generator and the gateway each pay for th
 """
 
 import contextlib
+import itertools
 import os
 from pathlib import Path
 
-from bench.affinity import find_kernel_threads, make_affinity_prefix
+from bench.affinity import find_kernel_threads
 from bench.cases import Case
 from harness.namespace import NetworkNamespace
 from harness.process import run_command
@@ -35,11 +36,15 @@ class Testbed:
         cores = sorted(os.sched_getaffinity(0))
         if len(cores) < 2:
             raise ValueError("the generator and the gateway need a core each")
-        split_index = max(1, len(cores) * 7 // 16)
+        core_counts = case.count_cores()
+        split_index = max(len(cores) // 2, len(cores) - sum(core_counts.values()))
         self.generator_cores, self.gateway_cores = cores[:split_index], cores[split_index:]
+        # On a small machine the kinds overlap.
+        next_cores = itertools.cycle(self.gateway_cores)
+        self.cores_by_kind = {kind: list(itertools.islice(next_cores, count))
+                              for kind, count in core_counts.items()}
         self.namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
-        self.gateway_prefix = (self.namespace.command_prefix +
-                               make_affinity_prefix(self.gateway_cores))
+        self.gateway_prefix = self.namespace.command_prefix
         # NAPI threads are named after their interfaces, so these are unique on the machine.
         self.wan, self.lan, self.generator_wan, self.generator_lan = (
             f"{name}{os.getpid()}" for name in ("wan", "lan", "genwan", "genlan"))
@@ -66,10 +71,14 @@ class Testbed:
             f"ip neighbor add {router_address} lladdr {ROUTER_MAC} dev {interface}",
             *(f"ip route add {prefix} via {router_address}" for prefix in remote_prefixes))
 
-    def start_napi_threads(self, interface: str, coalescing_us: int) -> list[int]:
-        """Return their PIDs in the order of the queues. Attaching an XDP program may end them."""
+    def start_napi_threads(self, interface: str, coalescing_us: int,
+                           empty_poll_count: int = 2) -> list[int]:
+        """Return their PIDs in the order of the queues. Attaching an XDP program may end them.
+
+        A thread polls every coalescing_us until empty_poll_count polls in a row find no packet.
+        """
         settings = {"threaded": 1, "gro_flush_timeout": 1000 * coalescing_us,
-                    "napi_defer_hard_irqs": 2 if coalescing_us else 0}
+                    "napi_defer_hard_irqs": empty_poll_count if coalescing_us else 0}
         script = "mount -t sysfs sysfs /sys" + "".join(
             f"; echo {value} > /sys/class/net/{interface}/{name}"
             for name, value in settings.items())

@@ -58,9 +58,10 @@ class TrafficRun {
   }
 
   Expected<load::RunRecord> run_phases() {
-    ASSIGN_OR_RETURN(generator_,
-                     load::Generator::start(scenario_, plan_, options_.gateway, options_.seed,
-                                            [this] { return create_frame_transport(wiring_); }));
+    ASSIGN_OR_RETURN(
+        generator_,
+        load::Generator::start(scenario_, plan_, options_.gateway, options_.seed,
+                               /*cores=*/{}, [this] { return create_frame_transport(wiring_); }));
     RETURN_IF_ERROR(assign_addresses(plan_, *generator_, !wiring_.uses_vxlan));
     if (options_.gateway_kind == GatewayKind::ipsecgw) return run_on_cluster();
 
