@@ -65,15 +65,21 @@ void LedgerReplicator::send_round(TimePoint current_time) {
     append_update(current_time);
   } while (entries_.has_unsent_entries() && !is_window_full());
 
+  // A round that is still outstanding when the next one is due counts as late.
   const WitnessTracker::Witness* const spare_witness =
-      needs_all_witnesses(current_time) ? nullptr : witnesses_.find_spare_witness();
+      !was_window_empty || needs_all_witnesses(current_time) ? nullptr
+                                                             : witnesses_.find_spare_witness();
   // One witness's datagrams are adjacent, so that the socket sends them with one GSO call.
   for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
     if (&witness == spare_witness) continue;
-    for (UpdateNumber number = first_number; number < window_end_; ++number) {
+    const bool was_omitted = witness.address.incarnation == omitted_witness_;
+    for (UpdateNumber number = was_omitted ? window_begin_ : first_number; number < window_end_;
+         ++number) {
       queue_update(number, witness.address);
     }
   }
+  omitted_witness_.reset();
+  if (spare_witness != nullptr) omitted_witness_ = spare_witness->address.incarnation;
   if (was_window_empty) restart_resend_timer(current_time);
   if (spare_witness == nullptr) schedule_heartbeat(current_time);
 }

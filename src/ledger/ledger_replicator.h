@@ -161,6 +161,7 @@ class LedgerReplicator {
   std::array<Update, update_window_size> window_;  // Holds [window_begin_, window_end_).
   UpdateNumber window_begin_ = 1;
   UpdateNumber window_end_ = 1;
+  std::optional<IncarnationId> omitted_witness_;  // Hedging did not send it the last round.
   Duration round_trip_time_{};
   Duration resend_timeout_{};
 

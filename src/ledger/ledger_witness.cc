@@ -3,6 +3,7 @@
 #include "common/proto_conversion.h"
 #include "ledger/heartbeat.h"
 #include "ledger/sealed_ledger.h"
+#include "packet_io/prefetch.h"
 
 namespace ipsecgw {
 
@@ -46,7 +47,9 @@ void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledge
                    [&](const auto& entry) { return entry.second.round < ledger.checkpoint_round; });
   }
   if (header.number == 0 || header.round < ledger.checkpoint_round) return;
-  for (const LedgerRecord& record : parsed_records_) ledger.entries.prefetch(record.sa_id);
+  for (const LedgerRecord& record : parsed_records_) {
+    prefetch_table_entry(ledger.entries, record.sa_id);
+  }
   for (const LedgerRecord& record : parsed_records_) {
     Entry& entry = ledger.entries[record.sa_id];
     entry.record.sa_id = record.sa_id;
