@@ -10,6 +10,7 @@
 namespace ipsecgw {
 namespace {
 
+constexpr int xdp_max_tx_skb_budget = 9;  // A socket option that Debian 12's headers lack.
 constexpr std::uint32_t chunk_size = 2048;
 static_assert(XdpSocket::max_frame_size == chunk_size - XDP_PACKET_HEADROOM);
 
@@ -60,6 +61,9 @@ class KernelXdpSocket final : public XdpSocket {
     if (setsockopt(get_descriptor(), SOL_SOCKET, SO_SNDBUFFORCE, &size, sizeof(size)) != 0) {
       return make_system_error(fmt::format("set socket option SO_SNDBUFFORCE={}", size));
     }
+    // Kernels before 6.17 refuse the option, and send 32 frames per system call.
+    setsockopt(get_descriptor(), SOL_XDP, xdp_max_tx_skb_budget, &options_.send_frame_count,
+               sizeof(options_.send_frame_count));
     return {};
   }
 
@@ -119,7 +123,7 @@ class KernelXdpSocket final : public XdpSocket {
 
   void flush_frames() override {
     xsk_ring_prod__submit(&send_ring_, std::exchange(reserved_count_, 0));
-    // In copy mode, one call sends at most 32 frames, and stops after one that the driver drops.
+    // In copy mode, one call has a budget, and stops after a frame that the driver drops.
     std::uint32_t queued_count = get_queued_count();
     while (queued_count != 0 && xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
       sendto(get_descriptor(), nullptr, 0, MSG_DONTWAIT, nullptr, 0);
@@ -160,9 +164,9 @@ class KernelXdpSocket final : public XdpSocket {
     std::uint32_t first_index = 0;
     xsk_ring_prod__reserve(&fill_ring_, frame_count, &first_index);
     for (std::uint32_t index = 0; index < frame_count; ++index) {
-      *xsk_ring_prod__fill_addr(&fill_ring_, first_index + index) = unfilled_offsets_.back();
-      unfilled_offsets_.pop_back();
+      *xsk_ring_prod__fill_addr(&fill_ring_, first_index + index) = unfilled_offsets_[index];
     }
+    unfilled_offsets_.erase(unfilled_offsets_.begin(), unfilled_offsets_.begin() + frame_count);
     xsk_ring_prod__submit(&fill_ring_, frame_count);
     if (xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) {
       recvfrom(get_descriptor(), nullptr, 0, MSG_DONTWAIT, nullptr, nullptr);
@@ -188,6 +192,8 @@ class KernelXdpSocket final : public XdpSocket {
   xsk_ring_prod send_ring_{};
   xsk_ring_cons completion_ring_{};
   std::vector<MutableByteSpan> received_frames_;
+  // A queue, so that the kernel uses chunks in the order of their addresses, which a CPU
+  // prefetches.
   std::vector<std::uint64_t> unfilled_offsets_;
   std::vector<std::uint64_t> free_offsets_;  // A stack, so that sending reuses cached chunks.
   std::uint32_t reserved_count_ = 0;
