@@ -19,6 +19,8 @@ constexpr std::uint32_t max_worker_count = 256;
 // Each iteration costs a ledger round and a send per front end, so a backlog is read in few of
 // them.
 constexpr std::size_t link_messages_per_iteration = 512;
+// The time in which idle witnesses answer. A worker that waits this long wakes up once for all.
+constexpr Duration acknowledgement_delay = 200us;
 
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {
@@ -62,20 +64,28 @@ class DataPlane {
     return {};
   }
 
-  // A thread reads its inputs in order, so ledger traffic has priority over packets.
-  void start_threads() {
-    workers_.front().thread->add_input(
-        *witness_socket_, std::bind_front(&WitnessHost::handle_datagrams, witness_.get()));
+  // A thread reads its inputs in order. Ledger traffic comes last, so that the rounds and answers
+  // that arrive while it processes packets do not wait for the next iteration.
+  void start_threads(Duration batch_interval) {
     for (WorkerIndex index = 0; index < workers_.size(); ++index) {
       WorkerThread& worker = workers_[index];
       WorkerHost* host = worker.host.get();
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
-      worker.thread->add_input(*worker.ledger_socket,
-                               std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
       worker.thread->add_input(*worker.link_socket,
                                std::bind_front(&WorkerHost::handle_link_datagrams, host));
-      worker.thread->start(fmt::format("worker-{}", index), [=](TimePoint current_time) {
+      if (witness != nullptr) {
+        worker.thread->add_input(*witness_socket_,
+                                 std::bind_front(&WitnessHost::handle_datagrams, witness));
+      }
+      worker.thread->add_input(*worker.ledger_socket,
+                               std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
+      worker.thread->start(fmt::format("worker-{}", index), [=, &worker](TimePoint current_time) {
+        const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
+        const std::uint64_t previous_update_count = sent_updates.get_value();
         const TimePoint deadline = host->run_iteration(current_time);
+        if (sent_updates.get_value() != previous_update_count) {
+          worker.thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
+        }
         if (witness == nullptr) return deadline;
         return std::min(deadline, witness->run_iteration(current_time));
       });
@@ -182,7 +192,7 @@ Expected<void> run_node(const NodeConfig& config) {
   NodeAgent agent(
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
-  data_plane.start_threads();
+  data_plane.start_threads(config.batch_interval);
   log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
   ProcessProbes probes{[&] { return data_plane.collect_metrics(); },

@@ -21,6 +21,11 @@ namespace {
 constexpr std::int64_t wake_up_burst_size = 8;
 // The kernel's default of 50 microseconds would be a large part of each sleep.
 constexpr Duration timer_slack = 5us;
+// After a handler that took longer, the remaining inputs are polled again.
+constexpr Duration max_readiness_age = 30us;
+// Under load, the thread keeps to its timer until this many iterations in a row have read nothing.
+// A wake-up by a sender costs twice as much as one by a timer.
+constexpr std::int64_t max_empty_iteration_count = 2;
 
 class PollingThread final : public PacketThread {
  public:
@@ -60,6 +65,10 @@ class PollingThread final : public PacketThread {
     if (!is_signaled) eventfd_write(task_event_.get_value(), 1);
   }
 
+  void defer_next_iteration(Duration delay) override {
+    deferred_wake_up_time_ = iteration_start_time_ + delay;
+  }
+
   void stop() override {
     if (!thread_.joinable()) return;
     post_task([this] { is_stopping_ = true; });
@@ -67,6 +76,8 @@ class PollingThread final : public PacketThread {
   }
 
  private:
+  enum class InputState : std::uint8_t { empty, drained, backlogged };
+
   struct Input {
     DatagramInput* source;
     BatchHandler handler;
@@ -74,16 +85,26 @@ class PollingThread final : public PacketThread {
 
   void run_iterations(const IterationHandler& handler) {
     TimePoint deadline;
-    bool has_backlog = false;
+    InputState input_state = InputState::empty;
+    std::int64_t empty_iteration_count = 0;
     while (!is_stopping_) {
       // No descriptor is watched during this sleep, so senders do not pay for a wake-up either.
-      if (!has_backlog) std::this_thread::sleep_until(wake_up_limiter_.get_available_time());
+      if (input_state != InputState::backlogged) {
+        std::this_thread::sleep_until(
+            std::max(wake_up_limiter_.get_available_time(), deferred_wake_up_time_));
+      }
       wait_for_events(deadline);
       const TimePoint start_time = Clock::now();
       wake_up_limiter_.take_tokens(start_time);
       if (descriptors_.front().revents != 0) run_tasks();
-      has_backlog = read_inputs(start_time);
+      input_state = read_inputs(start_time);
+      iteration_start_time_ = start_time;
       deadline = handler(Clock::now());
+      empty_iteration_count = input_state == InputState::empty ? empty_iteration_count + 1 : 0;
+      if (empty_iteration_count < max_empty_iteration_count &&
+          wake_up_limiter_.get_available_time() > start_time) {
+        deadline = start_time;
+      }
       if (throttle_) {
         std::this_thread::sleep_until(
             throttle_->charge_cpu_time(read_thread_cpu_time(), Clock::now()));
@@ -107,16 +128,19 @@ class PollingThread final : public PacketThread {
     for (const Task& task : tasks) task();
   }
 
-  // Returns true if an input may have more datagrams.
-  bool read_inputs(TimePoint current_time) {
-    bool has_backlog = false;
+  InputState read_inputs(TimePoint current_time) {
+    InputState state = InputState::empty;
     for (std::size_t index = 0; index < inputs_.size(); ++index) {
       if (descriptors_[index + 1].revents == 0) continue;
       const ReceivedBatch batch = inputs_[index].source->receive_batch();
       if (!batch.datagrams.empty()) inputs_[index].handler(batch.datagrams, current_time);
-      has_backlog |= batch.is_full;
+      state = std::max(state, batch.is_full ? InputState::backlogged : InputState::drained);
+      if (index + 1 < inputs_.size() && Clock::now() - current_time > max_readiness_age) {
+        poll(&descriptors_[index + 2], inputs_.size() - index - 1, /*timeout=*/0);
+        current_time = Clock::now();
+      }
     }
-    return has_backlog;
+    return state;
   }
 
   const FileDescriptor task_event_;
@@ -126,6 +150,8 @@ class PollingThread final : public PacketThread {
 
   // Used only by thread_ once it runs.
   RateLimiter wake_up_limiter_;
+  TimePoint iteration_start_time_;
+  TimePoint deferred_wake_up_time_;
   std::optional<CpuThrottle> throttle_;
   std::vector<Input> inputs_;
   std::vector<pollfd> descriptors_;  // task_event_, then one per element of inputs_.

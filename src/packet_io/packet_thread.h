@@ -48,6 +48,11 @@ class PacketThread {
   // Starts the thread, whose first iteration runs at once. name has at most 15 characters.
   virtual void start(std::string name, IterationHandler handler) = 0;
 
+  // Unless there is a backlog, the next iteration starts at least delay after the start of this
+  // one, so that one wake-up reads all the replies to a request. Call it from the iteration
+  // handler.
+  virtual void defer_next_iteration(Duration delay) = 0;
+
   // Runs task on the thread, after the tasks already posted. Thread-safe.
   virtual void post_task(Task task) = 0;
 
