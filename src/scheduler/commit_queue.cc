@@ -74,6 +74,8 @@ void CommitQueue::send_ready_batches() {
     if (index > 0 && !commutes) return;
     if (std::exchange(batch->is_sent, true)) continue;
     add_commit_record(*batch);
+    // It is already a batch and one of few, so it need not wait behind the shards' handshakes.
+    batch->transaction.priority = CommitPriority::failover;
     commit_batch(batch);
   }
 }
