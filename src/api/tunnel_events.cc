@@ -20,6 +20,11 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"identity_mismatch", "Set the device's local identity to the tunnel's peer_id."},
     {"ambiguous_identity", "Set the device's remote identity to its tunnel's gateway_id."},
     {"wrong_gateway_address", "Set the device's remote address to the tunnel's gateway_address."},
+    {"authentication_expired",
+     "Make the device reauthenticate more often than the tunnel's reauth_lifetime, or raise that."},
+    {"unusable_peer_address", "Set the tunnel's peer_address to the device's public address."},
+    {"routes_withdrawn",
+     "Check the device and its link. Other tunnels carry its prefixes meanwhile."},
     {"certificate_expired", "Renew that certificate, or correct the clock of its authority."},
     {"certificate_revoked", "Give the device a new certificate."},
     {"certificate_untrusted",
@@ -33,7 +38,8 @@ constexpr auto advice_table = std::to_array<Advice>({
      "Give the device a certificate for digital signatures that is signed with SHA-2, and its key: "
      "RSA of 2048 to 4096 bits, P-256, P-384 or P-521."},
     {"authentication_failed",
-     "Check that the device's remote identity is the tunnel's gateway_id, and that it uses the "
+     "Check that the device's local identity is the tunnel's peer_id, "
+     "that its remote identity is the tunnel's gateway_id, and that it uses the "
      "same pre-shared key in both directions. With certificates, it must trust `tenant gateway-ca` "
      "or the issuer of the tenant's gateway_certificate."},
     {"peer_unresponsive",

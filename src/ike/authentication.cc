@@ -171,25 +171,28 @@ CertificateFailure describe_missing_certificate(const Identity& identity,
           /*has_known_issuer=*/false};
 }
 
-Expected<std::shared_ptr<const proto::CertificatePath>, std::string> authenticate_peer(
+Verified<std::shared_ptr<const proto::CertificatePath>> authenticate_peer(
     const Policy& policy, const IkeSaKeys& keys, const Transcript& transcript,
     const Payloads& peer_payloads, WallTime wall_time) {
   const Bytes& id_body = get_peer_id_body(keys, peer_payloads);
   const Identity identity = decode_identity(id_body);
   if (identity.get_lookup_key() != policy.remote_id.get_lookup_key()) {
-    return make_unexpected(fmt::format("the peer's identity is {}, expected {}",
-                                       identity.to_typed_string(), policy.remote_id.to_string()));
+    return make_unexpected(
+        CertificateFailure{"identity_mismatch",
+                           fmt::format("the peer's identity is {}, expected {}",
+                                       identity.to_typed_string(), policy.remote_id.to_string())});
   }
   if (policy.trust) {
     auto path = verify_certificate_auth(*policy.trust, keys, transcript, peer_payloads, wall_time);
-    if (!path) return make_unexpected(path.error().message);
+    if (!path) return make_unexpected(path.error());
     return std::make_shared<const proto::CertificatePath>(std::move(*path));
   }
   const SecretBytes expected_body =
       compute_psk_auth(keys, transcript, invert_role(keys.local_role), id_body, policy.psk);
   if (!crypto::are_equal_in_constant_time(peer_payloads.auth_body, expected_body)) {
-    return make_unexpected(fmt::format("{} did not authenticate with the tunnel's pre-shared key",
-                                       identity.to_typed_string()));
+    return make_unexpected(CertificateFailure{
+        "wrong_key", fmt::format("{} did not authenticate with the tunnel's pre-shared key",
+                                 identity.to_typed_string())});
   }
   return nullptr;
 }

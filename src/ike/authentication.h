@@ -37,7 +37,7 @@ using CertificateVerdict = Expected<proto::CertificatePath, CertificateFailure>;
                                                          WallTime wall_time);
 
 // Verifies that the peer is policy.remote_id. The result is null for a pre-shared key.
-[[nodiscard]] Expected<std::shared_ptr<const proto::CertificatePath>, std::string>
+[[nodiscard]] Expected<std::shared_ptr<const proto::CertificatePath>, CertificateFailure>
 authenticate_peer(const Policy& policy, const IkeSaKeys& keys, const Transcript& transcript,
                   const Payloads& peer_payloads, WallTime wall_time);
 

@@ -22,6 +22,14 @@ Bytes make_certificate_request(const TrustPolicy& trust) {
   return writer.take_output();
 }
 
+void report_rejected_credential(Transition& transition, Side initiator,
+                                const CertificateFailure& failure) {
+  transition.effects.events.push_back({.kind = EventKind::authentication_failed,
+                                       .initiator = initiator,
+                                       .reason = failure.message,
+                                       .cause = failure.event_kind});
+}
+
 void report_establishment(Transition& transition, const IkeSa& sa, ByteSpan peer_id_body) {
   transition.report_event(
       EventKind::ike_sa_established, sa.keys.is_initiator() ? Side::local : Side::peer,
@@ -271,7 +279,7 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
     if (authentication) {
       transition.report_failure(Side::peer, suite_check.error());
     } else {
-      transition.report_event(EventKind::authentication_failed, Side::peer, authentication.error());
+      report_rejected_credential(transition, Side::peer, authentication.error());
     }
     transition.effects.datagrams.push_back(
         {datagram.path, half_open_sa.make_auth_failure(transition.context.random)});
@@ -306,7 +314,7 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
   const auto authentication = authenticate_peer(transition.policy, sa.keys, task.transcript,
                                                 payloads, transition.context.wall_time);
   if (!authentication) {
-    transition.report_event(EventKind::authentication_failed, Side::local, authentication.error());
+    report_rejected_credential(transition, Side::local, authentication.error());
     sa.lifecycle.phase = SaPhase::deleting;
     return;
   }

@@ -64,9 +64,10 @@ enum class EventKind : std::uint8_t {
 
 struct Event {
   EventKind kind;
-  Side initiator;      // The end that started the exchange.
-  SaId child_id = 0;   // The child that was created or deleted, or zero.
-  std::string reason;  // One line for the tunnel's administrator, without secrets.
+  Side initiator;          // The end that started the exchange.
+  SaId child_id = 0;       // The child that was created or deleted, or zero.
+  std::string reason;      // One line for the tunnel's administrator, without secrets.
+  std::string_view cause;  // A string literal that is more specific than kind, or empty.
 };
 
 struct Effects {

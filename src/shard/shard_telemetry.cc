@@ -61,7 +61,8 @@ void ShardTelemetry::report_ike_event(const proto::TunnelRecord& tunnel, const i
   // nothing.
   if (is_failure(event.kind) || is_deletion(event.kind) ||
       (is_creation(event.kind) && event_log_.has_events(tunnel.index()))) {
-    event_log_.record_event(tunnel, ike::to_string(event.kind), event.reason,
+    event_log_.record_event(tunnel, event.cause.empty() ? ike::to_string(event.kind) : event.cause,
+                            event.reason,
                             /*is_authenticated=*/true);
   }
 }
