@@ -161,6 +161,8 @@ class FrontendProcess {
   void handle_edge_opened(Expected<void> result) {
     edge_result_ = std::move(result);
     if (!edge_result_) {
+      // A sibling may kill this process before it has shut down and printed its result.
+      log_error("cannot open the edge: {error}", edge_result_.error().to_string());
       loop_.stop();
       return;
     }

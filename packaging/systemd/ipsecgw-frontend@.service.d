@@ -1,1 +1,0 @@
-ipsecgw-frontend.service.d
