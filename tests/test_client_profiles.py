@@ -22,7 +22,8 @@ def parse_powershell(script: str) -> dict[str, dict[str, str | None]]:
     assert script.isascii() and not POWERSHELL_TOKEN.sub("", script), "unexpected syntax"
     commands: dict[str, dict[str, str | None]] = {}
     command, parameter = "", ""
-    for token in filter(None, POWERSHELL_TOKEN.findall(script)):
+    tokens: list[str] = POWERSHELL_TOKEN.findall(script)
+    for token in filter(None, tokens):
         if token == "\n":
             command, parameter = "", ""
         elif not command:

@@ -25,13 +25,16 @@ def site(tmp_path: Path) -> Iterator[OfficeSite]:
         yield OfficeSite(tmp_path, resources)
 
 
+def get_field(site: OfficeSite, show_command: str, name: str) -> str:
+    return str(site.cluster.run_json(show_command)[name])
+
+
 def change_address(site: OfficeSite, show_command: str, old_address: str, new_address: str) -> None:
     setting = Path("/proc/sys/net/ipv4/conf/wan0/promote_secondaries")
     site.office.call_function(lambda: setting.write_text("1"))
     site.office.run_commands(f"ip address add {new_address}/24 dev wan0",
                              f"ip address del {old_address}/24 dev wan0")
-    expected_endpoint = f"{new_address}:4500"
-    wait_until(lambda: site.cluster.run_json(show_command)["peer_endpoint"] == expected_endpoint,
+    wait_until(lambda: get_field(site, show_command, "peer_endpoint") == f"{new_address}:4500",
                f"the gateway follows the device to {new_address}")
 
 
@@ -61,10 +64,10 @@ def test_laptop_keeps_session_and_lease(site: OfficeSite, authentication: str) -
 
     change_address(site, show_command, DEVICE_ADDRESS, "192.0.2.3")
     traffic.wait_for_replies()
-    node = cluster.run_json(show_command)["node"]
+    node = get_field(site, show_command, "node")
     with site.replay_latest_packets():
         cluster.signal_process(node, signal.SIGKILL)
-        wait_until(lambda: cluster.run_json(show_command)["node"] != node, f"it has left {node}")
+        wait_until(lambda: get_field(site, show_command, "node") != node, f"it has left {node}")
         traffic.wait_for_replies()
     # Whichever controllers hold the session's shard and the scheduler, each is taken over.
     for controller in ("controller-1", "controller-2", "controller-3"):

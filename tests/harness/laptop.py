@@ -42,6 +42,8 @@ connections {{
 }}
 secrets {{
   eap {{
+    id = "fqdn:{name}"
+    id-realm = {name}@{gateway_id}
     secret = 0x{password}
   }}
 }}
@@ -86,7 +88,7 @@ class Laptop:
         self._endpoint = endpoint
         self._authentication = authentication
         self._directory = Path(tempfile.mkdtemp(prefix=name, dir=endpoint.site.directory))
-        self._file_name = f"{name}.pem"
+        self._name = name
         cluster = endpoint.cluster
         password_file = write_file(self._directory / "password", f"\ufeff{PASSWORD}\r\n")
         cluster.run_json(f"user create {self.user}", network="prod", password_file=password_file,
@@ -100,8 +102,8 @@ class Laptop:
     def install_credential(self, credential: Credential) -> None:
         self.credential = credential
         directory = self._directory / "swanctl"
-        write_file(directory / "x509" / self._file_name, credential.encode_certificate())
-        write_file(directory / "private" / self._file_name, credential.encode_key())
+        write_file(directory / "x509" / f"{self._name}.pem", credential.encode_certificate())
+        write_file(directory / "private" / f"{self._name}.pem", credential.encode_key())
 
     def start_daemon(self, connection_settings: str = "", child_settings: str = "",
                      password: str = PASSWORD, daemon_settings: str = "") -> None:
@@ -112,7 +114,8 @@ class Laptop:
             authentication=self._authentication)
         config += OVERRIDES_TEMPLATE.format(
             connection="acme-prod", connection_settings=connection_settings,
-            child_settings=child_settings, password=password.encode().hex())
+            child_settings=child_settings, password=password.encode().hex(), name=self._name,
+            gateway_id=self._endpoint.gateway_id)
         self.daemon = self._daemon_resources.enter_context(run_strongswan(
             self._endpoint.site.office, config, self._directory, DAEMON_SETTINGS + daemon_settings))
 
