@@ -86,7 +86,7 @@ void ForwarderThread::set_standby(bool is_standby) {
 void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
   thread_->post_task([this, is_withdrawn] {
     if (is_withdrawn && edge_) {
-      log_warning("closing the edge, because a sibling reaches more nodes");
+      log_warning("closing the edge, and leaving its traffic to other front ends");
       thread_->remove_inputs_after(*link_socket_);
       forwarder_->get_packet_router().close_edge();
       edge_closer_ = std::jthread(

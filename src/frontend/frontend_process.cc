@@ -105,6 +105,9 @@ class FrontendProcess {
                            (has_movable_addresses ? address_handover_time : 0s);
     loop_.post_delayed_task(delay, [this] { loop_.stop(); });
     loop_.run_until_signal();
+    // The rest of the shutdown can take long enough for a sibling to take it for a hang.
+    forwarder_->set_edge_withdrawn(true);
+    watchdog_.reset();
   }
 
   Expected<void> start_forwarder(const IncarnationId& incarnation) {
