@@ -9,12 +9,14 @@ import ipaddress
 import itertools
 import os
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from harness.sa_init_flood import add_cookie
 
 HEADER = struct.Struct("!8s8sBBBBII")
 PAYLOAD_HEADER = struct.Struct("!BxH")
@@ -25,6 +27,7 @@ PROTOCOL_IKE, PROTOCOL_ESP = 1, 3
 TRANSFORM_ENCR, TRANSFORM_PRF, TRANSFORM_DH, TRANSFORM_ESN = 1, 2, 4, 5
 ENCR_AES_GCM_16, PRF_HMAC_SHA2_256, DH_CURVE25519 = 20, 5, 31
 NAT_DETECTION_NOTIFY_TYPES = (16388, 16389)
+COOKIE_NOTIFY_TYPE = struct.pack("!H", 16390)
 KEY_LENGTH_ATTRIBUTE = 0x800E
 ID_FQDN, AUTH_SHARED_KEY = 2, 2
 IV_SIZE, ICV_SIZE, SALT_SIZE = 8, 16, 4
@@ -129,9 +132,20 @@ class IkeInitiator:
 
     def establish_child_sa(self) -> ChildSa:
         """Raise PermissionError if the gateway does not authenticate the initiator."""
-        self._exchange_sa_init()
+        handshake = self.iterate_handshake()
+        request = next(handshake)
+        try:
+            while True:
+                request = handshake.send(self._send_request(request))
+        except StopIteration as end:
+            child_sa: ChildSa = end.value
+            return child_sa
+
+    def iterate_handshake(self) -> Generator[bytes, bytes, ChildSa]:
+        """As establish_child_sa(), but yield each request and take its response from send()."""
+        yield from self._exchange_sa_init()
         inbound_spi = b"\xc0" + os.urandom(3)
-        outbound_spi = self._exchange_auth(inbound_spi)[PayloadType.SA][8:12]
+        outbound_spi = (yield from self._exchange_auth(inbound_spi))[PayloadType.SA][8:12]
         key_size = self._config.esp_key_bits // 8 + SALT_SIZE
         keys = derive_keys(self._sk_d, self._nonce_i + self._nonce_r, [key_size, key_size])
         return ChildSa(int.from_bytes(outbound_spi, "big"), keys[0],
@@ -148,7 +162,7 @@ class IkeInitiator:
         return HEADER.pack(self._spi_i, self._spi_r, first_payload, IKE_VERSION, exchange,
                            flags, message_id, HEADER.size + body_size)
 
-    def _exchange_sa_init(self) -> None:
+    def _exchange_sa_init(self) -> Generator[bytes, bytes, None]:
         private_key = X25519PrivateKey.generate()
         public_value = private_key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
         transforms = {TRANSFORM_PRF: PRF_HMAC_SHA2_256, TRANSFORM_DH: DH_CURVE25519}
@@ -160,7 +174,12 @@ class IkeInitiator:
             *((PayloadType.NOTIFY, struct.pack("!2xH20x", notify_type))
               for notify_type in NAT_DETECTION_NOTIFY_TYPES if self._config.has_nat_traversal)])
         self._init_request = self._encode_header(IKE_SA_INIT, PayloadType.SA, len(body)) + body
-        self._init_response = self._send_request(self._init_request)
+        self._init_response = yield self._init_request
+        first_request = self._init_request
+        # A responder asks again if its cookie has expired meanwhile (RFC 7296, section 2.6).
+        while self._init_response[HEADER.size + 6:HEADER.size + 8] == COOKIE_NOTIFY_TYPE:
+            self._init_request = add_cookie(first_request, self._init_response)
+            self._init_response = yield self._init_request
 
         _, self._spi_r, first_payload, *_ = HEADER.unpack_from(self._init_response)
         payloads = decode_payloads(first_payload, self._init_response[HEADER.size:])
@@ -172,10 +191,10 @@ class IkeInitiator:
         self._sk_d, self._sk_ei, self._sk_er, self._sk_pi, self._sk_pr = derive_keys(
             seed_key, nonces + self._spi_i + self._spi_r, [32, 36, 36, 32, 32])
 
-    def _exchange_auth(self, inbound_spi: bytes) -> dict[int, bytes]:
+    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
         config = self._config
         identity = encode_identity(config.local_id)
-        response = self._exchange_encrypted(IKE_AUTH, [
+        message = yield self._encrypt_message(IKE_AUTH, [
             (PayloadType.IDI, identity),
             (PayloadType.IDR, encode_identity(config.remote_id)),
             (PayloadType.AUTH, self._encode_auth(
@@ -184,6 +203,7 @@ class IkeInitiator:
                                              {TRANSFORM_ESN: config.uses_esn})),
             (PayloadType.TSI, encode_traffic_selector(config.local_prefix)),
             (PayloadType.TSR, encode_traffic_selector(config.remote_prefix))])
+        response = self._decrypt_message(message)
         if PayloadType.AUTH not in response:
             notify_type = int.from_bytes(response[PayloadType.NOTIFY][2:4], "big")
             raise PermissionError(f"IKE_AUTH failed with notify_type={notify_type}")

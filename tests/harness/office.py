@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import re
 import signal
-import socket
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -121,6 +120,9 @@ class Office:
     def read_device_log(self) -> str:
         return (self.directory / "charon.log").read_text()
 
+    def probe_outbound_path(self, port: int = 0) -> bool:
+        return probe_path(self.site.cloud, CLOUD_HOST, self.namespace, OFFICE_HOST, port)
+
     def probe_paths(self, office_host: str, cloud_host: str) -> list[bool]:
         """Return whether a datagram passes in each direction."""
         return [probe_path(self.namespace, office_host, self.site.cloud, cloud_host),
@@ -139,11 +141,14 @@ class Office:
         wait_until(lambda: min(self.device.list_sa_ids(state), default=0) > old_id,
                    f"SA {old_id} is replaced")
 
+    def wait_for_other_node(self, node: str) -> None:
+        wait_until(lambda: str(self.show_tunnel()["node"]) != node, f"the tunnel has left {node}")
+
     def kill_node(self) -> None:
         """Kill the tunnel's node, wait for the failover, and start the node again."""
         node = self.show_tunnel()["node"]
         self._cluster.signal_process(node, signal.SIGKILL)
-        wait_until(lambda: self.show_tunnel()["node"] != node, f"the tunnel has left {node}")
+        self.wait_for_other_node(node)
         self._cluster.run_json("cluster up")
 
     def iterate_placements(self) -> Iterator[None]:
