@@ -32,3 +32,7 @@ only towards members whose records announce that they read it.
 - The front end cuts TCP aggregates at 1,400 bytes. Under a lower MTU, ICMP about those pieces would never stop, because their
   sender already obeys it. The record marks them, and the node cuts them again.
 - A packet that waits for sequence numbers is processed twice, so the TTL changes only after that point.
+
+**Cost.** `node_benchmark` with 2,000 AES-256-GCM tunnels, linked with the previous and the new `packet_path.cc`, 30 alternating
+runs of a clang build on a busy machine: the medians were 384 and 389 ns a packet, the lower quartiles 327 and 352, and the best
+runs 265 and 297. So the cost is up to about 30 ns, of about 10 µs for the whole gateway. The front end's part was not measured.
