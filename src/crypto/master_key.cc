@@ -43,6 +43,11 @@ MasterKey::MasterKey(SecretBytes versions)
                 key_size);
 }
 
+MasterKey::MasterKey(const MasterKey& other)
+    : keys_(other.keys_),
+      version_count_(other.version_count_),
+      current_index_(other.current_index_.load()) {}
+
 ByteSpan MasterKey::get_version(std::size_t index) const {
   return ByteSpan(keys_).subspan(index * key_size, key_size);
 }

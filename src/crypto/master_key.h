@@ -18,6 +18,8 @@ class MasterKey {
 
   // versions holds one or more keys of key_size bytes, oldest first. The last becomes current.
   explicit MasterKey(SecretBytes versions);
+  MasterKey(const MasterKey& other);
+  MasterKey& operator=(const MasterKey&) = delete;
 
   [[nodiscard]] std::size_t get_version_count() const { return version_count_; }
   [[nodiscard]] ByteSpan get_version(std::size_t index) const;
