@@ -16,4 +16,10 @@ namespace ipsecgw {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{unix_milliseconds / 1000}));
 }
 
+// Returns the RFC 3339 form, in UTC and with milliseconds.
+[[nodiscard]] inline std::string format_precise_timestamp(std::int64_t unix_milliseconds) {
+  std::string text = format_timestamp(unix_milliseconds);
+  return text.insert(text.size() - 1, fmt::format(".{:03}", unix_milliseconds % 1000));
+}
+
 }  // namespace ipsecgw

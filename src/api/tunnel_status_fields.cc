@@ -1,5 +1,6 @@
 #include "api/tunnel_status_fields.h"
 
+#include "api/tunnel_traffic_fields.h"
 #include "common/proto_conversion.h"
 #include "store/target_worker.h"
 
@@ -95,6 +96,7 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
             get_peer_endpoint);
   fields.add_status({"vni", FieldType::integer, "The VNI of its network"}, &Tunnel::vni);
   add_gateway_fields(fields);
+  add_tunnel_traffic_fields(fields);
 }
 
 const char* get_tunnel_state(const ClusterState& state, TunnelIndex index) {

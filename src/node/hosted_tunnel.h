@@ -9,6 +9,7 @@
 #include "node/installed_sa.h"
 #include "node/packet_buffer.h"
 #include "node/tenant_routes.h"
+#include "node/traffic_increment.h"
 #include "node/tunnel_mtu.h"
 #include "transfer/ownership.h"
 #include "transfer/source_drain.h"
@@ -62,6 +63,8 @@ struct HostedTunnel {
   bool has_sent = false;  // Since the last status scan.
   bool has_received = false;
   TunnelMtu mtu;
+  ForwardedCount inbound_count;  // Since the last TunnelTable::collect_traffic().
+  ForwardedCount outbound_count;
   TenantRoutes routes;
   Ownership ownership;
   SourceDrain drain;
@@ -76,6 +79,7 @@ struct HostedTunnel {
   int silent_scan_count = 0;
   std::uint32_t dpd_delay_seconds = 0;
   TunnelIcmpState icmp;
+  TunnelDropCounts drop_counts;
 
   // For load reports.
   proto::EspCipher cipher = proto::ESP_CIPHER_UNSPECIFIED;  // Of the newest child SA.

@@ -19,6 +19,7 @@ void LoadMeter::scan_tunnels(TimePoint current_time) {
   };
   const bool is_finished =
       tunnels_.visit_next_tunnels(last_scanned_index_, [&](HostedTunnel& tunnel) {
+        tunnels_.collect_traffic(tunnel, /*is_departure=*/false);
         const TrafficRate inbound =
             sample_rate(tunnel.meters.inbound.offered, tunnel.reported_inbound_count);
         const TrafficRate outbound =
@@ -40,12 +41,15 @@ void LoadMeter::scan_tunnels(TimePoint current_time) {
 // can add up to more than the worker's. They are scaled down to it.
 void LoadMeter::finish_scan() {
   double total = 0;
+  double bits_per_second = 0;
   for (const auto& [cipher, rates] : std::exchange(totals_, {})) {
     total += capacity_.get_measured_utilization(rates.inbound, rates.outbound, cipher);
+    bits_per_second += rates.inbound.bits_per_second + rates.outbound.bits_per_second;
   }
   double tunnel_sum = 0;
   for (const auto& [utilization, index] : utilizations_) tunnel_sum += utilization;
   load_.emplace().set_utilization(static_cast<float>(total));
+  load_->set_bits_per_second(static_cast<float>(bits_per_second));
 
   const auto end =
       utilizations_.begin() + std::min(std::ssize(utilizations_), max_reported_tunnel_count);

@@ -12,6 +12,8 @@ namespace {
 // The status interval of an owner that is not yet active, which bounds the time to join, and of a
 // witness that accuses an owner, which a new scheduler must learn quickly.
 constexpr Duration urgent_status_interval = 50ms;
+// Groups the last counts of tunnels that leave. A drained node must have sent them when it stops.
+constexpr Duration departure_report_interval = 100ms;
 
 }  // namespace
 
@@ -70,6 +72,10 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
     handle_commands(sender.incarnation, message.tunnel_commands());
   } else if (message.has_seal_request()) {
     handle_seal_request(sender.incarnation, message.seal_request());
+  } else if (message.has_traffic_request() &&
+             to_owner_id(message.traffic_request().owner()) == owner_.id) {
+    owner_.traffic.handle_request(message.traffic_request());
+    send_traffic(sender.incarnation);
   }
 }
 
@@ -145,6 +151,7 @@ void NodeAgent::handle_seal_request(const IncarnationId& controller,
 void NodeAgent::handle_worker_report(WorkerReport report) {
   if (report.worker.owner != owner_.id) return;
   if (report.ledger_health.is_sealed) return replace_failed_owner();
+  collect_traffic(report.traffic);
   send_tunnel_statuses(std::move(report.statuses));
   if (report.load) collect_load(report.worker.index, std::move(*report.load));
   LedgerHealth& health = owner_.worker_healths[report.worker.index];
@@ -198,10 +205,28 @@ void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {
   proto::NodeLoad& node_load = *message.mutable_node_load();
   *node_load.mutable_owner() = to_proto(owner_.id);
   node_load.set_sequence_number(++owner_.load_count);
+  node_load.set_has_unstored_traffic(!owner_.traffic.is_empty());
   for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
     *node_load.add_workers() = std::move(entry.second);
   }
   transport_.send_message(scheduler_, std::move(message));
+}
+
+void NodeAgent::collect_traffic(const TrafficBatch& batch) {
+  for (const TrafficIncrement& increment : batch.increments)
+    owner_.traffic.add_increment(increment);
+  if (batch.has_departure && !departure_timer_.is_pending()) {
+    departure_timer_.start_once(departure_report_interval, [this] { send_traffic(scheduler_); });
+  }
+}
+
+void NodeAgent::send_traffic(const IncarnationId& controller) {
+  proto::ControlMessage message;
+  proto::TrafficResponse& response = *message.mutable_traffic_response();
+  response = owner_.traffic.take_response();
+  if (response.reports().empty()) return;
+  *response.mutable_owner() = to_proto(owner_.id);
+  transport_.send_message(controller, std::move(message));
 }
 
 void NodeAgent::send_tunnel_statuses(StatusBatch statuses) {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "common/event_loop.h"
+#include "node/traffic_outbox.h"
 #include "node/witness_host.h"
 #include "node/worker_host.h"
 #include "rpc/transport.h"
@@ -40,6 +41,7 @@ class NodeAgent {
     std::vector<LedgerHealth> worker_healths;
     std::map<WorkerIndex, proto::WorkerLoad> unsent_loads;
     std::uint64_t load_count = 0;
+    TrafficOutbox traffic;
   };
 
   struct ShardHolder {
@@ -64,6 +66,8 @@ class NodeAgent {
   void replace_failed_owner();
   void send_node_status();
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
+  void collect_traffic(const TrafficBatch& batch);
+  void send_traffic(const IncarnationId& controller);
   void send_tunnel_statuses(StatusBatch statuses);
 
   EventLoop& loop_;
@@ -80,6 +84,7 @@ class NodeAgent {
   std::array<ShardHolder, shard_count> shard_holders_;
   std::uint64_t status_count_ = 0;
   Timer status_timer_;
+  Timer departure_timer_{loop_};
   CallbackScope scope_;
 };
 

@@ -93,7 +93,7 @@ void PacketPath::process_packet(HostedTunnel& tunnel, const ReceivedRecord& reco
   const proto::TrafficClass traffic_class = get_traffic_class(record, tunnel.get_peer_address());
   const auto admission =
       enforcer_.admit_packet(tunnel.meters, traffic_class, record.payload.size());
-  if (!admission) return counters_.drops.count_drop(admission.error());
+  if (!admission) return count_drop(tunnel, admission.error());
   charge_result(tunnel, record, traffic_class, dispatch_packet(tunnel, record));
 }
 
@@ -108,17 +108,23 @@ void PacketPath::finish_cbc_packets(bool charges_tunnels) {
     if (charges_tunnels) {
       charge_result(*tunnel, record, traffic_class, result);
     } else if (!result) {
-      counters_.drops.count_drop(result.error());
+      count_drop(*tunnel, result.error());
     }
   }
   // An ICMP error about one of those packets is plaintext until its own job has run.
   finish_cbc_packets(charges_tunnels);
 }
 
+void PacketPath::count_drop(HostedTunnel& tunnel, DropReason reason, std::size_t packet_count) {
+  counters_.drops.count_drop(reason, packet_count);
+  // A tenant must not see another tenant's packets in its totals.
+  if (reason != DropReason::vni_mismatch) tunnel.drop_counts.count_drop(reason, packet_count);
+}
+
 inline void PacketPath::charge_result(HostedTunnel& tunnel, const ReceivedRecord& record,
                                       proto::TrafficClass traffic_class, const Result& result) {
   if (!result) [[unlikely]] {
-    counters_.drops.count_drop(result.error());
+    count_drop(tunnel, result.error());
     if (result.error() == DropReason::vni_mismatch) return;  // It is another tenant's packet.
     if (is_unauthenticated(result.error()))
       return enforcer_.charge_failure(tunnel.meters, traffic_class);
@@ -186,6 +192,7 @@ PacketPath::Result PacketPath::decrypt_packet(HostedTunnel& tunnel, const Receiv
   RETURN_IF_ERROR(commit_delivery(tunnel, datagram.first(vxlan_headers_size + packet.size()),
                                   info.destination, egress));
   counters_.inbound.count_packet(packet.size());
+  tunnel.inbound_count.count_packet(packet.size());
   return packet.size();
 }
 
@@ -246,6 +253,7 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
       packet, link_.reserve_record(egress, datagram, sa->get_esp_size(info.total_size)), cbc_jobs_);
   tunnel.has_sent = true;
   counters_.outbound.count_packet(info.total_size);
+  tunnel.outbound_count.count_packet(info.total_size);
   return info.total_size;
 }
 
@@ -320,7 +328,7 @@ void PacketPath::resume_packets(HostedTunnel& tunnel) {
       [&](LinkMemberId sender, const LinkRecord& record, MutableByteSpan payload) {
         // It was admitted when it arrived. Charging the whole backlog now would make it a burst.
         const Result result = dispatch_packet(tunnel, {record, sender, payload});
-        if (!result) counters_.drops.count_drop(result.error());
+        if (!result) count_drop(tunnel, result.error());
         if (unverified_count_ == max_unverified_count)
           finish_cbc_packets(/*charges_tunnels=*/false);
       });
@@ -329,8 +337,7 @@ void PacketPath::resume_packets(HostedTunnel& tunnel) {
 }
 
 void PacketPath::drop_waiting_packets(HostedTunnel& tunnel) {
-  counters_.drops.count_drop(DropReason::tunnel_released,
-                             take_waiting_packets(tunnel).get_record_count());
+  count_drop(tunnel, DropReason::tunnel_released, take_waiting_packets(tunnel).get_record_count());
 }
 
 PacketBuffer PacketPath::take_waiting_packets(HostedTunnel& tunnel) {

@@ -93,6 +93,7 @@ class PacketPath {
 
   void classify_packet(const ReceivedRecord& record);
   void process_packet(HostedTunnel& tunnel, const ReceivedRecord& record);
+  void count_drop(HostedTunnel& tunnel, DropReason reason, std::size_t packet_count = 1);
   void charge_result(HostedTunnel& tunnel, const ReceivedRecord& record,
                      proto::TrafficClass traffic_class, const Result& result);
   // Runs cbc_jobs_ and finishes the unverified packets.
@@ -125,7 +126,7 @@ class PacketPath {
   bool send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                           const esp::InnerPacket& cause, LinkMemberId egress);
   void encrypt_generated_packet(HostedTunnel& tunnel, MutableByteSpan packet, LinkMemberId egress);
-  void deliver_copy(const HostedTunnel& tunnel, ByteSpan packet, const IpAddress& destination,
+  void deliver_copy(HostedTunnel& tunnel, ByteSpan packet, const IpAddress& destination,
                     LinkMemberId egress);
 
   TunnelTable& tunnels_;

@@ -87,6 +87,7 @@ std::optional<PacketPath::Result> PacketPath::enforce_inbound_limits(HostedTunne
   spare_buffer_.visit_records([&](LinkMemberId, const LinkRecord&, ByteSpan fragment) {
     deliver_copy(tunnel, fragment, packet.info.destination, egress);
     counters_.inbound.count_packet(fragment.size());
+    tunnel.inbound_count.count_packet(fragment.size());
   });
   spare_buffer_.clear_records();
   return packet.bytes.size();
@@ -108,18 +109,18 @@ void PacketPath::encrypt_generated_packet(HostedTunnel& tunnel, MutableByteSpan 
   const LinkRecord record{
       .type = LinkRecordType::tenant_packet, .tunnel_index = tunnel.index, .vni = tunnel.vni};
   const Result result = encrypt_packet(tunnel, {record, /*sender=*/egress, packet}, egress);
-  if (!result) counters_.drops.count_drop(result.error());
+  if (!result) count_drop(tunnel, result.error());
 }
 
-void PacketPath::deliver_copy(const HostedTunnel& tunnel, ByteSpan packet,
-                              const IpAddress& destination, LinkMemberId egress) {
+void PacketPath::deliver_copy(HostedTunnel& tunnel, ByteSpan packet, const IpAddress& destination,
+                              LinkMemberId egress) {
   const MutableByteSpan datagram =
       delivery_queue_.get_open_batch().reserve_payload(vxlan_headers_size + packet.size());
   copy_bytes(packet, datagram.subspan(vxlan_headers_size));
   const auto result = delivery_queue_.is_full()
                           ? make_unexpected(DropReason::ledger_backlog_full)
                           : commit_delivery(tunnel, datagram, destination, egress);
-  if (!result) counters_.drops.count_drop(result.error());
+  if (!result) count_drop(tunnel, result.error());
 }
 
 }  // namespace ipsecgw

@@ -249,6 +249,7 @@ void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& targ
   if (tunnel != nullptr && !was_idle) {
     counters_.releases.increment();
     packets_.resume_packets(*tunnel);
+    tunnels_.collect_traffic(*tunnel, /*is_departure=*/true);
     reporter_.report_tunnel(*tunnel);
   }
 

@@ -39,10 +39,22 @@ HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelS
 
 void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {
   const TunnelIndex index = tunnel.index;
+  collect_traffic(tunnel, /*is_departure=*/true);
   remove_children(tunnel);
   fences_[index] = std::move(tunnel.ownership);
   lookup_table_.erase(index);
   tunnels_.erase(index);
+}
+
+void TunnelTable::collect_traffic(HostedTunnel& tunnel, bool is_departure) {
+  if (tunnel.inbound_count.packets == 0 && tunnel.outbound_count.packets == 0 &&
+      tunnel.drop_counts.entries.empty()) {
+    return;
+  }
+  traffic_.increments.push_back({tunnel.index, tunnel.uid, std::exchange(tunnel.inbound_count, {}),
+                                 std::exchange(tunnel.outbound_count, {}),
+                                 std::exchange(tunnel.drop_counts, {})});
+  traffic_.has_departure |= is_departure;
 }
 
 void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec) {

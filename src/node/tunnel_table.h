@@ -49,6 +49,10 @@ class TunnelTable {
   // counters of the SAs that remain. The caller registers the new ones before their use.
   bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
 
+  // Moves the tunnel's packet, byte and drop counts to the next result of take_traffic().
+  void collect_traffic(HostedTunnel& tunnel, bool is_departure);
+  [[nodiscard]] TrafficBatch take_traffic() { return std::exchange(traffic_, {}); }
+
   // Deletes the ledger entries of removed SAs whose last changes have committed.
   void delete_ledger_entries();
 
@@ -73,6 +77,7 @@ class TunnelTable {
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
   absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
   std::deque<PendingDeletion> pending_deletions_;
+  TrafficBatch traffic_;
 };
 
 }  // namespace ipsecgw

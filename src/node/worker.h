@@ -52,6 +52,7 @@ class Worker {
 
   [[nodiscard]] StatusBatch take_statuses() { return reporter_.take_statuses(); }
   [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
+  [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
   [[nodiscard]] LedgerHealth get_ledger_health() const;
 
  private:

@@ -68,6 +68,7 @@ void WorkerHost::send_report() {
   if (report.statuses.is_empty() && !report.load && report.ledger_health == reported_health_)
     return;
   reported_health_ = report.ledger_health;
+  report.traffic = worker_->take_traffic();
   report_handler_(std::move(report));
 }
 

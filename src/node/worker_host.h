@@ -14,6 +14,7 @@ struct WorkerReport {
   LedgerHealth ledger_health;
   StatusBatch statuses;
   std::optional<proto::WorkerLoad> load;
+  TrafficBatch traffic;
 };
 
 // Sans-I/O and not thread-safe. Call run_iteration() after each batch of other calls, and again by

@@ -1,7 +1,9 @@
 #include "scheduler/scheduler.h"
 
 #include "scheduler/admin_service.h"
+#include "scheduler/load_publisher.h"
 #include "scheduler/membership.h"
+#include "scheduler/traffic_collector.h"
 
 namespace ipsecgw {
 
@@ -9,10 +11,14 @@ struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
              const PoolOptions& pool_options, Provisioner* provisioner)
       : admin_service(context, lease, pool_options, provisioner),
-        membership(context, lease, failure_timeout) {}
+        membership(context, lease, failure_timeout),
+        traffic_collector(context, lease),
+        load_publisher(context, lease) {}
 
   AdminService admin_service;
   Membership membership;
+  TrafficCollector traffic_collector;
+  LoadPublisher load_publisher;
 };
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
@@ -27,6 +33,10 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     components_->admin_service.handle_request(message.admin_request());
   } else if (message.has_node_load()) {
     components_->admin_service.handle_load(message.node_load());
+    components_->load_publisher.handle_load(message.node_load());
+    components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
+  } else if (message.has_traffic_response()) {
+    components_->traffic_collector.handle_response(message.traffic_response());
   } else {
     components_->membership.handle_message(sender, message);
   }
