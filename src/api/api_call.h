@@ -3,7 +3,9 @@
 
 #include "api/cluster_reporter.h"
 #include "api/move_waiter.h"
+#include "api/pool_history.h"
 #include "api/resource_type.h"
+#include "api/transfer_log.h"
 #include "common/low_priority_queue.h"
 #include "scheduler/admin_client.h"
 
@@ -24,6 +26,8 @@ struct ApiBackend {
   SecretBytes request_secret_key;
   SecretBytes entity_tag_key;
   ClusterReporter cluster_reporter;
+  PoolHistory pool_history{context.loop, cluster_reporter};
+  TransferLog transfer_log{context};
   MoveWaiter move_waiter;
   LowPriorityQueue work_queue;
   CallbackScope scope;

@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "crypto/hash.h"
+#include "dashboard/static_files.h"
 
 namespace ipsecgw {
 namespace {
@@ -70,6 +71,10 @@ class HttpsApiServer final : public ApiServer {
     const auto send_response = [&server, connection_id](HttpResponse response) {
       server.send_response(connection_id, std::move(response));
     };
+    if (const auto file = find_static_file(request.target);
+        file && (request.method == "GET" || request.method == "HEAD")) {
+      return send_response({.body = std::string(file->content), .file_type = file->content_type});
+    }
     const Expected<std::string> digest = read_token_digest(request.authorization);
     if (!digest) return send_response(make_error_response(digest.error()));
     if (crypto::are_equal_in_constant_time(as_byte_span(*digest),

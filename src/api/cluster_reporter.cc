@@ -93,6 +93,27 @@ Expected<Json> ClusterReporter::get_node(const std::string& name) const {
   return describe_node(iterator->second);
 }
 
+std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
+  absl::flat_hash_map<OwnerId, const proto::OwnerLoad*> loads;
+  if (const proto::PoolLoadRecord* record = state_.pool_load.find_record("")) {
+    for (const proto::OwnerLoad& load : record->owners()) loads[to_owner_id(load.owner())] = &load;
+  }
+  std::vector<NodeUsage> usages;
+  for (const auto& [name, summary] : summarize_nodes()) {
+    const proto::NodeDescriptor& node = summary.latest->record.node();
+    NodeUsage usage{&node, get_state(summary), summary.usage.tunnel_count};
+    usage.committed_utilization =
+        summary.usage.committed.get_utilization(CapacityModel::from_node(node)) /
+        std::max(node.workers_size(), 1);
+    if (const auto load = loads.find(summary.latest_owner); load != loads.end()) {
+      usage.utilization = load->second->utilization();
+      usage.bits_per_second = load->second->bits_per_second();
+    }
+    usages.push_back(usage);
+  }
+  return usages;
+}
+
 Json ClusterReporter::describe_cluster(bool is_store_available) const {
   Json cluster{{"unready_reasons", Json::array()},
                {"is_store_available", is_store_available},
@@ -145,6 +166,7 @@ ClusterReporter::NodeSummaries ClusterReporter::summarize_nodes() const {
     NodeSummary& summary = summaries[entry.record.node().name()];
     if (summary.latest == nullptr || entry.create_revision > summary.latest->create_revision) {
       summary.latest = &entry;
+      summary.latest_owner = owner;
     }
     if (const auto usage = usage_.find(owner); usage != usage_.end()) {
       summary.usage.tunnel_count += usage->second.tunnel_count;
@@ -158,22 +180,30 @@ ClusterReporter::NodeSummaries ClusterReporter::summarize_nodes() const {
 Json ClusterReporter::describe_node(const NodeSummary& summary) const {
   const proto::NodeRecord& record = summary.latest->record;
   const proto::NodeDescriptor& node = record.node();
-  const bool is_draining = state_.is_node_draining(node.name());
-  const bool is_drained =
-      is_draining && !summary.is_referenced && !has_witness_duties(state_, node.name());
-  const char* state = find_inactive_state(record);
-  if (state == nullptr) state = is_drained ? "drained" : (is_draining ? "draining" : "active");
   return {{"name", node.name()},
-          {"state", state},
+          {"state", get_state(summary)},
           {"failure_domain", node.failure_domain()},
           {"worker_count", node.workers_size()},
           {"witness_count", record.witness_set().witnesses_size()},
           {"tunnel_count", summary.usage.tunnel_count},
-          {"is_draining", is_draining},
-          {"is_drained", is_drained},
+          {"is_draining", state_.is_node_draining(node.name())},
+          {"is_drained", is_drained(summary)},
           {"capacity", describe_rate(to_rate(node.capacity()))},
           {"cost_model", describe_cost_model(node.cost_model())},
           {"committed", describe_rate(summary.usage.committed)}};
+}
+
+bool ClusterReporter::is_drained(const NodeSummary& summary) const {
+  const std::string& name = summary.latest->record.node().name();
+  return state_.is_node_draining(name) && !summary.is_referenced &&
+         !has_witness_duties(state_, name);
+}
+
+const char* ClusterReporter::get_state(const NodeSummary& summary) const {
+  const proto::NodeRecord& record = summary.latest->record;
+  if (const char* state = find_inactive_state(record)) return state;
+  if (!state_.is_node_draining(record.node().name())) return "active";
+  return is_drained(summary) ? "drained" : "draining";
 }
 
 const char* ClusterReporter::find_inactive_state(const proto::NodeRecord& record) const {

@@ -10,6 +10,16 @@
 
 namespace ipsecgw {
 
+// A utilization is a fraction of the capacity of all the node's workers.
+struct NodeUsage {
+  const proto::NodeDescriptor* descriptor = nullptr;  // Valid until the next update of the state.
+  std::string_view state;
+  std::size_t tunnel_count = 0;
+  double committed_utilization = 0;
+  double utilization = 0;
+  double bits_per_second = 0;
+};
+
 // Keeps running totals for each node, so no report visits the tunnels.
 class ClusterReporter {
  public:
@@ -19,6 +29,7 @@ class ClusterReporter {
   [[nodiscard]] nlohmann::json list_nodes() const;
   [[nodiscard]] nlohmann::json list_nodes(const std::set<std::string>& names) const;
   [[nodiscard]] Expected<nlohmann::json> get_node(const std::string& name) const;
+  [[nodiscard]] std::vector<NodeUsage> list_node_usages() const;
   [[nodiscard]] nlohmann::json describe_cluster(bool is_store_available) const;
 
   // Returns text in the letter case of the node that has this name, if there is one.
@@ -39,6 +50,7 @@ class ClusterReporter {
   // The records under one name: the latest, and those of earlier owners that are still recovering.
   struct NodeSummary {
     const Stored<proto::NodeRecord>* latest = nullptr;
+    OwnerId latest_owner;
     Usage usage;
     bool is_referenced = false;
   };
@@ -47,6 +59,8 @@ class ClusterReporter {
   void count_tunnel(TunnelIndex index);
   [[nodiscard]] NodeSummaries summarize_nodes() const;
   [[nodiscard]] nlohmann::json describe_node(const NodeSummary& summary) const;
+  [[nodiscard]] bool is_drained(const NodeSummary& summary) const;
+  [[nodiscard]] const char* get_state(const NodeSummary& summary) const;
   // Returns the state of a node that is not both active and responsive, and otherwise null.
   [[nodiscard]] const char* find_inactive_state(const proto::NodeRecord& record) const;
 

@@ -53,6 +53,7 @@ struct HttpResponse {
   std::string entity_tag;
   unsigned retry_after_seconds = 0;  // Only with too_many_requests.
   std::size_t change_count = 0;      // Of a batch, for the rate limit. It is not sent.
+  std::string_view file_type;        // If set, body is a dashboard file of this media type.
 
   [[nodiscard]] bool is_error() const { return status >= HttpStatus::bad_request; }
 };

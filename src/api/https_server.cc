@@ -11,6 +11,7 @@
 
 #include "common/log.h"
 #include "common/time.h"
+#include "dashboard/static_files.h"
 
 namespace ipsecgw {
 namespace {
@@ -66,7 +67,11 @@ class Connection {
     response_.result(static_cast<unsigned>(response.status));
     response_.keep_alive(is_persistent_ && response.status != HttpStatus::unauthorized);
     response_.set(http::field::cache_control, "no-store");
-    if (!response.body.empty()) {
+    response_.set("X-Content-Type-Options", "nosniff");
+    if (!response.file_type.empty()) {
+      response_.set(http::field::content_type, response.file_type);
+      response_.set("Content-Security-Policy", dashboard_security_policy);
+    } else if (!response.body.empty()) {
       response_.set(http::field::content_type,
                     response.is_error() ? "application/problem+json" : "application/json");
     }

@@ -48,6 +48,7 @@ inline constexpr std::size_t max_apply_resource_count = 1000;
 
 // The parts of get_api_operations() that are not derived from a ResourceType.
 [[nodiscard]] std::vector<ApiOperation> make_cluster_operations();
+[[nodiscard]] std::vector<ApiOperation> make_monitoring_operations();
 [[nodiscard]] ApiOperation make_apply_operation();
 [[nodiscard]] ApiOperation make_audit_operation();
 

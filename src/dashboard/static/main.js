@@ -1,0 +1,147 @@
+// Sign-in, the theme, routing by the address's fragment, and the periodic refresh of the view.
+import {ApiError, fetchJson, hasToken, isStale, removeToken, storeToken} from "./api.js";
+import {createPoolView} from "./pool_view.js";
+import {createSearchView} from "./search_view.js";
+import {createTunnelView} from "./tunnel_view.js";
+
+const THEME_KEY = "ipsecgw-theme";
+const UNAUTHENTICATED_STATUS = 401;
+const RESPONSE_TIMEOUT_MS = 5000;
+const STALE_MESSAGE = "This controller cannot reach the store, so the data may be out of date.";
+const UNREACHABLE_MESSAGE =
+  "This controller does not answer. Every other controller serves the same dashboard.";
+
+/** @param {string} id */
+const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
+
+/** @type {Identity | null} */
+let identity = null;
+/** @type {View | null} */
+let view = null;
+let refreshController = new AbortController();
+let refreshTimer = 0;
+
+/** @param {string} text Empty if there is no problem. */
+function showProblem(text) {
+  // Assigning the same text would make a screen reader repeat it.
+  if (getElement("problem").textContent !== text) getElement("problem").textContent = text;
+}
+
+/** @param {unknown} error */
+function handleError(error) {
+  if (!(error instanceof ApiError)) {
+    console.error(error);
+    showProblem(UNREACHABLE_MESSAGE);
+    return;
+  }
+  if (error.status === UNAUTHENTICATED_STATUS) signOut();
+  showProblem(`Error: ${error.message}`);
+}
+
+async function refreshView() {
+  refreshController.abort();
+  clearTimeout(refreshTimer);
+  if (!view || document.hidden) return;
+  refreshController = new AbortController();
+  const {signal} = refreshController;
+  const {refreshData, refreshIntervalMs} = view;
+  const responseTimer = setTimeout(() => showProblem(UNREACHABLE_MESSAGE), RESPONSE_TIMEOUT_MS);
+  try {
+    await refreshData(signal);
+    showProblem(isStale ? STALE_MESSAGE : "");
+  } catch (error) {
+    if (!signal.aborted) handleError(error);
+  }
+  clearTimeout(responseTimer);
+  if (!signal.aborted) scheduleRefresh(refreshIntervalMs);
+}
+
+/** @param {number} delayMs */
+function scheduleRefresh(delayMs) {
+  refreshTimer = setTimeout(refreshView, delayMs);
+}
+
+function showRoute() {
+  if (!identity) return;
+  const [path, queryText] = location.hash.split("?");
+  const [, section, tenant, name] = path.split("/");
+  const context = {identity, query: new URLSearchParams(queryText), requestRefresh: refreshView};
+  const isPool = section !== "tunnels" && identity.tenant === null;
+  if (isPool) {
+    view = createPoolView(context);
+  } else {
+    view = tenant && name ? createTunnelView(tenant, name) : createSearchView(context);
+  }
+  getElement("pool-link").setAttribute("aria-current", String(isPool));
+  getElement("tunnels-link").setAttribute("aria-current", String(!isPool));
+  document.title = `${view.title} – ipsecgw`;
+  getElement("view").replaceChildren(view.element);
+  (view.element.querySelector("input") || getElement("view")).focus();
+  scrollTo(0, 0);
+  refreshView();
+}
+
+/** @param {Identity | null} newIdentity Null shows the sign-in form. */
+function setIdentity(newIdentity) {
+  identity = newIdentity;
+  view = null;
+  refreshView();
+  document.title = "ipsecgw";
+  getElement("view").replaceChildren();
+  getElement("sign-in").hidden = identity !== null;
+  getElement("sign-out").hidden = identity === null;
+  getElement("navigation").hidden = identity === null;
+  const tenant = identity && identity.tenant;
+  getElement("pool-link").hidden = tenant !== null;
+  getElement("identity").textContent = identity && (tenant ? `Tenant ${tenant}` : "Operator");
+  showProblem("");
+  tokenInput.focus();
+  showRoute();
+}
+
+function signOut() {
+  removeToken();
+  setIdentity(null);
+}
+
+async function signIn() {
+  try {
+    setIdentity(hasToken() ? await fetchJson("identity") : null);
+  } catch (error) {
+    setIdentity(null);
+    handleError(error);
+  }
+}
+
+/** @param {Event} event */
+function submitToken(event) {
+  event.preventDefault();
+  const token = tokenInput.value.trim();
+  tokenInput.value = "";
+  if (!/^[!-~]+$/.test(token)) {
+    showProblem("Error: a token has only printable ASCII characters, without spaces");
+    return;
+  }
+  storeToken(token);
+  signIn();
+}
+
+function applyTheme() {
+  const systemTheme = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
+  document.documentElement.dataset.theme = localStorage.getItem(THEME_KEY) || systemTheme;
+}
+
+function switchTheme() {
+  const isDark = document.documentElement.dataset.theme === "dark";
+  localStorage.setItem(THEME_KEY, isDark ? "light" : "dark");
+  applyTheme();
+}
+
+getElement("sign-in").addEventListener("submit", submitToken);
+getElement("sign-out").addEventListener("click", signOut);
+getElement("theme").addEventListener("click", switchTheme);
+document.addEventListener("visibilitychange", refreshView);
+addEventListener("hashchange", showRoute);
+applyTheme();
+signIn();

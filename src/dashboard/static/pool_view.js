@@ -1,0 +1,99 @@
+import {fetchJson} from "./api.js";
+import {TimeChart} from "./chart.js";
+import {
+  createBadge, createCard, createElement, createSelect, createStatistic, createTunnelLink,
+  updateChildren,
+} from "./dom.js";
+import {
+  formatCount, formatDecimal, formatPercent, formatQuantity, formatRate, formatTime,
+} from "./format.js";
+import {PoolMap} from "./pool_map.js";
+
+const DEMAND_SERIES = [
+  {label: "Pool size", className: "series-limit"},
+  {label: "Committed", className: "series-secondary"},
+  {label: "Measured", className: "series-primary"},
+];
+
+/**
+ * @param {ClusterStatus} cluster
+ * @param {Pool} pool
+ */
+function listStatistics(cluster, pool) {
+  const domainCount = new Set(pool.nodes.map((node) => node.failure_domain)).size;
+  const nodeCount = Math.max(pool.node_count, 1);
+  const members = `${formatQuantity(cluster.controllers.length, "controller")}, ` +
+    formatQuantity(cluster.frontends.length, "front end");
+  const readiness = cluster.is_ready ?
+    {value: "Ready", className: "good", detail: members} :
+    {value: "Degraded", className: "warning", detail: cluster.unready_reasons.join("; ")};
+  return [
+    {label: "Cluster", ...readiness},
+    {label: "Nodes", value: formatCount(pool.node_count),
+      detail: `in ${formatQuantity(domainCount, "failure domain")}`},
+    {label: "Tunnels", value: formatCount(cluster.tunnel_count),
+      detail: `of ${formatQuantity(cluster.tenant_count, "tenant")}`},
+    {label: "Traffic", value: formatRate(pool.rate), detail: "in both directions"},
+    {label: "Load", value: formatPercent(pool.measured_demand / nodeCount),
+      detail: `${formatPercent(pool.committed_demand / nodeCount)} of capacity is committed`},
+  ];
+}
+
+/** @param {Transfer} transfer */
+function createTransferItem(transfer) {
+  const subject = transfer.tunnel_count === 1 ?
+    createTunnelLink(transfer.first_tunnel) : formatQuantity(transfer.tunnel_count, "tunnel");
+  const target = transfer.target_node_count === 1 ?
+    transfer.target_nodes[0] : formatQuantity(transfer.target_node_count, "node");
+  return createElement("li", {},
+    createElement("strong", {}, subject),
+    createBadge(transfer.kind),
+    createElement("span", {class: "muted"}, `${transfer.source_node} → ${target}`),
+    createElement("time", {title: transfer.time}, formatTime(Date.parse(transfer.time))));
+}
+
+/**
+ * @param {ViewContext} context
+ * @returns {View}
+ */
+export function createPoolView({requestRefresh}) {
+  const statistics = createElement("div", {class: "statistics"});
+  const map = new PoolMap();
+  const chart = new TimeChart(DEMAND_SERIES, formatDecimal);
+  const rangeSelect = createSelect("Time range",
+    {"10m": "10 minutes", "1h": "1 hour", "1d": "1 day", "7d": "7 days"}, requestRefresh);
+  const transferList = createElement("ol",
+    {"class": "entries transfers", "tabindex": 0, "data-empty": "No tunnel has moved yet."});
+  const element = createElement("div", {class: "stack"},
+    createElement("h1", {class: "visually-hidden"}, "Pool"),
+    statistics,
+    createElement("div", {class: "columns"},
+      createElement("div", {class: "stack"},
+        map.element, createCard("Demand and pool size, in nodes", [rangeSelect], chart.element)),
+      createCard("Moves and failovers", [], transferList)));
+  let isFirstRefresh = true;
+
+  /** @param {AbortSignal} signal */
+  async function refreshData(signal) {
+    /** @type {[ClusterStatus, Pool, {samples: PoolSample[]}, {transfers: Transfer[]}]} */
+    const [cluster, pool, {samples}, {transfers}] = await Promise.all([
+      fetchJson("cluster", signal),
+      fetchJson("pool", signal),
+      fetchJson(`pool/history?range=${rangeSelect.value}`, signal),
+      fetchJson("pool/transfers", signal),
+    ]);
+    updateChildren(statistics, listStatistics(cluster, pool), createStatistic);
+    chart.setPoints([...samples, pool].map((sample) => ({
+      timeMs: Date.parse(sample.time),
+      values: [sample.node_count, sample.committed_demand, sample.measured_demand],
+    })));
+    map.setNodes(pool.nodes);
+    updateChildren(transferList, transfers, (transfer) => {
+      if (!isFirstRefresh) map.highlightNodes([transfer.source_node, ...transfer.target_nodes]);
+      return createTransferItem(transfer);
+    });
+    isFirstRefresh = false;
+  }
+
+  return {title: "Pool", element, refreshIntervalMs: 1000, refreshData};
+}

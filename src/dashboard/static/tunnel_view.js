@@ -1,0 +1,158 @@
+import {fetchJson} from "./api.js";
+import {TimeChart} from "./chart.js";
+import {createBadge, createCard, createElement, createStatistic, updateChildren} from "./dom.js";
+import {
+  formatBytes, formatCount, formatDateTime, formatPercent, formatQuantity, formatRate,
+} from "./format.js";
+
+const MAX_POINT_COUNT = 300;
+// Longer than the totals of a busy tunnel stay unchanged in a full-size cluster.
+const IDLE_TIMEOUT_MS = 40000;
+const RATE_SERIES = [
+  {label: "Inbound", className: "series-primary"},
+  {label: "Outbound", className: "series-secondary"},
+];
+const DROP_DESCRIPTIONS = new Map([
+  ["above_fair_share", "Above the committed rate while the node had no spare capacity"],
+  ["above_peak_rate", "Above the tunnel's peak rate"],
+  ["above_tunnel_mtu", "Larger than the MTU, and fragmentation was not allowed"],
+  ["authentication_failed", "Corrupted or forged ESP"],
+  ["hop_limit_exceeded", "The TTL or hop limit reached zero"],
+  ["no_route", "The network has no route to the destination"],
+  ["replayed", "A duplicate, or older than the replay window"],
+  ["selector_mismatch", "The addresses are outside the negotiated subnets"],
+  ["tunnel_down", "Sent to the device while it was not connected"],
+  ["unknown_spi", "ESP for an SA that the tunnel does not have"],
+]);
+
+/** Derives rates from the successive totals of one tunnel. */
+class RateHistory {
+  constructor() {
+    /** @type {ChartPoint[]} */
+    this.points = [];
+    /** @type {{timeMs: number, byteCounts: number[], localTimeMs: number} | null} */
+    this.lastTotals = null;
+  }
+
+  /** @param {Tunnel} tunnel */
+  addTotals(tunnel) {
+    if (tunnel.traffic_time === null) return;
+    const previous = this.lastTotals;
+    const timeMs = Date.parse(tunnel.traffic_time);
+    if (previous && timeMs <= previous.timeMs) return;
+    const byteCounts = [tunnel.inbound_bytes, tunnel.outbound_bytes];
+    this.lastTotals = {timeMs, byteCounts, localTimeMs: performance.now()};
+    if (!previous) return;
+    const seconds = (timeMs - previous.timeMs) / 1000;
+    const values =
+      byteCounts.map((count, index) => 8 * (count - previous.byteCounts[index]) / seconds);
+    // A rate is the mean of its whole interval, so it is drawn as a step.
+    this.points.push({timeMs: previous.timeMs, values}, {timeMs, values});
+    this.points = this.points.slice(-MAX_POINT_COUNT);
+  }
+
+  getPoints() {
+    if (!this.lastTotals) return [];
+    const {timeMs, localTimeMs} = this.lastTotals;
+    const idleMs = performance.now() - localTimeMs;
+    if (idleMs < IDLE_TIMEOUT_MS) return this.points;
+    return [...this.points, {timeMs, values: [0, 0]}, {timeMs: timeMs + idleMs, values: [0, 0]}];
+  }
+}
+
+/** @param {Tunnel} tunnel */
+function listStatistics(tunnel) {
+  const dropCount = tunnel.drops.reduce((sum, drop) => sum + drop.packets, 0);
+  const packetCount = tunnel.inbound_packets + tunnel.outbound_packets + dropCount;
+  return [
+    {label: "Inbound", value: formatBytes(tunnel.inbound_bytes),
+      detail: `${formatQuantity(tunnel.inbound_packets, "packet")} from the device`},
+    {label: "Outbound", value: formatBytes(tunnel.outbound_bytes),
+      detail: `${formatQuantity(tunnel.outbound_packets, "packet")} to the device`},
+    {label: "Dropped", value: formatCount(dropCount),
+      detail: `${formatPercent(dropCount / Math.max(packetCount, 1))} of all packets`},
+    {label: "Committed rate", value: formatRate(tunnel.committed_rate),
+      detail: tunnel.peak_rate ? `peak rate ${formatRate(tunnel.peak_rate)}` : "no peak rate"},
+  ];
+}
+
+/**
+ * Omits the fields that a tenant's token does not get.
+ * @param {Tunnel} tunnel
+ */
+function listProperties(tunnel) {
+  return Object.entries({
+    "Node": tunnel.node,
+    "Fallback node": tunnel.fallback_node,
+    "Network": tunnel.network,
+    "Remote prefixes": tunnel.remote_prefixes.join(", "),
+    "Peer identity": tunnel.peer_id,
+    "Peer endpoint": tunnel.peer_endpoint,
+    "Authentication": tunnel.authentication,
+    "Gateway identity": tunnel.gateway_id,
+    "Gateway address": tunnel.gateway_address,
+  }).filter(([, value]) => value !== undefined);
+}
+
+/** @param {Tunnel["drops"][number]} drop */
+function createDropItem({reason, packets}) {
+  return createElement("li", {},
+    createElement("strong", {}, reason),
+    createElement("span", {}, formatCount(packets)),
+    createElement("p", {class: "muted"}, DROP_DESCRIPTIONS.get(reason) || ""));
+}
+
+/** @param {TunnelEvent} event */
+function createEventItem(event) {
+  const repetitions = event.count > 1 ? ` (${formatQuantity(event.count, "time")})` : "";
+  return createElement("li", {},
+    createElement("strong", {}, event.kind + repetitions),
+    createElement("time", {title: event.last_time}, formatDateTime(Date.parse(event.last_time))),
+    createElement("p", {}, event.message),
+    createElement("p", {class: "muted"}, event.advice || ""));
+}
+
+/**
+ * @param {string} tenant
+ * @param {string} name
+ * @returns {View}
+ */
+export function createTunnelView(tenant, name) {
+  const title = `${tenant}/${name}`;
+  const path = `tenants/${encodeURIComponent(tenant)}/tunnels/${encodeURIComponent(name)}`;
+  const rates = new RateHistory();
+  const chart = new TimeChart(RATE_SERIES, formatRate);
+  const state = createElement("span", {role: "status"});
+  const statistics = createElement("div", {class: "statistics"});
+  const properties = createElement("dl");
+  const drops = createElement("ol", {"class": "entries", "data-empty": "No packet was dropped."});
+  const eventList = createElement("ol", {"class": "entries", "data-empty": "No event yet."});
+  const element = createElement("div", {class: "stack", hidden: ""},
+    createElement("div", {class: "heading"}, createElement("h1", {}, title), state),
+    statistics,
+    createElement("div", {class: "columns"},
+      createElement("div", {class: "stack"},
+        createCard("Traffic", [], chart.element),
+        createCard("Drops", [], drops),
+        createCard("Events", [], eventList)),
+      createCard("Details", [], properties)));
+
+  /** @param {AbortSignal} signal */
+  async function refreshData(signal) {
+    /** @type {[Tunnel, {events: TunnelEvent[]}]} */
+    const [tunnel, {events}] =
+      await Promise.all([fetchJson(path, signal), fetchJson(`${path}/events`, signal)]);
+    element.hidden = false;
+    updateChildren(state, [tunnel.state], createBadge);
+    updateChildren(statistics, listStatistics(tunnel), createStatistic);
+    updateChildren(properties, listProperties(tunnel), ([label, value]) => createElement(
+      "div", {}, createElement("dt", {}, label), createElement("dd", {}, value || "–")));
+    tunnel.drops.sort((left, right) => right.packets - left.packets);
+    updateChildren(drops, tunnel.drops, createDropItem);
+    updateChildren(eventList, events.reverse(), createEventItem);
+    rates.addTotals(tunnel);
+    chart.setPoints(rates.getPoints());
+  }
+
+  return {title, element, refreshIntervalMs: 1000, refreshData};
+}

@@ -1,0 +1,103 @@
+// The parts of API responses that the dashboard reads. The OpenAPI document describes each field.
+
+interface Identity {
+  tenant: string | null;
+}
+
+interface ClusterStatus {
+  is_ready: boolean;
+  unready_reasons: string[];
+  tenant_count: number;
+  tunnel_count: number;
+  controllers: unknown[];
+  frontends: unknown[];
+}
+
+interface PoolSample {
+  time: string;
+  node_count: number;
+  committed_demand: number;
+  measured_demand: number;
+  rate: number;
+}
+
+interface PoolNode {
+  name: string;
+  state: string;
+  failure_domain: string;
+  tunnel_count: number;
+  committed_utilization: number;
+  utilization: number;
+  rate: number;
+}
+
+interface Pool extends PoolSample {
+  nodes: PoolNode[];
+}
+
+interface Transfer {
+  kind: "move" | "failover";
+  time: string;
+  source_node: string;
+  target_nodes: string[];
+  target_node_count: number;
+  first_tunnel: string;
+  tunnel_count: number;
+}
+
+interface Tunnel {
+  tenant: string;
+  name: string;
+  state: string;
+  network: string;
+  peer_id: string;
+  peer_endpoint: string | null;
+  remote_prefixes: string[];
+  authentication: string;
+  gateway_id: string;
+  gateway_address: string | null;
+  committed_rate: number;
+  peak_rate: number | null;
+  node?: string | null;
+  fallback_node?: string | null;
+  inbound_bytes: number;
+  inbound_packets: number;
+  outbound_bytes: number;
+  outbound_packets: number;
+  drops: {reason: string; packets: number}[];
+  traffic_time: string | null;
+}
+
+interface TunnelEvent {
+  kind: string;
+  message: string;
+  advice: string | null;
+  count: number;
+  last_time: string;
+}
+
+// What the dashboard's modules share.
+
+interface View {
+  title: string;
+  element: HTMLElement;
+  refreshIntervalMs: number;
+  refreshData(signal: AbortSignal): Promise<void>;
+}
+
+interface ViewContext {
+  identity: Identity;
+  query: URLSearchParams;
+  // Aborts the refresh in progress and starts another.
+  requestRefresh(): void;
+}
+
+interface ChartSeries {
+  label: string;
+  className: string;
+}
+
+interface ChartPoint {
+  timeMs: number;
+  values: number[]; // One for each series.
+}

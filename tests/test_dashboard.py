@@ -1,0 +1,204 @@
+"""Every view of the dashboard in headless Chromium, against a running cluster."""
+
+import dataclasses
+import signal
+from collections.abc import Iterator
+from urllib.parse import quote
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from bench.api_calls import ROUTE, ApiConnection, make_tunnel
+from harness.api import CheckedConnection
+from harness.browser import Browser, open_browser
+from harness.cluster import CLOUD_HOST, Cluster
+from harness.loopback_site import LoopbackSite
+from harness.process import wait_until
+from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
+
+MARKUP = "<img/src=x/onerror=alert(1)><b>&amp;"
+GLOBEX_TUNNELS = [f"globex/store-{index:02}" for index in range(60)]
+
+
+@dataclasses.dataclass
+class Server:
+    endpoint: str
+    operator_token: str
+
+
+@pytest.fixture(scope="module")
+def server(cluster: Cluster) -> Server:
+    """Creates the tenant globex."""
+    api = CheckedConnection(cluster)
+    api.call_api("POST", "/v1/apply", {
+        "tenants": [{"name": "globex"}],
+        "networks": [{"tenant": "globex", "name": "prod", "vni": 100, "routes": [ROUTE]}],
+        "tunnels": [{"tenant": "globex", **make_tunnel(name.split("/")[1], f"10.1.{index}.0/24"),
+                     "committed_rate": "10k"} for index, name in enumerate(GLOBEX_TUNNELS)]})
+    return Server(cluster.run_json("cluster status")["api_endpoints"][0], api.token)
+
+
+@pytest.fixture(scope="module")
+def shared_browser() -> Iterator[Browser]:
+    with open_browser() as opened_browser:
+        yield opened_browser
+
+
+@pytest.fixture
+def browser(shared_browser: Browser) -> Iterator[Browser]:
+    yield shared_browser
+    assert shared_browser.take_errors() == []
+
+
+@pytest.fixture
+def site(cluster: Cluster) -> Iterator[LoopbackSite]:
+    with LoopbackSite(cluster) as connected_site:
+        yield connected_site
+
+
+def test_every_controller_serves_a_page_that_loads_nothing_external(
+        cluster: Cluster, server: Server, browser: Browser) -> None:
+    for endpoint in cluster.run_json("cluster status")["api_endpoints"]:
+        visitor = ApiConnection(endpoint, cluster.credentials_directory, token="invalid")
+        policy = visitor.send_request("GET", "/").headers["Content-Security-Policy"]
+        assert "default-src 'none'" in policy and "unsafe" not in policy
+        for path in ("/dashboard/absent.js", "/dashboard/../v1/pool", "/v1/pool"):
+            assert visitor.send_request("GET", path).status == 401
+
+        browser.sign_in(endpoint, server.operator_token)
+        browser.wait_for_text(".statistic", "Ready", "3 controllers")
+        assert all(url.startswith(endpoint + "/") for url in browser.list_requested_urls())
+
+
+def test_sign_in_and_theme_last_across_a_reload(server: Server, browser: Browser) -> None:
+    def get_background() -> str:
+        return str(browser.find_element("body").value_of_css_property("background-color"))
+
+    browser.sign_in(server.endpoint, "wrong-token")
+    browser.wait_for_text("[role=alert]", "the token is not valid")
+    browser.press_keys(f" {server.operator_token} ", Keys.ENTER)
+    browser.wait_for_text("#identity", "Operator")
+    first_background = get_background()
+    browser.find_element("#theme").click()
+
+    browser.driver.refresh()
+
+    browser.wait_for_text("#identity", "Operator")
+    assert get_background() != first_background
+    browser.find_element("#sign-out").click()
+    browser.wait_for_texts("h1", ["Sign in"])
+    assert browser.driver.execute_script("return sessionStorage.length") == 0
+
+
+def test_search_filters_and_pages(server: Server, browser: Browser, site: LoopbackSite) -> None:
+    browser.sign_in(server.endpoint, server.operator_token, "/tunnels?search=GLOBEX")
+    browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[:50])
+    browser.find_element("footer a").click()
+    browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[50:])
+    browser.press_keys(Keys.END, "/store-1")
+    browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[10:20])
+    browser.find_element("option[value=up]").click()
+    browser.wait_for_texts("[role=status]", ["0 tunnels"])
+    browser.find_element("input[type=search]").send_keys(Keys.BACKSPACE * 20, site.tunnel_name)
+    browser.wait_for_texts("tbody a", [site.tunnel_name])
+    browser.find_element("tbody a").click()
+    browser.wait_for_texts("h1", [site.tunnel_name])
+
+
+def test_keyboard_leads_from_the_map_to_a_nodes_tunnels(cluster: Cluster, server: Server,
+                                                        browser: Browser) -> None:
+    cluster.run_json(f"tunnel move {GLOBEX_TUNNELS[0]}", to="node-2")
+    tunnels = cluster.run_json("tunnel list", node="node-2")["tunnels"]
+    browser.sign_in(server.endpoint, server.operator_token)
+    browser.find_element(".pool-map a")
+    assert len(browser.list_texts(".pool-map a")) == len(cluster.get_node_states())
+
+    browser.press_keys(Keys.TAB, Keys.END, Keys.TAB, Keys.ARROW_RIGHT)
+
+    browser.wait_for_text(".node-detail", "node-2", "active")
+    assert browser.get_focused_attribute("data-value") == str(len(tunnels))
+    browser.press_keys(Keys.ENTER)
+    browser.wait_for_texts("tbody a", [f"{row['tenant']}/{row['name']}" for row in tunnels[:50]])
+
+
+def test_traffic_shows_on_the_tunnel_page_and_in_the_pool(server: Server, browser: Browser,
+                                                          site: LoopbackSite) -> None:
+    def send_until_measured(selector: str) -> None:
+        def is_measured() -> bool:
+            site.check_round_trip(payload_size=1000)
+            return any(set(text) & set("123456789") for text in browser.list_texts(selector))
+        wait_until(is_measured, f"{selector} is above zero")
+
+    browser.sign_in(server.endpoint, server.operator_token, f"/tunnels/{site.tunnel_name}")
+    site.peer.send_packet(build_udp_packet("10.9.9.9", CLOUD_HOST, b"outside the selectors"))
+    for _ in range(5):
+        site.check_round_trip(payload_size=972)
+
+    browser.wait_for_text(".statistic", "Inbound5 kB5 packets")
+    browser.wait_for_text(".statistic", "Outbound5 kB5 packets")
+    browser.wait_for_text("[aria-label=Drops] li", "selector_mismatch1")
+    browser.wait_for_texts(".heading .badge", ["up"])
+    send_until_measured(".legend .series-primary strong")
+    assert len(browser.list_texts(".chart .line")) == 2
+
+    browser.open_route("/pool")
+    browser.find_element(".pool-map a")
+    send_until_measured(".statistic:nth-child(4) strong")
+    browser.wait_for_texts(".legend .series-limit strong",
+                           [str(len(browser.list_texts(".pool-map a")))])
+    browser.wait_for_texts(".chart .line", ["", "", ""])
+
+
+def test_tenant_sees_only_itself_until_its_token_is_revoked(
+        cluster: Cluster, server: Server, browser: Browser, site: LoopbackSite) -> None:
+    token_name = f"{site.tunnel['tenant']}/dashboard"
+    token = cluster.run_json(f"token create {token_name}")["token"]
+
+    browser.sign_in(server.endpoint, token, "/pool")
+
+    browser.wait_for_texts("tbody a", [site.tunnel_name])
+    assert browser.list_texts("nav a") == ["Tunnels"] and "Node" not in browser.list_texts("th")
+    browser.find_element("tbody a").click()
+    browser.wait_for_text("dl", site.tunnel["gateway_id"])
+    assert "node-" not in browser.driver.page_source and "globex" not in browser.driver.page_source
+    browser.open_route(f"/tunnels/{GLOBEX_TUNNELS[0]}")
+    browser.wait_for_text("[role=alert]", "Error", "globex")
+    assert browser.list_texts(".card") == []
+    cluster.run_json(f"token delete {token_name}")
+    browser.wait_for_texts("h1", ["Sign in"])
+
+
+def test_markup_from_tenants_devices_and_links_stays_text(
+        cluster: Cluster, server: Server, browser: Browser, site: LoopbackSite) -> None:
+    def check_text(route: str, selector: str, expected_text: str) -> None:
+        browser.open_route(route)
+        browser.wait_for_text(selector, expected_text)
+        assert browser.list_texts("main img, main b") == []
+
+    cluster.run_json(f"tunnel update {site.tunnel_name}", peer_id=f"keyid:{MARKUP}")
+    with open_loopback_socket() as udp_socket, pytest.raises(PermissionError):
+        ScapyPeer(udp_socket, site.tunnel, dataclasses.replace(site.config, local_id="<b>device"))
+    browser.sign_in(server.endpoint, server.operator_token)
+
+    check_text(f"/tunnels?search={site.tunnel_name}", "td", MARKUP)
+    check_text(f"/tunnels/{site.tunnel_name}", "dd", MARKUP)
+    check_text(f"/tunnels/{site.tunnel_name}", "[aria-label=Events] li", "<b>device")
+    check_text(f"/tunnels?state={quote(MARKUP)}", "[role=alert]", MARKUP)
+
+
+def test_move_and_failover_appear_without_a_reload(new_cluster: Cluster, browser: Browser) -> None:
+    new_cluster.run_json("cluster up", nodes=6)
+    with LoopbackSite(new_cluster) as site:
+        new_cluster.run_json(f"tunnel move {site.tunnel_name}", to="node-1")
+        browser.sign_in(new_cluster.run_json("cluster status")["api_endpoints"][1],
+                        CheckedConnection(new_cluster).token)
+        browser.find_element("[data-name=node-3][data-state=active]")
+
+        moved_tunnel = new_cluster.run_json(f"tunnel move {site.tunnel_name}", to="node-3")
+        browser.wait_for_text(".transfers li", site.tunnel_name, "move", "node-1 → node-3")
+        new_cluster.signal_process(moved_tunnel["node"], signal.SIGKILL)
+
+        browser.wait_for_text(".transfers li", site.tunnel_name, "failover", "node-3 → node-")
+        browser.find_element("[data-name=node-3][data-state=failed]")
+        browser.wait_for_texts(".legend .series-limit strong", ["5"])
+        browser.find_element("#sign-out").click()
