@@ -45,6 +45,8 @@ lint: test-packages build
 	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/debian/p*
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
+	NODE_PATH=/usr/share/nodejs eslint src/dashboard/static
+	tsc --project src/dashboard
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
 	  || { grep -vE '^clang-tidy|warnings? generated' build/clang-tidy.log; exit 1; }
 
