@@ -9,6 +9,9 @@ from typing import Any
 
 REQUEST_TIMEOUT_SECONDS = 30
 ROUTE = {"prefix": "10.2.0.0/24", "vtep": "127.0.0.2", "router_mac": "02:00:00:00:00:02"}
+ENDPOINT: dict[str, object] = {"name": "prod", "address_pools": ["10.8.0.0/24"],
+                               "committed_rate": "1mbit"}
+USER: dict[str, object] = {"name": "alice", "networks": ["prod"], "password": "first password"}
 
 
 @dataclass(frozen=True)
@@ -17,6 +20,7 @@ class ApiCall:
     method: str
     path: str
     body: object = None
+    is_target_absent: bool = False  # The expected status is 404.
 
 
 @dataclass(frozen=True)
@@ -72,14 +76,18 @@ def make_resource_calls(noun: str, parent_path: str, body: dict[str, object],
 
 
 def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
-    """Return calls that succeed in this order, and leave the configuration as it was."""
+    """Return calls that are valid in this order, and leave the configuration as it was."""
     tenant_path = f"/v1/tenants/{tenant}"
     tunnel_path = f"{tenant_path}/tunnels/office"
+    # Only a sign-in by a client creates a session.
+    session_path = f"{tenant_path}/sessions/session-{0:016x}"
     resources = [
         make_resource_calls("tenant", "/v1", {"name": tenant}, {"max_tunnels": 10}),
         make_resource_calls("network", tenant_path, {"name": "prod", "vni": vni, "routes": [ROUTE]},
                             {"routes": [ROUTE, {**ROUTE, "prefix": "10.3.0.0/24"}]}),
         make_resource_calls("tunnel", tenant_path, make_tunnel("office"), {"committed_rate": "2M"}),
+        make_resource_calls("endpoint", tenant_path, ENDPOINT, {"dns_servers": ["10.2.0.53"]}),
+        make_resource_calls("user", tenant_path, USER, {"password": "another password"}),
         make_resource_calls("token", tenant_path, {"name": "pipeline"}, {"is_read_only": True}),
         make_resource_calls("operator_token", "/v1", {"name": tenant}, {"description": "text"}),
     ]
@@ -92,6 +100,14 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
                 f"{tunnel_path}/device-config?device=strongswan"),
         ApiCall("apply", "POST", "/v1/apply", {"tunnels": [declaration]}),
         ApiCall("move_tunnel", "POST", f"{tunnel_path}/move", {}),
+        ApiCall("get_endpoint_events", "GET", f"{tenant_path}/endpoints/prod/events"),
+        ApiCall("get_user_device_config", "GET",
+                f"{tenant_path}/users/alice/device-config?device=strongswan"),
+        ApiCall("list_sessions", "GET", f"{tenant_path}/sessions"),
+        ApiCall("list_all_sessions", "GET", "/v1/sessions"),
+        ApiCall("get_session", "GET", session_path, is_target_absent=True),
+        ApiCall("move_session", "POST", f"{session_path}/move", is_target_absent=True),
+        ApiCall("delete_session", "DELETE", session_path, is_target_absent=True),
         ApiCall("list_audit_entries", "GET", "/v1/audit"),
         ApiCall("list_nodes", "GET", "/v1/nodes"),
         ApiCall("get_node", "GET", f"/v1/nodes/{node}"),

@@ -31,6 +31,11 @@ CLIENT_COMMANDS = (
     "tunnel show z/office", "tunnel update z/office --committed-rate 2M", "tunnel move z/office",
     "tunnel events z/office", "tunnel device-config z/office --device strongswan", "tunnel list z",
     "tunnel list", "tunnel list --output json", "tunnel list --node node-1",
+    "endpoint create z/prod --address-pool 10.8.0.0/24 --committed-rate 1M", "endpoint show z/prod",
+    "endpoint update z/prod --committed-rate 2M", "endpoint events z/prod", "endpoint list",
+    "user create z/a --network prod --certificate-id a@z.example", "user show z/a", "user list",
+    "user device-config z/a --device strongswan", "user update z/a --revoked true", "session list",
+    "user delete z/a", "endpoint delete z/prod", "tenant gateway-ca z",
     "token create z/a", "token show z/a", "token update z/a --read-only on", "token list",
     "operator-token create a", "operator-token show a", "operator-token update a --read-only on",
     "operator-token list", "operator-token delete a",
@@ -72,7 +77,7 @@ class TimedCluster:
             start_time = time.perf_counter()
             response = connection.send_request(call.method, call.path, call.body)
             self.samples[call.operation_id].append(time.perf_counter() - start_time)
-            if response.status >= 400:
+            if response.status >= 400 and not call.is_target_absent:
                 raise RuntimeError(f"{call} failed: {response.body}")
 
 

@@ -43,7 +43,8 @@ def test_every_operation_conforms_on_any_controller(cluster: Cluster) -> None:
     for index, call in enumerate(calls):
         connection = connections[index % len(connections)]
         assert connection.find_operation(call.method, call.path)["operationId"] == call.operation_id
-        connection.call_api(call.method, call.path, call.body)
+        response = connection.send_request(call.method, call.path, call.body)
+        assert response.status in ((404,) if call.is_target_absent else (200, 201, 204)), call
 
     assert sorted(call.operation_id for call in calls) == sorted(
         operation["operationId"] for operation in list_operations(connections[0].document))

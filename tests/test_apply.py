@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 import yaml
 
+from bench.api_calls import ENDPOINT, USER
 from bench.api_latency import write_resource_file
 from harness.cluster import Cluster, Resource
 from harness.process import REPOSITORY_DIRECTORY
@@ -83,6 +84,25 @@ def test_export_recreates_the_tenant(cluster: Cluster, tmp_path: Path, output_fo
     path = path.with_suffix(".json")
     path.write_text(json.dumps(document))  # It escapes the emoji as a surrogate pair.
     assert apply_file(cluster, path) == (0, 0, 3)
+
+
+def test_remote_access_is_applied_and_exported(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_example(tmp_path, "remote", 9006, yaml.dump({
+        "endpoints": [ENDPOINT | {"tenant": "remote", "dns_servers": ["10.2.0.53"], "mtu": 1300}],
+        "users": [USER | {"tenant": "remote"}]}))
+    assert apply_file(cluster, path) == (5, 0, 0)
+    assert apply_file(cluster, path) == (0, 0, 5)
+    path.write_text(path.read_text().replace("first password", "second password"))
+    assert apply_file(cluster, path) == (0, 1, 4)
+
+    exported_text = cluster.run_text("export remote --secrets")
+    for command in ("user delete remote/alice", "endpoint delete remote/prod"):
+        cluster.run_json(command)
+    path.write_text(exported_text)
+
+    assert "password" not in exported_text
+    assert apply_file(cluster, path) == (2, 0, 3)
+    assert cluster.run_text("export remote --secrets") == exported_text
 
 
 @pytest.mark.parametrize("original, replacement, expected_error", [

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from harness.api import CheckedConnection
 from harness.cluster import CLOUD_PREFIX, OFFICE_PREFIX, ROUTER_MAC, make_network_options
 from harness.laptop import (ADDRESS_POOL, ENDPOINT, PASSWORD, WITHOUT_RESPONDER_ID, Laptop,
                             RemoteEndpoint)
@@ -183,3 +184,18 @@ def test_restored_backup_has_endpoint_and_password(endpoint: RemoteEndpoint) -> 
     wait_until(lambda: cluster.try_command(f"user show {laptop.user}"), "the user is restored")
     cluster.run_json("cluster up")  # Waits until the nodes have joined again.
     laptop.sign_in()
+
+
+def test_tenant_token_shows_and_ends_session(endpoint: RemoteEndpoint) -> None:
+    session = Laptop(endpoint, "password").sign_in()
+    path = f"/v1/tenants/{session['tenant']}/sessions/{session['name']}"
+    token = endpoint.cluster.run_json(f"token create {session['tenant']}/admin")["token"]
+    endpoint.resources.callback(endpoint.cluster.run_json,
+                                f"token delete {session['tenant']}/admin")
+    api = endpoint.site.gateway.call_function(lambda: CheckedConnection(endpoint.cluster, token))
+
+    visible_session = api.call_api("GET", path)
+    api.call_api("DELETE", path)
+
+    assert visible_session["user"] == "alice" and "node" not in visible_session
+    assert api.send_request("GET", path).status == 404

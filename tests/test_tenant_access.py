@@ -74,14 +74,14 @@ def test_own_resources_show_no_node(cluster: Cluster, operator: CheckedConnectio
     for call in make_call_sequence("initech", vni=400, node="node-4")[1:]:
         response = tenant.send_request(call.method, call.path, call.body)
         assert b"node-" not in response.content and b"globex" not in response.content, call
-        assert response.status < 300 or response.status == 403, response.body
+        assert response.status in (200, 201, 204, 403) or call.is_target_absent, response.body
         if response.status == 403:
             operator_calls.add(call.operation_id)
             operator.send_request(call.method, call.path, call.body)
 
     assert {name for name in operator_calls if "operator_token" not in name} == {
-        "create_network", "delete_network", "delete_tenant", "move_tunnel", "list_nodes",
-        "get_node", "update_tenant", "drain_nodes", "undrain_nodes", "get_cluster",
+        "create_network", "delete_network", "delete_tenant", "move_tunnel", "move_session",
+        "list_nodes", "get_node", "update_tenant", "drain_nodes", "undrain_nodes", "get_cluster",
         "get_pool", "get_pool_history", "get_pool_transfers"}
 
 

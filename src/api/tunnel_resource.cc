@@ -4,6 +4,7 @@
 #include "api/certificate_fields.h"
 #include "api/device_config.h"
 #include "api/libreswan_config.h"
+#include "api/prefix_lists.h"
 #include "api/tunnel_events.h"
 #include "api/tunnel_policy_fields.h"
 #include "api/tunnel_session_fields.h"
@@ -38,25 +39,11 @@ Json get_network(const Tunnel& tunnel, const ControllerContext& context) {
 }
 
 void set_remote_prefixes(Tunnel& tunnel, const std::vector<IpPrefix>& prefixes, FieldInput& input) {
-  for (std::size_t index = 0; index < prefixes.size(); ++index) {
-    const IpPrefix& prefix = prefixes[index];
-    for (const IpPrefix& earlier : std::span(prefixes).first(index)) {
-      if (!prefix.overlaps(earlier)) continue;
-      input.body.reject_field(
-          fmt::format("remote_prefixes[{}]", index),
-          fmt::format("{} overlaps {}", prefix.to_string(), earlier.to_string()));
-    }
-    *tunnel.add_remote_prefixes() = to_proto(prefix);
-  }
+  *tunnel.mutable_remote_prefixes() =
+      encode_disjoint_prefixes(prefixes, "remote_prefixes", input.body);
 }
 
-Json get_remote_prefixes(const Tunnel& tunnel) {
-  Json prefixes = Json::array();
-  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    prefixes.push_back(to_ip_prefix(prefix).to_string());
-  }
-  return prefixes;
-}
+Json get_remote_prefixes(const Tunnel& tunnel) { return format_prefixes(tunnel.remote_prefixes()); }
 
 void set_psk(Tunnel& tunnel, const std::string& psk, FieldInput& input) {
   if (psk.empty() || psk.size() > max_psk_size) {
