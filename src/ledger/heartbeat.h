@@ -10,6 +10,23 @@ namespace ipsecgw {
   return failure_timeout / 4;
 }
 
+// A worker is steady once a witness has heard it for steady_duration without a gap above max_gap.
+// Its machine then evidently has CPU time to spare and its tunnels have traffic, so it is accused
+// after half the usual time, but not below 150 ms, which is more than a CPU quota's period.
+// Its first heartbeat after the traffic ends is late enough to be a gap.
+struct SteadyWorkerTiming {
+  explicit constexpr SteadyWorkerTiming(Duration failure_timeout)
+      : max_gap(failure_timeout / 12),
+        steady_duration(3 * failure_timeout),
+        heartbeat_delay(failure_timeout / 8),
+        timeout(std::min(failure_timeout, std::max<Duration>(failure_timeout / 2, 150ms))) {}
+
+  Duration max_gap;
+  Duration steady_duration;
+  Duration heartbeat_delay;
+  Duration timeout;
+};
+
 // Returns a clock to advance at least once per heartbeat interval. Even two consecutive stalls of
 // the observer do not add up to failure_timeout.
 [[nodiscard]] inline ObserverClock make_observer_clock(Duration failure_timeout,

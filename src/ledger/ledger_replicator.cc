@@ -58,6 +58,9 @@ void LedgerReplicator::request_checkpoint() {
 }
 
 void LedgerReplicator::send_round(TimePoint current_time) {
+  const SteadyWorkerTiming steady(options_.failure_timeout);
+  if (current_time - std::exchange(last_round_time_, current_time) > 2 * steady.max_gap)
+    last_gap_time_ = current_time;
   if (!entries_.has_unsent_entries()) close_round(current_time);
   const bool was_window_empty = is_window_empty();
   const UpdateNumber first_number = window_end_;
@@ -82,6 +85,9 @@ void LedgerReplicator::send_round(TimePoint current_time) {
   if (spare_witness != nullptr) omitted_witness_ = spare_witness->address.incarnation;
   if (was_window_empty) restart_resend_timer(current_time);
   if (spare_witness == nullptr) schedule_heartbeat(current_time);
+  if (current_time - last_gap_time_ >= steady.steady_duration) {
+    heartbeat_time_ = std::min(heartbeat_time_, current_time + steady.heartbeat_delay);
+  }
 }
 
 bool LedgerReplicator::needs_all_witnesses(TimePoint current_time) const {

@@ -29,7 +29,11 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
   WorkerLedger& worker_ledger = ledger.workers[header->worker.index];
   apply_update(*header, worker_ledger);
   clock_.advance_time(current_time);
-  worker_ledger.last_heard_time = clock_.get_observed_time();
+  const Duration time = clock_.get_observed_time();
+  if (time - std::exchange(worker_ledger.last_heard_time, time) >
+      SteadyWorkerTiming(failure_timeout_).max_gap) {
+    worker_ledger.last_gap_time = time;
+  }
   // A detection that is due soon runs now, which saves it a wake-up of its own.
   if (detection_time_ - current_time < get_ledger_heartbeat_interval(failure_timeout_) * 3 / 4) {
     detection_time_ = current_time;
@@ -107,17 +111,22 @@ bool LedgerWitness::detect_silent_owners(TimePoint current_time) {
   if (current_time < detection_time_) return false;
   clock_.advance_time(current_time);
   Duration delay = get_ledger_heartbeat_interval(failure_timeout_);
+  const SteadyWorkerTiming steady(failure_timeout_);
   std::vector<OwnerId> silent_owners;
   for (const auto& [owner, ledger] : ledgers_) {
     if (sealed_owners_.contains(owner)) continue;
-    Duration silence{};
+    Duration remaining_time = Duration::max();
     for (const auto& [worker_index, worker_ledger] : ledger.workers) {
-      silence = std::max(silence, clock_.get_observed_time() - worker_ledger.last_heard_time);
+      const bool is_steady =
+          worker_ledger.last_heard_time - worker_ledger.last_gap_time >= steady.steady_duration;
+      const Duration silence = clock_.get_observed_time() - worker_ledger.last_heard_time;
+      remaining_time =
+          std::min(remaining_time, (is_steady ? steady.timeout : failure_timeout_) - silence);
     }
-    if (silence >= failure_timeout_) {
+    if (remaining_time <= 0s) {
       silent_owners.push_back(owner);
     } else {
-      delay = std::min(delay, failure_timeout_ - silence);
+      delay = std::min(delay, remaining_time);
     }
   }
   detection_time_ = current_time + delay;

@@ -39,7 +39,8 @@ class LedgerWitness {
   bool detect_silent_owners(TimePoint current_time);
   [[nodiscard]] TimePoint get_deadline() const { return detection_time_; }
 
-  // Both are sorted. An owner is silent if any one of its workers is, for failure_timeout.
+  // Both are sorted. An owner is silent if any one of its workers is, for failure_timeout or
+  // for the shorter timeout of SteadyWorkerTiming.
   [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
   [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
   [[nodiscard]] std::size_t get_entry_count() const;
@@ -54,6 +55,7 @@ class LedgerWitness {
     LedgerRound checkpoint_round = 0;
     UpdateSet received;
     Duration last_heard_time{};
+    Duration last_gap_time{};  // See SteadyWorkerTiming.
   };
   struct Ledger {
     Revision revision = 0;  // The highest in any update.

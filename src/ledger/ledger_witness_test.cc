@@ -30,6 +30,13 @@ class LedgerWitnessTest : public testing::Test {
     while (witness_.get_deadline() <= time_) witness_.detect_silent_owners(witness_.get_deadline());
   }
 
+  void deliver_steady_updates() {
+    for (int count = 0; count < 100; ++count) {
+      run_for(10ms);
+      deliver_update({.worker = {owner}});
+    }
+  }
+
   TimePoint time_{1h};
   LedgerWitness witness_{300ms, time_};
 };
@@ -95,6 +102,27 @@ TEST_F(LedgerWitnessTest, AccusesOwnerWhileAnyWorkerIsSilent) {
   deliver_update({.worker = {owner, 1}});
   run_for(100ms);
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, AccusesSteadyWorkerAfterHalfTheTimeout) {
+  deliver_steady_updates();
+  run_for(149ms);
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+  run_for(1ms);
+  EXPECT_THAT(witness_.get_silent_owners(), ElementsAre(owner));
+}
+
+TEST_F(LedgerWitnessTest, OneGapRestoresTheFullTimeout) {
+  deliver_steady_updates();
+  run_for(30ms);
+  deliver_update({.worker = {owner}});
+  run_for(299ms);
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoSteadyWorker) {
+  deliver_steady_updates();
+  EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
 }
 
 TEST_F(LedgerWitnessTest, StalledWitnessAccusesNobody) {
