@@ -29,6 +29,11 @@ bool detect_silent_peer(HostedTunnel& tunnel) {
 
 }  // namespace
 
+void TunnelReporter::report_tunnel(const HostedTunnel& tunnel) {
+  if (tunnel.is_forwarding() && tunnel.registered_sa_set_version != tunnel.sa_set_version) return;
+  batch_.answers.push_back(make_status(tunnel));
+}
+
 void TunnelReporter::report_discard(TunnelIndex index, Epoch epoch) {
   batch_.answers.push_back(make_status(index, epoch, proto::TUNNEL_PHASE_DISCARDED));
 }

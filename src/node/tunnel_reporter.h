@@ -24,7 +24,8 @@ class TunnelReporter {
   TunnelReporter(const WorkerId& worker, TunnelTable& tunnels)
       : worker_(worker), tunnels_(tunnels) {}
 
-  void report_tunnel(const HostedTunnel& tunnel) { batch_.answers.push_back(make_status(tunnel)); }
+  // Does nothing while an active tunnel registers a new SA set, because that ends with a report.
+  void report_tunnel(const HostedTunnel& tunnel);
   void report_discard(TunnelIndex index, Epoch epoch);
 
   // Examines a bounded number of tunnels, so that the packet path only has to set two flags.

@@ -107,6 +107,18 @@ TEST_F(AssignmentTest, BalancesAPoolThatIsLargerThanTheSample) {
   EXPECT_THAT(count_tunnels_by_node(), AllOf(SizeIs(100), Each(Pair(_, AllOf(Ge(26), Le(33))))));
 }
 
+TEST_F(AssignmentTest, GivesEachNodeOfALargePoolEightFallbackNodes) {
+  add_nodes(30);
+  ASSERT_EQ(create_tunnels(1200, {.rate = make_rate(1)}), 1200);
+
+  std::map<std::string, std::set<std::string>> fallback_nodes;
+  for (const auto& [index, entry] : state.assignments.get_entries()) {
+    fallback_nodes[get_node_name(entry.record.worker())].insert(
+        get_node_name(entry.record.fallback()));
+  }
+  EXPECT_THAT(fallback_nodes, Each(Pair(_, SizeIs(8))));
+}
+
 TEST_F(AssignmentTest, SpreadsATenantOverDomainsEvenIfOneIsBusier) {
   add_nodes(1);
   ASSERT_EQ(get_outcome(make_create_tenant("other")), "ok");

@@ -40,7 +40,8 @@ bool DrainPlanner::release_next_fallback() {
 
 bool DrainPlanner::evacuate_next_tunnel() {
   if (released_tunnels_.empty()) return false;
-  Expected<Change> change = planner_.evacuate_tunnel(released_tunnels_.top().second, check_);
+  const TunnelIndex index = released_tunnels_.top().second;
+  Expected<Change> change = planner_.evacuate_tunnel(index, check_);
   released_tunnels_.pop();
   if (!change) {
     refusal_ = {
@@ -49,7 +50,7 @@ bool DrainPlanner::evacuate_next_tunnel() {
                     changes_.size(), originals_.size(), change.error().to_string())};
     return false;
   }
-  changes_.push_back(std::move(*change));
+  changes_.emplace(reservations_.find_tunnel(index)->worker.owner, std::move(*change));
   return true;
 }
 
@@ -63,7 +64,12 @@ bool DrainPlanner::restore_next_tunnel() {
 }
 
 Expected<std::vector<Change>> DrainPlanner::finish_plan() {
-  if (!refusal_) return std::move(changes_);
+  if (!refusal_) {
+    std::vector<Change> changes;
+    changes.reserve(changes_.size());
+    for (auto& [target, change] : changes_) changes.push_back(std::move(change));
+    return changes;
+  }
   for (const std::string& name : newly_draining_names_) reservations_.set_draining(name, false);
   return make_unexpected(*refusal_);
 }

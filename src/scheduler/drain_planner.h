@@ -35,7 +35,8 @@ class DrainPlanner {
   std::map<TunnelIndex, TunnelReservation> originals_;
   // By commitment or load. The largest tunnels are the hardest to place, so they go first.
   std::priority_queue<std::pair<Load, TunnelIndex>> released_tunnels_;
-  std::vector<Change> changes_;
+  // By target, so that the moves to one node start together and share their messages.
+  std::multimap<OwnerId, Change> changes_;
   std::optional<Error> refusal_;
   IncrementalJob job_;
 };

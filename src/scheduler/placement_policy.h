@@ -33,7 +33,8 @@ class PlacementPolicy {
                                                  NodeFilter is_candidate, CapacityCheck check);
 
   // Considers the nodes outside tunnel.domain that are not draining. Prefers the node, and on it
-  // the worker, that would inherit least from that domain.
+  // the worker, that would inherit least from that domain. All tunnels of one node have the same
+  // small sample, which grows as the nodes in it come to inherit much.
   [[nodiscard]] Expected<WorkerId> select_fallback(const TunnelReservation& tunnel,
                                                    CapacityCheck check);
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <bit>
+
 #include "common/proto_conversion.h"
 #include "shard/ike_router.h"
 #include "shard/node_commands.h"
@@ -11,8 +13,16 @@ namespace ipsecgw {
 namespace {
 
 // The previous holder of a shard may have stored an SA set or spec without installing it, so its
-// successor queries the node of every tunnel, at this interval and behind all other work.
-constexpr Duration takeover_audit_interval = 10us;
+// successor queries the node of every tunnel, behind all other work. The time depends only on
+// the node, so that the queries of all shards to one node share a message.
+TimePoint get_audit_time(const TunnelRecords& records, TimePoint current_time) {
+  constexpr Duration time_per_tunnel = 4us;
+  const Duration audit_period =
+      std::bit_ceil(records.state.tunnels.get_entries().size()) * time_per_tunnel;
+  const Duration phase(records.placement->worker().owner().low() % audit_period.count());
+  return current_time +
+         (phase + audit_period - current_time.time_since_epoch() % audit_period) % audit_period;
+}
 
 Metric make_gauge(std::string name, std::string help, std::size_t value) {
   return {std::move(name), std::move(help), MetricType::gauge, {{{}, static_cast<double>(value)}}};
@@ -39,7 +49,7 @@ class ShardHost::Implementation {
       // In a listener, the index may still have a tunnel that the same update deletes.
       const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
       if (records && records->is_placement_converged()) {
-        services_.work_queue.set_deadline(index, audit_pacer_.reserve_start_time(current_time));
+        services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
       } else {
         services_.work_queue.add_ready(index);
       }
@@ -219,7 +229,6 @@ class ShardHost::Implementation {
   IkeRouter router_;
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
-  Pacer audit_pacer_{takeover_audit_interval};
   std::vector<Subscription> subscriptions_;
 };
 
