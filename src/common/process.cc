@@ -1,6 +1,7 @@
 #include "common/process.h"
 
 #include <fcntl.h>
+#include <jemalloc/jemalloc.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -11,6 +12,8 @@
 #include <fstream>
 
 #include "common/log.h"
+
+#pragma weak mallctl
 
 namespace ipsecgw {
 namespace {
@@ -102,6 +105,11 @@ ChildProcess::~ChildProcess() {
 bool ChildProcess::is_running() {
   if (pid_ > 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = -1;
   return pid_ > 0;
+}
+
+void release_free_memory() {
+  if (mallctl == nullptr) return;
+  mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
 }
 
 }  // namespace ipsecgw

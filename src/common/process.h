@@ -41,4 +41,7 @@ class ChildProcess {
   pid_t pid_ = -1;
 };
 
+// Returns the free pages of the heap to the kernel, if the allocator is jemalloc.
+void release_free_memory();
+
 }  // namespace ipsecgw

@@ -4,6 +4,7 @@
 #include "common/asio_event_loop.h"
 #include "common/field_reader.h"
 #include "common/log.h"
+#include "common/process.h"
 #include "common/process_monitor.h"
 #include "common/proto_conversion.h"
 #include "node/node_agent.h"
@@ -178,6 +179,7 @@ Expected<void> run_node(const NodeConfig& config) {
   const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
   ASSIGN_OR_RETURN(const proto::CostModel cost_model,
                    calibrate_worker(config.address, config.mtu, cpu_share));
+  release_free_memory();
   SecureRandom random;
   AsioEventLoop loop;
   const IncarnationId incarnation = IncarnationId::generate(random);

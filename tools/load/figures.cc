@@ -82,8 +82,10 @@ Value divide_peak_memory(const MemoryHistory& history, ProcessRole role, std::ui
                        : compute_quotient(peaks.back(), static_cast<double>(divisor));
 }
 
-Value compute_node_memory_growth(const RunRecord& record) {
-  const auto sum_peaks = [](const MemoryHistory& history) {
+// Considers the first sample_count samples of each node.
+Value compute_node_memory_growth(const RunRecord& record, std::size_t sample_count) {
+  const auto sum_peaks = [sample_count](MemoryHistory history) {
+    for (auto& [name, samples] : history) samples.resize(std::min(samples.size(), sample_count));
     const std::vector<std::uint64_t> peaks = list_peak_memory(history, ProcessRole::node);
     return std::reduce(peaks.begin(), peaks.end());
   };
@@ -166,7 +168,8 @@ std::vector<Figure> compute_resource_figures(const RunRecord& record) {
       {"max_delay_us", get_delay_us(findings, 1)},
       {"idle_node_mib",
        divide_peak_memory(record.idle_memory, ProcessRole::node, kibibyte * kibibyte)},
-      {"node_kib_per_tunnel", compute_node_memory_growth(record)},
+      {"node_kib_per_tunnel", compute_node_memory_growth(record, 1)},
+      {"peak_node_kib_per_tunnel", compute_node_memory_growth(record, SIZE_MAX)},
       {"controller_kib_per_tunnel",
        divide_peak_memory(record.memory, ProcessRole::controller, kibibyte * record.tunnel_count)},
       {"store_mib",
