@@ -12,7 +12,7 @@ constexpr std::size_t min_core_count = 16;
 constexpr std::size_t total_share = 32;
 constexpr std::size_t frontend_share = 7;
 constexpr std::size_t client_share = 6;
-constexpr std::size_t control_plane_share = 8;
+constexpr std::size_t control_plane_share = 6;
 
 CoreIndexes list_thread_cores() {
   cpu_set_t mask{};
@@ -29,6 +29,11 @@ void set_thread_affinity(const CoreIndexes& cores) {
   cpu_set_t mask{};
   for (const int index : cores) CPU_SET(index, &mask);
   sched_setaffinity(0, sizeof(mask), &mask);  // A failure costs only speed.
+}
+
+bool set_thread_policy(int policy) {
+  const sched_param parameters{};
+  return sched_setscheduler(0, policy, &parameters) == 0;
 }
 
 }  // namespace
@@ -64,8 +69,13 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
 ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores)
     : previous_cores_(list_thread_cores()) {
   set_thread_affinity(cores);
+  has_changed_policy_ =
+      !cores.empty() && sched_getscheduler(0) == SCHED_OTHER && set_thread_policy(SCHED_BATCH);
 }
 
-ScopedCoreAffinity::~ScopedCoreAffinity() { set_thread_affinity(previous_cores_); }
+ScopedCoreAffinity::~ScopedCoreAffinity() {
+  set_thread_affinity(previous_cores_);
+  if (has_changed_policy_) set_thread_policy(SCHED_OTHER);
+}
 
 }  // namespace ipsecgw

@@ -30,7 +30,8 @@ struct CorePartition {
                                             const CoreIndexes& cores = get_process_cores());
 
 // Restricts the calling thread to cores, unless that is empty, until it is destroyed. Threads and
-// processes that start meanwhile keep the restriction.
+// processes that start meanwhile keep the restriction. They also get SCHED_BATCH, without which the
+// wake-ups of hundreds of idle nodes preempt a busy worker for over half of its time.
 class ScopedCoreAffinity {
  public:
   explicit ScopedCoreAffinity(const CoreIndexes& cores);
@@ -40,6 +41,7 @@ class ScopedCoreAffinity {
 
  private:
   CoreIndexes previous_cores_;
+  bool has_changed_policy_ = false;
 };
 
 }  // namespace ipsecgw

@@ -90,6 +90,16 @@ TEST_F(UdpSocketTest, SendsARunAsOneMessageOnlyWithGso) {
   }
 }
 
+TEST_F(UdpSocketTest, ReadsManySmallMessagesInOneBatch) {
+  sender_ = open_socket({.local_endpoint = loopback_, .uses_gso = false});
+  const std::vector<Bytes> payloads = make_payloads(std::vector<std::size_t>(100, 50));
+  send_payloads(*sender_, *receiver_, payloads);
+
+  const Reception reception = receive_until(*receiver_, payloads.back());
+  EXPECT_EQ(reception.payloads, payloads);
+  EXPECT_EQ(reception.batch_count, 1U);
+}
+
 TEST_F(UdpSocketTest, PrependsTheHeaderOfEachDatagram) {
   const Bytes header = {1, 2};
   const Bytes payload = {3, 4};
