@@ -24,6 +24,8 @@ groups:
      traffic: {shape: mixed, packet_rate: 66 kpps}}
   - {name: busy-2, count: 2000, node: node-51, peer: office, committed_rate: 1 Mbit/s,
      traffic: {shape: mixed, packet_rate: 66 kpps}}
+  - {name: drained, count: 20, node: node-61, peer: office, committed_rate: 10 Mbit/s,
+     traffic: {shape: mixed, packet_rate: 5 kpps}}
   - name: data-center
     count: 1
     tenants: 1
@@ -38,8 +40,8 @@ groups:
     committed_rate: 1 Mbit/s
     traffic: {shape: mixed, packet_rate: 2 kpps}
   - name: offices
-    count: 48499
-    tenants: 24249
+    count: 48479
+    tenants: 24239
     peer: office
     committed_rate: 1 Mbit/s
     traffic: {shape: mixed, packet_rate: 15 kpps}
@@ -51,6 +53,7 @@ events:
   # The traffic of `killed` passes to `frozen`, and then to the two busy groups.
   - {at: 0s, action: set_load, group: frozen, factor: 0}
   - {at: 0s, action: set_load, group: data-center, factor: 0}
+  - {at: 0s, action: set_load, group: drained, factor: 0.02}
   - {at: 5s, action: kill, process: node-1}
   - {after: kill, action: measure_recovery}
   - {after: kill, delay: 1s, every: 1s, repeat: 2, action: replay, select: previous}
@@ -73,7 +76,10 @@ events:
   - {after: move during a rekey, delay: 1s, action: kill, process: node-21, name: second kill}
   - {after: second kill, action: measure_recovery}
 
-  - {after: restart_peer, delay: 1s, action: drain, count: 50}
+  - {after: restart_peer, action: set_load, group: drained, factor: 1}
+  # A drain of a busy group would spread its traffic over the pool, which the machine cannot afford.
+  - {after: restart_peer, delay: 1s, action: drain, count: 50, spare: [node-41, node-51, node-61]}
+  - {after: restart_peer, delay: 2s, action: drain, process: node-61, name: drain of a loaded node}
   - {after: drain, delay: 1s, action: kill, role: controller, select: leader, probed_tunnels: 1000,
      name: kill of the scheduler}
   - {after: kill of the scheduler, action: measure_recovery}

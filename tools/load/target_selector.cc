@@ -112,7 +112,11 @@ Expected<std::vector<LocalProcess>> TargetSelector::choose_processes(
 
 bool TargetSelector::matches_selector(const scenario::ProcessSelector& selector,
                                       const LocalProcess& process) const {
-  if (selector.name) return equals_ignoring_case(*selector.name, process.name);
+  const auto has_name = [&](const std::string& name) {
+    return equals_ignoring_case(name, process.name);
+  };
+  if (std::ranges::any_of(selector.spared_names, has_name)) return false;
+  if (selector.name) return has_name(*selector.name);
   if (selector.selection == Selection::previous) return previous_targets_.has_process(process.name);
   if (selector.role && process.role != selector.role) return false;
   return selector.selection != Selection::leader || is_leader(process);

@@ -93,7 +93,8 @@ void SimulatedTunnel::forge_packets(TimePoint time, double factor, bool spoofs_p
 }
 
 void SimulatedTunnel::record_fault(TimePoint fault_time) {
-  if (!is_acknowledged_) return;
+  // The acknowledgement of a connecting tunnel may already have left the gateway.
+  if (!is_acknowledged_ && !is_connecting()) return;
   checker_.record_fault(fault_time);
   if (capture_) capture_->record_fault();
 }
