@@ -175,14 +175,16 @@ def test_markup_from_tenants_devices_and_links_stays_text(
         browser.wait_for_text(selector, expected_text)
         assert browser.list_texts("main img, main b") == []
 
-    cluster.run_json(f"tunnel update {site.tunnel_name}", peer_id=f"keyid:{MARKUP}")
+    peer_id = cluster.run_json(f"tunnel update {site.tunnel_name}",
+                               peer_id=r"CN=\<img autofocus\>")["peer_id"]
+    assert "<img " in peer_id
     with open_loopback_socket() as udp_socket, pytest.raises(PermissionError):
-        ScapyPeer(udp_socket, site.tunnel, dataclasses.replace(site.config, local_id="<b>device"))
+        ScapyPeer(udp_socket, site.tunnel, dataclasses.replace(site.config, local_id="<b>"))
     browser.sign_in(server.endpoint, server.operator_token)
 
-    check_text(f"/tunnels?search={site.tunnel_name}", "td", MARKUP)
-    check_text(f"/tunnels/{site.tunnel_name}", "dd", MARKUP)
-    check_text(f"/tunnels/{site.tunnel_name}", "[aria-label=Events] li", "<b>device")
+    check_text(f"/tunnels?search={site.tunnel_name}", "td", peer_id)
+    check_text(f"/tunnels/{site.tunnel_name}", "dd", peer_id)
+    check_text(f"/tunnels/{site.tunnel_name}", "[aria-label=Events] li", b"<b>".hex())
     check_text(f"/tunnels?state={quote(MARKUP)}", "[role=alert]", MARKUP)
 
 

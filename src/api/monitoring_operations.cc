@@ -95,7 +95,7 @@ FieldSpec make_transfers_spec() {
        {"source_node", text, "The node that the tunnels left"},
        {"target_nodes", text, "At most 8 of the nodes that took them", list},
        {"target_node_count", integer, "Nodes that took them"},
-       {"first_tunnel", text, "As TENANT/NAME"},
+       {"first_tunnel", text, "As TENANT/NAME. Null if it is a remote user's session", nullable},
        {"tunnel_count", integer, "Tunnels in the group"}});
 }
 
@@ -107,7 +107,7 @@ Expected<void> get_pool_transfers(ApiCall& call) {
     transfer["time"] = format_timestamp(to_unix_milliseconds(group.last_time));
     transfer["source_node"] = group.source_name;
     transfer["target_node_count"] = group.target_names.size();
-    transfer["first_tunnel"] = format_resource_name(group.first_tunnel);
+    transfer["first_tunnel"] = to_nullable_text(format_resource_name(group.first_tunnel));
     transfer["tunnel_count"] = group.tunnel_count;
     Json& targets = transfer["target_nodes"];
     for (const auto& [owner, name] : group.target_names) {

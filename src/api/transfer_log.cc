@@ -37,9 +37,9 @@ void TransferLog::record_transfer(TunnelIndex index, const OwnerId& source, cons
   if (group == groups_.end() || time - group->last_time > max_group_gap) {
     if (groups_.size() == max_group_count) groups_.pop_back();
     const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
-    groups_.push_front(
-        {source, is_failover, get_node_name(state, source), {tunnel.tenant(), tunnel.name()}});
+    groups_.push_front({source, is_failover, get_node_name(state, source)});
     group = groups_.begin();
+    if (!tunnel.has_remote_session()) group->first_tunnel = {tunnel.tenant(), tunnel.name()};
   }
   if (const auto [entry, is_new] = group->target_names.try_emplace(target); is_new) {
     entry->second = get_node_name(state, target);

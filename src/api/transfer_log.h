@@ -12,7 +12,7 @@ struct TransferGroup {
   OwnerId source;
   bool is_failover = false;
   std::string source_name;
-  QualifiedName first_tunnel;
+  QualifiedName first_tunnel;  // Empty if it is a remote user's session.
   std::map<OwnerId, std::string> target_names;
   std::size_t tunnel_count = 0;
   WallTime last_time;

@@ -51,6 +51,8 @@ Expected<Output> describe_cluster(const LocalCluster& cluster) {
   ASSIGN_OR_RETURN(const std::vector<LocalProcess> processes, cluster.list_processes());
   Json status{{"state_directory", cluster.get_state_directory().string()},
               {"api_endpoints", api.endpoints},
+              {"dashboard_url", api.endpoints.front()},
+              {"token_file", (cluster.get_state_directory() / "credentials/api-token").string()},
               {"exited_processes", Json::array()}};
   Json running_processes = Json::array();
   for (const LocalProcess& process : processes) {

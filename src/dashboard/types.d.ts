@@ -41,7 +41,7 @@ interface Transfer {
   source_node: string;
   target_nodes: string[];
   target_node_count: number;
-  first_tunnel: string;
+  first_tunnel: string | null;
   tunnel_count: number;
 }
 

@@ -41,7 +41,7 @@ function listStatistics(cluster, pool) {
 
 /** @param {Transfer} transfer */
 function createTransferItem(transfer) {
-  const subject = transfer.tunnel_count === 1 ?
+  const subject = transfer.tunnel_count === 1 && transfer.first_tunnel ?
     createTunnelLink(transfer.first_tunnel) : formatQuantity(transfer.tunnel_count, "tunnel");
   const target = transfer.target_node_count === 1 ?
     transfer.target_nodes[0] : formatQuantity(transfer.target_node_count, "node");
