@@ -152,6 +152,10 @@ CertificateVerdict verify_certificate_auth(const TrustPolicy& trust, const IkeSa
     summary.add_certificate_ids(id);
     summary.add_key_hashes(copy_to_string(certificate.compute_key_hash()));
   }
+  summary.set_expiry_unix_seconds(std::ranges::min(path, {}, &Certificate::get_expiry_time)
+                                      .get_expiry_time()
+                                      .time_since_epoch()
+                                      .count());
   RETURN_IF_ERROR(check_identity(path.front(), identity));
   const auto signature_check = check_signature(
       path.front(), compute_signed_octets(keys, transcript, invert_role(keys.local_role), id_body),

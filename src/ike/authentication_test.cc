@@ -45,6 +45,23 @@ TEST_F(CertificateAuthTest, ConnectsWithEachKeyTypeAndWithoutThePsk) {
   }
 }
 
+TEST_F(CertificateAuthTest, SessionEndsFiveMinutesAfterTheCertificateDespiteRekeys) {
+  const CertifiedKey issued = certify_key(
+      credential.key,
+      {.common_name = "device", .alternative_names = {"office.acme.example"}, .lifetime = 3h},
+      &authority.intermediate, gateway.wall_time);
+  credential.chain.front() = issued.certificate.to_der();
+  set_credential(peer.policy, credential);
+  peer.policy.ike_lifetime = 1h;
+  connect_peer();
+  run_for(3h + 4min);
+  EXPECT_TRUE(can_carry_traffic());
+  run_for(2min);
+  EXPECT_FALSE(gateway.session.is_established());
+  EXPECT_THAT(gateway.get_event_reason(EventKind::authentication_expired),
+              HasSubstr("its certificate expired"));
+}
+
 TEST_F(CertificateAuthTest, AcceptsAnIntermediateAsTheOnlyAuthority) {
   gateway.policy.trust = make_trust_policy(authority.intermediate.certificate);
   connect_peer();

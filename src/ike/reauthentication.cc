@@ -3,17 +3,33 @@
 #include <algorithm>
 
 #include "ike/wire.h"
+#include "proto/certificates.pb.h"
 
 namespace ipsecgw::ike {
 namespace {
 
 // RFC 4478, section 3, calls a notice below 300 s unreasonable.
-Duration get_notice_period(Duration lifetime) { return std::min<Duration>(lifetime / 2, 5min); }
+Duration get_notice_period(const Policy& policy) {
+  return std::min<Duration>(policy.authentication_lifetime.value_or(Duration::max()) / 2, 5min);
+}
 
-std::optional<WallTime> choose_request_time(const Transition& transition) {
+// RFC 4301, section 4.4.2.1. Before this time, a request would only make the peer authenticate
+// with the same certificate again and again.
+std::optional<WallTime> get_certificate_end_time(const IkeSa& sa) {
+  constexpr std::chrono::years max_unix_time(250);  // A WallTime holds 292 years.
+  if (!sa.peer_certificates) return std::nullopt;
+  const std::chrono::seconds expiry_time(sa.peer_certificates->expiry_unix_seconds());
+  if (expiry_time <= 0s || expiry_time > max_unix_time) return std::nullopt;
+  return WallTime(expiry_time + 1s);
+}
+
+std::optional<WallTime> choose_request_time(const Transition& transition, const IkeSa& sa) {
   const std::optional<Duration> lifetime = transition.policy.authentication_lifetime;
-  if (!lifetime) return std::nullopt;
-  return transition.start_lifecycle(*lifetime - get_notice_period(*lifetime)).rekey_time;
+  const std::optional<WallTime> end_time = get_certificate_end_time(sa);
+  if (!lifetime) return end_time;
+  const std::optional<WallTime> time =
+      transition.start_lifecycle(*lifetime - get_notice_period(transition.policy)).rekey_time;
+  return end_time ? std::min(time, end_time) : time;
 }
 
 // A plan with a later start time is one that the peer has refused.
@@ -34,14 +50,14 @@ bool has_created_children(const SessionState& state, const IkeSa& sa) {
 void schedule_reauthentication(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
     if (sa.lifecycle.is_established() && !sa.reauthentication.time) {
-      sa.reauthentication.time = choose_request_time(transition);
+      sa.reauthentication.time = choose_request_time(transition, sa);
     }
   }
 }
 
 void reschedule_reauthentication(Transition& transition) {
-  const std::optional<WallTime> time = choose_request_time(transition);
   for (IkeSa& sa : transition.state.ike_sas) {
+    const std::optional<WallTime> time = choose_request_time(transition, sa);
     const Reauthentication& current = sa.reauthentication;
     const bool is_changed = time && current.time ? !current.is_requested() && time < current.time
                                                  : time != current.time;
@@ -58,8 +74,12 @@ void request_reauthentication(Transition& transition, IkeSa& sa) {
   const Policy& policy = transition.policy;
   transition.effects.must_store = true;
   sa.reauthentication = {};
-  if (!policy.authentication_lifetime) return;
-  const Duration period = get_notice_period(*policy.authentication_lifetime);
+  if (!policy.authentication_lifetime &&
+      get_certificate_end_time(sa).value_or(WallTime::max()) > transition.context.wall_time) {
+    sa.reauthentication.time = get_certificate_end_time(sa);
+    return;
+  }
+  const Duration period = get_notice_period(policy);
   sa.reauthentication = {ReauthenticationPhase::requested, transition.context.wall_time + period};
   if (policy.initiates_handshakes) return;
   WireWriter writer;
@@ -75,8 +95,10 @@ void expire_authentication(Transition& transition, IkeSa& sa) {
   if (transition.state.find_newest_usable_ike_sa()->chain_id == sa.chain_id) {
     transition.report_event(
         EventKind::authentication_expired, Side::local,
-        fmt::format("{} did not authenticate again within the tunnel's reauth_lifetime",
-                    sa.path.remote.to_string()));
+        fmt::format("{} did not authenticate again {}", sa.path.remote.to_string(),
+                    get_certificate_end_time(sa).value_or(WallTime::max()) < *expiry_time
+                        ? "after its certificate expired"
+                        : "within the tunnel's reauth_lifetime"));
   }
   transition.begin_deletion(sa, "its authentication expired");
 }
