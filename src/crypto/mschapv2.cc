@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "crypto/der.h"
 #include "crypto/hash.h"
 #include "crypto/openssl_support.h"
 
@@ -22,11 +23,11 @@ struct LegacyAlgorithms {
   OpenSslPointer<OSSL_LIB_CTX, OSSL_LIB_CTX_free> context{
       check_openssl_object(OSSL_LIB_CTX_new(), "OSSL_LIB_CTX_new")};
   OpenSslPointer<OSSL_PROVIDER, OSSL_PROVIDER_unload> provider{
-      check_openssl_object(OSSL_PROVIDER_load(context.get(), "legacy"), "OSSL_PROVIDER_load")};
-  OpenSslPointer<EVP_MD, EVP_MD_free> md4{
-      check_openssl_object(EVP_MD_fetch(context.get(), "MD4", nullptr), "EVP_MD_fetch")};
-  OpenSslPointer<EVP_CIPHER, EVP_CIPHER_free> des{check_openssl_object(
-      EVP_CIPHER_fetch(context.get(), "DES-ECB", nullptr), "EVP_CIPHER_fetch")};
+      OSSL_PROVIDER_load(context.get(), "legacy")};
+  // Both are null without the provider.
+  OpenSslPointer<EVP_MD, EVP_MD_free> md4{EVP_MD_fetch(context.get(), "MD4", nullptr)};
+  OpenSslPointer<EVP_CIPHER, EVP_CIPHER_free> des{
+      EVP_CIPHER_fetch(context.get(), "DES-ECB", nullptr)};
 };
 
 const LegacyAlgorithms& get_legacy_algorithms() {
@@ -101,7 +102,15 @@ SecretBytes derive_master_session_key(ByteSpan password_hash_hash, ByteSpan nt_r
 
 }  // namespace
 
+Expected<void> check_mschap_support() {
+  const OpenSslErrorScope error_scope;
+  if (get_legacy_algorithms().md4 && get_legacy_algorithms().des) return {};
+  return make_error(ErrorCode::failed_precondition,
+                    "passwords need OpenSSL's legacy provider, which the controller cannot load");
+}
+
 Expected<SecretBytes> compute_nt_password_hash(std::string_view password) {
+  RETURN_IF_ERROR(check_mschap_support());
   constexpr std::size_t max_unit_count = 256;
   namespace conversion = boost::locale::conv;
   std::u16string units;

@@ -11,6 +11,9 @@ namespace ipsecgw::crypto {
 inline constexpr std::size_t mschap_challenge_size = 16;
 inline constexpr std::size_t nt_response_size = 24;
 
+// Fails if OpenSSL has no MD4 or no DES.
+[[nodiscard]] Expected<void> check_mschap_support();
+
 // Fails unless password is UTF-8 for 1 to 256 UTF-16 code units. The result is as secret as the
 // password, because it suffices to authenticate.
 [[nodiscard]] Expected<SecretBytes> compute_nt_password_hash(std::string_view password);
@@ -27,6 +30,7 @@ struct MschapProofs {
   SecretBytes master_session_key;
 };
 
+// Requires check_mschap_support().
 [[nodiscard]] MschapProofs compute_mschap_proofs(const MschapChallenge& challenge,
                                                  ByteSpan password_hash);
 

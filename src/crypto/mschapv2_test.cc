@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "common/testing/hex.h"
 
 namespace ipsecgw::crypto {
@@ -30,6 +33,17 @@ TEST(Mschapv2Test, RefusesInvalidPasswords) {
   EXPECT_EQ(compute_nt_password_hash(std::string(257, 'a')).error().message,
             "expected 1 to 256 characters, got 257");
   EXPECT_FALSE(compute_nt_password_hash("").has_value());
+}
+
+void hash_password_without_provider() {
+  setenv("OPENSSL_MODULES", "/nonexistent", /*replace=*/1);
+  std::fputs(compute_nt_password_hash("clientPass").error().message.c_str(), stderr);
+  std::_Exit(0);
+}
+
+TEST(Mschapv2DeathTest, MissingLegacyProviderIsAnError) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process has not loaded the provider.
+  EXPECT_EXIT(hash_password_without_provider(), testing::ExitedWithCode(0), "legacy provider");
 }
 
 }  // namespace

@@ -73,6 +73,9 @@ Expected<Bytes, SignInFailure> EapAuthenticator::handle_response(
       return make_eap_failure(fmt::format("the EAP identity has {} bytes, above the limit of {}",
                                           data.size(), Identity::max_size));
     }
+    if (const auto support = crypto::check_mschap_support(); !support) {
+      return make_eap_failure(support.error().message);
+    }
     identity_ = copy_to_string(data);
     return start_challenge(random);
   }
