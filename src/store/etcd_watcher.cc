@@ -5,7 +5,7 @@ namespace {
 
 namespace etcd = proto::etcd;
 
-constexpr int snapshot_page_size = 5000;
+constexpr int min_page_size = 16;  // At most 16 MB.
 constexpr Duration retry_delay = 20ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
@@ -41,13 +41,24 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
   etcd::RangeRequest request;
   request.set_key(first_key);
   request.set_range_end(zero_key);
-  request.set_limit(snapshot_page_size);
+  request.set_limit(page_size_);
   request.set_revision(partial_snapshot_->revision);
-  connection_.call_range(member_index_, request, [this](Expected<etcd::RangeResponse> response) {
-    if (response) return handle_snapshot_page(*response);
-    ++member_index_;
-    retry_timer_.start_once(retry_delay, [this] { request_snapshot_page(zero_key); });
-  });
+  connection_.call_range(member_index_, request,
+                         [this, first_key](Expected<etcd::RangeResponse> response) {
+                           if (response) return handle_snapshot_page(*response);
+                           retry_snapshot_page(first_key);
+                         });
+}
+
+// etcd limits a page by its keys only, so one with large records may never arrive within the call's
+// timeout. If even the smallest page fails, the snapshot's revision may have been compacted.
+void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
+  ++member_index_;
+  retry_timer_.start_once(retry_delay,
+                          [this, key = page_size_ == min_page_size ? zero_key : first_key] {
+                            request_snapshot_page(key);
+                          });
+  page_size_ = std::max(page_size_ / 8, min_page_size);
 }
 
 void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
@@ -56,6 +67,7 @@ void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
   for (etcd::KeyValue& entry : *response.mutable_kvs()) {
     snapshot.events.push_back(to_store_event(entry, /*is_deleted=*/false));
   }
+  page_size_ = std::min(2 * page_size_, max_page_size);
   if (response.more()) return request_snapshot_page(snapshot.events.back().key + '\0');
 
   const StoreUpdate update = compute_difference(std::move(snapshot));

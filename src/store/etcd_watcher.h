@@ -25,7 +25,10 @@ class EtcdWatcher {
   void replace_silent_member(Duration timeout);
 
  private:
+  static constexpr int max_page_size = 5000;
+
   void request_snapshot_page(const std::string& first_key);
+  void retry_snapshot_page(const std::string& first_key);
   void handle_snapshot_page(proto::etcd::RangeResponse& response);
   [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
   void start_stream();
@@ -39,6 +42,7 @@ class EtcdWatcher {
   Revision revision_ = 0;
   absl::btree_map<std::string, Revision> mod_revisions_;  // Of every key that exists at revision_.
   std::optional<StoreUpdate> partial_snapshot_;
+  int page_size_ = max_page_size;
   TimePoint last_progress_time_;
   Timer retry_timer_;
 };

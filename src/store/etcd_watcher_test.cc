@@ -10,8 +10,9 @@ namespace {
 namespace etcd = proto::etcd;
 
 struct FakeConnection final : EtcdConnection {
-  void call_range(std::size_t /*member_index*/, const etcd::RangeRequest& /*request*/,
+  void call_range(std::size_t /*member_index*/, const etcd::RangeRequest& request,
                   Callback<etcd::RangeResponse> callback) override {
+    range_request = request;
     range_callback = std::move(callback);
   }
   void call_txn(std::size_t /*member_index*/, const etcd::TxnRequest& /*request*/,
@@ -37,6 +38,7 @@ struct FakeConnection final : EtcdConnection {
     std::exchange(range_callback, {})(response);
   }
 
+  etcd::RangeRequest range_request;
   Callback<etcd::RangeResponse> range_callback;
   Callback<etcd::WatchResponse> watch_callback;
 };
@@ -62,6 +64,36 @@ TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
 
   EXPECT_THAT(changes, testing::ElementsAre("put changed", "put created", "delete deleted"));
   EXPECT_EQ(watcher.get_revision(), 9);
+}
+
+TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
+  constexpr std::int64_t max_timely_key_count = 100;
+  std::set<std::string> keys;
+  while (keys.size() < 2000) keys.insert(std::to_string(keys.size()));
+  VirtualEventLoop loop;
+  FakeConnection connection;
+  std::size_t event_count = 0;
+  const EtcdWatcher watcher(
+      loop, connection, 0,
+      [&](const StoreUpdate& update, bool /*is_snapshot*/) { event_count = update.events.size(); });
+
+  for (int call_count = 0; call_count < 200 && connection.range_callback; ++call_count) {
+    const etcd::RangeRequest& request = connection.range_request;
+    Expected<etcd::RangeResponse> response;
+    response->mutable_header()->set_revision(5);
+    auto key = keys.lower_bound(request.key());
+    while (key != keys.end() && response->kvs_size() < request.limit()) {
+      response->add_kvs()->set_key(*key++);
+    }
+    response->set_more(key != keys.end());
+    if (response->kvs_size() > max_timely_key_count) {
+      response = make_error(ErrorCode::unavailable, "deadline exceeded");
+    }
+    std::exchange(connection.range_callback, {})(response);
+    loop.run_for(1s);
+  }
+
+  EXPECT_EQ(event_count, keys.size());
 }
 
 }  // namespace
