@@ -7,6 +7,9 @@ namespace {
 constexpr std::size_t next_payload_offset = 16;
 constexpr std::uint8_t encrypted_payload_type = 46;
 constexpr std::size_t iv_offset = ike::Header::size + 4;
+// RFC 7383, section 2.5.
+constexpr std::uint8_t fragment_payload_type = 53;
+constexpr std::size_t fragment_iv_offset = iv_offset + 4;
 
 }  // namespace
 
@@ -21,8 +24,10 @@ IkeMonitor::IkeMonitor(Cluster& cluster) : trace_(cluster.trace) {
 
 void IkeMonitor::check_message(ByteSpan message) {
   const ike::IkeSpi spi = ike::parse_header(message).value().responder_spi;
-  if (message[next_payload_offset] != encrypted_payload_type) return;
-  const auto iv = read_big_endian<std::uint64_t>(&message[iv_offset]);
+  const bool is_fragment = message[next_payload_offset] == fragment_payload_type;
+  if (!is_fragment && message[next_payload_offset] != encrypted_payload_type) return;
+  const auto iv =
+      read_big_endian<std::uint64_t>(&message[is_fragment ? fragment_iv_offset : iv_offset]);
   const std::size_t hash = std::hash<std::string_view>()(as_string_view(message));
   if (message_hashes_.try_emplace({spi, iv}, hash).first->second != hash) {
     trace_.report_violation("IKE nonce uniqueness", "IKE SA {:#x} used IV {:#x} for two messages",
