@@ -1,4 +1,4 @@
-// An operator's list of machines (docs/deployment.md), parsed and validated.
+// An operator's list of machines (docs/configuration.md), parsed and validated.
 #pragma once
 
 #include "local_cluster/manifest.h"
