@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from urllib.parse import quote
 
 import pytest
+from selenium.common.exceptions import JavascriptException
 from selenium.webdriver.common.keys import Keys
 
 from bench.api_calls import ROUTE, ApiConnection, make_tunnel
@@ -175,9 +176,9 @@ def test_markup_from_tenants_devices_and_links_stays_text(
         browser.wait_for_text(selector, expected_text)
         assert browser.list_texts("main img, main b") == []
 
-    peer_id = cluster.run_json(f"tunnel update {site.tunnel_name}",
-                               peer_id=r"CN=\<img autofocus\>")["peer_id"]
-    assert "<img " in peer_id
+    # The API escapes angle brackets in identities, but an HTML parser would also decode these.
+    peer_id = "CN=&ltb&gt &amp"
+    cluster.run_json(f"tunnel update {site.tunnel_name}", peer_id=peer_id)
     with open_loopback_socket() as udp_socket, pytest.raises(PermissionError):
         ScapyPeer(udp_socket, site.tunnel, dataclasses.replace(site.config, local_id="<b>"))
     browser.sign_in(server.endpoint, server.operator_token)
@@ -186,6 +187,11 @@ def test_markup_from_tenants_devices_and_links_stays_text(
     check_text(f"/tunnels/{site.tunnel_name}", "dd", peer_id)
     check_text(f"/tunnels/{site.tunnel_name}", "[aria-label=Events] li", b"<b>".hex())
     check_text(f"/tunnels?state={quote(MARKUP)}", "[role=alert]", MARKUP)
+
+    assert browser.take_errors() == []
+    with pytest.raises(JavascriptException, match="TrustedHTML"):
+        browser.driver.execute_script("document.body.innerHTML = arguments[0]", MARKUP)
+    browser.take_errors()
 
 
 def test_move_and_failover_appear_without_a_reload(new_cluster: Cluster, browser: Browser) -> None:

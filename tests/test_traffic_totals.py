@@ -64,7 +64,8 @@ def test_totals_carry_across_moves_failover_and_takeover(new_cluster: Cluster) -
         checker.wait_until_exact()
 
         new_cluster.signal_process("node-1", signal.SIGKILL)
-        wait_until(lambda: new_cluster.run_json(show_command)["node"] != "node-1", "it fails over")
+        wait_until(lambda: str(new_cluster.run_json(show_command)["node"]) != "node-1",
+                   "the tunnel has failed over")
         checker.send_rounds(3)
         checker.wait_until_exact()
 

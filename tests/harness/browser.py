@@ -44,7 +44,7 @@ class Browser:
             "return document.activeElement.getAttribute(arguments[0])", name))
 
     def find_element(self, selector: str) -> Any:
-        return wait_until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector),
+        return wait_until(lambda: list(self.driver.find_elements(By.CSS_SELECTOR, selector)),
                           f"the page has {selector}")[0]
 
     def list_texts(self, selector: str) -> list[str]:
