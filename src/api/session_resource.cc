@@ -15,7 +15,7 @@ Expected<std::string> parse_session_name(std::string_view text) {
   constexpr std::string_view prefix = "session-";
   constexpr std::size_t digit_count = 16;
   ASSIGN_OR_RETURN(std::string name, parse_resource_name(text));
-  if (name.starts_with(prefix) && name.size() == prefix.size() + digit_count &&
+  if (name.size() == prefix.size() + digit_count && name.starts_with(prefix) &&
       name.find_first_not_of("0123456789abcdef", prefix.size()) == std::string::npos) {
     return name;
   }
