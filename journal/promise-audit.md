@@ -39,7 +39,7 @@ the other two.
 | IKE IVs are unique, and a retransmission has the same bytes | `ike.md` | Every IKE message of the gateway | None |
 | A read reflects every acknowledged change; a refusal changes nothing; a retry applies once | `api.md` | Linearizability of each resource, with a final read | None |
 | Concurrent requests and takeovers admit no excess | `capacity.md` | Five clients compete for a quota of two tunnels | None |
-| No log has a secret | `deployment.md` | Pre-shared and ESP keys are searched for | None |
+| No log has a secret | `configuration.md` | Pre-shared and ESP keys are searched for | None |
 
 Not covered here: IKE SA rekeys, sequence numbers above 2^32, 100 ms bins, overload, peak rates, the autoscaler, backup
 and restore, keepalived, AF_XDP and separate machines. The load is about 2,500 packets/s. The tests that
