@@ -49,8 +49,10 @@ def main() -> None:
     for _ in range(arguments.runs):
         seed = secrets.randbits(32)
         for name, case in cases.items():
-            results[name].append(run_case(case, seed, arguments.profile))
-            print(format_measurement(name, results[name][-1]), flush=True)
+            result = run_case(case, seed, arguments.profile)
+            results[name].append(result)
+            for run in (*result.rejected_runs, result):
+                print(format_measurement(name, run), flush=True)
     if arguments.summary:
         summary = make_summary(results, measure_stage_nanoseconds())
         arguments.summary.write_text(json.dumps(summary, indent=2) + "\n")

@@ -15,6 +15,9 @@ class Case:
     shape: str = "mixed"
     tunnels: int = 8000
     packet_rate: int = 1_000_000  # 0 selects the rate at which the system saturates.
+    # A run that misses a condition of the efficiency figure is followed by one at a lower rate, up
+    # to this many rates in all.
+    rate_count: int = 1
     packet_size: int = 0  # 0 selects the sizes of shape.
     inbound_percent: int = 50
 
@@ -34,6 +37,8 @@ class Case:
     workers: int = 1
     worker_cores: int = 0  # How many the workers of all nodes share. 0 gives each its own.
     node: str = ""  # If not empty, every tunnel is on this node.
+    tenants: int = 0  # 0 selects the default of a scenario.
+    routes: int = 1  # Of each network.
 
     def count_cores(self) -> dict[str, int]:
         """Return the gateway's number of cores for each kind of thread."""
@@ -50,27 +55,28 @@ class Case:
         if self.inbound_percent != 50:
             traffic.update(inbound_share=f"{self.inbound_percent}%", one_way_share=0)
         group = {"name": "offices", "count": self.tunnels, "committed_rate": "4 kbit/s",
-                 "traffic": traffic, **({"node": self.node} if self.node else {})}
+                 "traffic": traffic, **({"node": self.node} if self.node else {}),
+                 **({"tenants": self.tenants} if self.tenants else {})}
         return {"duration": f"{self.seconds + 1}s", "measurement": {"from": "1s"},
                 "generator_threads": generator_thread_count, "groups": [group]}
 
 
 SOCKETS = Case(queues=4, napi_cores=4, packet_rate=400_000)
-# Higher rates exceed the delay limit of the efficiency figure (journal/benchmark-method.md).
-MIXED = replace(SOCKETS, options=("--edge=xdp",), frontends=3, queues=3, napi_cores=3,
-                coalescing_us=150, packet_rate=1_000_000)
-NODE = replace(MIXED, tunnels=2000, node="node-1")
+MIXED = Case(options=("--edge=xdp",), frontends=3, queues=3, napi_cores=3, coalescing_us=150)
+BULK = Case(shape="bulk", options=("--vxlan-gro=on",), gso=1, frontends=3, napi_cores=1,
+            coalescing_us=150)
+NODE = replace(MIXED, tunnels=2000, node="node-1", packet_rate=750_000,
+               options=(*MIXED.options, "--ledger-hedging=on"))
 # A competitor has the tunnels of one node.
 DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=2, coalescing_us=100)
 
 STANDARD_CASES = {
-    "mixed": MIXED,
+    "mixed": replace(MIXED, packet_rate=1_100_000, rate_count=4),
     "mixed_dpdk": DPDK,
     "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=0),
-    "bulk": replace(SOCKETS, shape="bulk", gso=1, frontends=3, queues=1, napi_cores=1,
-                    coalescing_us=150, packet_rate=750_000, options=("--vxlan-gro=on",)),
+    "bulk": replace(BULK, rate_count=4),
     "bulk_dpdk": replace(DPDK, shape="bulk"),
-    "node": NODE,
+    "node": replace(NODE, rate_count=4),
     "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory"),
 }
 CASES = {
@@ -81,6 +87,7 @@ CASES = {
     "small_packets": replace(MIXED, packet_size=64),
     "inbound": replace(MIXED, inbound_percent=100),
     "outbound": replace(MIXED, inbound_percent=0),
+    "many_routes": replace(MIXED, tunnels=160, tenants=1, routes=10_000, packet_rate=300_000),
 }
 
 

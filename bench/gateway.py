@@ -20,6 +20,9 @@ class Gateway(ABC):
         self.edge_threads: list[int] = []
         self.worker_threads: list[int] = []
 
+    def finish_setup(self) -> None:
+        """Run after the tunnels have connected, and before the traffic."""
+
 
 class ExternalGateway(Gateway):
     """A gateway that the generator cannot configure through the REST API."""

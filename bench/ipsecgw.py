@@ -1,5 +1,7 @@
 """A whole cluster of this gateway: front ends, nodes, three controllers and three store members."""
 
+import json
+
 from bench.affinity import find_threads
 from bench.gateway import Gateway
 from bench.testbed import GATEWAY_ADDRESS, VXLAN_ADDRESS, Testbed
@@ -12,12 +14,25 @@ class Ipsecgw(Gateway):
     def __init__(self, testbed: Testbed) -> None:
         super().__init__(testbed)
         case = testbed.case
-        cluster = testbed.resources.enter_context(
+        self.cluster = testbed.resources.enter_context(
             manage_cluster(testbed.directory / "cluster", testbed.gateway_prefix, case.executable))
         options = dict(option.removeprefix("--").split("=", 1) for option in case.options)
-        status = cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,
-                                  frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
-                                  vxlan_address=VXLAN_ADDRESS, **options)
+        status = self.cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,
+                                       frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
+                                       vxlan_address=VXLAN_ADDRESS, **options)
         self.process_roles = {process["pid"]: process["role"] for process in status["processes"]}
         self.edge_threads = find_threads(self.process_roles, "forwarder")
         self.worker_threads = find_threads(self.process_roles, "worker")
+
+    def finish_setup(self) -> None:
+        """Add routes of five prefix lengths to each network."""
+        prefixes = [f"10.{64 + index // 256}.{index % 256}.0/{24 + index % 5}"
+                    for index in range(self.testbed.case.routes - 1)]
+        if not prefixes:
+            return
+        networks = self.cluster.run_json("export")["networks"]
+        for network in networks:
+            network["routes"] += [{**network["routes"][0], "prefix": prefix} for prefix in prefixes]
+        path = self.testbed.directory / "networks.json"
+        path.write_text(json.dumps({"networks": networks}))
+        self.cluster.run_json(f"apply -f {path}")

@@ -26,6 +26,8 @@ class Measurement:
     cores: dict[str, float]  # CPU time per second, by role.
     report: dict[str, Any] = field(default_factory=dict)  # As in docs/load-testing.md.
     stolen_cores: float = 0  # Steal time per second, over all cores.
+    # The runs at higher rates that preceded this one, and missed a condition.
+    rejected_runs: list["Measurement"] = field(default_factory=list)
 
     def compute_efficiency(self, role: str | None = None) -> float:
         """Return packets per CPU-second of role, or of the whole gateway."""
@@ -115,6 +117,7 @@ def measure_gateway(gateway: Gateway, seed: int, profile_path: Path | None = Non
         gateway.start_with_tunnels(parse_output(generator.stdout.readline()))
         print(file=generator.stdin, flush=True)
     parse_output(generator.stdout.readline())
+    gateway.finish_setup()
     pin_generator(gateway.testbed, generator.pid)
     kernel_pids = pin_gateway(gateway)
     print(file=generator.stdin, flush=True)

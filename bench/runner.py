@@ -16,6 +16,7 @@ from bench.strongswan import StrongSwanGateway
 from bench.testbed import Testbed
 
 MARGIN_SECONDS = 1.5  # In which packets arrive before and after the measurement window.
+RATE_STEP = 0.85
 COMPETITORS: dict[str, type[ExternalGateway]] = {"dpdk": DpdkGateway,
                                                  "strongswan": StrongSwanGateway}
 
@@ -45,4 +46,9 @@ def run_case(case: Case, seed: int, profile_path: Path | None = None) -> Measure
     with create_testbed(case) as testbed:
         gateway = (Ipsecgw(testbed) if case.system == "ipsecgw"
                    else COMPETITORS[case.system](testbed))
-        return measure_gateway(gateway, seed, profile_path)
+        run = measure_gateway(gateway, seed, profile_path)
+    if case.rate_count <= 1 or not run.report["unmet_efficiency_conditions"]:
+        return run
+    slower_run = run_case(replace(case, packet_rate=int(case.packet_rate * RATE_STEP),
+                                  rate_count=case.rate_count - 1), seed, profile_path)
+    return replace(slower_run, rejected_runs=[run, *slower_run.rejected_runs])

@@ -27,6 +27,8 @@ def describe_range(values: Iterable[float]) -> dict[str, float]:
 def describe_run(run: Measurement) -> dict[str, Any]:
     return {"packets_per_cpu_second": run.compute_efficiency(),
             "packets_per_second": run.packets_per_second, "cores": run.cores,
+            "stolen_cores": run.stolen_cores,
+            "rejected_runs": [describe_run(rejected_run) for rejected_run in run.rejected_runs],
             **{name: run.report.get(name) for name in REPORT_FIELDS}}
 
 
