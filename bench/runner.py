@@ -28,6 +28,13 @@ def create_testbed(case: Case) -> Iterator[Testbed]:
         yield Testbed(case, Path(directory), resources)
 
 
+def measure_case(case: Case, seed: int, profile_path: Path | None) -> Measurement:
+    with create_testbed(case) as testbed:
+        gateway = (Ipsecgw(testbed) if case.system == "ipsecgw"
+                   else COMPETITORS[case.system](testbed))
+        return measure_gateway(gateway, seed, profile_path)
+
+
 def run_case(case: Case, seed: int, profile_path: Path | None = None) -> Measurement:
     if case.system == "dpdk_memory":
         with create_testbed(replace(case, packet_rate=CAPTURE_PACKET_RATE, seconds=1)) as testbed:
@@ -43,10 +50,7 @@ def run_case(case: Case, seed: int, profile_path: Path | None = None) -> Measure
         assert saturation_rate > 0, f"{case.system} delivered no packet"
         saturated = run_case(replace(case, packet_rate=saturation_rate), seed, profile_path)
         return max(overloaded, saturated, key=Measurement.compute_efficiency)
-    with create_testbed(case) as testbed:
-        gateway = (Ipsecgw(testbed) if case.system == "ipsecgw"
-                   else COMPETITORS[case.system](testbed))
-        run = measure_gateway(gateway, seed, profile_path)
+    run = measure_case(case, seed, profile_path)
     if case.rate_count <= 1 or not run.report["unmet_efficiency_conditions"]:
         return run
     slower_run = run_case(replace(case, packet_rate=int(case.packet_rate * RATE_STEP),

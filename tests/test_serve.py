@@ -1,8 +1,11 @@
 """`ipsecgw serve` runs one role from a YAML file."""
 
+import os
+
 import pytest
 import yaml
 
+from bench.affinity import find_threads
 from harness.cluster import IPSECGW, Cluster, Resource
 from harness.loopback_site import LoopbackSite
 from harness.process import TIMEOUT_SECONDS, run_in_background, wait_until
@@ -18,13 +21,15 @@ tls:
   certificate_file: credentials/node.pem
   key_file: credentials/node.key
 workers: 2
+worker_cores: {cores}
 capacity: {{rate: 1.5 Gbps, packet_rate: 300k}}
 """
 
 
 def test_node_joins_from_windows_text_file_and_exits_on_sigterm(cluster: Cluster) -> None:
     path = cluster.state_directory / "extra-node.yaml"
-    path.write_text(NODE_CONFIG.format(**cluster.read_role_config("node")),
+    cores = [max(os.sched_getaffinity(0)), min(os.sched_getaffinity(0))]
+    path.write_text(NODE_CONFIG.format(cores=cores, **cluster.read_role_config("node")),
                     encoding="utf-8-sig", newline="\r\n")
     command = [IPSECGW, "serve", "node", "--config", path]
 
@@ -34,6 +39,9 @@ def test_node_joins_from_windows_text_file_and_exits_on_sigterm(cluster: Cluster
         node = cluster.run_json("node show extra-node")
         assert node["capacity"] == {"rate": 1_500_000_000, "packet_rate": 300_000}
         assert (node["failure_domain"], node["worker_count"]) == ("rack-7", 2)
+        for index, core in enumerate(cores):
+            [thread_id] = find_threads([process.pid], f"worker-{index}")
+            assert os.sched_getaffinity(thread_id) == {core}
         with LoopbackSite(cluster) as site:
             cluster.run_json(f"tunnel move {site.tunnel_name}", to="extra-node")
             site.check_round_trip()
@@ -46,6 +54,9 @@ def test_node_joins_from_windows_text_file_and_exits_on_sigterm(cluster: Cluster
     ("node", {"name": None}, "name: is required"),
     ("node", {"wrokers": 2}, "wrokers: unknown field"),
     ("node", {"workers": 0}, "workers: expected an integer"),
+    ("node", {"worker_cores": [0, 1]}, "worker_cores: expected one core for each of 1 workers"),
+    ("node", {"worker_cores": [1023]}, "worker_cores: core 1023 is not available"),
+    ("frontend", {"forwarder_core": 1023}, "forwarder_core: core 1023 is not available"),
     ("node", {"capacity": {"rate": "10GB"}}, "capacity.rate: \"10GB\" is ambiguous"),
     ("node", {"controllers": ["127.0.0.1"]}, "controllers[0]: "),
     ("frontend", {"tls": {"ca_file": "absent.pem"}}, "tls.ca_file: cannot read"),

@@ -68,6 +68,7 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   });
   thread_->start("forwarder",
                  [this](TimePoint current_time) { return finish_iteration(current_time); });
+  if (config.forwarder_core) return thread_->pin_to_core(*config.forwarder_core, "forwarder_core");
   return {};
 }
 

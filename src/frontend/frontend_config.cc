@@ -85,6 +85,8 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
       .batch_interval = reader.read_optional("batch_interval", parse_batch_interval)
                             .value_or(default_batch_interval),
+      .forwarder_core =
+          reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),
       .mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_link_mtu, max_link_mtu})
                  .value_or(default_link_mtu),
       .edge = read_edge_config(reader),

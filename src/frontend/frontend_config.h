@@ -52,6 +52,7 @@ struct FrontendConfig {
   IpAddress address;  // On the internal network. The port is ephemeral.
   std::string group;  // In lower case.
   Duration batch_interval = default_batch_interval;
+  std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
   std::size_t mtu = default_link_mtu;  // Of the internal network.
   EdgeConfig edge;
   CapacityOverride capacity;

@@ -25,8 +25,8 @@ struct ReplicatorOptions {
   // The time from a deletion to the checkpoint that frees the entry on the witnesses.
   Duration checkpoint_delay = 5s;
   // Sends a round to a write quorum only, and to the other witness too once an answer is late. It
-  // saves 2 to 7% of a node's CPU time, and is off because it raises the p99 delay. Turn it on if
-  // the internal network is the bottleneck. See journal/ledger-hedging.md.
+  // saves about 3% of a node's CPU time, and is off because it raises the p99 delay. Turn it on if
+  // the internal network is the bottleneck or witnesses are idle. See journal/ledger-hedging.md.
   bool uses_hedging = false;
 };
 

@@ -141,6 +141,21 @@ TEST_F(LedgerReplicatorTest, HedgingWaitsOnlyOnceForAnyDeadWitness) {
   EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark(), mark);
 }
 
+TEST_F(LedgerReplicatorTest, NextRoundHedgesBeforeTheResendTimeout) {
+  owner.start_replicator(worker, {.min_round_interval = 200us, .uses_hedging = true});
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t mark = 0;
+  for (const std::size_t index : {1, 2, 0}) {
+    loop.run_for(1s);
+    set_paused({index}, true);
+    raise_marks(++mark);
+    loop.run_for(300us);
+    raise_marks(++mark);
+    EXPECT_TRUE(wait_for_commit(100us)) << "index=" << index;
+    set_paused({index}, false);
+  }
+}
+
 TEST_F(LedgerReplicatorTest, PipelinesRoundsAndAdaptsToLongRoundTrip) {
   network.set_delivery_policy([](const auto&) { return std::vector<Duration>{5ms}; });
   set_witnesses(make_set(1, {0, 1, 2}));

@@ -93,6 +93,13 @@ class DataPlane {
     }
   }
 
+  Expected<void> pin_threads(std::span<const int> cores) {
+    for (std::size_t index = 0; index < cores.size(); ++index) {
+      RETURN_IF_ERROR(workers_[index].thread->pin_to_core(cores[index], "worker_cores"));
+    }
+    return {};
+  }
+
   void add_endpoints(proto::NodeDescriptor& descriptor) const {
     for (const WorkerThread& worker : workers_) {
       proto::WorkerEndpoints& endpoints = *descriptor.add_workers();
@@ -159,6 +166,13 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
   config.worker_count =
       reader.read_optional("workers", IntegerParser<std::uint32_t>{1, max_worker_count})
           .value_or(config.worker_count);
+  config.worker_cores =
+      reader.read_optional_list("worker_cores", IntegerParser<int>{0, max_core_index});
+  if (!config.worker_cores.empty() && config.worker_cores.size() != config.worker_count) {
+    reader.reject_field("worker_cores",
+                        fmt::format("expected one core for each of {} workers, got {}",
+                                    config.worker_count, config.worker_cores.size()));
+  }
   config.mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_node_mtu, max_link_mtu})
                    .value_or(config.mtu);
   config.cpu_limit = reader.read_optional("cpu_limit", parse_cpu_limit).value_or(config.cpu_limit);
@@ -195,6 +209,7 @@ Expected<void> run_node(const NodeConfig& config) {
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
   data_plane.start_threads(config.batch_interval);
+  RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));
   log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
   ProcessProbes probes{[&] { return data_plane.collect_metrics(); },

@@ -19,6 +19,7 @@ struct NodeConfig {
   IpAddress address;               // On the internal network. Every port is ephemeral.
   std::uint32_t worker_count = 1;  // workers
   double cpu_limit = 1;            // The share of a core that each worker may use.
+  std::vector<int> worker_cores;   // Empty, or the only core of each worker.
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
   Duration batch_interval = default_batch_interval;

@@ -1,6 +1,7 @@
 #include "packet_io/packet_thread.h"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -21,8 +22,9 @@ namespace {
 constexpr std::int64_t wake_up_burst_size = 8;
 // The kernel's default of 50 microseconds would be a large part of each sleep.
 constexpr Duration timer_slack = 5us;
-// After a handler that took longer, the remaining inputs are polled again.
+// Once the result of ppoll() is older than this, recently active inputs are read regardless of it.
 constexpr Duration max_readiness_age = 30us;
+constexpr Duration active_input_timeout = 2ms;
 // Under load, the thread keeps to its timer until this many iterations in a row have read nothing.
 // A wake-up by a sender costs twice as much as one by a timer.
 constexpr std::int64_t max_empty_iteration_count = 2;
@@ -65,6 +67,14 @@ class PollingThread final : public PacketThread {
     if (!is_signaled) eventfd_write(task_event_.get_value(), 1);
   }
 
+  Expected<void> pin_to_core(int core_index, std::string_view field_name) override {
+    cpu_set_t cores{};
+    CPU_SET(core_index, &cores);
+    if (pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores) == 0) return {};
+    return make_field_error(ErrorCode::invalid_argument, field_name,
+                            "core {} is not available to this process", core_index);
+  }
+
   void defer_next_iteration(Duration delay) override {
     deferred_wake_up_time_ = iteration_start_time_ + delay;
   }
@@ -81,6 +91,7 @@ class PollingThread final : public PacketThread {
   struct Input {
     DatagramInput* source;
     BatchHandler handler;
+    TimePoint receive_time;  // Of its last datagrams.
   };
 
   void run_iterations(const IterationHandler& handler) {
@@ -128,17 +139,21 @@ class PollingThread final : public PacketThread {
     for (const Task& task : tasks) task();
   }
 
-  InputState read_inputs(TimePoint current_time) {
+  InputState read_inputs(TimePoint start_time) {
     InputState state = InputState::empty;
+    TimePoint current_time = start_time;
     for (std::size_t index = 0; index < inputs_.size(); ++index) {
-      if (descriptors_[index + 1].revents == 0) continue;
-      const ReceivedBatch batch = inputs_[index].source->receive_batch();
-      if (!batch.datagrams.empty()) inputs_[index].handler(batch.datagrams, current_time);
-      state = std::max(state, batch.is_full ? InputState::backlogged : InputState::drained);
-      if (index + 1 < inputs_.size() && Clock::now() - current_time > max_readiness_age) {
-        poll(&descriptors_[index + 2], inputs_.size() - index - 1, /*timeout=*/0);
-        current_time = Clock::now();
-      }
+      Input& input = inputs_[index];
+      const bool is_probably_readable = current_time - start_time > max_readiness_age &&
+                                        current_time - input.receive_time < active_input_timeout;
+      if (descriptors_[index + 1].revents == 0 && !is_probably_readable) continue;
+      const ReceivedBatch batch = input.source->receive_batch();
+      if (batch.is_full) state = InputState::backlogged;
+      if (batch.datagrams.empty()) continue;
+      state = std::max(state, InputState::drained);
+      input.receive_time = current_time;
+      input.handler(batch.datagrams, current_time);
+      current_time = Clock::now();
     }
     return state;
   }

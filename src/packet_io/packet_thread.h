@@ -11,9 +11,10 @@
 
 namespace ipsecgw {
 
-// An inbound packet passes five thread iterations, so batching delays it by at most five times
+// An inbound packet waits for four thread iterations, so batching delays it by at most four times
 // this.
 inline constexpr Duration default_batch_interval = 200us;
+inline constexpr int max_core_index = 1023;  // The last in a cpu_set_t.
 
 [[nodiscard]] Expected<Duration> parse_batch_interval(std::string_view text);
 
@@ -47,6 +48,10 @@ class PacketThread {
 
   // Starts the thread, whose first iteration runs at once. name has at most 15 characters.
   virtual void start(std::string name, IterationHandler handler) = 0;
+
+  // Call it after start(). core_index is at most max_core_index. Fails if the machine or the cgroup
+  // lacks that core, with an error that names field_name.
+  [[nodiscard]] virtual Expected<void> pin_to_core(int core_index, std::string_view field_name) = 0;
 
   // Unless there is a backlog, the next iteration starts at least delay after the start of this
   // one, so that one wake-up reads all the replies to a request. Call it from the iteration

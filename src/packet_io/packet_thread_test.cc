@@ -1,6 +1,7 @@
 #include "packet_io/packet_thread.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <future>
 
@@ -57,6 +58,36 @@ TEST(PacketThreadTest, LimitsWakeUpsToOnePerBatchInterval) {
 
   ASSERT_TRUE(wait_for_value(completion));
   EXPECT_GE(Clock::now() - start_time, 30ms);
+}
+
+TEST(PacketThreadTest, DeferralOverridesAnEarlierDeadline) {
+  const TimePoint start_time = Clock::now();
+  int iteration_count = 0;
+  std::promise<void> completion;
+  const auto thread = PacketThread::create().value();
+  thread->start("test", [&](TimePoint current_time) {
+    if (++iteration_count == 1) thread->defer_next_iteration(50ms);
+    if (iteration_count == 2) completion.set_value();
+    return current_time;
+  });
+
+  ASSERT_TRUE(wait_for_value(completion));
+  EXPECT_GE(Clock::now() - start_time, 50ms);
+}
+
+TEST(PacketThreadTest, PinsToAnExistingCoreOnly) {
+  const int expected_core = sched_getcpu();
+  const auto thread = PacketThread::create().value();
+  thread->start("test", [](TimePoint) { return TimePoint::max(); });
+
+  EXPECT_FALSE(thread->pin_to_core(max_core_index, "core"));
+  ASSERT_TRUE(thread->pin_to_core(expected_core, "core"));
+  cpu_set_t cores{};
+  thread->post_task([&] { sched_getaffinity(0, sizeof(cores), &cores); });
+  thread->stop();
+
+  EXPECT_EQ(CPU_COUNT(&cores), 1);
+  EXPECT_TRUE(CPU_ISSET(expected_core, &cores));
 }
 
 TEST(PacketThreadTest, ReadsABacklogFromAnInputThatATaskAdds) {
