@@ -37,10 +37,22 @@ a handshake on another process's word, and at 2 ms a pool thread has time for ab
 
 ## A copied authority
 
-An authority's certificate is public, so "the tenant whose authority signed it" does not identify a tenant. The oldest
-matching tunnel would give a device that checks no gateway name to whoever registered first. Such a device is refused
-instead, and the event tells it to send `gateway_id`. The remaining cost is that a tenant who copies an authority and a
-`peer_id` can lock out a device that sends no identity for the gateway.
+An authority's certificate is public, so "the tenant whose authority signed it" does not identify a tenant. The first rule
+refused a device that sent no `gateway_id` if several tunnels accepted it. A tenant that copied an authority and a `peer_id`
+could therefore lock the device out, and got it as soon as its own tenant revoked it. With `peer_address` it could also
+make the gateway call the device with a built-in certificate, which devices of every tenant trust.
+
+| Option | Why not |
+|---|---|
+| The oldest claim wins, or the second is refused | Whoever registers first captures or blocks, and a refusal reveals the other tenant |
+| The tenant shows a gateway certificate from the same authority | Everybody can get one from a public authority, and a cross-certificate lets a tenant put its own root above the device's issuer |
+| A signature with the authority's key | Tenants of a public or managed authority have no such key |
+| **An operator verifies identities** | Chosen. It costs a request to the provider, as a VNI does |
+
+Every field of the two tenants can be equal, so no rule over those fields can prefer the right one.
+
+Pre-shared keys had the same fault in another form: only the 32 oldest tunnels with a `peer_id` were tried, and a tenant
+could give that `peer_id` to old tunnels. The limit is now per tenant, and longer lists are tried on the thread pool.
 
 ## Fragments
 

@@ -78,6 +78,7 @@ def test_gateway_initiates_and_requests_the_certificate(office: CertificateOffic
     office.update_tunnel(peer_id=peer_id)
     office.start_device(office.get_device_config(send_cert="ifasked", **RESPONDER_ONLY),
                         "fragment_size = 576")
+    office.verify_identity(DEVICE_ADDRESS)
     office.update_tunnel(peer_address=DEVICE_ADDRESS)
     office.wait_for_paths()
     log = office.read_device_log()
@@ -167,14 +168,8 @@ def test_field_case_14_identity_of_another_type_or_a_private_address(
     for name, options in other_tunnels.items():
         cluster.run_json(f"tunnel create {name}", **options)
 
-    def restart_device(local_id: str, remote_id: str) -> None:
-        config = re.sub(r'\n +id = ".*', "", office.get_device_config())
-        for section, identity in [("local", local_id), ("remote", remote_id)]:
-            config = config.replace(f" {section} {{", f' {section} {{\nid = "{identity}"')
-        office.kill_device()
-        office.start_device(config)
-
-    restart_device(SUBJECT, office.show_tunnel()["gateway_id"])
+    office.verify_identity(SUBJECT)
+    office.restart_device_as(SUBJECT, office.show_tunnel()["gateway_id"])
     expected_message = f"peer_id {PEER_ID}, but the peer sent ID_DER_ASN1_DN {SUBJECT}"
     assert expected_message in office.wait_for_event("identity_mismatch")["message"]
 
@@ -185,7 +180,7 @@ def test_field_case_14_identity_of_another_type_or_a_private_address(
                 ("psk", private_address, f"fqdn:{private_address}"),
                 ("certificate", "cn=Office,o=ACME,c=KE", SUBJECT)]:
             office.update_tunnel(authentication=authentication, peer_id=peer_id)
-            restart_device(sent_id, "%any")
+            office.restart_device_as(sent_id, "%any")
             office.wait_for_paths()
     for name in other_tunnels:
         assert cluster.run_json(f"tunnel events {name}") == {"state": "down", "events": []}

@@ -65,6 +65,7 @@ def test_initiating_gateway_reports_an_untrusted_certificate(office_site: Office
     with contextlib.ExitStack() as resources:
         office = CertificateOffice(office_site, resources)
         office.update_tenant(ca_certificates=create_authority("other").encode_certificate())
+        office.verify_identity(DEVICE_ADDRESS)
         office.start_device(office.get_device_config(**RESPONDER_ONLY))
         office.update_tunnel(peer_address=DEVICE_ADDRESS)
 

@@ -90,7 +90,7 @@ TEST_F(ApiServiceTest, QuotasLimitCreationsAndIncreases) {
   EXPECT_EQ(Json::parse(patch_tenant({{"max_tunnels", "Unlimited"}})), Json::parse(R"({
       "name": "acme", "max_tunnels": null, "max_committed_rate": 40000000,
       "max_committed_packet_rate": null, "ca_certificates": null, "gateway_certificate": null,
-      "revocation_lists": null, "revoked_certificate_count": 0})"));
+      "revocation_lists": null, "revoked_certificate_count": 0, "verified_identities": []})"));
   EXPECT_EQ(send_request("POST", tunnels_path, second_tunnel).status, HttpStatus::created);
 }
 

@@ -3,6 +3,7 @@
 #include "api/api_call.h"
 #include "api/certificate_parsers.h"
 #include "crypto/pem.h"
+#include "ike/identity.h"
 #include "store/certificate_secrets.h"
 
 namespace ipsecgw {
@@ -13,6 +14,7 @@ using Tenant = proto::TenantRecord;
 using Tunnel = proto::TunnelRecord;
 
 constexpr FieldFlag pem_flags = FieldFlag::file | FieldFlag::nullable;
+constexpr ListSizeRange verified_identity_count_range{0, 1'000};
 
 Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
                 std::string_view label) {
@@ -47,6 +49,15 @@ void set_gateway_certificate(Tenant& tenant, proto::GatewayCertificate certifica
     return input.body.reject_field("gateway_key", "is required with gateway_certificate");
   }
   set_gateway_key(tenant, current_key.get<std::string>(), input);
+}
+
+void set_verified_identities(Tenant& tenant, const std::vector<ike::Identity>& identities) {
+  proto::VerifiedIdentities& verified = *tenant.mutable_verified_identities();
+  for (const ike::Identity& identity : identities) {
+    verified.add_texts(identity.to_string());
+    verified.add_lookup_keys(identity.get_lookup_key());
+  }
+  std::sort(verified.mutable_lookup_keys()->begin(), verified.mutable_lookup_keys()->end());
 }
 
 Expected<void> get_gateway_ca(ApiCall& call) {
@@ -93,6 +104,14 @@ void add_certificate_fields(FieldTable<Tenant>& fields) {
   fields.add_setting({"gateway_key", FieldType::text, "Private key of gateway_certificate, in PEM",
                       pem_flags | FieldFlag::secret},
                      "gateway_certificate", parse_string, set_gateway_key, get_gateway_key);
+  fields.add_list_setting({"verified_identities", FieldType::text,
+                           "IKE identities and addresses that are known to be the tenant's",
+                           FieldFlag::operator_write, "IDENTITY", nullptr, "--verified-identity"},
+                          "verified_identities", verified_identity_count_range,
+                          ike::Identity::parse, set_verified_identities, [](const Tenant& tenant) {
+                            const auto& texts = tenant.verified_identities().texts();
+                            return std::vector(texts.begin(), texts.end());
+                          });
 }
 
 void add_certificate_fields(FieldTable<Tunnel>& fields) {

@@ -19,6 +19,9 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"wrong_key", "Give the device the pre-shared key that `tunnel device-config` prints."},
     {"identity_mismatch", "Set the device's local identity to the tunnel's peer_id."},
     {"ambiguous_identity", "Set the device's remote identity to its tunnel's gateway_id."},
+    {"unverified_identity",
+     "Set the device's remote identity to its tunnel's gateway_id, or ask an operator to add the "
+     "peer_id to the tenant's verified_identities."},
     {"wrong_gateway_address", "Set the device's remote address to the tunnel's gateway_address."},
     {"authentication_expired",
      "Make the device reauthenticate more often than the tunnel's reauth_lifetime, or raise that."},

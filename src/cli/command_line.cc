@@ -25,7 +25,9 @@ void add_parameters(CLI::App& parser, const std::vector<Parameter>& parameters) 
                               ->required(parameter.is_required())
                               ->envname(parameter.environment_variable);
     if (!parameter.is_list()) continue;
-    option->delimiter(',')->take_all();
+    option->take_all();
+    // A distinguished name has commas of its own.
+    if (parameter.value_name != "IDENTITY") option->delimiter(',');
     if (option->get_positional()) option->expected(1, -1)->allow_extra_args();
   }
 }

@@ -4,8 +4,10 @@
 
 #include "common/proto_conversion.h"
 #include "common/units.h"
+#include "ike/identity.h"
 #include "scheduler/field_update.h"
 #include "scheduler/not_found_error.h"
+#include "store/verified_identities.h"
 
 namespace ipsecgw {
 namespace {
@@ -26,6 +28,17 @@ Expected<void> check_peak_rate(const proto::TunnelRecord& tunnel) {
                             format_bit_rate(tunnel.committed_rate().bits_per_second()));
   }
   return {};
+}
+
+// Generated device configurations name the tenant only by the certificate's first name.
+Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
+  const auto& names = tenant.gateway_certificate().names();
+  if (names.empty()) return {};
+  ASSIGN_OR_RETURN(const ike::Identity name, ike::Identity::parse(names[0]));
+  if (has_verified_identity(tenant, name.get_lookup_key())) return {};
+  return make_field_error(ErrorCode::failed_precondition, "gateway_certificate",
+                          "its name {} must be in verified_identities, which an operator sets",
+                          names[0]);
 }
 
 }  // namespace
@@ -71,6 +84,7 @@ void Catalog::load_tunnel(const proto::TunnelRecord& record) {
 }
 
 Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant) {
+  RETURN_IF_ERROR(check_gateway_name(tenant));
   if (!tenants_.try_emplace(tenant.name(), Tenant{tenant}).second) {
     return make_field_error(ErrorCode::already_exists, "name", "tenant '{}' already exists",
                             tenant.name());
@@ -87,6 +101,7 @@ Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& reques
   ASSIGN_OR_RETURN(proto::TenantRecord record,
                    replace_fields(tenant.record, request.tenant(), request.paths()));
   RETURN_IF_ERROR(check_quotas(record, tenant.usage));
+  RETURN_IF_ERROR(check_gateway_name(record));
   tenant.record = std::move(record);
   Change change;
   state_.tenants.add_put(change.transaction, name, tenant.record);

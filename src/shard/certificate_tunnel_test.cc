@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ike/testing/test_authority.h"
-#include "shard/certificate_checker.h"
+#include "shard/credential_checker.h"
 #include "shard/testing/shard_cluster.h"
 #include "store/certificate_secrets.h"
 
@@ -26,6 +26,13 @@ struct CertificateTunnelTest : ::testing::Test, ShardCluster {
     *tenant.mutable_ca_bundle() = ike::make_trust_policy(authority.root.certificate)->ca_bundle;
     if (revoked_id) tenant.mutable_revocation_lists()->add_revoked_ids(*revoked_id);
     put_record(state.tenants, name, tenant);
+  }
+
+  void verify_peer_id(const std::string& name) {
+    proto::TenantRecord tenant = *state.tenants.find_record(name);
+    tenant.mutable_verified_identities()->add_lookup_keys("office.example");
+    put_record(state.tenants, name, tenant);
+    loop.run_for(10ms);
   }
 
   // Every tunnel has the same peer_id.
@@ -64,6 +71,7 @@ struct CertificateTunnelTest : ::testing::Test, ShardCluster {
 TEST_F(CertificateTunnelTest, AuthorityOfOneTenantAuthenticatesOnlyItsOwnTunnel) {
   create_certificate_tunnel(1, "acme");
   create_certificate_tunnel(2, "globex");
+  for (const char* tenant : {"acme", "globex"}) verify_peer_id(tenant);
   start_peer(1, globex_ca);
   EXPECT_THAT(list_authenticated_tunnels(), ::testing::IsEmpty());
   start_peer(1, globex_ca, /*sends_gateway_id=*/false);
@@ -73,10 +81,21 @@ TEST_F(CertificateTunnelTest, AuthorityOfOneTenantAuthenticatesOnlyItsOwnTunnel)
 TEST_F(CertificateTunnelTest, TenantThatCopiesAnAuthorityDoesNotGetItsDevices) {
   put_tenant("globex", acme_ca);
   create_certificate_tunnel(1, "globex");
+  start_peer(1, acme_ca, /*sends_gateway_id=*/false);
+  EXPECT_THAT(list_authenticated_tunnels(), ::testing::IsEmpty());
   create_certificate_tunnel(2, "acme");
   start_peer(2, acme_ca, /*sends_gateway_id=*/false);
   EXPECT_THAT(list_authenticated_tunnels(), ::testing::IsEmpty());
   EXPECT_TRUE(wait_until_same_child(2, start_peer(2, acme_ca)));
+}
+
+TEST_F(CertificateTunnelTest, TenantThatCopiesAnAuthorityDoesNotLockOutItsDevices) {
+  put_tenant("globex", acme_ca);
+  create_certificate_tunnel(1, "globex");
+  create_certificate_tunnel(2, "acme");
+  verify_peer_id("acme");
+  start_peer(2, acme_ca, /*sends_gateway_id=*/false);
+  EXPECT_THAT(list_authenticated_tunnels(), ::testing::ElementsAre(2));
 }
 
 TEST_F(CertificateTunnelTest, SuccessorAppliesARevocationThatItsPredecessorMissed) {
@@ -92,7 +111,7 @@ TEST_F(CertificateTunnelTest, SuccessorAppliesARevocationThatItsPredecessorMisse
 }
 
 TEST_F(CertificateTunnelTest, HandshakesBeyondThePoolLimitNeedNoRetransmission) {
-  constexpr TunnelIndex count = 3 * CertificateChecker::max_running_count;
+  constexpr TunnelIndex count = 3 * CredentialChecker::max_running_count;
   for (TunnelIndex index = 1; index <= count; ++index) create_certificate_tunnel(index, "acme");
   for (TunnelIndex index = 1; index <= count; ++index) start_peer(index, acme_ca);
   EXPECT_EQ(list_authenticated_tunnels().size(), count);

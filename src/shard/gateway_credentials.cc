@@ -8,12 +8,6 @@
 namespace ipsecgw {
 namespace {
 
-// A deleted tunnel can outlive its tenant, and then trusts nobody.
-const proto::TenantRecord& get_tenant(const ClusterState& state, const std::string& name) {
-  const proto::TenantRecord* tenant = state.tenants.find_record(name);
-  return tenant != nullptr ? *tenant : proto::TenantRecord::default_instance();
-}
-
 struct GatewayCredentialSelector {
   ike::LocalCredential operator()(const std::optional<ike::Identity>& requested_id) const {
     if (requested_id && ike::contains_identity(uploaded.names(), *requested_id)) {
@@ -51,6 +45,11 @@ struct GatewayCredentialSelector {
 };
 
 }  // namespace
+
+const proto::TenantRecord& get_tenant(const ClusterState& state, const std::string& name) {
+  const proto::TenantRecord* tenant = state.tenants.find_record(name);
+  return tenant != nullptr ? *tenant : proto::TenantRecord::default_instance();
+}
 
 std::shared_ptr<const ike::TrustPolicy> create_trust_policy(const ClusterState& state,
                                                             const std::string& tenant_name) {

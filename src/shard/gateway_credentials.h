@@ -9,6 +9,10 @@ namespace ipsecgw {
 
 struct GatewayAuthority;
 
+// A deleted tunnel can outlive its tenant, whose record is then an empty one that trusts nobody.
+[[nodiscard]] const proto::TenantRecord& get_tenant(const ClusterState& state,
+                                                    const std::string& name);
+
 [[nodiscard]] std::shared_ptr<const ike::TrustPolicy> create_trust_policy(
     const ClusterState& state, const std::string& tenant_name);
 

@@ -88,12 +88,12 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
       handshake.sign_in->handle_request(datagram);
       return true;
     }
-    const auto verdicts = certificate_checker_.poll_verdicts(
-        handshake.half_open_sa, *request, directory_.list_certificate_tenants(*request),
+    const auto verdicts = credential_checker_.poll_verdicts(
+        handshake.half_open_sa, *request,
+        directory_.list_candidates(*request).value_or(CandidateTunnels()),
         [this, datagram] { handle_datagram(datagram); });
     if (!verdicts) return true;
-    const auto tunnel = directory_.authenticate_peer(handshake.half_open_sa, *request, *verdicts,
-                                                     frontend->group().name());
+    const auto tunnel = directory_.authenticate_peer(*request, *verdicts, frontend->group().name());
     if (tunnel) {
       handshake.tunnel = *tunnel;
     } else {

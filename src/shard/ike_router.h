@@ -54,7 +54,7 @@ class IkeRouter {
   SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;
-  CertificateChecker certificate_checker_{context_};
+  CredentialChecker credential_checker_{context_};
   UnknownSpiResponder unknown_spi_responder_{context_, directory_};
   std::size_t deferred_count_ = 0;
   CallbackScope scope_;

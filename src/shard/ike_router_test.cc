@@ -99,8 +99,19 @@ TEST_F(IkeRouterTest, PskSelectsAmongTunnelsWithEqualPeerIds) {
   EXPECT_EQ(run_handshake(add_peer_without_gateway_id(2)), 2);
 }
 
+TEST_F(IkeRouterTest, OlderTunnelsOfOtherTenantsCannotLockOutAPeer) {
+  TunnelIndex index = 0;
+  for (const char* tenant : {"abc", "globex"}) {
+    for (std::size_t count = 0; count <= TunnelDirectory::max_candidates_per_tenant; ++count) {
+      create_tunnel(++index, {.peer_id = "192.168.1.1", .psk = "other key", .tenant = tenant});
+    }
+  }
+  create_tunnel(++index, {.peer_id = "192.168.1.1"});
+  EXPECT_EQ(run_handshake(add_peer_without_gateway_id(index)), index);
+}
+
 TEST_F(IkeRouterTest, NewerTunnelsWithThePeerIdCannotLockOutAnOlderOne) {
-  constexpr TunnelIndex oldest_index = TunnelDirectory::max_candidate_count + 1;
+  constexpr TunnelIndex oldest_index = TunnelDirectory::max_candidates_per_tenant + 1;
   for (TunnelIndex index = oldest_index; index >= 1; --index) {
     create_tunnel(index, {.peer_id = "192.168.1.1", .psk = fmt::format("key {}", index)});
   }

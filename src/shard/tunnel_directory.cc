@@ -1,8 +1,8 @@
 #include "shard/tunnel_directory.h"
 
-#include "ike/credentials.h"
 #include "ike/signature_auth.h"
-#include "store/tunnel_secrets.h"
+#include "shard/gateway_credentials.h"
+#include "store/verified_identities.h"
 
 namespace ipsecgw {
 namespace {
@@ -32,19 +32,14 @@ AuthenticationFailure describe_ambiguity(const proto::TunnelRecord& first,
           fmt::format("tunnel {} has the same peer_id and pre-shared key", second.name())};
 }
 
-// A peer that neither named the tunnel nor has a certificate of its tenant may be another tenant's
-// device, whose certificate must not be shown.
+// A candidate with certificates is one that the peer named, or whose tenant has its identity.
 AuthenticationFailure describe_certificate_failure(const proto::TunnelRecord& tunnel,
-                                                   const ike::CertificateFailure& failure,
-                                                   bool is_tunnel_named) {
-  const bool may_show_peer = is_tunnel_named || failure.has_known_issuer;
+                                                   const ike::CertificateFailure& failure) {
   return {.message = fmt::format("tunnel {}: {}", format_name(tunnel), failure.message),
           .tunnel = &tunnel,
           .event_kind = failure.event_kind,
-          .event_message = may_show_peer ? failure.message
-                                         : "a peer with the tunnel's peer_id sent no valid "
-                                           "certificate of the tenant's authorities",
-          .may_show_peer = may_show_peer};
+          .event_message = failure.message,
+          .may_show_peer = true};
 }
 
 }  // namespace
@@ -55,13 +50,15 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
     if (previous != nullptr) {
       const Candidate candidate{previous->create_revision, key};
       tunnels_by_gateway_id_.remove_entry(get_lookup_key(previous->record.gateway_id()), candidate);
-      tunnels_by_peer_id_.remove_entry(get_lookup_key(previous->record.peer_id()), candidate);
+      tunnels_by_peer_id_.erase(PeerEntry{get_lookup_key(previous->record.peer_id()),
+                                          previous->record.tenant(), candidate});
     }
     if (current != nullptr && !current->record.is_deleted() &&
         !current->record.has_remote_session()) {
       const Candidate candidate{current->create_revision, key};
       tunnels_by_gateway_id_.add_entry(get_lookup_key(current->record.gateway_id()), candidate);
-      tunnels_by_peer_id_.add_entry(get_lookup_key(current->record.peer_id()), candidate);
+      tunnels_by_peer_id_.emplace(get_lookup_key(current->record.peer_id()),
+                                  current->record.tenant(), candidate);
     }
   };
   const auto index_session = [this](TunnelIndex key, const auto* previous, const auto* current) {
@@ -83,33 +80,22 @@ std::optional<TunnelReference> TunnelDirectory::find_by_spi(ike::IkeSpi local_sp
   return TunnelReference{indexes.front(), state_.tunnels.find_record(indexes.front())->uid()};
 }
 
-std::set<std::string> TunnelDirectory::list_certificate_tenants(
-    const ike::AuthRequest& request) const {
-  std::set<std::string> tenants;
-  if (!ike::has_signature(request.payloads)) return tenants;
-  for (const proto::TunnelRecord* tunnel : list_candidates(request).value_or(TunnelList())) {
-    if (tunnel->uses_certificates()) tenants.insert(tunnel->tenant());
-  }
-  return tenants;
-}
-
-TunnelDirectory::Match TunnelDirectory::match_psk(const ike::HalfOpenSa& half_open_sa,
-                                                  const ike::AuthRequest& request,
-                                                  const TunnelList& candidates) const {
+TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& request,
+                                                  const CredentialVerdicts& verdicts,
+                                                  const CandidateTunnels& candidates) const {
   if (candidates.size() == 1 && candidates.front()->uses_certificates()) {
     return make_unexpected(describe_certificate_failure(
         *candidates.front(),
-        ike::describe_missing_certificate(request.initiator_id, request.payloads),
-        find_by_gateway_id(request) != nullptr));
+        ike::describe_missing_certificate(request.initiator_id, request.payloads)));
   }
   const proto::TunnelRecord* match = nullptr;
   for (const proto::TunnelRecord* tunnel : candidates) {
-    if (tunnel->uses_certificates()) continue;
-    const Expected<SecretBytes> psk = decrypt_psk(master_key_, *tunnel);
-    if (!psk) return make_unexpected(AuthenticationFailure{psk.error().message});
-    if (!half_open_sa.verify_psk(request, *psk)) continue;
+    if (!verdicts.psk_tunnel_uids.contains(tunnel->uid())) continue;
     if (match != nullptr) return make_unexpected(describe_ambiguity(*match, *tunnel));
     match = tunnel;
+  }
+  if (match == nullptr && !verdicts.decryption_error.empty()) {
+    return make_unexpected(AuthenticationFailure{verdicts.decryption_error});
   }
   if (match == nullptr) {
     const std::string identity = request.initiator_id.to_typed_string();
@@ -126,30 +112,29 @@ TunnelDirectory::Match TunnelDirectory::match_psk(const ike::HalfOpenSa& half_op
   return match;
 }
 
-TunnelDirectory::Match TunnelDirectory::match_certificate(const ike::AuthRequest& request,
-                                                          const CertificateVerdicts& verdicts,
-                                                          const TunnelList& candidates) const {
-  TunnelList matches;
+TunnelDirectory::Match TunnelDirectory::match_certificate(
+    const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+    const CandidateTunnels& candidates) const {
+  CandidateTunnels matches;
   AuthenticationFailure failure{fmt::format("no candidate tunnel accepts the certificate of {}",
                                             request.initiator_id.to_typed_string())};
   for (const proto::TunnelRecord* tunnel : candidates) {
-    const auto entry = verdicts.find(tunnel->tenant());
-    if (!tunnel->uses_certificates() || entry == verdicts.end()) continue;
+    const auto entry = verdicts.certificates.find(tunnel->tenant());
+    if (!tunnel->uses_certificates() || entry == verdicts.certificates.end()) continue;
     if (const ike::CertificateVerdict& verdict = entry->second; verdict) {
       matches.push_back(tunnel);
-    } else if (failure.tunnel == nullptr &&
-               (candidates.size() == 1 || verdict.error().has_known_issuer)) {
-      failure = describe_certificate_failure(*tunnel, verdict.error(),
-                                             find_by_gateway_id(request) != nullptr);
+    } else if (failure.tunnel == nullptr) {
+      failure = describe_certificate_failure(*tunnel, verdict.error());
     }
   }
   if (matches.empty()) return make_unexpected(failure);
   if (matches.size() == 1) return matches.front();
-  // Any tenant can upload any authority. The device checks that the gateway has the name that it
-  // asked for, so that name may decide.
+  // The device checks that the gateway has the name that it asked for, so that name may decide.
   for (const proto::TunnelRecord* tunnel : matches) {
-    const auto& names = state_.tenants.find_record(tunnel->tenant())->gateway_certificate().names();
-    if (request.responder_id && ike::contains_identity(names, *request.responder_id)) return tunnel;
+    if (request.responder_id && has_verified_identity(get_tenant(state_, tunnel->tenant()),
+                                                      request.responder_id->get_lookup_key())) {
+      return tunnel;
+    }
   }
   return make_unexpected(AuthenticationFailure{
       .message =
@@ -161,12 +146,13 @@ TunnelDirectory::Match TunnelDirectory::match_certificate(const ike::AuthRequest
 }
 
 Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_peer(
-    const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
-    const CertificateVerdicts& verdicts, const std::string& frontend_group) const {
+    const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+    const std::string& frontend_group) const {
   ASSIGN_OR_RETURN(const auto candidates, list_candidates(request));
   ASSIGN_OR_RETURN(const proto::TunnelRecord* match,
-                   verdicts.empty() ? match_psk(half_open_sa, request, candidates)
-                                    : match_certificate(request, verdicts, candidates));
+                   verdicts.certificates.empty()
+                       ? match_psk(request, verdicts, candidates)
+                       : match_certificate(request, verdicts, candidates));
   const std::string& expected_group = state_.networks.find_record(match->vni())->frontend_group();
   if (expected_group != frontend_group) {
     const std::string message =
@@ -186,8 +172,8 @@ const proto::TunnelRecord* TunnelDirectory::find_by_gateway_id(
   return candidates.empty() ? nullptr : state_.tunnels.find_record(candidates.front().second);
 }
 
-Expected<std::vector<const proto::TunnelRecord*>, AuthenticationFailure>
-TunnelDirectory::list_candidates(const ike::AuthRequest& request) const {
+Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::list_candidates(
+    const ike::AuthRequest& request) const {
   const std::string peer_key = request.initiator_id.get_lookup_key();
   if (const proto::TunnelRecord* tunnel = find_by_gateway_id(request)) {
     if (get_lookup_key(tunnel->peer_id()) == peer_key) return std::vector{tunnel};
@@ -197,14 +183,46 @@ TunnelDirectory::list_candidates(const ike::AuthRequest& request) const {
     return make_unexpected(AuthenticationFailure{message, tunnel, "identity_mismatch", message,
                                                  /*may_show_peer=*/true});
   }
-  std::vector<const proto::TunnelRecord*> candidates;
-  for (const Candidate& candidate :
-       tunnels_by_peer_id_.list_values(peer_key, max_candidate_count)) {
-    candidates.push_back(state_.tunnels.find_record(candidate.second));
+  const CandidateTunnels tunnels = list_by_peer_id(peer_key);
+  const std::string gateway_key =
+      request.responder_id.value_or(request.initiator_id).get_lookup_key();
+  CandidateTunnels candidates = tunnels;
+  std::erase_if(candidates, [&](const proto::TunnelRecord* tunnel) {
+    if (!tunnel->uses_certificates()) return false;
+    const proto::TenantRecord& tenant = get_tenant(state_, tunnel->tenant());
+    return !has_verified_identity(tenant, peer_key) && !has_verified_identity(tenant, gateway_key);
+  });
+  const std::string identity = request.initiator_id.to_typed_string();
+  if (tunnels.empty()) {
+    return make_unexpected(AuthenticationFailure{"no tunnel has the peer_id " + identity});
   }
-  if (!candidates.empty()) return candidates;
+  const bool has_signature = ike::has_signature(request.payloads);
+  if (candidates.size() == tunnels.size() || absl::c_any_of(candidates, [&](const auto* tunnel) {
+        return tunnel->uses_certificates() == has_signature;
+      })) {
+    return candidates;
+  }
+  const std::string message =
+      identity +
+      " named no gateway_id, and is not in the verified_identities of its tunnel's tenant";
   return make_unexpected(AuthenticationFailure{
-      fmt::format("no tunnel has the peer_id {}", request.initiator_id.to_typed_string())});
+      message, tunnels.size() == 1 ? tunnels.front() : nullptr, "unverified_identity", message});
+}
+
+CandidateTunnels TunnelDirectory::list_by_peer_id(const std::string& peer_key) const {
+  constexpr Candidate last_candidate{std::numeric_limits<Revision>::max(), 0};
+  CandidateTunnels tunnels;
+  std::size_t tenant_tunnel_count = 0;
+  auto entry = tunnels_by_peer_id_.lower_bound(PeerEntry{peer_key, "", {}});
+  while (entry != tunnels_by_peer_id_.end() && std::get<0>(*entry) == peer_key) {
+    const auto& [key, tenant, candidate] = *entry;
+    if (!tunnels.empty() && tunnels.back()->tenant() != tenant) tenant_tunnel_count = 0;
+    tunnels.push_back(state_.tunnels.find_record(candidate.second));
+    entry = ++tenant_tunnel_count < max_candidates_per_tenant
+                ? std::next(entry)
+                : tunnels_by_peer_id_.lower_bound(PeerEntry{key, tenant, last_candidate});
+  }
+  return tunnels;
 }
 
 }  // namespace ipsecgw

@@ -3,7 +3,7 @@
 
 #include "crypto/master_key.h"
 #include "ike/half_open_sa.h"
-#include "shard/certificate_checker.h"
+#include "shard/credential_checker.h"
 #include "shard/secondary_index.h"
 #include "store/cluster_state.h"
 
@@ -30,9 +30,9 @@ struct AuthenticationFailure {
 
 class TunnelDirectory {
  public:
-  // The tunnels that one IKE_AUTH request is tried against. They are the oldest, so
-  // that no tenant can lock out another's peer by creating tunnels with its identity.
-  static constexpr std::size_t max_candidate_count = 32;
+  // A request that names no gateway_id is tried against this many tunnels of each tenant, the
+  // oldest ones. A limit on the total would let one tenant's tunnels displace another's.
+  static constexpr std::size_t max_candidates_per_tenant = 32;
 
   TunnelDirectory(const ClusterState& state, const MasterKey& master_key);
 
@@ -42,38 +42,37 @@ class TunnelDirectory {
   // Searches the stored sessions.
   [[nodiscard]] std::optional<TunnelReference> find_by_spi(ike::IkeSpi local_spi) const;
 
-  // Returns the tenants under whose authorities authenticate_peer() needs request verified.
-  [[nodiscard]] std::set<std::string> list_certificate_tenants(
+  // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the
+  // candidates are the tunnels whose peer_id is IDi. One with certificates is then a candidate only
+  // if IDi or IDr is a verified identity of its tenant, because anybody can copy an authority.
+  [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> list_candidates(
       const ike::AuthRequest& request) const;
 
-  // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the
-  // candidates are the tunnels whose peer_id is IDi. Succeeds if exactly one candidate has that
-  // peer_id, belongs to frontend_group and has the PSK that the request was signed with, or a
-  // tenant that accepts its certificate.
+  // Succeeds if exactly one candidate belongs to frontend_group and has the PSK that the request
+  // was signed with, or a tenant that accepts its certificate.
   [[nodiscard]] Expected<TunnelReference, AuthenticationFailure> authenticate_peer(
-      const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
-      const CertificateVerdicts& verdicts, const std::string& frontend_group) const;
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group) const;
 
  private:
   // The create_revision and the index of a tunnel.
   using Candidate = std::pair<Revision, TunnelIndex>;
-  using TunnelList = std::vector<const proto::TunnelRecord*>;
+  // The lookup key of a tunnel's peer_id, and its tenant.
+  using PeerEntry = std::tuple<std::string, std::string, Candidate>;
   using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
 
-  [[nodiscard]] Expected<TunnelList, AuthenticationFailure> list_candidates(
-      const ike::AuthRequest& request) const;
-  [[nodiscard]] Match match_psk(const ike::HalfOpenSa& half_open_sa,
-                                const ike::AuthRequest& request,
-                                const TunnelList& candidates) const;
+  [[nodiscard]] CandidateTunnels list_by_peer_id(const std::string& peer_key) const;
+  [[nodiscard]] Match match_psk(const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+                                const CandidateTunnels& candidates) const;
   [[nodiscard]] Match match_certificate(const ike::AuthRequest& request,
-                                        const CertificateVerdicts& verdicts,
-                                        const TunnelList& candidates) const;
+                                        const CredentialVerdicts& verdicts,
+                                        const CandidateTunnels& candidates) const;
 
   const ClusterState& state_;
   const MasterKey& master_key_;
   SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_spi_;
   SecondaryIndex<std::string, Candidate> tunnels_by_gateway_id_;
-  SecondaryIndex<std::string, Candidate> tunnels_by_peer_id_;
+  absl::btree_set<PeerEntry> tunnels_by_peer_id_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -1,6 +1,8 @@
 #include "shard/tunnel_initiation.h"
 
 #include "common/proto_conversion.h"
+#include "shard/gateway_credentials.h"
+#include "store/verified_identities.h"
 
 namespace ipsecgw {
 
@@ -33,6 +35,15 @@ Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
       to_endpoint(group->ike_endpoint()).address.get_family() != address.get_family()) {
     return make_error(ErrorCode::failed_precondition,
                       "the tunnel has no gateway_address with the IP version of {}",
+                      address.to_string());
+  }
+  // Other tenants' devices trust the built-in authority too, and may accept any name from it.
+  const proto::TenantRecord& tenant = get_tenant(context.state, context.tunnel.record.tenant());
+  if (context.tunnel.record.uses_certificates() && tenant.gateway_certificate().names().empty() &&
+      !has_verified_identity(tenant, address.to_string())) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the gateway initiates with its built-in certificate only to the tenant's "
+                      "verified_identities, to which an operator must add {}",
                       address.to_string());
   }
   return InitiationPaths{

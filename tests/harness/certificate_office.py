@@ -1,6 +1,7 @@
 """An Office whose tunnel uses certificates."""
 
 import contextlib
+import re
 from pathlib import Path
 
 from harness.cluster import PEER_ID, Cluster
@@ -31,6 +32,7 @@ class CertificateOffice(Office):
         self.issuer = create_authority("issuer", self.root)
         self.update_tenant(ca_certificates=self.root.encode_certificate(), revocation_lists="",
                            gateway_certificate="")
+        self.verify_identity("")
         self._install_file("x509ca/gateway-ca.pem", site.cluster.run_text("tenant gateway-ca acme"))
         self._install_file("x509ca/root.pem", self.root.encode_certificate())
         self._install_file("x509ca/issuer.pem", self.issuer.encode_certificate())
@@ -39,6 +41,17 @@ class CertificateOffice(Office):
     def update_tenant(self, **texts: str) -> None:
         cluster = self.site.cluster
         cluster.run_json("tenant update acme", **write_pem_files(cluster, texts))
+
+    def verify_identity(self, identity: str) -> None:
+        """Replace the tenant's verified_identities."""
+        self.site.cluster.run_json("tenant update acme", verified_identity=identity)
+
+    def restart_device_as(self, local_id: str, remote_id: str, **settings: str) -> None:
+        config = re.sub(r'\n +id = ".*', "", self.get_device_config(**settings))
+        for section, identity in [("local", local_id), ("remote", remote_id)]:
+            config = config.replace(f" {section} {{", f' {section} {{\nid = "{identity}"')
+        self.kill_device()
+        self.start_device(config)
 
     def install_credential(self, credential: Credential) -> None:
         self.credential = credential
@@ -50,6 +63,7 @@ class CertificateOffice(Office):
         issuer = create_authority("gateway issuer", self.root)
         gateway = issue_credential("gateway", issuer, key_type, [GATEWAY_NAME])
         text = issuer.encode_certificate() + gateway.encode_key() + gateway.encode_certificate()
+        self.verify_identity(GATEWAY_NAME)
         self.update_tenant(gateway_certificate=text, gateway_key=text)
         return gateway
 

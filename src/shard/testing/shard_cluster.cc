@@ -130,7 +130,7 @@ void ShardCluster::create_tunnel(TunnelIndex index, const ShardTunnelOptions& op
   proto::TunnelRecord tunnel;
   tunnel.set_index(index);
   tunnel.set_uid(observer.random.generate_integer<std::uint64_t>());
-  tunnel.set_tenant("acme");
+  tunnel.set_tenant(options.tenant);
   tunnel.set_name(fmt::format("office-{}", index));
   tunnel.set_vni(vni);
   tunnel.set_peer_id(options.peer_id.empty() ? tunnel.name() + ".example" : options.peer_id);

@@ -19,6 +19,7 @@ struct ShardTunnelOptions {
   std::string psk = "correct horse battery staple";
   std::uint32_t child_lifetime_seconds = 3600;
   std::uint32_t ike_lifetime_seconds = 14'400;
+  std::string tenant = "acme";
 };
 
 // It starts with three active nodes, two front ends, one network, and controller 0, which holds
