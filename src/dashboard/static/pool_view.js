@@ -88,6 +88,7 @@ export function createPoolView({requestRefresh}) {
       values: [sample.node_count, sample.committed_demand, sample.measured_demand],
     })));
     map.setNodes(pool.nodes);
+    transfers.sort((left, right) => Date.parse(right.time) - Date.parse(left.time));
     updateChildren(transferList, transfers, (transfer) => {
       if (!isFirstRefresh) map.highlightNodes([transfer.source_node, ...transfer.target_nodes]);
       return createTransferItem(transfer);
