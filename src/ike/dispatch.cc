@@ -5,23 +5,10 @@
 #include "ike/exchanges.h"
 #include "ike/message.h"
 #include "ike/mobike.h"
+#include "ike/path_check.h"
 
 namespace ipsecgw::ike {
 namespace {
-
-// ESP shares the path, so an SA never returns from the NAT traversal port.
-bool is_new_path(const IkeSa& sa, const Path& path) {
-  return path.remote != sa.path.remote && (path.is_nat_t_port || !sa.path.is_nat_t_port);
-}
-
-// After a restore, a liveness check that was answered but not stored can be replayed from any
-// address. A response to a new request cannot.
-void probe_path(Transition& transition, IkeSa& sa, const Path& path) {
-  if (!is_new_path(sa, path) || sa.unverified_path == path) return;
-  sa.unverified_path = path;
-  sa.liveness_check_time = immediate_time;
-  if (sa.request) transition.transmit_request_on_path(sa, path);
-}
 
 // With a window of one, a new request proves that the peer received all earlier responses.
 void confirm_children(Transition& transition, const IkeSa& sa) {
@@ -59,7 +46,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   if (!is_liveness_check) {
     transition.effects.must_store = true;
     // With MOBIKE, only UPDATE_SA_ADDRESSES selects a path (RFC 4555, section 3.5).
-    if (!sa.uses_mobike) update_path(transition, sa, path);
+    if (!sa.uses_mobike) follow_path(transition, sa, path);
   }
   auto response = answer_request(transition, sa, header, chain, path);
   if (!response) {
@@ -70,6 +57,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   }
   sa.is_last_response_for_liveness = is_liveness_check;
   transition.send_response(sa, header.exchange_type, header.message_id, *response, path);
+  // After a restore, a liveness check that was answered but not stored can be replayed.
   if (is_liveness_check && !sa.uses_mobike) probe_path(transition, sa, path);
 }
 
@@ -112,8 +100,6 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
   sa.is_liveness_unconfirmed = false;
   transition.effects.must_store = true;
   transition.restart_liveness_timer(sa);
-  if (sa.unverified_path == path) update_path(transition, sa, path);
-  sa.unverified_path.reset();
 
   auto payloads = parse_payloads(chain);
   if (!payloads) {
@@ -134,6 +120,7 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
         }
       },
       request.task);
+  advance_path_check(transition, sa, request, response.payloads, path);
 }
 
 bool answers_pending_request(const IkeSa& sa, const Header& header) {
@@ -178,18 +165,6 @@ void dispatch_datagram(Transition& transition, const Datagram& datagram) {
   if (const auto result = dispatch_message(transition, datagram); !result) {
     transition.report_event(EventKind::message_dropped, Side::peer, result.error().to_string());
   }
-}
-
-void update_path(Transition& transition, IkeSa& sa, const Path& path) {
-  if (!is_new_path(sa, path)) return;
-  if (sa.lifecycle.is_established()) {
-    transition.report_event(
-        EventKind::peer_endpoint_changed, Side::peer,
-        fmt::format("from {} to {}", sa.path.remote.to_string(), path.remote.to_string()));
-  }
-  sa.path = path;
-  sa.unverified_path.reset();
-  transition.effects.must_store = true;
 }
 
 }  // namespace ipsecgw::ike

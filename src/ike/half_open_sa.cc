@@ -137,6 +137,7 @@ Expected<HalfOpenSa> HalfOpenSa::create(SaInitRequest request, Revision store_re
   sa.transcript_.response = encode_sa_init_response(request, sa.keys_, share);
   sa.transcript_.request = std::move(request.datagram.payload);
   sa.transcript_.nonces = std::move(agreement->nonces);
+  sa.sa_init_path_ = request.datagram.path;
   sa.store_revision_ = store_revision;
   sa.uses_encapsulation_ = request.uses_encapsulation;
   sa.max_message_size_ = negotiate_max_message_size(request.payloads);

@@ -83,6 +83,8 @@ class HalfOpenSa {
 
   [[nodiscard]] const IkeSaKeys& get_keys() const { return keys_; }
   [[nodiscard]] const Transcript& get_transcript() const { return transcript_; }
+  // nullopt if the previous release serialized the SA.
+  [[nodiscard]] const std::optional<Path>& get_sa_init_path() const { return sa_init_path_; }
   [[nodiscard]] Revision get_store_revision() const { return store_revision_; }
   [[nodiscard]] bool uses_encapsulation() const { return uses_encapsulation_; }
   void disable_encapsulation() { uses_encapsulation_ = false; }
@@ -96,6 +98,7 @@ class HalfOpenSa {
 
   IkeSaKeys keys_;
   Transcript transcript_;
+  std::optional<Path> sa_init_path_;
   Revision store_revision_ = 0;
   bool uses_encapsulation_ = false;
   std::size_t max_message_size_ = 0;

@@ -7,6 +7,7 @@
 #include "ike/message.h"
 #include "ike/mobike.h"
 #include "ike/nat_detection.h"
+#include "ike/path_check.h"
 #include "ike/policy_enforcement.h"
 #include "ike/signature_auth.h"
 #include "ike/wire.h"
@@ -215,6 +216,13 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
                                                         NotifyType::initial_contact) != nullptr);
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
+  // The keys prove only that the peer receives at the address of its IKE_SA_INIT.
+  if (const Path proven_path = half_open_sa.get_sa_init_path().value_or(path);
+      proven_path.remote.address != path.remote.address) {
+    sa.path.local.address = proven_path.local.address;
+    sa.path.remote.address = proven_path.remote.address;
+    probe_path(transition, sa, path);
+  }
   sa.max_message_size = half_open_sa.get_max_message_size();
   sa.peer_certificates = std::move(verdict.peer_certificates);
   if (may_be_abandoned) sa.liveness_check_time = immediate_time;

@@ -33,6 +33,7 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
   keys.derive_material(agreement.shared_secret, agreement.nonces, &old_sa.keys);
   IkeSa& sa = transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
                                     old_sa.uses_encapsulation);
+  sa.unverified_path = old_sa.unverified_path;
   sa.uses_mobike = old_sa.uses_mobike;
   sa.max_message_size = old_sa.max_message_size;
   sa.peer_certificates = old_sa.peer_certificates;

@@ -1,7 +1,7 @@
 #include "ike/mobike.h"
 
-#include "ike/dispatch.h"
 #include "ike/nat_detection.h"
+#include "ike/path_check.h"
 #include "ike/wire.h"
 
 namespace ipsecgw::ike {
@@ -29,12 +29,9 @@ void update_addresses(Transition& transition, IkeSa& sa, const Header& header, c
   // The request may arrive on an IKE SA that a rekey has just replaced.
   for (IkeSa& member : transition.state.ike_sas) {
     if (member.chain_id != sa.chain_id) continue;
-    const Path old_path = member.path;
     member.uses_encapsulation = uses_encapsulation;
-    update_path(transition, member, path);
-    if (member.request && member.path != old_path) {
-      transition.transmit_request_on_path(member, member.path);
-    }
+    if (member.path == path) member.unverified_path.reset();
+    follow_path(transition, member, path);
   }
 }
 
@@ -56,7 +53,9 @@ bool is_path_test(const Payloads& request) {
 
 void answer_mobike_notifies(Transition& transition, IkeSa& sa, const Header& header,
                             const Path& path, const Payloads& request, Payloads& response) {
-  if (const Notify* cookie = request.find_notify(NotifyType::cookie2)) {
+  constexpr std::size_t max_cookie_size = 64;  // Section 4.2.5. The response is stored.
+  const Notify* cookie = request.find_notify(NotifyType::cookie2);
+  if (cookie != nullptr && cookie->data.size() <= max_cookie_size) {
     response.notifies.push_back(*cookie);
   }
   if (has_prohibited_nat(request, path)) {

@@ -1,5 +1,4 @@
-// MOBIKE (RFC 4555) for a responder whose own addresses never change. It omits the optional return
-// routability check, because ESP follows an authenticated packet from a new address anyway.
+// MOBIKE (RFC 4555) for a responder whose own addresses never change.
 #pragma once
 
 #include "ike/transition.h"

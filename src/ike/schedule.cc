@@ -1,6 +1,7 @@
 #include "ike/schedule.h"
 
 #include "ike/exchanges.h"
+#include "ike/path_check.h"
 #include "ike/reauthentication.h"
 
 namespace ipsecgw::ike {
@@ -12,6 +13,7 @@ constexpr unsigned liveness_transmission_count = 2;
 // In order of priority among jobs with the same start time.
 enum class JobKind {
   delete_ike_sa,
+  check_path,
   delete_children,
   request_reauthentication,
   check_liveness,
@@ -35,6 +37,10 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
   // Until a collision is resolved, the peer's successor may turn out to be the redundant one.
   if (!sa.lifecycle.is_established() || state.has_pending_ike_rekey(sa.chain_id)) {
     return std::nullopt;
+  }
+  if (sa.unverified_path) {
+    return Job{immediate_time, sa.path_check_phase == PathCheckPhase::rekey ? JobKind::rekey_ike_sa
+                                                                            : JobKind::check_path};
   }
   std::optional<Job> next;
   const auto consider_job = [&](const Job& job) {
@@ -74,6 +80,8 @@ void start_job(Transition& transition, IkeSa& sa, const Job& job) {
   switch (job.kind) {
     case JobKind::delete_ike_sa:
       return start_ike_deletion(transition, sa);
+    case JobKind::check_path:
+      return start_path_check(transition, sa);
     case JobKind::delete_children:
       return start_child_deletion(transition, sa);
     case JobKind::request_reauthentication:

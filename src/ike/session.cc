@@ -5,6 +5,7 @@
 #include "ike/dispatch.h"
 #include "ike/exchanges.h"
 #include "ike/invariants.h"
+#include "ike/path_check.h"
 #include "ike/policy_enforcement.h"
 #include "ike/schedule.h"
 #include "ike/state_codec.h"
@@ -30,6 +31,12 @@ void close_connecting_sas(Transition& transition) {
 }
 
 }  // namespace
+
+Session Session::replace_lost_state(Revision store_revision) {
+  Session session;
+  session.state_.handshake_history.min_store_revision = store_revision;
+  return session;
+}
 
 Effects Session::start_handshake(const StepContext& context, const Path& ike_path,
                                  const Path& nat_t_path) {
@@ -105,8 +112,9 @@ Effects Session::set_peer_endpoint(const StepContext& context, const Endpoint& e
   Transition transition(state_, context);
   const std::optional<Path> old_path = get_path();
   for (IkeSa& sa : state_.ike_sas) {
-    if (sa.path == old_path) {
-      update_path(transition, sa, {sa.path.local, endpoint, sa.path.is_nat_t_port});
+    // A node repeats its report, so it need not replace a check in progress.
+    if (sa.path == old_path && !sa.unverified_path) {
+      follow_path(transition, sa, {sa.path.local, endpoint, sa.path.is_nat_t_port});
     }
   }
   return finish_step(transition);

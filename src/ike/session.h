@@ -29,6 +29,9 @@ class Session {
  public:
   [[nodiscard]] SecretBytes serialize_state() const;
   [[nodiscard]] static Expected<Session> restore_state(ByteSpan serialized);
+  // Returns an empty session that refuses every handshake which a state that was stored at
+  // store_revision may have accepted.
+  [[nodiscard]] static Session replace_lost_state(Revision store_revision);
 
   // As initiator: sends IKE_SA_INIT on ike_path, continues on nat_t_path if ESP is encapsulated,
   // and creates the children of the policy. A handshake that fails is not repeated.

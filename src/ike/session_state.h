@@ -103,16 +103,33 @@ struct DeleteChildrenTask {
   std::vector<SaId> child_ids;
 };
 struct DeleteIkeTask {};
-struct LivenessTask {};
+struct LivenessTask {
+  Bytes cookie;  // The COOKIE2 of a path check, or empty.
+};
 
 using Task = std::variant<LivenessTask, SaInitTask, AuthTask, CreateChildTask, RekeyIkeTask,
                           DeleteChildrenTask, DeleteIkeTask>;
+
+// Where a request has gone since its IKE SA got its unverified_path. The numeric values are stored.
+enum class RequestRoute : std::uint8_t {
+  unrelated = 0,  // The request is older.
+  unverified_path = 1,
+  both_paths = 2,
+};
+
+// The next step of the check of an unverified_path. The numeric values are stored.
+enum class PathCheckPhase : std::uint8_t {
+  cookie = 0,
+  rekey = 1,     // The peer has ignored the COOKIE2.
+  response = 2,  // Any response from the path suffices.
+};
 
 struct PendingRequest {
   Task task;
   Bytes message;
   unsigned retry_count = 0;  // Earlier requests for the task that got COOKIE or INVALID_KE_PAYLOAD.
   std::vector<Bytes> later_fragments;  // If message is the first of several fragments.
+  RequestRoute route = RequestRoute::unrelated;
   // Not stored: a restored request is retransmitted at once and gets the full timeout.
   unsigned transmission_count = 0;
   TimePoint timeout_time = TimePoint::min();
@@ -134,7 +151,8 @@ struct IkeSa {
   Lifecycle lifecycle;
   IkeSaKeys keys;
   Path path;
-  std::optional<Path> unverified_path;  // The source of a request that may be a replay.
+  std::optional<Path> unverified_path;  // See path_check.h.
+  PathCheckPhase path_check_phase = PathCheckPhase::cookie;
   bool uses_encapsulation = false;
   std::optional<WallTime> liveness_check_time;
   // The peer has answered no request yet, or leaves the pending one unanswered.

@@ -64,11 +64,21 @@ TEST_F(SessionTest, ReplayedRequestIsNeitherExecutedNorFollowed) {
   EXPECT_EQ(get_peer_endpoint(), first_endpoint_);
 }
 
-TEST_F(SessionTest, FollowsAStoredRequestToANewEndpointAtOnce) {
+TEST_F(SessionTest, FollowsAStoredRequestToANewPortAtOnce) {
   connect_peer();
   peer.start_child_rekey();
+  peer.output_queue.front().path.local.port = 61'000;
+  deliver_from(peer);
+  EXPECT_EQ(get_peer_endpoint(), (Endpoint{peer.address, 61'000}));
+}
+
+TEST_F(SessionTest, FollowsAStoredRequestToANewAddressOnlyAfterAProbe) {
+  connect_peer();
+  peer.run_step(&Session::delete_child, peer.session.get_children().at(0).sa_id());
   peer.output_queue.front().path.local = second_endpoint_;
   deliver_from(peer);
+  EXPECT_EQ(get_peer_endpoint(), first_endpoint_);
+  run_until_idle();
   EXPECT_EQ(get_peer_endpoint(), second_endpoint_);
 }
 
@@ -102,6 +112,7 @@ TEST_F(SessionTest, LivenessCheckReplayedToASuccessorDoesNotRedirectTheTunnel) {
 TEST_F(SessionTest, SendsRequestsToTheEndpointThatEspReported) {
   connect_peer();
   gateway.run_step(&Session::set_peer_endpoint, second_endpoint_);
+  run_until_idle();
   gateway.fail_over();
   EXPECT_EQ(gateway.run_step(&Session::check_liveness).datagrams.at(0).path.remote,
             second_endpoint_);

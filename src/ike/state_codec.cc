@@ -154,8 +154,9 @@ ChildOffer decode_value(const stored::ChildOffer& message) {
 struct TaskEncoder {
   stored::PendingRequest* message;
 
-  void operator()(const LivenessTask& /*task*/) const {
+  void operator()(const LivenessTask& task) const {
     message->set_task_kind(stored::PendingRequest::LIVENESS);
+    encode_value(task.cookie, message->mutable_cookie());
   }
   void operator()(const SaInitTask& task) const {
     message->set_task_kind(stored::PendingRequest::SA_INIT);
@@ -208,7 +209,7 @@ Task decode_task(const stored::PendingRequest& message) {
     case stored::PendingRequest::DELETE_IKE:
       return DeleteIkeTask{};
     default:
-      return LivenessTask{};
+      return LivenessTask{decode_bytes(message.cookie())};
   }
 }
 
@@ -218,6 +219,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   encode_value(sa.keys, message->mutable_keys());
   encode_value(sa.path, message->mutable_path());
   if (sa.unverified_path) encode_value(*sa.unverified_path, message->mutable_unverified_path());
+  message->set_path_check_phase(static_cast<std::uint32_t>(sa.path_check_phase));
   message->set_uses_encapsulation(sa.uses_encapsulation);
   if (sa.liveness_check_time) {
     message->set_liveness_check_time(encode_time(*sa.liveness_check_time));
@@ -234,6 +236,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
     encode_value(sa.request->message, request->mutable_message());
     encode_value(sa.request->later_fragments, request->mutable_later_fragments());
     request->set_retry_count(sa.request->retry_count);
+    request->set_route(static_cast<std::uint32_t>(sa.request->route));
   }
   message->set_next_peer_message_id(sa.next_peer_message_id);
   encode_value(sa.last_response, message->mutable_last_response());
@@ -261,6 +264,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
     sa.peer_certificates = std::make_shared<proto::CertificatePath>(message.peer_certificates());
   }
   if (message.has_unverified_path()) sa.unverified_path = decode_value(message.unverified_path());
+  sa.path_check_phase = static_cast<PathCheckPhase>(message.path_check_phase());
   if (message.has_liveness_check_time()) {
     sa.liveness_check_time = decode_time(message.liveness_check_time());
   }
@@ -272,7 +276,8 @@ IkeSa decode_value(const stored::IkeSa& message) {
   if (message.has_request()) {
     const stored::PendingRequest& request = message.request();
     sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count(),
-                  decode_value(request.later_fragments())};
+                  decode_value(request.later_fragments()),
+                  static_cast<RequestRoute>(request.route())};
   }
   return sa;
 }
@@ -417,6 +422,7 @@ SecretBytes HalfOpenSa::serialize_state() const {
   stored::HalfOpenSa& message = stored_state.message;
   encode_value(keys_, message.mutable_keys());
   encode_value(transcript_, message.mutable_transcript());
+  if (sa_init_path_) encode_value(*sa_init_path_, message.mutable_sa_init_path());
   message.set_store_revision(store_revision_);
   message.set_uses_encapsulation(uses_encapsulation_);
   message.set_max_message_size(static_cast<std::uint32_t>(max_message_size_));
@@ -431,6 +437,7 @@ Expected<HalfOpenSa> HalfOpenSa::restore_state(ByteSpan serialized) {
   sa.keys_ = decode_value(message.keys());
   RETURN_IF_ERROR(check_suite(sa.keys_.suite));
   sa.transcript_ = decode_value(message.transcript());
+  if (message.has_sa_init_path()) sa.sa_init_path_ = decode_value(message.sa_init_path());
   sa.store_revision_ = message.store_revision();
   sa.uses_encapsulation_ = message.uses_encapsulation();
   sa.max_message_size_ = message.max_message_size();

@@ -50,6 +50,7 @@ void Transition::report_failure(Side initiator, const Failure& failure) {
 void Transition::send_request(IkeSa& sa, PendingRequest request) {
   IPSECGW_CHECK(!sa.request, "IKE SA {:#x} has a pending request", sa.keys.get_local_spi());
   sa.request = std::move(request);
+  if (sa.unverified_path) sa.request->route = RequestRoute::unverified_path;
   sa.liveness_check_time.reset();  // Any new request serves as the check.
   effects.must_store = true;
   transmit_request(sa);
@@ -68,7 +69,12 @@ void Transition::transmit_request(IkeSa& sa) {
   PendingRequest& request = *sa.request;
   // A probe goes to the new path alone at first, so that the old path cannot answer it sooner.
   // Retransmissions take both, so that a spoofed path does not block the window.
-  if (!sa.unverified_path || request.transmission_count > 0) transmit_request_on_path(sa, sa.path);
+  if (request.route == RequestRoute::unverified_path &&
+      (!sa.unverified_path || request.transmission_count > 0)) {
+    request.route = RequestRoute::both_paths;
+    effects.must_store = true;
+  }
+  if (request.route != RequestRoute::unverified_path) transmit_request_on_path(sa, sa.path);
   if (sa.unverified_path) transmit_request_on_path(sa, *sa.unverified_path);
   request.timeout_time =
       context.current_time + policy.get_transmission_timeout(request.transmission_count);

@@ -82,6 +82,10 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
       // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
       if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
         counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
+        if (counters_.observed_peer.port != 0) [[unlikely]] {
+          unverified_credit_ = std::min(
+              unverified_credit_ + max_amplification_factor * packet.size(), max_unverified_credit);
+        }
       }
       ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
     }

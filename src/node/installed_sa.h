@@ -21,6 +21,12 @@ enum class OutboundState : std::uint8_t {
 
 class InstalledSa {
  public:
+  // The bytes that may go to an address which IKE has not verified: an initial amount, and a
+  // multiple of the bytes that came from such addresses, with a limit on the unused amount.
+  static constexpr std::size_t initial_unverified_credit = 8 << 10;
+  static constexpr std::size_t max_amplification_factor = 3;
+  static constexpr std::size_t max_unverified_credit = 256 << 10;
+
   explicit InstalledSa(const proto::ChildSa& child_sa);
   InstalledSa(const InstalledSa&) = delete;  // A copy would reuse sequence numbers.
   InstalledSa& operator=(const InstalledSa&) = delete;
@@ -71,6 +77,15 @@ class InstalledSa {
   [[nodiscard]] const Endpoint& get_peer() const {
     return counters_.observed_peer.port != 0 ? counters_.observed_peer : ike_peer_;
   }
+  // Returns get_peer(), or IKE's endpoint if esp_size exceeds the credit of an unverified address.
+  [[nodiscard]] const Endpoint& select_destination(std::size_t esp_size) {
+    if (counters_.observed_peer.port != 0 && counters_.observed_peer.address != ike_peer_.address)
+        [[unlikely]] {
+      if (esp_size > unverified_credit_) return ike_peer_;
+      unverified_credit_ -= esp_size;
+    }
+    return get_peer();
+  }
   [[nodiscard]] bool has_peer_moved() const { return get_peer() != ike_peer_; }
   // Whether it is near a sequence number or epoch limit, and so must be rekeyed.
   [[nodiscard]] bool is_expiring() const;
@@ -101,6 +116,7 @@ class InstalledSa {
   SaCounters counters_;
   SaId id_;
   LedgerRound registration_round_ = 0;
+  std::size_t unverified_credit_ = initial_unverified_credit;
   esp::FragmentTracker inbound_fragments_;
   esp::FragmentTracker outbound_fragments_;
   esp::Transform inbound_;

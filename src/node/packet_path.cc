@@ -246,11 +246,11 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
   if (is_tcp_syn(packet, info)) [[unlikely]] {
     clamp_tcp_mss(packet, info, path_mtus_.get_tcp_mtu(tunnel, *sa));
   }
+  const std::size_t esp_size = sa->get_esp_size(info.total_size);
   const LinkRecord datagram{.type = LinkRecordType::peer_datagram,
-                            .endpoint = sa->get_peer(),
+                            .endpoint = sa->select_destination(esp_size),
                             .ds_field = get_ds_field(packet)};
-  sa->encrypt_packet(
-      packet, link_.reserve_record(egress, datagram, sa->get_esp_size(info.total_size)), cbc_jobs_);
+  sa->encrypt_packet(packet, link_.reserve_record(egress, datagram, esp_size), cbc_jobs_);
   tunnel.has_sent = true;
   counters_.outbound.count_packet(info.total_size);
   tunnel.outbound_count.count_packet(info.total_size);

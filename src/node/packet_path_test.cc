@@ -2,6 +2,7 @@
 
 #include "common/proto_conversion.h"
 #include "ledger/outbound_block.h"
+#include "node/installed_sa.h"
 #include "node/testing/node_cluster.h"
 #include "packet_io/testing/test_packets.h"
 
@@ -218,6 +219,22 @@ TEST_F(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
   EXPECT_EQ(probe_peer_endpoint(), expected_peer);
   loop.run_for(status_scan_interval);
   EXPECT_EQ(to_endpoint(get_status().observed_peer()), expected_peer);
+}
+
+TEST_F(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
+  place_tunnel(worker);
+  const std::string_view source = "198.51.100.77:1000";
+  send_esp(1, make_inbound_packet(1), source);
+  std::size_t byte_count = 0;
+  while (probe_peer_endpoint() == make_endpoint(source)) {
+    byte_count += edge.peer_datagrams.back().payload.size();
+    ASSERT_LT(byte_count, 2 * InstalledSa::initial_unverified_credit);
+  }
+  EXPECT_GT(byte_count, InstalledSa::initial_unverified_credit);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+
+  send_esp(2, make_inbound_packet(2), source);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
 }
 
 TEST_F(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {

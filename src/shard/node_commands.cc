@@ -54,7 +54,7 @@ std::optional<Epoch> find_discard_epoch(const ClusterState& state, TunnelIndex t
 
 }  // namespace
 
-void send_acquire(const TunnelContext& context, AcquireContent content) {
+bool send_acquire(const TunnelContext& context, AcquireContent content) {
   IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
                 context.index);
   const proto::PlacementRecord& placement = *context.placement;
@@ -68,13 +68,16 @@ void send_acquire(const TunnelContext& context, AcquireContent content) {
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   if (content.includes_spec) fill_spec(context, *command.mutable_spec());
   if (content.includes_sa_set) {
-    *command.mutable_sa_set() = decrypt_sa_set(context.services.controller.master_key, context);
+    auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
+    if (!sa_set) return false;
+    *command.mutable_sa_set() = std::move(*sa_set);
   }
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
     fill_counter_source(context, predecessor.worker(), *command.add_predecessors());
   }
   context.services.outbox.add_acquire(to_incarnation_id(node->node().incarnation()),
                                       std::move(command));
+  return true;
 }
 
 void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,

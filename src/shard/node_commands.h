@@ -15,8 +15,9 @@ struct AcquireContent {
 
 // Sends the placement and content to the placement's target. All of it comes from one revision of
 // the store, so a target never gets an SA that was stored after a later acquire. Requires a
-// placement whose owner is active, and no stored SA whose counters are lost.
-void send_acquire(const TunnelContext& context, AcquireContent content);
+// placement whose owner is active, and no stored SA whose counters are lost. Returns false, and
+// sends nothing, if content includes an SA set that is unreadable.
+[[nodiscard]] bool send_acquire(const TunnelContext& context, AcquireContent content);
 
 // Tells worker to discard what it holds of the tunnel for epochs below epoch. Does nothing unless
 // its owner is active, because a failed owner wipes all its keys.

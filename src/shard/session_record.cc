@@ -20,13 +20,9 @@ std::string encrypt_field(const TunnelContext& context, std::string_view label,
                                               plaintext, controller.random);
 }
 
-SecretBytes decrypt_field(const MasterKey& master_key, const TunnelRecords& records,
-                          std::string_view label, std::string_view encrypted) {
-  auto plaintext =
-      master_key.decrypt_secret(get_secret_context(label, records.tunnel.record), encrypted);
-  IPSECGW_CHECK(plaintext.has_value(), "{} of tunnel {}: {}", label, records.index,
-                plaintext.error().message);
-  return std::move(*plaintext);
+Expected<SecretBytes> decrypt_field(const MasterKey& master_key, const TunnelRecords& records,
+                                    std::string_view label, std::string_view encrypted) {
+  return master_key.decrypt_secret(get_secret_context(label, records.tunnel.record), encrypted);
 }
 
 SecretBytes serialize_sa_set(const proto::SaSet& sa_set) {
@@ -69,6 +65,16 @@ proto::SaSet create_sa_set(const TunnelRecords& records, const ike::Session& ses
   return sa_set;
 }
 
+// Only an empty set may replace an unreadable one, whose children's first_epoch is unknown.
+Expected<proto::SaSet> read_replaced_sa_set(const TunnelContext& context,
+                                            const ike::Session& session) {
+  auto stored_set = decrypt_sa_set(context.services.controller.master_key, context);
+  if (stored_set || !session.get_children().empty()) return stored_set;
+  proto::SaSet empty_set;
+  empty_set.set_version(context.session.sa_set_version() + 1);
+  return empty_set;
+}
+
 void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) {
   record.set_sa_set_version(sa_set.version());
   for (const proto::ChildSa& child : sa_set.child_sas()) {
@@ -97,24 +103,21 @@ void summarize_session(const TunnelContext& context, const ike::Session& session
 
 }  // namespace
 
-proto::SaSet decrypt_sa_set(const MasterKey& master_key, const TunnelRecords& records) {
+Expected<proto::SaSet> decrypt_sa_set(const MasterKey& master_key, const TunnelRecords& records) {
   proto::SaSet sa_set;
   if (records.session.sa_set_version() == 0) return sa_set;
-  const SecretBytes plaintext =
-      decrypt_field(master_key, records, sa_set_label, records.session.encrypted_sa_set());
-  const bool is_parsed =
-      sa_set.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()));
-  IPSECGW_CHECK(is_parsed, "the SA set of tunnel {} is malformed", records.index);
-  return sa_set;
+  ASSIGN_OR_RETURN(const SecretBytes plaintext, decrypt_field(master_key, records, sa_set_label,
+                                                              records.session.encrypted_sa_set()));
+  if (sa_set.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()))) return sa_set;
+  return make_error(ErrorCode::internal, "the stored SA set is malformed");
 }
 
-ike::Session decrypt_session(const MasterKey& master_key, const TunnelRecords& records) {
-  if (records.session.encrypted_state().empty()) return {};
-  auto session = ike::Session::restore_state(
+Expected<ike::Session> decrypt_session(const MasterKey& master_key, const TunnelRecords& records) {
+  if (records.session.encrypted_state().empty()) return ike::Session();
+  ASSIGN_OR_RETURN(
+      const SecretBytes plaintext,
       decrypt_field(master_key, records, session_state_label, records.session.encrypted_state()));
-  IPSECGW_CHECK(session.has_value(), "session of tunnel {}: {}", records.index,
-                session.error().message);
-  return std::move(*session);
+  return ike::Session::restore_state(plaintext);
 }
 
 TimePoint get_stored_deadline(const TunnelContext& context) {
@@ -138,10 +141,10 @@ Revision get_policy_revision(const TunnelRecords& records) {
   return entry == nullptr ? 0 : entry->mod_revision;
 }
 
-Transaction create_session_write(const TunnelContext& context, const ike::Session& session,
-                                 std::uint64_t state_id, bool has_new_handshake,
-                                 Revision policy_revision) {
-  const proto::SaSet stored_set = decrypt_sa_set(context.services.controller.master_key, context);
+Expected<Transaction> create_session_write(const TunnelContext& context,
+                                           const ike::Session& session, std::uint64_t state_id,
+                                           bool has_new_handshake, Revision policy_revision) {
+  ASSIGN_OR_RETURN(const proto::SaSet stored_set, read_replaced_sa_set(context, session));
   const proto::SaSet sa_set = create_sa_set(context, session, stored_set);
 
   proto::SessionRecord record;
@@ -163,7 +166,10 @@ Transaction create_session_write(const TunnelContext& context, const ike::Sessio
   if (adds_child_sa) {
     transaction.conditions.push_back(context.state.placements.get_condition(context.index));
   }
-  return transaction;
+  const std::size_t byte_count = get_byte_count(transaction);
+  if (byte_count <= Transaction::max_byte_count) return transaction;
+  return make_error(ErrorCode::resource_exhausted, "it needs {} bytes, above the limit of {}",
+                    byte_count, Transaction::max_byte_count);
 }
 
 }  // namespace ipsecgw

@@ -32,6 +32,7 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   }
   report_route_change(context, service->are_routes_withdrawn);
   const TimePoint placement_deadline = service->placement.reconcile_records(context);
+  if (service->placement.take_sa_set_failure()) service->session.request_write(context);
   const TimePoint session_deadline =
       service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));
   return std::min(placement_deadline, session_deadline);

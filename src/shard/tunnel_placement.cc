@@ -117,7 +117,8 @@ TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
         .includes_spec = progress_.received_spec_revision < version.spec_revision,
         .includes_sa_set = progress_.received_sa_set_version < version.sa_set_version,
         .is_steered = !progress_.steered_frontends.empty()};
-    send_acquire(context, version.is_query ? AcquireContent{} : missing_content);
+    has_unreadable_sa_set_ =
+        !send_acquire(context, version.is_query ? AcquireContent{} : missing_content);
   }
   return progress_.acquire_schedule.get_deadline();
 }

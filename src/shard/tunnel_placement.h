@@ -29,6 +29,8 @@ class TunnelPlacement {
 
   // Returns true if the stored SA set is active on a node to which the front ends steer.
   [[nodiscard]] bool is_sa_set_installed(const TunnelRecords& records) const;
+  // Returns true once for each command that was not sent because the stored SA set is unreadable.
+  [[nodiscard]] bool take_sa_set_failure() { return std::exchange(has_unreadable_sa_set_, false); }
 
  private:
   // Changes whenever the AcquireCommand of one epoch has something new for the target.
@@ -67,6 +69,7 @@ class TunnelPlacement {
   void commit_activation(const TunnelContext& context);
 
   Progress progress_;
+  bool has_unreadable_sa_set_ = false;
   RecordWriter writer_;
   MoveLimiter::Permit move_permit_;
 };

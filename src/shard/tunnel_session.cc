@@ -16,6 +16,17 @@ bool is_response(const ike::Datagram& datagram) {
   return ike::parse_header(datagram.payload).value().is_response;
 }
 
+std::uint64_t generate_state_id(const TunnelContext& context) {
+  return context.services.controller.random.generate_integer<std::uint64_t>();
+}
+
+void report_discarded_session(const TunnelContext& context, const Error& error) {
+  context.services.telemetry.report_ike_event(
+      context.tunnel.record, {.kind = ike::EventKind::ike_sa_deleted,
+                              .initiator = ike::Side::local,
+                              .reason = "the session's record is unusable: " + error.message});
+}
+
 }  // namespace
 
 void TunnelSession::handle_message(const TunnelContext& context,
@@ -115,11 +126,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
     }
   }
 
-  if (unstored_state_id_ && !writer_.is_busy()) {
-    writer_.commit_transaction(context,
-                               create_session_write(context, *session_, *unstored_state_id_,
-                                                    has_unstored_handshake_, policy_revision_));
-  }
+  if (unstored_state_id_ && !writer_.is_busy()) store_session(context);
   schedule_handshake(context);
   return std::min(get_timeout_deadline(context), liveness_.get_deadline());
 }
@@ -220,9 +227,32 @@ TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) cons
 }
 
 void TunnelSession::restore_session(const TunnelContext& context) {
-  session_ = std::make_unique<ike::Session>(
-      decrypt_session(context.services.controller.master_key, context));
   iv_allocator_ = std::make_shared<ike::IvAllocator>(context.lease.epoch);
+  auto session = decrypt_session(context.services.controller.master_key, context);
+  if (!session) {
+    report_discarded_session(context, session.error());
+    session = ike::Session::replace_lost_state(
+        context.state.sessions.get_condition(context.index).mod_revision);
+    unstored_state_id_ = generate_state_id(context);
+    context.services.work_queue.add_ready(context.index);
+  }
+  session_ = std::make_unique<ike::Session>(std::move(*session));
+}
+
+void TunnelSession::request_write(const TunnelContext& context) {
+  if (!session_) restore_session(context);
+  if (!unstored_state_id_) unstored_state_id_ = generate_state_id(context);
+}
+
+void TunnelSession::store_session(const TunnelContext& context) {
+  auto transaction = create_session_write(context, *session_, *unstored_state_id_,
+                                          has_unstored_handshake_, policy_revision_);
+  if (transaction) return writer_.commit_transaction(context, std::move(*transaction));
+  if (is_step_running_) return;  // Its end reconciles the tunnel again.
+  report_discarded_session(context, transaction.error());
+  held_datagrams_.clear();
+  queued_steps_.push_front({&ike::Session::delete_all_sas});
+  context.services.work_queue.add_ready(context.index);
 }
 
 void TunnelSession::run_step(const TunnelContext& context, Step step) {
@@ -271,9 +301,7 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
     }
   }
   if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
-  if (effects.must_store) {
-    unstored_state_id_ = context.services.controller.random.generate_integer<std::uint64_t>();
-  }
+  if (effects.must_store) unstored_state_id_ = generate_state_id(context);
   for (ike::Datagram& datagram : effects.datagrams) {
     const bool is_already_held = absl::c_any_of(held_datagrams_, [&](const HeldDatagram& held) {
       return held.datagram.payload == datagram.payload;

@@ -28,6 +28,8 @@ class TunnelSession {
   // Each queues steps for reconcile_records().
   void handle_message(const TunnelContext& context, const proto::ShardMessage& message);
   void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
+  // Makes reconcile_records() store the session, which also replaces an unreadable record.
+  void request_write(const TunnelContext& context);
 
   // Runs the queued steps and the timeout, stores the result, and sends the datagrams that may
   // leave. Returns the time of the next timeout.
@@ -63,6 +65,7 @@ class TunnelSession {
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
   void restore_session(const TunnelContext& context);
+  void store_session(const TunnelContext& context);
   void run_step(const TunnelContext& context, Step step);
   void apply_effects(const TunnelContext& context, ike::Effects effects);
   void release_datagrams(const TunnelContext& context, bool is_sa_set_installed);

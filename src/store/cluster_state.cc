@@ -22,6 +22,16 @@ auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
   };
 }
 
+// Returns a record that is due at once and does not decrypt, so that its shard replaces it.
+StoreEvent substitute_session_record(StoreEvent event) {
+  proto::SessionRecord record;
+  record.set_encrypted_state("malformed");
+  record.set_deadline_unix_milliseconds(1);
+  record.set_sa_set_version(event.mod_revision);  // Each earlier version took one revision.
+  event.value = record_format_version + record.SerializeAsString();
+  return event;
+}
+
 }  // namespace
 
 std::string format_key(const QualifiedName& key) { return key.tenant + '/' + key.name; }
@@ -77,7 +87,11 @@ Revision ClusterState::find_revision(std::string_view store_key) const {
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
   for (const StoreEvent& event : update.events) {
     for (TableUpdater* table : tables_) {
-      if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
+      if (!event.key.starts_with(table->get_prefix())) continue;
+      Expected<void> result = table->apply_event(event);
+      if (!result && table == &sessions)
+        result = table->apply_event(substitute_session_record(event));
+      if (!result) return result;
     }
   }
   if (update.revision != revision_ + 1) snapshot_revision_ = update.revision;

@@ -279,7 +279,7 @@ void ShardCluster::send_to_peer(const ike::Datagram& datagram) {
 void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer_child) {
   const TunnelIndex index = get_tunnel_index(peer_child.outbound_spi());
   const TunnelRecords records = TunnelRecords::find(state, index).value();
-  IPSECGW_CHECK(has_counterpart(decrypt_sa_set(observer.master_key, records), peer_child),
+  IPSECGW_CHECK(has_counterpart(decrypt_sa_set(observer.master_key, records).value(), peer_child),
                 "tunnel {} acknowledged a child SA that is not stored", index);
   const bool was_active = absl::c_any_of(nodes, [&](const FakeNode& node) {
     const auto activation = node.activation_epochs.find(peer_child.outbound_spi());
