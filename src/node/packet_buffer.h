@@ -40,6 +40,15 @@ class PacketBuffer {
     free_space_ = {};
   }
 
+  // Leaves about byte_count of resident memory with the allocator, for the chunks of later buffers.
+  static void prefault_memory(std::size_t byte_count) {
+    PacketBuffer buffer;
+    while (buffer.used_size_ + max_chunk_size <= byte_count) {
+      std::ranges::fill(buffer.reserve_payload(max_chunk_size), 0);
+      buffer.commit_record({}, {}, max_chunk_size);
+    }
+  }
+
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] std::size_t get_record_count() const { return entries_.size(); }
   // Includes the overhead of each record, so that it also bounds a flood of small packets.

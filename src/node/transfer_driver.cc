@@ -14,6 +14,16 @@ constexpr Duration max_request_interval = 50ms;
 // Longer than a source that can be reached takes to answer.
 constexpr Duration relay_delay = 2 * (end_marker_timeout + echo_timeout);
 
+// A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
+// So the target of a planned move takes those page faults before it is steered to.
+void prefault_move_buffers(const proto::AcquireCommand& command) {
+  constexpr std::uint64_t max_byte_count = 4U << 20U;
+  constexpr std::uint64_t pauses_per_second = 32;  // Covers 16 ms in both directions.
+  if (command.predecessors().empty() || !command.predecessors(0).has_live()) return;
+  const std::uint64_t bytes_per_second = command.spec().committed_rate().bits_per_second() / 8;
+  PacketBuffer::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
+}
+
 void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source) {
   const WorkerId predecessor = to_worker_id(source.worker());
   if (!tunnel.ownership.is_pending(epoch, predecessor)) return;
@@ -79,6 +89,7 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
     erase_tunnel(*std::exchange(tunnel, nullptr));
   }
   if (tunnel == nullptr) tunnel = &tunnels_.create_tunnel(index, command.spec());
+  prefault_move_buffers(command);
   tunnel->drain = {};
   tunnel->wait_start_time = current_time;
   tunnel->is_steered = !tunnel->waiting_packets.is_empty();
