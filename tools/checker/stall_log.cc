@@ -5,6 +5,10 @@
 namespace ipsecgw::checker {
 
 void StallLog::add_stall(int cpu_index, TimeRange stall) {
+  for (auto index = stall.begin.time_since_epoch() / bucket_duration;
+       index <= stall.end.time_since_epoch() / bucket_duration; ++index) {
+    stalled_buckets_[index % bucket_count] = true;
+  }
   const std::scoped_lock lock(mutex_);
   std::map<TimePoint, TimePoint>& begin_times = begin_times_[cpu_index];
   auto other = begin_times.lower_bound(stall.begin);
@@ -13,6 +17,14 @@ void StallLog::add_stall(int cpu_index, TimeRange stall) {
     other = begin_times.erase(other);
   }
   begin_times.emplace(stall.end, stall.begin);
+}
+
+bool StallLog::may_overlap_stall(const TimeRange& range) const {
+  for (auto index = range.begin.time_since_epoch() / bucket_duration;
+       index <= range.end.time_since_epoch() / bucket_duration; ++index) {
+    if (stalled_buckets_[index % bucket_count]) return true;
+  }
+  return false;
 }
 
 Duration StallLog::measure_overlap(const TimeRange& range) const {
@@ -32,8 +44,9 @@ Duration StallLog::measure_overlap(const TimeRange& range) const {
 void StallLog::subtract_from_delay(PacketRecord& packet) const {
   if (packet.added_delay < min_stall_duration) return;
   const TimePoint entry_time = packet.send_time + packet.wan_delay;
-  packet.added_delay -= std::chrono::floor<Microseconds>(
-      measure_overlap({entry_time, entry_time + packet.added_delay}));
+  const TimeRange range{entry_time, entry_time + packet.added_delay};
+  if (!may_overlap_stall(range)) return;
+  packet.added_delay -= std::chrono::floor<Microseconds>(measure_overlap(range));
 }
 
 }  // namespace ipsecgw::checker

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -23,6 +25,14 @@ class StallLog {
   void subtract_from_delay(PacketRecord& packet) const;
 
  private:
+  static constexpr Duration bucket_duration = 2ms;
+  static constexpr std::size_t bucket_count = 1U << 17U;
+
+  [[nodiscard]] bool may_overlap_stall(const TimeRange& range) const;
+
+  // By time, modulo bucket_count. Most queries end here, because threads that waited for mutex_
+  // would delay the packets that they measure.
+  std::array<std::atomic<bool>, bucket_count> stalled_buckets_{};
   mutable std::mutex mutex_;
   // Of disjoint stalls, by CPU index and end time.
   std::map<int, std::map<TimePoint, TimePoint>> begin_times_;

@@ -48,7 +48,8 @@ Expected<std::unique_ptr<Generator>> Generator::start(
   const std::uint64_t salt = engine();
   const std::size_t thread_count = choose_thread_count(scenario, plan, cores);
   for (std::size_t index = 0; index < thread_count; ++index) {
-    const ScopedCoreAffinity affinity(cores);
+    const ScopedCoreAffinity affinity(cores.empty() ? cores
+                                                    : CoreIndexes{cores[index % cores.size()]});
     ASSIGN_OR_RETURN(std::unique_ptr<HostTransport> transport, create_transport());
     generator->threads_.push_back(
         std::make_unique<GeneratorThread>(std::move(transport), gateway, salt, engine()));
