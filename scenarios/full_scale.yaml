@@ -89,6 +89,7 @@ minimums:
   tunnel_count: 60000
   max_node_count: 400
   delivered_packets_per_second: 200000
+  min_node_packets_per_second: 5
   failed_over_tunnel_count: 6000
   failed_node_packets_per_second: 50000
   rekey_count: 13334  # Ten times the hourly rate.

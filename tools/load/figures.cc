@@ -138,6 +138,7 @@ std::vector<Figure> compute_promise_figures(const RunRecord& record) {
       {"refused_tunnel_count", to_value(record.refused_tunnel_count)},
       {"min_committed_delivery_ratio", findings.min_committed_delivery_ratio.value},
       {"committed_capacity_ratio", record.committed_capacity_ratio},
+      {"min_node_packets_per_second", record.min_node_packets_per_second},
       {"forged_packet_count", to_value(record.generator.statistics.forged_packet_count)},
       {"node_seconds", record.node_seconds},
       {"lower_bound_node_seconds", record.lower_bound_node_seconds},

@@ -219,9 +219,9 @@ Expected<void> GatewayApi::delete_tunnel(peer::TunnelId id) {
 Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes(
     const std::vector<std::string>& node_names) {
   const std::string query =
-      node_names.empty() ? "" : fmt::format("?node={}", fmt::join(node_names, ","));
-  Expected<Json> result = list_resources("/v1/tunnels" + query);
-  // The filter takes a limited number of names, and earlier releases lack it.
+      node_names.empty() ? "" : fmt::format("&node={}", fmt::join(node_names, ","));
+  Expected<Json> result = list_resources("/v1/tunnels?fields=tenant,name,node" + query);
+  // Benchmarks also drive releases that lack these parameters.
   if (!result && result.error().code == ErrorCode::invalid_argument)
     result = list_resources("/v1/tunnels");
   ASSIGN_OR_RETURN(const Json tunnels, std::move(result));

@@ -65,7 +65,8 @@ struct RunRecord {
   std::uint64_t tenant_count = 0;  // Both count only what had an acknowledged tunnel.
   std::uint64_t tunnel_count = 0;
   std::uint64_t refused_tunnel_count = 0;
-  std::optional<double> committed_capacity_ratio;  // When the traffic starts.
+  std::optional<double> committed_capacity_ratio;     // When the traffic starts.
+  std::optional<double> min_node_packets_per_second;  // As planned, when the traffic starts.
   std::uint64_t setup_count = 0;
   Duration setup_time{};
 

@@ -85,10 +85,22 @@ class RunPhases {
     return context_.scenario.groups[context_.plan.tunnels[id].group_index];
   }
 
+  Expected<void> record_min_node_packet_rate(std::span<const NodeStatus> nodes) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> tunnel_nodes, context_.api.list_tunnel_nodes());
+    std::map<std::string, double> packet_rates =
+        sum_node_packet_rates(context_.plan, context_.all_tunnel_ids, tunnel_nodes);
+    double min_rate = packet_rates[nodes.front().name];
+    for (const NodeStatus& node : nodes) min_rate = std::min(min_rate, packet_rates[node.name]);
+    context_.record.access_value(
+        [&](RunRecord& record) { record.min_node_packets_per_second = min_rate; });
+    return {};
+  }
+
   Expected<void> run_traffic() {
     const scenario::Scenario& scenario = context_.scenario;
     ASSIGN_OR_RETURN(const std::vector<NodeStatus> nodes, context_.api.list_nodes());
     if (nodes.empty()) return make_error(ErrorCode::unavailable, "the cluster has no data node");
+    if (context_.cluster.is_local()) RETURN_IF_ERROR(record_min_node_packet_rate(nodes));
 
     const std::optional<double> committed_ratio = compute_committed_ratio(
         nodes, scenario.cluster.nodes_per_failure_domain, lifecycle_.sum_commitments());

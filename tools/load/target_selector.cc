@@ -21,6 +21,15 @@ Expected<void> keep_first(std::vector<T>& candidates, std::size_t count, std::st
 
 }  // namespace
 
+std::map<std::string, double> sum_node_packet_rates(const scenario::Plan& plan,
+                                                    std::span<const TunnelId> ids,
+                                                    std::span<const std::string> tunnel_nodes) {
+  std::map<std::string, double> packet_rates;
+  for (const TunnelId id : ids)
+    packet_rates[tunnel_nodes[id]] += plan.tunnels[id].get_packet_rate();
+  return packet_rates;
+}
+
 std::vector<std::string> Targets::get_process_names() const {
   std::vector<std::string> names(processes.size());
   std::ranges::transform(processes, names.begin(), &LocalProcess::name);
@@ -64,9 +73,7 @@ Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelect
   std::map<std::string, double> packet_rates;
   if (selector.selection == Selection::busiest) {
     ASSIGN_OR_RETURN(tunnel_nodes, context_.api.list_tunnel_nodes());
-    for (const TunnelId id : ids) {
-      packet_rates[tunnel_nodes[id]] += context_.plan.tunnels[id].get_packet_rate();
-    }
+    packet_rates = sum_node_packet_rates(context_.plan, ids, tunnel_nodes);
   }
   Targets targets;
   ASSIGN_OR_RETURN(targets.processes, choose_processes(selector, is_eligible, packet_rates));

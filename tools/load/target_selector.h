@@ -14,6 +14,11 @@ struct Targets {
   [[nodiscard]] bool has_process(const std::string& name) const;
 };
 
+// Returns the planned packet rate of ids by node name. tunnel_nodes is indexed by TunnelId.
+[[nodiscard]] std::map<std::string, double> sum_node_packet_rates(
+    const scenario::Plan& plan, std::span<const TunnelId> ids,
+    std::span<const std::string> tunnel_nodes);
+
 // Resolves the selectors of one event against the state of the run.
 class TargetSelector {
  public:
