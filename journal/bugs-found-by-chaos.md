@@ -61,3 +61,4 @@ One observation is unexplained. The 20-minute run, at a load average of up to 15
 front end (seed 2495654545, at 111.6 s). Its last lost packet was sent 0.3 s after the restarted front end opened its
 ports, and 306 ms before the next fault paused a node. The generator lagged by up to 487 ms in that run, so the packet may
 belong to the next fault, or a joining front end may lose one. None of the valid runs showed it.
+It was not reproduced. `full-scale.md` explains why an overloaded machine yields outages of just over 4 s.
