@@ -105,6 +105,7 @@ def test_added_node_gets_only_its_own_credentials_and_changes_no_others(
     ({"name": "A"}, "machines[5].name: another machine has it"),
     ({"name": "../f"}, "machines[5].name: "),
     ({"address": "127.0.1.1"}, "machines[5].address: another machine has it"),
+    ({"failure_domain": "rack 1"}, "machines[5].failure_domain: expected 1 to 253 letters"),
     ({"roles": ["node", "Node"]}, "machines[5].roles: has a role twice"),
     ({"roles": "frontend"}, "machines[5].frontend_group: frontend_groups has no 'default'"),
 ])

@@ -6,6 +6,7 @@
 #include "deployment/deployment_files.h"
 #include "local_cluster/local_cluster.h"
 #include "packet_io/packet_thread.h"
+#include "rpc/member_config.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -28,7 +29,7 @@ Expected<LocalClusterOptions> override_options(LocalClusterOptions options,
   override_field(options.node_cpu_limit, "node_cpu_limit", parse_cpu_limit);
   override_field(options.frontend_bits_per_second, "frontend_rate", parse_bit_rate);
   override_field(options.frontend_packets_per_second, "frontend_packet_rate", parse_packet_rate);
-  override_field(options.failure_timeout, "failure_timeout", parse_duration);
+  override_field(options.failure_timeout, "failure_timeout", parse_failure_timeout);
   override_field(options.batch_interval, "batch_interval", parse_batch_interval);
   override_field(options.ledger_interval, "ledger_interval", parse_batch_interval);
   override_field(options.uses_ledger_hedging, "ledger_hedging", parse_boolean);

@@ -73,6 +73,9 @@ Expected<FieldReader> FieldReader::parse_yaml(std::string_view text,
 
 Expected<FieldReader> FieldReader::load_yaml_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  if (trim_whitespace(text).empty()) {
+    return make_error(ErrorCode::invalid_argument, "{} is empty", path.string());
+  }
   Expected<FieldReader> reader = parse_yaml(text, path.parent_path());
   if (!reader) reader.error().message.insert(0, path.string() + ": ");
   return reader;

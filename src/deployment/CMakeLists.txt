@@ -1,1 +1,1 @@
-ipsecgw_add_module(deployment DEPENDS ipsecgw_local_cluster)
+ipsecgw_add_module(deployment DEPENDS ipsecgw_local_cluster ipsecgw_node)

@@ -3,8 +3,10 @@
 #include "api/value_parsers.h"
 #include "common/field_reader.h"
 #include "common/units.h"
+#include "node/node_options.h"
 #include "packet_io/ip_packet.h"
 #include "packet_io/link_port.h"
+#include "rpc/member_config.h"
 
 namespace ipsecgw {
 namespace {
@@ -32,7 +34,7 @@ InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGr
   const EnumParser<ProcessRole> parse_role{{"store", "controller", "frontend", "node"}};
   const std::string name = reader.read_required("name", parse_resource_name);
   InventoryMachine entry{{name, read_address(reader, "address"),
-                          reader.read_optional("failure_domain", parse_string).value_or(name)},
+                          reader.read_optional("failure_domain", parse_member_name).value_or(name)},
                          reader.read_list("roles", parse_role)};
   std::ranges::sort(entry.roles);
   if (std::ranges::adjacent_find(entry.roles) != entry.roles.end()) {
@@ -81,8 +83,8 @@ LocalClusterOptions read_role_options(FieldReader& reader) {
           .frontend_bits_per_second = reader.read_optional("frontend_rate", parse_bit_rate),
           .frontend_packets_per_second =
               reader.read_optional("frontend_packet_rate", parse_packet_rate),
-          .failure_timeout = reader.read_optional("failure_timeout", parse_duration),
-          .mtu = reader.read_optional("mtu", CountParser{min_link_mtu, max_link_mtu})
+          .failure_timeout = reader.read_optional("failure_timeout", parse_failure_timeout),
+          .mtu = reader.read_optional("mtu", CountParser{min_node_mtu, max_link_mtu})
                      .value_or(default_link_mtu)};
 }
 

@@ -7,7 +7,6 @@
 #include "common/units.h"
 
 namespace ipsecgw {
-namespace {
 
 Expected<Duration> parse_failure_timeout(std::string_view text) {
   ASSIGN_OR_RETURN(const Duration timeout, parse_duration(text));
@@ -17,8 +16,6 @@ Expected<Duration> parse_failure_timeout(std::string_view text) {
   }
   return timeout;
 }
-
-}  // namespace
 
 Expected<std::string> parse_member_name(std::string_view text) {
   constexpr std::size_t max_length = 253;
