@@ -9,6 +9,7 @@ import yaml
 from bench.api_calls import ENDPOINT, USER
 from bench.api_latency import write_resource_file
 from harness.cluster import Cluster, Resource
+from harness.pki import issue_credential
 from harness.process import REPOSITORY_DIRECTORY
 
 EXAMPLE = (REPOSITORY_DIRECTORY / "docs/acme.yaml").read_text()
@@ -103,6 +104,25 @@ def test_remote_access_is_applied_and_exported(cluster: Cluster, tmp_path: Path)
     assert "password" not in exported_text
     assert apply_file(cluster, path) == (2, 0, 3)
     assert cluster.run_text("export remote --secrets") == exported_text
+
+
+def test_pem_is_exported_as_block_and_survives_empty_file(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "ca.pem"
+    certificate = issue_credential("root", None, is_authority=True).encode_certificate()
+    path.write_text(certificate)
+    cluster.run_json("tenant create pem", ca_certificates_file=path)
+    path.write_text("")
+
+    error = cluster.run_expecting_error("tenant update pem", ca_certificates_file=path)
+
+    assert "ca.pem is empty" in error
+    exported_path = tmp_path / "pem.yaml"
+    exported_path.write_text(cluster.run_text("export pem"))
+    assert "  -----BEGIN CERTIFICATE-----\n" in exported_path.read_text()
+    tenant = cluster.run_json("tenant update pem", ca_certificates_file="/dev/null")
+    assert tenant["ca_certificates"] is None
+    assert apply_file(cluster, exported_path) == (0, 1, 0)
+    assert cluster.run_json("tenant show pem")["ca_certificates"] == certificate
 
 
 @pytest.mark.parametrize("original, replacement, expected_error", [

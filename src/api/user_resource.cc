@@ -78,7 +78,7 @@ FieldTable<User> make_user_fields() {
                      &User::max_sessions);
   fields.add_setting(
       {"is_revoked", FieldType::boolean, "true ends the user's sessions and refuses every sign-in",
-       none, "BOOLEAN", false, "--revoked"},
+       none, "", false, "--revoked"},
       "is_revoked", parse_boolean, &User::set_is_revoked, &User::is_revoked);
   fields.add_status({"has_password", FieldType::boolean, "Whether a password is set"},
                     [](const User& user) { return !user.encrypted_password_hash().empty(); });

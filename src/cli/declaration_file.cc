@@ -7,6 +7,7 @@
 #include "cli/field_options.h"
 #include "common/document.h"
 #include "common/file.h"
+#include "common/text.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -89,6 +90,15 @@ void emit_value(YAML::Emitter& emitter, const Json& value) {
   }
 }
 
+void emit_field(YAML::Emitter& emitter, const FieldSpec& spec, const Json& value) {
+  emitter << spec.name;
+  if (spec.has_flag(FieldFlag::file) && value.is_string()) {
+    emitter << YAML::Literal << std::string(trim_whitespace(value.get_ref<const std::string&>()));
+  } else {
+    emit_value(emitter, value);
+  }
+}
+
 }  // namespace
 
 Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesystem::path& path) {
@@ -127,7 +137,7 @@ std::string format_declarations(const Json& document) {
     for (const Json& item : *items) {
       emitter << YAML::BeginMap;
       for (const FieldSpec& spec : specs) {
-        if (item.contains(spec.name)) emit_value(emitter << spec.name, item.at(spec.name));
+        if (item.contains(spec.name)) emit_field(emitter, spec, item.at(spec.name));
       }
       emitter << YAML::EndMap;
     }

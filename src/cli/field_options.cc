@@ -3,11 +3,13 @@
 #include "api/client.h"
 #include "cli/text_output.h"
 #include "common/file.h"
+#include "common/text.h"
 
 namespace ipsecgw::cli {
 namespace {
 
 constexpr FieldFlag file_flags = FieldFlag::secret | FieldFlag::file;
+constexpr std::string_view null_device = "/dev/null";
 
 std::string get_value_name(const FieldSpec& spec) {
   constexpr auto names_by_type =
@@ -81,6 +83,19 @@ Json read_field(FieldReader& arguments, const FieldSpec& spec) {
   return elements;
 }
 
+// A failed download leaves an empty file, which must not remove a tenant's revocation lists.
+Expected<std::string> read_pem_file(const std::filesystem::path& path) {
+  Expected<std::string> text = read_text_file(path).and_then(parse_utf8);
+  if (text && trim_whitespace(*text).empty()) {
+    return make_error(ErrorCode::invalid_argument, "{} is empty; to remove the value, name {}",
+                      path.string(), null_device);
+  }
+  if (!text && text.error().code == ErrorCode::invalid_argument) {
+    text.error().message += " (expected PEM; `openssl x509|crl|pkey -inform der` converts DER)";
+  }
+  return text;
+}
+
 }  // namespace
 
 Expected<std::string> parse_utf8(std::string_view text) {
@@ -122,7 +137,8 @@ std::string read_query_arguments(FieldReader& arguments, const FieldSpecs& specs
 }
 
 Expected<std::string> read_field_file(const FieldSpec& spec, const std::filesystem::path& path) {
-  if (spec.has_flag(FieldFlag::file)) return read_text_file(path).and_then(parse_utf8);
+  if (path == null_device) return std::string();
+  if (spec.has_flag(FieldFlag::file)) return read_pem_file(path);
   ASSIGN_OR_RETURN(const SecretBytes secret, read_secret_file(path));
   return parse_utf8(as_string_view(secret));
 }

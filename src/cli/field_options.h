@@ -21,7 +21,7 @@ namespace ipsecgw::cli {
 // The same as the query of a URL: empty, or starting with '?'.
 [[nodiscard]] std::string read_query_arguments(FieldReader& arguments, const FieldSpecs& specs);
 
-// Returns the value of a secret or file field.
+// Returns the value of a secret or file field. Only /dev/null yields an empty value.
 [[nodiscard]] Expected<std::string> read_field_file(const FieldSpec& spec,
                                                     const std::filesystem::path& path);
 
