@@ -1,20 +1,15 @@
 #include "esp/transform.h"
 
-#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "common/testing/hex.h"
 #include "crypto/cipher.h"
 
 namespace ipsecgw::esp {
 namespace {
 
 using testing::ElementsAreArray;
-
-Bytes decode_hex(const std::string& text) {
-  const std::string bytes = absl::HexStringToBytes(text);
-  return {bytes.begin(), bytes.end()};
-}
 
 Bytes make_ip_packet(bool is_ipv6, const Bytes& payload) {
   const IpAddress address = IpAddress::parse(is_ipv6 ? "2001:db8::1" : "10.0.0.1").value();

@@ -92,9 +92,9 @@ TEST_F(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
   place_tunnel(worker);
   const IpHeader header{make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_icmp,
                         /*hop_limit=*/1};
-  send_from_tenant(make_ip_packet(header, decode_hex_bytes("0303 fcfc 00000000")));
+  send_from_tenant(make_ip_packet(header, decode_hex("0303 fcfc 00000000")));
   EXPECT_THAT(collect_delivered_ids(), IsEmpty());
-  send_from_tenant(make_ip_packet(header, decode_hex_bytes("0800 f7ff 00000000")));
+  send_from_tenant(make_ip_packet(header, decode_hex("0800 f7ff 00000000")));
   EXPECT_THAT(collect_delivered_ids(), SizeIs(1));
 }
 
@@ -116,7 +116,7 @@ TEST_F(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
 
 TEST_F(PacketPathLimitsTest, SegmentsTcpAggregateAgainInsteadOfRejectingIt) {
   place_tunnel(worker);
-  Bytes segment = decode_hex_bytes("0001 0002 00000001 00000001 5018 ffff 0000 0000");
+  Bytes segment = decode_hex("0001 0002 00000001 00000001 5018 ffff 0000 0000");
   segment.resize(1380);
   LinkRecord record = make_tenant_record();
   record.is_from_aggregate = true;

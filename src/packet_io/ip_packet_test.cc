@@ -10,13 +10,13 @@ namespace {
 // Packets from 10.0.0.1 to 10.0.0.2 and from 2001:db8::1 to 2001:db8::2. Arguments are hexadecimal.
 Bytes make_ipv4(const std::string& first_word, const std::string& fragment_field,
                 const std::string& protocol, const std::string& rest) {
-  return decode_hex_bytes(first_word + "0000" + fragment_field + "40" + protocol +
-                          "0000 0a000001 0a000002" + rest);
+  return decode_hex(first_word + "0000" + fragment_field + "40" + protocol +
+                    "0000 0a000001 0a000002" + rest);
 }
 
 Bytes make_ipv6(std::uint8_t next_header, std::string_view payload) {
   return make_ip_packet({make_address("2001:db8::1"), make_address("2001:db8::2"), next_header},
-                        decode_hex_bytes(payload));
+                        decode_hex(payload));
 }
 
 std::string describe_packet(ByteSpan packet) {
@@ -80,7 +80,7 @@ TEST(IpPacketTest, WritesUdpPacketsWithChecksums) {
        "60000000 000b1140 20010db8 00000000 00000000 00000001 20010db8 00000000 00000000 00000002 "
        "00010002 000ba760 fefefe"}};
   for (const auto& [source, destination, expected_hex] : cases) {
-    const Bytes expected = decode_hex_bytes(expected_hex);
+    const Bytes expected = decode_hex(expected_hex);
     Bytes packet(expected.size(), 0xfe);
     write_udp_packet_headers(packet, make_endpoint(source), make_endpoint(destination));
 
@@ -91,7 +91,7 @@ TEST(IpPacketTest, WritesUdpPacketsWithChecksums) {
 }
 
 TEST(VxlanTest, MatchesTheHeadersOfTheLinuxKernel) {
-  const Bytes captured = decode_hex_bytes("08000000 00006400 020000000001 0e65ec1e6ffb 0800");
+  const Bytes captured = decode_hex("08000000 00006400 020000000001 0e65ec1e6ffb 0800");
   const VxlanHeaders headers{100, MacAddress::parse("02:00:00:00:00:01").value(),
                              MacAddress::parse("0e:65:ec:1e:6f:fb").value(), EtherType::ipv4};
 

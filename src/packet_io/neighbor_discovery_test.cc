@@ -31,8 +31,8 @@ TEST(NeighborDiscoveryTest, AnswersWholeRequestsOnly) {
   for (const auto& [ether_type, request_hex, reply_hex] :
        {std::tuple(EtherType::arp, arp_request, arp_reply),
         std::tuple(EtherType::ipv6, solicitation, advertisement)}) {
-    const Bytes request = decode_hex_bytes(request_hex);
-    const Bytes reply = decode_hex_bytes(reply_hex);
+    const Bytes request = decode_hex(request_hex);
+    const Bytes reply = decode_hex(reply_hex);
 
     EXPECT_EQ(build_neighbor_reply(parse_request(ether_type, request).value(), gateway_mac),
               make_vxlan_datagram({7, router_mac, gateway_mac, ether_type}, reply));
@@ -42,9 +42,9 @@ TEST(NeighborDiscoveryTest, AnswersWholeRequestsOnly) {
 }
 
 TEST(NeighborDiscoveryTest, IgnoresAnnouncementsAndDuplicateAddressProbes) {
-  Bytes announcement = decode_hex_bytes(arp_request);
+  Bytes announcement = decode_hex(arp_request);
   announcement.back() = 2;
-  Bytes probe = decode_hex_bytes(solicitation);
+  Bytes probe = decode_hex(solicitation);
   std::fill_n(&probe[8], IpAddress::ipv6_size, 0);
 
   EXPECT_FALSE(parse_request(EtherType::arp, announcement));

@@ -16,7 +16,7 @@ class OffloadTest : public testing::TestWithParam<std::string_view> {
   static Bytes make_offloaded_packet(std::uint8_t protocol, std::size_t total_size) {
     const IpAddress address = make_address(GetParam());
     Bytes message = make_payload(total_size - get_ip_header_size(address.get_family()));
-    std::ranges::copy(decode_hex_bytes(tcp_header), message.begin());
+    std::ranges::copy(decode_hex(tcp_header), message.begin());
     write_big_endian(
         &message[protocol == ip_protocol_tcp ? tcp_checksum_offset : udp_checksum_offset],
         sum_pseudo_header(address, address, protocol, message.size()));

@@ -6,10 +6,10 @@
 namespace ipsecgw::fuzz {
 
 std::vector<Bytes> make_seeds() {
-  Bytes message = decode_hex_bytes("0200 0000 00000578");
+  Bytes message = decode_hex("0200 0000 00000578");
   const Bytes quote = make_udp_packet("[2001:db8::1]:4500", "[2001:db8::2]:4500");
   message.insert(message.end(), quote.begin(), quote.end());
-  return {message, decode_hex_bytes("00000100 0578 04 c0000209")};
+  return {message, decode_hex("00000100 0578 04 c0000209")};
 }
 
 void run_input(ByteSpan input) {

@@ -59,7 +59,7 @@ void check_ip_packet(ByteSpan input) {
 // Returns a packet whose checksum is left to a network card.
 Bytes make_tcp_packet(const IpAddress& address, std::size_t segment_size) {
   constexpr std::size_t checksum_offset = 16;
-  Bytes segment = decode_hex_bytes("0001 0002 00000001 00000001 5018 ffff 0000 0000");
+  Bytes segment = decode_hex("0001 0002 00000001 00000001 5018 ffff 0000 0000");
   segment.resize(segment_size);
   Bytes packet = make_ip_packet({address, address, ip_protocol_tcp}, segment);
   const IpPacketInfo info = parse_ip_packet(packet).value();
@@ -78,16 +78,16 @@ std::vector<Bytes> make_seeds() {
     seeds.push_back(make_vxlan_datagram({.vni = 100, .ether_type = ether_type}, packet));
   };
   add_seed(EtherType::arp,
-           decode_hex_bytes("0001 0800 06 04 0001 020000000002 0a020002 000000000000 0a020001"));
+           decode_hex("0001 0800 06 04 0001 020000000002 0a020002 000000000000 0a020001"));
   add_seed(EtherType::ipv4, make_udp_packet("10.2.0.1:1", "10.1.0.1:2"));
   const IpAddress ipv6_address = make_address("fe80::2");
   add_seed(EtherType::ipv6,
            make_ip_packet({ipv6_address, make_address("ff02::1:ff00:1"), ip_protocol_icmpv6, 255},
-                          decode_hex_bytes("8700 7c9c 00000000 fe800000000000000000000000000001")));
+                          decode_hex("8700 7c9c 00000000 fe800000000000000000000000000001")));
   // Hop-by-hop options, a fragment header and UDP.
   add_seed(EtherType::ipv6,
            make_ip_packet({ipv6_address, ipv6_address, 0},
-                          decode_hex_bytes("2c00010400000000 1100000100000007 0001000200080000")));
+                          decode_hex("2c00010400000000 1100000100000007 0001000200080000")));
   for (const IpAddress& address : {make_address("10.2.0.1"), ipv6_address}) {
     for (const std::size_t size : {40, 1500}) {
       add_seed(get_ether_type(address.get_family()), make_tcp_packet(address, size));

@@ -116,8 +116,7 @@ TEST_F(PacketRouterTest, AnswersArpOnlyForNextHopsOfRouters) {
       {test_router_mac, "169.254.0.7", false}, {host_mac, "10.2.0.1", false}};
   start_forwarding();
   for (const auto& [requester_mac, target, is_answered] : cases) {
-    Bytes request =
-        decode_hex_bytes("0001080006040001 020000000002 0a020002 000000000000 00000000");
+    Bytes request = decode_hex("0001080006040001 020000000002 0a020002 000000000000 00000000");
     std::ranges::copy(make_address(target).get_bytes(), &request[24]);
     receive_vxlan("198.51.100.3",
                   make_vxlan_datagram({200, {}, requester_mac, EtherType::arp}, request));

@@ -6,8 +6,10 @@
 
 namespace ipsecgw {
 
-// For test vectors.
-[[nodiscard]] inline Bytes decode_hex(const std::string& digits) {
+// For test vectors. Ignores spaces.
+[[nodiscard]] inline Bytes decode_hex(std::string_view text) {
+  std::string digits(text);
+  std::erase(digits, ' ');
   const std::string bytes = absl::HexStringToBytes(digits);
   return {bytes.begin(), bytes.end()};
 }

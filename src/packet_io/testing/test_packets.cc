@@ -1,7 +1,5 @@
 #include "packet_io/testing/test_packets.h"
 
-#include <absl/strings/escaping.h>
-
 #include "common/testing/seeded_random.h"
 
 namespace ipsecgw {
@@ -18,13 +16,6 @@ Bytes prepend_zeros(std::size_t zero_count, ByteSpan bytes) {
 IpAddress make_address(std::string_view text) { return IpAddress::parse(text).value(); }
 IpPrefix make_prefix(std::string_view text) { return IpPrefix::parse(text).value(); }
 Endpoint make_endpoint(std::string_view text) { return Endpoint::parse(text).value(); }
-
-Bytes decode_hex_bytes(std::string_view text) {
-  std::string digits(text);
-  std::erase(digits, ' ');
-  const std::string bytes = absl::HexStringToBytes(digits);
-  return {bytes.begin(), bytes.end()};
-}
 
 Bytes make_payload(std::size_t size, std::uint64_t seed) {
   Bytes payload(size);

@@ -1,6 +1,7 @@
 // Short ways to write addresses and packets in tests. Invalid text aborts the test.
 #pragma once
 
+#include "common/testing/hex.h"
 #include "packet_io/ip_packet.h"
 #include "packet_io/vxlan.h"
 
@@ -10,8 +11,6 @@ namespace ipsecgw {
 [[nodiscard]] IpPrefix make_prefix(std::string_view text);
 [[nodiscard]] Endpoint make_endpoint(std::string_view text);
 
-// Ignores spaces in text.
-[[nodiscard]] Bytes decode_hex_bytes(std::string_view text);
 // Returns size pseudorandom bytes.
 [[nodiscard]] Bytes make_payload(std::size_t size, std::uint64_t seed = 0);
 
