@@ -21,9 +21,16 @@ class RateLimiter {
   // Returns false and takes none if the bucket has fewer than token_count tokens.
   bool take_tokens(TimePoint current_time, std::int64_t token_count = 1) {
     if (token_count > burst_size_ || current_time < get_available_time(token_count)) return false;
-    full_time_ = std::max(full_time_, current_time) + token_count * token_interval_;
+    charge_tokens(current_time, token_count);
     return true;
   }
+
+  // Takes token_count tokens even if the bucket has fewer. The balance is then negative.
+  void charge_tokens(TimePoint current_time, std::int64_t token_count = 1) {
+    full_time_ = std::max(full_time_, current_time) + token_count * token_interval_;
+  }
+
+  [[nodiscard]] bool is_full(TimePoint current_time) const { return full_time_ <= current_time; }
 
  private:
   Duration token_interval_;

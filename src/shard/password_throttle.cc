@@ -4,20 +4,19 @@ namespace ipsecgw {
 
 bool PasswordThrottle::is_allowed(const PasswordAttempt& attempt, TimePoint current_time) const {
   return std::ranges::all_of(list_buckets(attempt), [&](const Bucket& bucket) {
-    const auto entry = empty_times_.find(bucket.key);
-    return entry == empty_times_.end() ||
-           entry->second <= current_time + (bucket.capacity - 1) * drain_interval;
+    const auto entry = limiters_.find(bucket.key);
+    return entry == limiters_.end() || entry->second.get_available_time() <= current_time;
   });
 }
 
 void PasswordThrottle::record_failure(const PasswordAttempt& attempt, TimePoint current_time) {
   if (current_time >= cleanup_time_) {
-    std::erase_if(empty_times_, [&](const auto& entry) { return entry.second <= current_time; });
+    std::erase_if(limiters_, [&](const auto& entry) { return entry.second.is_full(current_time); });
     cleanup_time_ = current_time + drain_interval;
   }
   for (const Bucket& bucket : list_buckets(attempt)) {
-    TimePoint& empty_time = empty_times_.try_emplace(bucket.key, current_time).first->second;
-    empty_time = std::max(empty_time, current_time) + drain_interval;
+    const auto entry = limiters_.try_emplace(bucket.key, drain_interval, bucket.capacity).first;
+    entry->second.charge_tokens(current_time);
   }
 }
 

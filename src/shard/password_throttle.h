@@ -7,6 +7,7 @@
 
 #include "common/address.h"
 #include "common/time.h"
+#include "packet_io/rate_limiter.h"
 
 namespace ipsecgw {
 
@@ -38,7 +39,7 @@ class PasswordThrottle {
 
   [[nodiscard]] static std::vector<Bucket> list_buckets(const PasswordAttempt& attempt);
 
-  std::map<Key, TimePoint> empty_times_;
+  std::map<Key, RateLimiter> limiters_;
   TimePoint cleanup_time_;
 };
 
