@@ -17,10 +17,4 @@ PrefixMessages encode_disjoint_prefixes(const std::vector<IpPrefix>& prefixes,
   return messages;
 }
 
-std::vector<std::string> format_prefixes(const PrefixMessages& prefixes) {
-  std::vector<std::string> texts;
-  for (const proto::IpPrefix& prefix : prefixes) texts.push_back(to_ip_prefix(prefix).to_string());
-  return texts;
-}
-
 }  // namespace ipsecgw

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "api/api_call.h"
-#include "api/client_profile.h"
 #include "api/remote_access_resources.h"
 #include "crypto/mschapv2.h"
+#include "device_config/client_profile.h"
 #include "ike/identity.h"
 #include "store/remote_users.h"
 

@@ -7,9 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "api/client_profile.h"
 #include "common/proto_conversion.h"
 #include "crypto/pem.h"
+#include "device_config/client_profile.h"
 #include "ike/algorithm_policy.h"
 
 namespace ipsecgw {

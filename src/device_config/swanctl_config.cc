@@ -1,10 +1,10 @@
-#include "api/device_config.h"
+#include "device_config/swanctl_config.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "api/prefix_lists.h"
+#include "common/prefix_list.h"
 #include "common/proto_conversion.h"
 #include "ike/algorithm_policy.h"
 #include "ike/negotiation.h"

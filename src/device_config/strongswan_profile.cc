@@ -1,8 +1,8 @@
 #include <set>
 
-#include "api/client_profile.h"
-#include "api/device_config.h"
 #include "common/proto_conversion.h"
+#include "device_config/client_profile.h"
+#include "device_config/swanctl_config.h"
 
 namespace ipsecgw {
 namespace {

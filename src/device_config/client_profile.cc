@@ -1,4 +1,4 @@
-#include "api/client_profile.h"
+#include "device_config/client_profile.h"
 
 #include <absl/algorithm/container.h>
 

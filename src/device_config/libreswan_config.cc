@@ -1,4 +1,4 @@
-#include "api/libreswan_config.h"
+#include "device_config/libreswan_config.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 // A PowerShell script that adds a connection to the IKEv2 client of Windows.
 #include <absl/strings/str_replace.h>
 
-#include "api/client_profile.h"
+#include "device_config/client_profile.h"
 #include "ike/algorithm_policy.h"
 
 namespace ipsecgw {

@@ -1,0 +1,1 @@
+ipsecgw_add_module(device_config DEPENDS ipsecgw_ike ipsecgw_scheduler)
