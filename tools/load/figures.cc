@@ -85,7 +85,7 @@ Value divide_peak_memory(const MemoryHistory& history, ProcessRole role, std::ui
 // Considers the first sample_count samples of each node.
 Value compute_node_memory_growth(const RunRecord& record, std::size_t sample_count) {
   const auto sum_peaks = [sample_count](MemoryHistory history) {
-    for (auto& [name, samples] : history) samples.resize(std::min(samples.size(), sample_count));
+    for (auto& entry : history) entry.second.resize(std::min(entry.second.size(), sample_count));
     const std::vector<std::uint64_t> peaks = list_peak_memory(history, ProcessRole::node);
     return std::reduce(peaks.begin(), peaks.end());
   };
