@@ -86,7 +86,7 @@ def test_gateway_initiates_and_requests_the_certificate(office: CertificateOffic
     assert "reassembled fragmented IKE message" in log and "splitting IKE message" in log
 
     office.update_tenant(revocation_lists=office.root.encode_revocation_list([office.issuer]))
-    assert "is on the revocation list" in office.wait_for_event("authentication_failed")["message"]
+    assert "is on the revocation list" in office.wait_for_event("certificate_revoked")["message"]
     assert office.show_tunnel()["state"] == "down"
 
 
@@ -196,6 +196,12 @@ def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateO
             ({"ca_certificates": certificate[:200]}, "truncated or malformed"),
             ({"ca_certificates": office.root.encode_certificate() * 17}, "expected at most 16"),
             ({"revocation_lists": certificate}, "BEGIN X509 CRL"),
+            ({"revocation_lists": create_authority("root").encode_revocation_list([])},
+             "was not signed with the key of that authority"),
+            ({"revocation_lists": office.root.encode_revocation_list([], is_delta=True)},
+             "got a delta CRL"),
+            ({"revocation_lists": office.root.encode_revocation_list(
+                [office.credential], is_indirect=True)}, "got an indirect CRL"),
             ({"gateway_certificate": certificate}, "is required with gateway_certificate"),
             ({"gateway_key": office.root.encode_key(), "gateway_certificate": certificate},
              f"is not the key of certificate '{SUBJECT}'")]:

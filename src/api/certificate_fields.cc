@@ -23,6 +23,15 @@ Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
   return make_nullable(!text.empty(), text);
 }
 
+void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInput& input) {
+  const auto* current = static_cast<const Tenant*>(input.current_record);
+  const bool keeps_authorities = current != nullptr && !input.body.has_field("ca_certificates");
+  const Expected<void> result =
+      verify_revocation_lists(lists, keeps_authorities ? current->ca_bundle() : tenant.ca_bundle());
+  if (!result) return input.body.reject_field("revocation_lists", result.error().message);
+  *tenant.mutable_revocation_lists() = std::move(lists);
+}
+
 void set_gateway_key(Tenant& tenant, const std::string& text, FieldInput& input) {
   if (!tenant.has_gateway_certificate()) {
     return input.body.reject_field("gateway_certificate", "is required with gateway_key");
@@ -84,11 +93,7 @@ void add_certificate_fields(FieldTable<Tenant>& fields) {
       });
   fields.add_setting(
       {"revocation_lists", FieldType::text, "CRLs of those authorities, in PEM", pem_flags},
-      "revocation_lists", parse_revocation_lists,
-      [](Tenant& tenant, proto::RevocationLists lists) {
-        *tenant.mutable_revocation_lists() = std::move(lists);
-      },
-      [](const Tenant& tenant) {
+      "revocation_lists", parse_revocation_lists, set_revocation_lists, [](const Tenant& tenant) {
         return format_pem(tenant.revocation_lists().lists(), crypto::revocation_list_label);
       });
   fields.add_status(

@@ -83,6 +83,19 @@ Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text) {
   return record;
 }
 
+Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
+                                       const proto::CaBundle& bundle) {
+  std::vector<Certificate> authorities;
+  for (const std::string& der : bundle.certificates()) {
+    ASSIGN_OR_RETURN(Certificate authority, Certificate::parse(as_byte_span(der)));
+    authorities.push_back(std::move(authority));
+  }
+  for (const std::string& der : lists.lists()) {
+    RETURN_IF_ERROR(crypto::verify_revocation_list(as_byte_span(der), authorities));
+  }
+  return {};
+}
+
 Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view text) {
   ASSIGN_OR_RETURN(auto chain, parse_certificates(text, gateway_chain_limits));
   proto::GatewayCertificate record;

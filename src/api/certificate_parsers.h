@@ -10,6 +10,9 @@ namespace ipsecgw {
 
 [[nodiscard]] Expected<proto::CaBundle> parse_ca_bundle(std::string_view text);
 [[nodiscard]] Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text);
+// As crypto::verify_revocation_list(), for each list.
+[[nodiscard]] Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
+                                                     const proto::CaBundle& bundle);
 
 // The certificates may be in any order. The result has no key.
 [[nodiscard]] Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view text);

@@ -130,15 +130,39 @@ Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der) {
   const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(decode_der<d2i_X509_CRL>(der));
   if (!parsed)
     return make_error(ErrorCode::invalid_argument, "a revocation list is not valid X.509");
+  if (X509_CRL_get_ext_by_NID(parsed.get(), NID_delta_crl, -1) >= 0) {
+    return make_error(ErrorCode::invalid_argument, "expected a complete CRL, got a delta CRL");
+  }
   const NameHash issuer_hash = compute_name_hash(X509_CRL_get_issuer(parsed.get()));
   std::vector<CertificateId> ids;
   const auto* entries = X509_CRL_get_REVOKED(parsed.get());
   ids.reserve(std::max(sk_X509_REVOKED_num(entries), 0));
   for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
-    ids.push_back(compute_certificate_id(
-        issuer_hash, X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
+    const X509_REVOKED* entry = sk_X509_REVOKED_value(entries, index);
+    if (X509_REVOKED_get_ext_by_NID(entry, NID_certificate_issuer, -1) >= 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "expected each authority's own CRL, got an indirect CRL");
+    }
+    ids.push_back(compute_certificate_id(issuer_hash, X509_REVOKED_get0_serialNumber(entry)));
   }
   return ids;
+}
+
+Expected<void> verify_revocation_list(ByteSpan der, const std::vector<Certificate>& authorities) {
+  const OpenSslErrorScope error_scope;
+  const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(
+      check_openssl_object(decode_der<d2i_X509_CRL>(der), "d2i_X509_CRL"));
+  const X509_NAME* issuer = X509_CRL_get_issuer(parsed.get());
+  bool is_issuer_known = false;
+  for (const Certificate& authority : authorities) {
+    if (X509_NAME_cmp(issuer, X509_get_subject_name(authority.get_handle())) != 0) continue;
+    if (X509_CRL_verify(parsed.get(), X509_get0_pubkey(authority.get_handle())) == 1) return {};
+    is_issuer_known = true;
+  }
+  if (!is_issuer_known) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the CRL of '{}' was not signed with the key of that authority",
+                    format_name(issuer));
 }
 
 }  // namespace ipsecgw::crypto

@@ -58,7 +58,12 @@ class Certificate {
   std::shared_ptr<X509> certificate_;
 };
 
-// Returns the certificates that a revocation list names. Does not verify the list's signature.
+// Returns the certificates that a revocation list names. Refuses a delta list and an indirect one,
+// whose entries have another meaning.
 [[nodiscard]] Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der);
+// Fails if some of authorities have the name of the list's issuer, and none of those signed it.
+// der has passed parse_revocation_list().
+[[nodiscard]] Expected<void> verify_revocation_list(ByteSpan der,
+                                                    const std::vector<Certificate>& authorities);
 
 }  // namespace ipsecgw::crypto

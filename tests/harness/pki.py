@@ -37,12 +37,19 @@ class Credential:
         return self.key.private_bytes(Encoding.PEM, PrivateFormat.TraditionalOpenSSL,
                                       NoEncryption()).decode()
 
-    def encode_revocation_list(self, revoked: Sequence["Credential"]) -> str:
+    def encode_revocation_list(self, revoked: Sequence["Credential"], is_delta: bool = False,
+                               is_indirect: bool = False) -> str:
         entries = [x509.RevokedCertificateBuilder().serial_number(entry.certificate.serial_number)
-                   .revocation_date(get_time(0)).build() for entry in revoked]
-        builder = (x509.CertificateRevocationListBuilder(revoked_certificates=entries)
+                   .revocation_date(get_time(0)) for entry in revoked]
+        if is_indirect:
+            issuer = x509.CertificateIssuer([x509.DirectoryName(revoked[0].certificate.issuer)])
+            entries[0] = entries[0].add_extension(issuer, critical=True)
+        built_entries = [entry.build() for entry in entries]
+        builder = (x509.CertificateRevocationListBuilder(revoked_certificates=built_entries)
                    .issuer_name(self.certificate.subject)
                    .last_update(get_time(0)).next_update(get_time(1)))
+        if is_delta:
+            builder = builder.add_extension(x509.DeltaCRLIndicator(1), critical=True)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(Encoding.PEM).decode()
 
 
