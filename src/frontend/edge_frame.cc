@@ -23,7 +23,7 @@ bool has_pending_inner_offload(ByteSpan vxlan_payload) {
 // A VTEP on this machine leaves the outer or the inner checksum incomplete (see offload.h).
 bool is_vxlan_checksum_acceptable(const IpPacketInfo& info, ByteSpan message) {
   const auto checksum = read_big_endian<std::uint16_t>(&message[udp_checksum_offset]);
-  if (checksum == 0) return info.source.is_ipv4();
+  if (checksum == 0) return true;  // RFC 7348, section 5.
   const std::uint16_t pseudo_header_sum =
       sum_pseudo_header(info.source, info.destination, ip_protocol_udp, message.size());
   return checksum == pseudo_header_sum || sum_words(message, pseudo_header_sum) == 0xffff ||

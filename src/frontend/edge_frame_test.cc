@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "packet_io/checksum.h"
 #include "packet_io/ip_packet.h"
 
 namespace ipsecgw {
@@ -33,6 +34,15 @@ TEST(EdgeFrameTest, ParsesWrittenFrameWithEthernetPadding) {
       EXPECT_EQ(as_string_view(datagram.payload), "header,payload");
     }
   }
+}
+
+TEST(EdgeFrameTest, AcceptsVxlanOverIpv6WithZeroChecksum) {
+  const Endpoint endpoint = parse_endpoint("[2001:db8::1]:4789");
+  Bytes frame = make_frame(endpoint, endpoint);
+  write_big_endian<std::uint16_t>(
+      &frame[ethernet_header_size + ipv6_header_size + udp_checksum_offset], 0);
+  ReceivedDatagram datagram;
+  EXPECT_TRUE(parse_edge_frame(frame, endpoint, datagram));
 }
 
 TEST(EdgeFrameTest, RejectsEveryTruncation) {

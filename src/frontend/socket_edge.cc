@@ -10,12 +10,14 @@ namespace ipsecgw {
 Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
                                                        DropCounters& drops) {
   std::unique_ptr<SocketEdge> edge(new SocketEdge(config, drops));
-  const auto open_socket = [&](const Endpoint& endpoint, bool uses_gro) {
-    return UdpSocket::open(edge->make_options(endpoint, uses_gro), drops);
+  UdpSocketOptions vxlan_options = edge->make_options(config.vxlan_endpoint, config.uses_vxlan_gro);
+  vxlan_options.accepts_zero_checksum = true;  // RFC 7348, section 5.
+  ASSIGN_OR_RETURN(edge->vxlan_, UdpSocket::open(vxlan_options, drops));
+  const auto open_socket = [&](const Endpoint& endpoint) {
+    return UdpSocket::open(edge->make_options(endpoint, /*uses_gro=*/true), drops);
   };
-  ASSIGN_OR_RETURN(edge->vxlan_, open_socket(config.vxlan_endpoint, config.uses_vxlan_gro));
-  ASSIGN_OR_RETURN(edge->nat_t_, open_socket(config.nat_t_endpoint, /*uses_gro=*/true));
-  ASSIGN_OR_RETURN(edge->ike_, open_socket(config.ike_endpoint, /*uses_gro=*/true));
+  ASSIGN_OR_RETURN(edge->nat_t_, open_socket(config.nat_t_endpoint));
+  ASSIGN_OR_RETURN(edge->ike_, open_socket(config.ike_endpoint));
   if (config.accepts_raw_esp) {
     const UdpSocketOptions options = edge->make_options(config.nat_t_endpoint, /*uses_gro=*/false);
     ASSIGN_OR_RETURN(edge->raw_esp_sender_,

@@ -93,6 +93,9 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
   }
 
   const IpAddress& address = options.local_endpoint.address;
+  if (options.accepts_zero_checksum && !address.is_ipv4()) {
+    RETURN_IF_ERROR(set_option(descriptor, SOL_UDP, UDP_NO_CHECK6_RX, "UDP_NO_CHECK6_RX"));
+  }
   if (options.reads_ds_field) {
     RETURN_IF_ERROR(address.is_ipv4()
                         ? set_option(descriptor, IPPROTO_IP, IP_RECVTOS, "IP_RECVTOS")

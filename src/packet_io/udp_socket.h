@@ -30,6 +30,7 @@ struct UdpSocketOptions {
   bool uses_gro = true;
   bool has_receive_timestamps = false;  // Costs a clock read per packet on the whole machine.
   bool reads_ds_field = false;
+  bool accepts_zero_checksum = false;  // With IPv6. IPv4 always does.
 };
 
 // Consecutive datagrams with the same addresses and size (the last may be shorter) are sent as one

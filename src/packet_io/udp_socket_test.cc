@@ -1,7 +1,9 @@
 #include "packet_io/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <netinet/udp.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include "packet_io/datagram_queue.h"
 #include "packet_io/testing/test_packets.h"
@@ -55,6 +57,18 @@ class UdpSocketTest : public testing::Test {
   std::unique_ptr<UdpSocket> sender_ = open_socket({loopback_});
   std::unique_ptr<UdpSocket> receiver_ = open_socket({loopback_});
 };
+
+TEST_F(UdpSocketTest, AcceptsZeroChecksumOverIpv6OnRequest) {
+  const Endpoint endpoint = make_endpoint("[::1]:0");
+  sender_ = open_socket({endpoint});
+  receiver_ = open_socket({.local_endpoint = endpoint, .accepts_zero_checksum = true});
+  const int value = 1;
+  ASSERT_EQ(setsockopt(sender_->get_descriptor(), SOL_UDP, UDP_NO_CHECK6_TX, &value, sizeof(value)),
+            0);
+  const std::vector<Bytes> payloads = make_payloads({100});
+  send_payloads(*sender_, *receiver_, payloads);
+  EXPECT_EQ(receive_until(*receiver_, payloads.back()).payloads, payloads);
+}
 
 TEST_F(UdpSocketTest, KeepsBoundariesAndOrderInBothFamilies) {
   const std::vector<std::vector<std::size_t>> size_lists = {
