@@ -127,7 +127,9 @@ TEST_F(ConcurrentRequestsTest, RepeatAfterATakeoverAddsNoAuditEntry) {
 TEST_F(ConcurrentRequestsTest, AuditLogDropsItsOldestEntries) {
   constexpr std::size_t record_size = AuditTrimmer::slack_entry_count;
   proto::AuditRecord record;
-  for (std::size_t index = 0; index < record_size; ++index) record.add_entries();
+  for (std::size_t index = 0; index < record_size; ++index) {
+    record.add_entries()->set_is_operator(true);
+  }
   const auto last_key =
       static_cast<std::uint32_t>(AuditTrimmer::retained_entry_count / record_size + 10);
 
@@ -140,6 +142,27 @@ TEST_F(ConcurrentRequestsTest, AuditLogDropsItsOldestEntries) {
   EXPECT_LE(count_audit_entries(), AuditTrimmer::retained_entry_count + record_size);
   EXPECT_EQ(state.audit_log.find_record(1), nullptr);
   EXPECT_NE(state.audit_log.find_record(last_key), nullptr);
+}
+
+TEST_F(ConcurrentRequestsTest, TenantThatFillsTheAuditLogDisplacesOnlyItsOwnEntries) {
+  constexpr std::uint32_t record_count = 150;
+  proto::AuditRecord record;
+  record.add_entries()->set_tenant("globex");
+  while (record.entries_size() < 1000) record.add_entries()->set_tenant("acme");
+  record.mutable_entries(1)->set_is_operator(true);
+
+  for (std::uint32_t key = 1; key <= record_count; ++key) {
+    control_plane.put_record(&ClusterState::audit_log, key, record);
+  }
+  loop.run_for(1s);
+
+  EXPECT_LE(count_audit_entries(),
+            AuditTrimmer::retained_entry_count + AuditTrimmer::slack_entry_count);
+  const proto::AuditRecord* oldest = state.audit_log.find_record(1);
+  ASSERT_NE(oldest, nullptr);
+  ASSERT_EQ(oldest->entries_size(), 2);
+  EXPECT_EQ(oldest->entries(0).tenant(), "globex");
+  EXPECT_TRUE(oldest->entries(1).is_operator());
 }
 
 }  // namespace
