@@ -42,23 +42,20 @@ CertificateFailure describe_path_error(const crypto::PathError& error) {
         "certificate_expired", certificate,
         "is not valid before " + crypto::format_certificate_time(certificate.get_start_time()));
   }
-  CertificateFailure failure =
-      error.cause == Cause::unknown_issuer
-          ? describe_failure("certificate_untrusted", certificate,
-                             fmt::format("was issued by '{}', which is not in the tenant's "
-                                         "ca_certificates",
-                                         certificate.format_issuer()))
-          : describe_failure("certificate_invalid", certificate,
-                             "is refused: " + error.description);
-  failure.has_known_issuer = false;
-  return failure;
+  return error.cause == Cause::unknown_issuer
+             ? describe_failure("certificate_untrusted", certificate,
+                                fmt::format("was issued by '{}', which is not in the tenant's "
+                                            "ca_certificates",
+                                            certificate.format_issuer()))
+             : describe_failure("certificate_invalid", certificate,
+                                "is refused: " + error.description);
 }
 
 Verified<std::vector<Certificate>> validate_chain(const std::vector<Bytes>& encoded_chain,
                                                   const proto::CaBundle& ca_bundle,
                                                   WallTime wall_time) {
   const auto describe_malformed = [](const Error& error) {
-    return CertificateFailure{"certificate_invalid", error.message, /*has_known_issuer=*/false};
+    return CertificateFailure{"certificate_invalid", error.message};
   };
   if (encoded_chain.size() > max_certificate_count) {
     return make_unexpected(describe_malformed(
@@ -171,8 +168,7 @@ CertificateFailure describe_missing_certificate(const Identity& identity,
           fmt::format("{} {}", identity.to_typed_string(),
                       has_signature(peer_payloads)
                           ? "signed IKE_AUTH, but did not send its certificate"
-                          : "used a pre-shared key or EAP, but a certificate is required"),
-          /*has_known_issuer=*/false};
+                          : "used a pre-shared key or EAP, but a certificate is required")};
 }
 
 Verified<std::shared_ptr<const proto::CertificatePath>> authenticate_peer(

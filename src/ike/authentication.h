@@ -18,8 +18,6 @@ void add_local_authentication(const Policy& policy, const IkeSaKeys& keys,
 struct CertificateFailure {
   std::string_view event_kind;
   std::string message;  // For the tunnel's administrator.
-  // The trust policy has the certificate's authority, so the peer is not another tenant's device.
-  bool has_known_issuer = true;
 };
 
 using CertificateVerdict = Expected<proto::CertificatePath, CertificateFailure>;
