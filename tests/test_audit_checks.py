@@ -3,12 +3,13 @@
 import pytest
 
 from audit.api_clients import LIMITED_TENANT_PATH
+from audit.check_access import check_access
 from audit.check_api import check_api
 from audit.check_safety import Packet, check_safety, decrement_ttl
 from audit.check_service import check_service
 from audit.esp import EspCipher
-from audit.record import (INBOUND, LABEL, OUTBOUND, Call, CapturedDatagram, Episode, Findings, Move,
-                          Record, SaRecord, TunnelRecord)
+from audit.record import (INBOUND, LABEL, OUTBOUND, Call, CapturedDatagram, Episode, Findings,
+                          Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
 from audit.traffic import build_packet
 from harness.ike_initiator import ChildSa
 
@@ -124,3 +125,47 @@ def test_exceeded_quota() -> None:
     check_api([Call("POST", f"{LIMITED_TENANT_PATH}/tunnels/{index}", index, 201, 1, 2)
                for index in range(3)], findings := Findings())
     assert list(findings.violations) == ["P5"]
+
+
+@pytest.mark.parametrize("vni, shared_prefix, ports, expected_violations", [
+    (VNI, "10.1.0.0/24", [1], []), (VNI, "10.1.0.0/24", [1, PEER_PORT], ["P2"]),
+    (VNI + 1, "10.1.0.0/24", [1], ["P6"]), (VNI, "", [1], ["P6"])])
+def test_packet_on_redundant_tunnel(record: Record, vni: int, shared_prefix: str, ports: list[int],
+                                    expected_violations: list[str]) -> None:
+    record.tunnels.append(TunnelRecord("acme/backup", vni, 1, False, 10, [SaRecord(SA, 0)]))
+    for tunnel in record.tunnels:
+        tunnel.shared_prefix = shared_prefix
+    for number, port in enumerate(ports, start=1):
+        add_outbound_packet(record, 1, number, number, port)
+    check_safety(record, findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
+# The first session is revoked from time 5 to 6.
+@pytest.mark.parametrize("last_use_time, next_lease_time, episodes, expected_violations", [
+    (6.9, 7, [], []), (7.1, 8, [], ["revocation"]), (2, 4, [], ["lease"]),
+    (6.9, 6.5, [], ["lease"]), (9.9, 11, [Episode("kill", True, 6.5, 8, 9)], []),
+    (10.1, 11, [Episode("kill", True, 6.5, 8, 9)], ["revocation"]),
+    (8, 11, [Episode("kill", True, 7.5, 8, 9)], ["revocation"])])
+def test_revoked_session(last_use_time: float, next_lease_time: float, episodes: list[Episode],
+                         expected_violations: list[str]) -> None:
+    first, second = (TunnelRecord("a", VNI, 1, False, 10, [SaRecord(SA, time)], [], "10.9.0.1")
+                     for time in (1, next_lease_time))
+    record = Record(episodes=episodes, grants=[Grant("a", first, 5, 6), Grant("a", second)])
+    check_access(record, [Packet(0, INBOUND, b"x", last_use_time, carrier_index=0)],
+                 findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
+@pytest.mark.parametrize("is_revoked, method, path, is_stale, tenant, expected_violations", [
+    (False, "GET", "/v1/tunnels", False, "acme", []),
+    (False, "GET", "/v1/tunnels", True, "globex", ["P6"]),
+    (False, "GET", "/v1/tenants/globex", False, "acme", ["P6"]),
+    (True, "GET", "/v1/tunnels", False, "acme", ["revocation"]),
+    (True, "GET", "/v1/tunnels", True, "acme", []),
+    (True, "PATCH", "/v1/tenants/acme", True, "acme", ["revocation"])])
+def test_accepted_token(is_revoked: bool, method: str, path: str, is_stale: bool, tenant: str,
+                        expected_violations: list[str]) -> None:
+    use = TokenUse("acme", is_revoked, method, path, 200, is_stale, {tenant}, 0)
+    check_access(Record(token_uses=[use]), [], findings := Findings())
+    assert list(findings.violations) == expected_violations

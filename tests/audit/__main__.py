@@ -12,6 +12,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+from audit.check_access import check_access
 from audit.check_api import check_api
 from audit.check_safety import check_safety
 from audit.check_service import check_service
@@ -22,12 +23,18 @@ from audit.run import PSK_PREFIX, AuditRun
 MINIMUM_FIGURES = {
     "delivered_packet_count": 100_000, "replayed_packet_count": 10_000, "peer_rekey_count": 100,
     "gateway_rekey_count": 100, "checked_move_count": 100, "checked_move_bin_count": 10,
-    "acknowledged_change_count": 300, "refused_change_count": 100, "read_count": 500}
+    "acknowledged_change_count": 300, "refused_change_count": 100, "read_count": 500,
+    "user_revocation_count": 10, "user_deletion_count": 10, "certificate_revocation_count": 10,
+    "prefix_removal_count": 10, "reused_lease_count": 30, "token_use_count": 200,
+    "shared_prefix_packet_count": 1_000}
 
 
 def check_record(record: Record, log_directory: Path) -> Findings:
     findings = Findings()
-    check_service(record, check_safety(record, findings), findings)
+    packets = check_safety(record, findings)
+    check_access(record, packets, findings)
+    check_service(record, [packet for packet in packets
+                           if packet.tunnel_index < len(record.tunnels)], findings)
     check_api(record.calls, findings)
     secrets = [PSK_PREFIX, PSK_PREFIX.encode().hex()]
     secrets += [key[:16].hex() for tunnel in record.tunnels for child in tunnel.sas

@@ -40,9 +40,11 @@ class ApiClient:
         self._tls_context = ssl.create_default_context(
             cafile=cluster.credentials_directory / "api-ca.pem")
 
-    def send_request(self, method: str, path: str, body: Resource | None = None) -> Response:
+    def send_request(self, method: str, path: str, body: Resource | None = None,
+                     token: str = "") -> Response:
         """Repeat the request on random controllers, with one key, until its outcome is known."""
-        headers = {"Authorization": f"Bearer {self._token}", "Idempotency-Key": str(uuid.uuid4())}
+        headers = {"Authorization": f"Bearer {token or self._token}",
+                   "Idempotency-Key": str(uuid.uuid4())}
         deadline = time.time() + CALL_TIMEOUT_SECONDS
         while time.time() < deadline:
             connection = http.client.HTTPSConnection(

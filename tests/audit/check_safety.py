@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from audit import esp
 from audit.record import (INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, CapturedDatagram,
-                          Findings, Record)
+                          Findings, Record, TunnelRecord)
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER, Exchange
 
 PEER_WINDOW_SIZE = 32
@@ -19,7 +19,11 @@ class Packet:
     data: bytes
     send_time: float
     arrival_time: float | None = None  # None also if the peer had to reject it.
-    has_left_gateway: bool = False
+    carrier_index: int | None = None  # Of the tunnel through which it passed.
+
+    @property
+    def has_left_gateway(self) -> bool:
+        return self.carrier_index is not None
 
 
 def decrement_ttl(packet: bytes) -> bytes:
@@ -32,12 +36,12 @@ def decrement_ttl(packet: bytes) -> bytes:
 class _CaptureDecoder:
     def __init__(self, record: Record, findings: Findings) -> None:
         self.packets: dict[bytes, Packet] = {}
-        self._tunnels = record.tunnels
+        self._tunnels = record.list_all_tunnels()
         self._findings = findings
         # The gateway may use an SPI again after its SA was deleted.
         self._senders = collections.defaultdict(list)
         self._receivers = {}
-        for index, tunnel in enumerate(record.tunnels):
+        for index, tunnel in enumerate(self._tunnels):
             for child in tunnel.sas:
                 sa = child.sa
                 self._senders[sa.outbound_spi].append(
@@ -98,21 +102,30 @@ class _CaptureDecoder:
                 self._findings.add_violation("P1", f"IKE SA {spis.hex()} reused its {key[0]}")
         self._findings.increment_figure("ike_message_count")
 
+    def _is_destination(self, expected: TunnelRecord, vni: int | None,
+                        tunnel_index: int | None) -> bool:
+        if tunnel_index is None:
+            return expected.vni == vni
+        actual = self._tunnels[tunnel_index]
+        return actual is expected or (actual.vni == expected.vni
+                                      and actual.shared_prefix == expected.shared_prefix != "")
+
     def _match_packet(self, data: bytes, direction: int, time: float, vni: int | None = None,
                       tunnel_index: int | None = None) -> Packet | None:
         """Return the sent packet that became data, if this is its first and correct arrival."""
         packet = self.packets.get(data[LABEL_RANGE])
-        if (not packet or (decrement_ttl(packet.data), packet.direction) != (data, direction) or (
-                packet.tunnel_index != tunnel_index
-                and self._tunnels[packet.tunnel_index].vni != vni)):
+        if (not packet or (decrement_ttl(packet.data), packet.direction) != (data, direction)
+                or not self._is_destination(self._tunnels[packet.tunnel_index], vni, tunnel_index)):
             self._findings.add_violation("P6", f"packet {data[LABEL_RANGE].hex()} was altered or "
                                                f"misdelivered at {time:.3f}")
         elif packet.has_left_gateway:
             self._findings.add_violation("P2", f"packet {data[LABEL_RANGE].hex()} was delivered "
                                                f"again at {time:.3f}")
         else:
-            packet.has_left_gateway = True
+            packet.carrier_index = packet.tunnel_index if tunnel_index is None else tunnel_index
             self._findings.increment_figure("delivered_packet_count")
+            if packet.carrier_index != packet.tunnel_index:
+                self._findings.increment_figure("shared_prefix_packet_count")
             return packet
         return None
 

@@ -39,6 +39,7 @@ class TunnelRecord:
     sas: list[SaRecord] = field(default_factory=list)
     # When the gateway refused, forgot or deleted an SA that the peer needed, and how.
     ike_failures: list[tuple[float, str]] = field(default_factory=list)
+    shared_prefix: str = ""  # Tunnels of one VNI with the same one may get each other's packets.
 
 
 @dataclass(frozen=True)
@@ -77,6 +78,29 @@ class Call:
 
 
 @dataclass
+class Grant:
+    """A device's access from one inner address, which a change of the given kind then revokes."""
+
+    kind: str
+    tunnel: TunnelRecord
+    revocation_start_time: float = float("inf")
+    revocation_end_time: float = float("inf")
+    has_reconnected: bool = False
+
+
+@dataclass(frozen=True)
+class TokenUse:
+    tenant: str
+    is_revoked: bool
+    method: str
+    path: str
+    status: int
+    is_stale: bool
+    listed_tenants: set[str]
+    time: float
+
+
+@dataclass
 class Record:
     tunnels: list[TunnelRecord] = field(default_factory=list)
     wan_datagrams: list[CapturedDatagram] = field(default_factory=list)
@@ -84,6 +108,12 @@ class Record:
     episodes: list[Episode] = field(default_factory=list)
     moves: list[Move] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
+    grants: list[Grant] = field(default_factory=list)
+    token_uses: list[TokenUse] = field(default_factory=list)
+
+    def list_all_tunnels(self) -> list[TunnelRecord]:
+        """A packet's label has an index into the result."""
+        return self.tunnels + [grant.tunnel for grant in self.grants]
 
 
 @dataclass

@@ -13,7 +13,7 @@ from audit.peer import Peer
 from audit.record import (INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, CapturedDatagram,
                           Record)
 from harness.capture import Capture
-from harness.cluster import CLOUD_HOST
+from harness.cluster import CLOUD_HOST, ROUTER_MAC, Resource
 from harness.namespace_site import GATEWAY_ADDRESS, VXLAN_ADDRESS, NamespaceTopology
 from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER, VXLAN_PORT
 
@@ -58,6 +58,11 @@ def build_packet(source: str, destination: str, payload: bytes) -> bytes:
                                    socket.inet_aton(destination)))
     struct.pack_into("!H", header, 10, -int.from_bytes(header, "big") % 0xFFFF)
     return bytes(header) + struct.pack("!HHH2x", 40000, 40001, 8 + len(payload)) + payload
+
+
+def build_vxlan_header(network: Resource) -> bytes:
+    addresses = bytes.fromhex((network["gateway_mac"] + ROUTER_MAC).replace(":", ""))
+    return struct.pack("!B3xI12sH", 0x08, network["vni"] << 8, addresses, 0x0800)
 
 
 class TrafficGenerator:

@@ -38,6 +38,7 @@ class PayloadType(enum.IntEnum):
     KE = 34
     IDI = 35
     IDR = 36
+    CERT = 37
     AUTH = 39
     NONCE = 40
     NOTIFY = 41
@@ -45,6 +46,7 @@ class PayloadType(enum.IntEnum):
     TSI = 44
     TSR = 45
     SK = 46
+    CP = 47
 
 
 Payloads = list[tuple[PayloadType, bytes]]
@@ -191,10 +193,10 @@ class IkeInitiator:
         self._sk_d, self._sk_ei, self._sk_er, self._sk_pi, self._sk_pr = derive_keys(
             seed_key, nonces + self._spi_i + self._spi_r, [32, 36, 36, 32, 32])
 
-    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
+    def _list_auth_payloads(self, inbound_spi: bytes) -> Payloads:
         config = self._config
         identity = encode_identity(config.local_id)
-        message = yield self._encrypt_message(IKE_AUTH, [
+        return [
             (PayloadType.IDI, identity),
             (PayloadType.IDR, encode_identity(config.remote_id)),
             (PayloadType.AUTH, self._encode_auth(
@@ -202,7 +204,11 @@ class IkeInitiator:
             (PayloadType.SA, encode_proposal(PROTOCOL_ESP, inbound_spi, config.esp_key_bits,
                                              {TRANSFORM_ESN: config.uses_esn})),
             (PayloadType.TSI, encode_traffic_selector(config.local_prefix)),
-            (PayloadType.TSR, encode_traffic_selector(config.remote_prefix))])
+            (PayloadType.TSR, encode_traffic_selector(config.remote_prefix))]
+
+    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
+        config = self._config
+        message = yield self._encrypt_message(IKE_AUTH, self._list_auth_payloads(inbound_spi))
         response = self._decrypt_message(message)
         if PayloadType.AUTH not in response:
             notify_type = int.from_bytes(response[PayloadType.NOTIFY][2:4], "big")
