@@ -14,7 +14,7 @@
 #include "common/asio_event_loop.h"
 #include "common/field_reader.h"
 #include "common/testing/temporary_directory.h"
-#include "crypto/certificate_authority.h"
+#include "crypto/testing/tls_authority.h"
 #include "scheduler/testing/test_control_plane.h"
 
 namespace ipsecgw {
@@ -79,7 +79,7 @@ class ApiServerTest : public testing::Test {
         .value();
   }
 
-  CertificateAuthority authority_{"test"};
+  TlsAuthority authority_{"test"};
   IssuedCertificate certificate_ = authority_.issue_certificate("api", {"127.0.0.1"});
   ApiConfig config_{any_loopback_port, copy_to_secret(as_byte_span(token)),
                     certificate_.certificate,
@@ -134,7 +134,7 @@ TEST_F(ApiServerTest, RefusesOversizedAndMalformedRequests) {
 }
 
 TEST_F(ApiServerTest, ClientVerifiesTheIssuerAndTheHost) {
-  client_config_.ca_certificate = CertificateAuthority("other").get_certificate();
+  client_config_.ca_certificate = TlsAuthority("other").get_certificate();
   EXPECT_THAT(get_error_text(create_client()->get_resource("/v1/tenants")),
               HasSubstr("certificate verify failed"));
 

@@ -5,7 +5,6 @@
 #include "common/address.h"
 #include "common/random.h"
 #include "crypto/openssl_support.h"
-#include "crypto/pem.h"
 
 namespace ipsecgw {
 namespace {
@@ -59,11 +58,6 @@ void add_extensions(const ExtensionList& extensions, X509* issuer, X509* certifi
   }
 }
 
-CertifiedKey certify_new_key(const CertificateProfile& profile, const CertifiedKey* issuer) {
-  return certify_key(crypto::PrivateKey::generate(crypto::KeyType::p_256), profile, issuer,
-                     WallTime::clock::now());
-}
-
 }  // namespace
 
 CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile& profile,
@@ -89,18 +83,6 @@ CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile
   check_openssl_call(X509_sign(certificate, issuer->key.get_handle(), EVP_sha256()) > 0,
                      "X509_sign");
   return subject;
-}
-
-CertificateAuthority::CertificateAuthority(const std::string& common_name)
-    : root_(certify_new_key({.common_name = common_name, .max_path_length = 0}, nullptr)) {}
-
-std::string CertificateAuthority::get_certificate() const { return root_.certificate.to_pem(); }
-
-IssuedCertificate CertificateAuthority::issue_certificate(
-    const std::string& common_name, const std::vector<std::string>& alternative_names) const {
-  const CertifiedKey subject = certify_new_key({common_name, alternative_names}, &root_);
-  return {subject.certificate.to_pem(),
-          crypto::encode_pem(subject.key.encode_pkcs8(), crypto::private_key_label)};
 }
 
 }  // namespace ipsecgw

@@ -14,7 +14,7 @@ namespace {
 // fields add to or replace those of a minimal file.
 Expected<FrontendConfig> read_config(std::map<std::string, std::string> fields) {
   const TemporaryDirectory directory;
-  const TlsCredentials tls = issue_credentials(CertificateAuthority("test"), "frontend");
+  const TlsCredentials tls = issue_credentials(TlsAuthority("test"), "frontend");
   directory.write_file("ca.pem", tls.ca_certificate);
   directory.write_file("own.pem", tls.certificate + tls.private_key);
   fields.insert({{"name", "frontend-1"},

@@ -4,14 +4,14 @@
 
 #include "common/field_reader.h"
 #include "common/testing/temporary_directory.h"
-#include "crypto/certificate_authority.h"
+#include "crypto/testing/tls_authority.h"
 
 namespace ipsecgw {
 namespace {
 
 Expected<NodeConfig> parse_config(const std::string& node_fields) {
   const TemporaryDirectory directory;
-  const CertificateAuthority authority("test");
+  const TlsAuthority authority("test");
   const IssuedCertificate issued = authority.issue_certificate("node");
   directory.write_file("ca.pem", authority.get_certificate());
   directory.write_file("node.pem", issued.certificate);

@@ -50,7 +50,7 @@ class GrpcTransportTest : public testing::Test {
   }
 
   SecureRandom random_;
-  CertificateAuthority authority_{"test"};
+  TlsAuthority authority_{"test"};
   Endpoint endpoint_{generate_loopback_address(), 7400};
   AsioEventLoop loop_;
   std::optional<Process> controller_{std::in_place, loop_,
@@ -132,7 +132,7 @@ TEST_F(GrpcTransportTest, DropsKindsThatCertificateRoleMayNotSend) {
 
 TEST_F(GrpcTransportTest, RefusesForeignCertificateAndGeneration) {
   GrpcTransportOptions foreign_certificate = make_options(Role::frontend, "frontend");
-  foreign_certificate.member.tls = issue_credentials(CertificateAuthority("test"), "frontend");
+  foreign_certificate.member.tls = issue_credentials(TlsAuthority("test"), "frontend");
   foreign_certificate.member.tls.ca_certificate = authority_.get_certificate();
   GrpcTransportOptions foreign_generation = make_options(Role::frontend, "frontend");
   foreign_generation.cluster_generation = 8;

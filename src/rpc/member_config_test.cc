@@ -11,7 +11,7 @@ namespace {
 
 Expected<MemberConfig> read_config(std::string_view name, std::string_view key_file) {
   const TemporaryDirectory directory;
-  const CertificateAuthority authority("test");
+  const TlsAuthority authority("test");
   const TlsCredentials credentials = issue_credentials(authority, "node");
   directory.write_file("ca.pem", credentials.ca_certificate);
   directory.write_file("node.pem", credentials.certificate);

@@ -99,7 +99,7 @@ class EtcdStoreTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  CertificateAuthority authority_{"test"};
+  TlsAuthority authority_{"test"};
   IpAddress address_ = generate_loopback_address();
   EtcdOptions options_{.tls = issue_credentials(authority_, "controller"), .client_name = "test"};
   std::vector<pid_t> pids_;

@@ -4,13 +4,12 @@
 #include "common/address.h"
 #include "common/asio_event_loop.h"
 #include "common/random.h"
-#include "crypto/certificate_authority.h"
+#include "crypto/testing/tls_authority.h"
 #include "rpc/tls_credentials.h"
 
 namespace ipsecgw {
 
-inline TlsCredentials issue_credentials(const CertificateAuthority& authority,
-                                        const std::string& role) {
+inline TlsCredentials issue_credentials(const TlsAuthority& authority, const std::string& role) {
   const IssuedCertificate issued = authority.issue_certificate(role, {role});
   return {authority.get_certificate(), issued.certificate, issued.private_key};
 }
