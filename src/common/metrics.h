@@ -39,4 +39,9 @@ struct Metric {
   std::vector<MetricSample> samples;
 };
 
+[[nodiscard]] inline Metric make_gauge(std::string name, std::string help, std::size_t value) {
+  return {
+      std::move(name), std::move(help), MetricType::gauge, {{.value = static_cast<double>(value)}}};
+}
+
 }  // namespace ipsecgw

@@ -23,7 +23,7 @@ std::vector<Metric> Controller::collect_metrics() const {
   std::ranges::move(recovery_meter_.collect_metrics(), std::back_inserter(metrics));
   std::ranges::move(backlog_.collect_metrics(), std::back_inserter(metrics));
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
-    metrics.push_back({name, help, MetricType::gauge, {{.value = static_cast<double>(value)}}});
+    metrics.push_back(make_gauge(name, help, value));
   };
   const std::size_t scheduler_count = scheduler_ ? 1 : 0;
   add_gauge("ipsecgw_controller_shards", "Shards that this controller runs.",

@@ -28,11 +28,6 @@ Metric make_packet_metric(std::string name, std::string help, const Counter& pee
                       {{{"side", "tenant"}}, static_cast<double>(tenant_counter.get_value())}}};
 }
 
-Metric make_gauge(std::string name, std::string help, std::size_t value) {
-  return {
-      std::move(name), std::move(help), MetricType::gauge, {{.value = static_cast<double>(value)}}};
-}
-
 }  // namespace
 
 Expected<std::unique_ptr<ForwarderThread>> ForwarderThread::start(EventLoop& loop,

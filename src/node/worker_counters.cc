@@ -12,11 +12,6 @@ Metric make_counter(std::string name, std::string help, const Counter& counter, 
           {{.value = to_sample_value(counter) * scale}}};
 }
 
-Metric make_gauge(std::string name, std::string help, std::size_t value) {
-  return {
-      std::move(name), std::move(help), MetricType::gauge, {{.value = static_cast<double>(value)}}};
-}
-
 Metric make_directional_counter(std::string name, std::string help, const Counter& inbound,
                                 const Counter& outbound) {
   return {std::move(name),

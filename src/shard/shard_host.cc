@@ -24,10 +24,6 @@ TimePoint get_audit_time(const TunnelRecords& records, TimePoint current_time) {
          (phase + audit_period - current_time.time_since_epoch() % audit_period) % audit_period;
 }
 
-Metric make_gauge(std::string name, std::string help, std::size_t value) {
-  return {std::move(name), std::move(help), MetricType::gauge, {{{}, static_cast<double>(value)}}};
-}
-
 }  // namespace
 
 class ShardHost::Implementation {
