@@ -89,10 +89,6 @@ bool FieldReader::has_field(std::string_view name) const {
   return object_.value->contains(name) && !object_.value->at(name).is_null();
 }
 
-bool FieldReader::has_object(std::string_view name) const {
-  return has_field(name) && object_.value->at(name).is_object();
-}
-
 void FieldReader::reject_field(std::string_view name, std::string message) {
   record_error(object_.path, {.field = std::string(name), .message = std::move(message)});
 }

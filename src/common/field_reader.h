@@ -125,9 +125,8 @@ class FieldReader {
   }
   [[nodiscard]] std::filesystem::path resolve_path(std::string_view text) const;
 
-  // Neither marks the field as read.
+  // Does not mark the field as read.
   [[nodiscard]] bool has_field(std::string_view name) const;
-  [[nodiscard]] bool has_object(std::string_view name) const;
 
   // Records an error that the caller found, such as a conflict between two fields.
   void reject_field(std::string_view name, std::string message);

@@ -69,7 +69,6 @@ class HalfOpenSa {
   [[nodiscard]] static Expected<HalfOpenSa> restore_state(ByteSpan serialized);
 
   [[nodiscard]] IkeSpi get_local_spi() const { return keys_.responder_spi; }
-  [[nodiscard]] IkeSpi get_initiator_spi() const { return keys_.initiator_spi; }
 
   // The IKE_SA_INIT response. Send it again if is_retransmitted_request().
   [[nodiscard]] const Bytes& get_response() const { return transcript_.response; }

@@ -141,12 +141,6 @@ Effects Session::apply_policy(const StepContext& context) {
   return finish_step(transition);
 }
 
-Effects Session::abandon_handshakes(const StepContext& context) {
-  Transition transition(state_, context);
-  close_connecting_sas(transition);
-  return finish_step(transition);
-}
-
 Effects Session::delete_all_sas(const StepContext& context) {
   Transition transition(state_, context);
   close_connecting_sas(transition);

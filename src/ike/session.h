@@ -70,8 +70,6 @@ class Session {
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
   // response, deletes the children of removed prefixes and plans those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);
-  // Ends the local end's handshakes without a message.
-  [[nodiscard]] Effects abandon_handshakes(const StepContext& context);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
   // As delete_all_sas(), for the IKE SAs whose certificates the policy's trust no longer accepts.
