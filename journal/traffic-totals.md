@@ -40,3 +40,10 @@ Only the last was built. The figures of the others are estimates.
   tunnel with counts leaves it.
 - After a takeover, 400 nodes hold up to 25 s of reports, about 20 MB. A response ends at 16 KiB, which spreads that over
   several requests and away from the failover that may have caused the takeover.
+
+## Measured
+
+Two partial runs of `scenarios/dashboard.yaml` (400 nodes, 60,000 tunnels, nearly all with traffic), with Chromium on the same 16
+vCPUs. Among 1,000 tunnels, the totals' median age was 12 s and 15 s, and the greatest 31 s and 33 s. A node's death cost 0.70 s
+with default settings. The first run had a failure timeout of 1 s, and its outage was 3.2 s, which violates P3. How much of that
+the timeout caused was not isolated, and neither run was compared with a build without totals.

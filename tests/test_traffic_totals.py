@@ -69,7 +69,7 @@ def test_totals_carry_across_moves_failover_and_takeover(new_cluster: Cluster) -
         checker.send_rounds(3)
         checker.wait_until_exact()
 
-        # The node has not yet been told that its last report is stored, so it sends it again.
+        # The node learns that a report is stored 2 s later, and until then may send it again.
         scheduler = checker.connections["controller-1"].call_api("GET", "/v1/cluster")["scheduler"]
         checker.send_rounds(3)
         new_cluster.signal_process(scheduler, signal.SIGKILL)
