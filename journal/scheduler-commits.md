@@ -42,3 +42,10 @@ transactions at once; that gain is not measured.
 Each connection waits for its response, so concurrency limits the rate. With 256 connections, one run created 30,000
 tenants at 7,788/s, 30,000 networks at 7,206/s and 60,000 tunnels at 3,010/s, and every tunnel was on its node 0.1 s
 later. The scheduler's own decision takes 21 µs of that.
+
+## Drains in several requests
+
+Draining 125 of 1,000 simulated nodes in three requests took 8.1 s, against 0.2 s for 50 of 400 in one. The first plan puts
+tunnels and fallbacks on nodes that the later requests drain, so those rewrite assignments that are still queued. Each such change
+opened a new serial transaction, at one round trip of 2.5 ms for every few tunnels. It now joins the last batch unless that one
+has the same key. The drain takes 1.5 s. Fallbacks were also concentrated between the two runs, and the gains were not separated.

@@ -55,13 +55,41 @@ Each was run once.
     but the cause was not found.
 11. **4 to 64 nodes, no fault.** All five passed.
 
+The remaining runs follow the changes in [controller overload](controller-overload.md) and the baseline below. Nodes have 1 vCPU,
+both batching intervals are 1 ms, and capacities are those of the links. The 10- and 102-node runs offer half and 60% of the
+traffic of runs 4 and 7, so they are not repetitions of those. The 400-node runs have the load of run 9.
+
+12. **10 nodes, faults. Passed.** `ledger_interval: 2ms` was the first choice, and is above the setting's limit.
+13. **102 nodes. Void,** because the first fault was not injected within its minute. The repetition **passed**.
+14. **Rates on 1 to 4 groups and 4 to 16 nodes.** Of 15 runs, the two that failed P5 offered four times the configured capacity.
+    In one of them a saturated node was evicted. Shedding cannot protect a commitment from a link that drops before the process reads.
+15. **400 nodes, 60,000 tunnels, 8 × 2 front ends. P3 and P5 failed,** in the one group that had lost a front end. The control
+    plane was quiet: one scheduler, and only the faulty members evicted. The survivor delivered 25,000 packets/s with gaps for
+    40 s, and then 17,000. Its process, sockets and interface counted 7 drops of the 91,000, so the link lost them. Its `capacity`
+    of 16,000 packets/s each way came from run 14, where a pair carried 80,000 for 5 s. A short run overstates these links.
+16. **The same with 8 × 3 front ends** of 8,000 each. **Passed,** over 22 million packets. The front end's loss cost 1.6 s, against
+    0.6 s in run 15. The cause of the difference was not found.
+
+In runs 15 and 16 the partitioned node's output was cut just before the partition, which gives the fault one instant. Run 10 shows
+what the checker makes of a partition that reaches the machines one by one.
+
+## A baseline for delays
+
+Runs 4, 7 and 10 failed on delays that the links produce without a fault. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Judge by `interruption_ms` | A backlog of 200 ms could last forever, and P4 has no such figure. |
+| A baseline per tunnel | Half of the tunnels are idle and have no sample, and a tunnel changes its path in the event. |
+| The second before each event | In a series of slow moves, each would excuse the next. |
+| A threshold in the scenario | It can be raised until the run passes. |
+| p99.9 of the measurement window, on deployed clusters only | Chosen. An event in or near the window discards the baseline. |
+
+The quantile is that high because P4 takes the worst of hundreds of bins. The price is resolution: with a median of 9 ms and a
+baseline of 75 ms, a move's pause of 60 ms would pass. Runs on one machine, which keep the fixed thresholds, measure that.
+
 ## Open problems
 
-- **Overloaded controllers do not recover** (run 9). The logs suggest a cycle: a busy loop misses heartbeats, so leases move
-  and front ends are removed, and each takeover and each reload of a steering table adds work. Heartbeats need priority over
-  listings and IKE, and takeovers need a backoff. Neither was built, nor were more controllers tried.
-- With 400 idle nodes, a controller's loop already used 35% of a vCPU.
-- Under load, a controller refused devices whose tunnels had just been created, with AUTHENTICATION_FAILED. The cause is
-  unknown: `IkeRouter` catches up with the store before it refuses, so a stale copy alone does not explain it.
-- The checker cannot tell a fault's delay from a network's own. It needs a baseline per tunnel from before the fault.
-- Each part lists the tunnels of all parts, so the generator caused some of the overload of run 9.
+- A merged report's `setups_per_second` assumes that the parts connect at the same time. They start when their own creations end,
+  up to 7 s apart, so it overstates the rate.
+- A front end does not notice that its link is full.

@@ -37,3 +37,10 @@ A probe wakes a sleeping worker, at about 40 µs of CPU. Probing all eight worke
 second from each of 20 front ends would take 8% of a core of an idle node. So each round probes one
 worker, and a node without tunnels of the group gets every eighth round: 0.13% by the same arithmetic.
 The price is that one hung worker among eight is noticed up to 600 ms later than a dead process.
+
+## Resuming a stream
+
+Front ends change publishers when controllers are overloaded, which is the worst time for a whole table. Option 1 is now built on
+top of option 3: each controller remembers which keys changed in the last 10 to 20 s, and a stream starts with those that are
+newer than the front end's last complete update. A controller that has skipped revisions since then sends everything, which
+answers the objection above. In the test, a new publisher sends 1 of 1,000 tunnels.

@@ -15,3 +15,6 @@ parser, Protocol Buffers strings and gRPC slices, and none of these has an alloc
 
 Option 3 depends on glibc's `__libc_free`, and is off in sanitizer builds, which bring their own allocator. It does
 not reach copies on the stack or in the kernel's socket buffers.
+
+The allocator later became jemalloc, for [speed](controller-overload.md). It exports its own `operator delete`, which would
+bypass a replaced `free`, so its option `junk:free` does the overwriting. `realloc` is still replaced.
