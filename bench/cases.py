@@ -68,17 +68,19 @@ MIXED = Case(options=("--edge=xdp", SHORT_ROUNDS), frontends=3, queues=3, napi_c
              coalescing_us=150)
 BULK = Case(shape="bulk", options=("--vxlan-gro=on", SHORT_ROUNDS), gso=1, frontends=3,
             napi_cores=1, coalescing_us=100)
+# Without the large capacity, the rebalancer would spread the tunnels.
 NODE = replace(MIXED, tunnels=2000, node="node-1", packet_rate=750_000, coalescing_us=100,
-               options=("--edge=xdp", "--ledger-hedging=on"))
+               options=("--edge=xdp", "--ledger-hedging=on", "--node-rate=100G",
+                        "--node-packet-rate=20M"))
 # A competitor has the tunnels of one node.
-DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=2, coalescing_us=100)
+DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=1, coalescing_us=200)
 
 STANDARD_CASES = {
-    "mixed": replace(MIXED, packet_rate=1_100_000, rate_count=4),
+    "mixed": replace(MIXED, packet_rate=1_050_000, rate_count=4),
     "mixed_dpdk": DPDK,
     "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=0),
     "bulk": replace(BULK, rate_count=4),
-    "bulk_dpdk": replace(DPDK, shape="bulk"),
+    "bulk_dpdk": replace(DPDK, shape="bulk", coalescing_us=400),
     "node": replace(NODE, rate_count=4),
     "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory"),
 }

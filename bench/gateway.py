@@ -23,6 +23,10 @@ class Gateway(ABC):
     def finish_setup(self) -> None:
         """Run after the tunnels have connected, and before the traffic."""
 
+    def list_unmet_conditions(self) -> list[str]:
+        """Return how the gateway differs from its case after the traffic."""
+        return []
+
 
 class ExternalGateway(Gateway):
     """A gateway that the generator cannot configure through the REST API."""

@@ -36,3 +36,10 @@ class Ipsecgw(Gateway):
         path = self.testbed.directory / "networks.json"
         path.write_text(json.dumps({"networks": networks}))
         self.cluster.run_json(f"apply -f {path}")
+
+    def list_unmet_conditions(self) -> list[str]:
+        case = self.testbed.case
+        if not case.node:
+            return []
+        count = self.cluster.run_json(f"node show {case.node}")["tunnel_count"]
+        return [] if count == case.tunnels else [f"{case.node} has only {count} tunnels"]

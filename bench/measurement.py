@@ -125,4 +125,5 @@ def measure_gateway(gateway: Gateway, seed: int, profile_path: Path | None = Non
         gateway.process_roles | dict.fromkeys(kernel_pids, "softirq"),
         parse_output(generator.stdout.readline()), profile_path)
     report = parse_output(generator.stdout.read())
+    report["unmet_efficiency_conditions"] += gateway.list_unmet_conditions()
     return Measurement(report["delivered_packets_per_second"], cores, report, stolen_cores)

@@ -16,7 +16,7 @@ from bench.strongswan import StrongSwanGateway
 from bench.testbed import Testbed
 
 MARGIN_SECONDS = 1.5  # In which packets arrive before and after the measurement window.
-RATE_STEP = 0.85
+RATE_STEP = 0.9
 COMPETITORS: dict[str, type[ExternalGateway]] = {"dpdk": DpdkGateway,
                                                  "strongswan": StrongSwanGateway}
 

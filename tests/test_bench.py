@@ -50,8 +50,8 @@ def test_rate_falls_until_a_run_counts(monkeypatch: pytest.MonkeyPatch) -> None:
 
     monkeypatch.setattr(runner, "measure_case", measure_case)
     run = runner.run_case(Case(packet_rate=1000, rate_count=4), seed=1)
-    assert run.packets_per_second == 722
-    assert [rejected.packets_per_second for rejected in run.rejected_runs] == [1000, 850]
+    assert run.packets_per_second == 729
+    assert [rejected.packets_per_second for rejected in run.rejected_runs] == [1000, 900, 810]
     last_run = runner.run_case(Case(packet_rate=1000, rate_count=2), seed=1)
     assert last_run.report["unmet_efficiency_conditions"] == ["loss"]
 
