@@ -73,3 +73,24 @@ Cores of an idle cluster with four nodes and four front ends, in three runs on a
 None saves 1% of a loaded gateway. Half of the profile is the kernel, and the product's own code is under a tenth: the cost
 is about 600 small messages a second, which failure detection needs. It does not grow with traffic, so the probes and the
 heartbeat stay as they are.
+
+## Placement, and the search for a load
+
+Once this gateway's NAPI threads shared cores, `ipsec-secgw` got the same freedom, and gained more from it. One run each:
+
+| Its two NAPI threads | `mixed`, thousand packets per CPU-second | `bulk` |
+|---|---|---|
+| On two cores, 100 µs | 216, 207, 231 | 161, 224 |
+| On one core, 200 µs | **282** | 227 |
+| On one core, 400 µs | 224 | **247** |
+| On its own polling core, 400 µs (livelock under the overload) | 15 | |
+
+The generator's NAPI threads now stay on their timers for 100 empty polls, not 2, because no card makes a sender wake the
+receiver. That moved `ipsec-secgw` from 203 to 216, and this gateway from 100 to 98.
+
+The p99 delay follows the time that the host steals: 1.7 ms at under 0.1 cores, and 3.8 to 5 ms at 2 to 3 cores, in nearly
+the same case. One fixed load therefore either wastes a quiet machine or fails on a noisy one. The benchmark now lowers the
+load until a run counts, and reports the rejected runs too.
+
+In 5 s runs of `node`, node time was 2.7 to 2.9 µs a packet, against 1.8 to 1.9 in 2 s runs. The likely cause is the rebalancer
+spreading the tunnels. The case now sets a capacity that it cannot reach, and does not count unless they all stayed.

@@ -39,3 +39,9 @@ It was expected to save a third of the ledger's cost, and saved 2 to 7% of the n
 The likely reason is that the third witness's thread wakes up for its own packets anyway. A round now waits for the slower
 of two answers, not the second of three, and p99 was worse in all six pairs. **All witnesses remain the default**, and
 `ledger_hedging` is a switch.
+
+## Hedging at the next round
+
+The resend timer is at least 2 ms, which is the whole delay limit. Now a round that is still outstanding when the next one
+is due goes to the third witness too. At 1 Mpps hedging then saved 2 to 4% of the nodes' time in three pairs of runs. Its p99
+was 2.8, 2.1 and 2.1 ms against 2.4, 2.1 and 1.7, with more steal time in the first and third. It stays off by default.

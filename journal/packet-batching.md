@@ -79,3 +79,4 @@ profile of one loaded worker and its three witnesses:
 
 The design that is left to try has one timer for the whole path: a front end's batch wakes the worker, its round the
 witnesses, and their answers the worker, with three wake-ups per round and no waiting between them.
+`wake-up-costs.md` bounds its gain at 10%.
