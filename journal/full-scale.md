@@ -26,16 +26,67 @@ envelope of a stream per pass over all 400. A front end sends hundreds a second,
 moved its traffic to the others and cost a whole steering table.
 
 The completion queue's thread now reads up to 256 KiB ahead, and the loop takes all of it in one task. Attempt 4 had no false
-eviction, and half the setup time. The scenario file still has 6 front ends, which has not been run with this change.
+eviction, and half the setup time.
 
-What remains, in the order of its effect on the promises:
+## Sharing the machine
 
-- A move of the 1 Gbit/s tunnel can outlast the target's buffer. The lower priority of nodes may cause that, and was added on the
-  wrong guess above, so a run without it comes first.
-- At full load, front ends and workers shed or drop packets from the moment that this tunnel starts.
-- The outages of 3.8 s during the reconnects and 4.1 s after the controller's kill are unexplained. In the first, every tunnel was
-  stored as active after 1.5 s, and neither occurs under light traffic, so overload is the likely cause.
-- The pause of a move is taken over its whole request, so it includes the machine's ordinary delays.
+Attempt 6 repeats attempt 4's code. Attempts from 8 on also have the controller's improvements of the same day, and
+their control plane was compiled by Clang at `-O1`.
+
+| | Changes | Outages of the three nodes, s | After the scheduler's kill, s | Lost in moves | Worst bin | Sent |
+|---|---|---|---|---|---|---|
+| 6 | | 1.4, 1.9, 5.3 | 3.8 | 53,159 | 0% | 94.5% |
+| 7 | Cores by role, eight fallbacks, fewer probes, filtered listing | 0.85, 1.0, 2.5 | 4.1 | 11,685 | 0% | 99.96% |
+| 8 | Bounded batches, chunked buffers, `SCHED_BATCH` | 0.64, 0.61, 0.74 | Not reached | 0 | 81% | 99.98% |
+| 9 | The load tool's other threads off the packet cores | 0.59, 0.61, 0.62 | 2.4 | 0 | 49% | 99.88% |
+| 10 | Steady workers, fewer control messages, no drain of a busy group | 0.49, 0.42, 0.97 | 2.0 | 0 | 88% | 99.97% |
+| 11 | 13 cores for nodes in place of 11. The host took 1 to 3 cores, and a simulation one | 0.50, 1.7, 0.95 | 0.03 | 0 | 72% | 90.6% |
+| 12 | Early page faults, no wait for the stall log, a core per generator thread. The host took up to 2 cores | 0.55, 0.49, 0.99 | 0.84 | 0 | 88% | 99.99% |
+
+**The kernel left cores idle.** In attempt 6, generator threads and busy workers waited on run queues for 60 to 85% of the
+time while 7 to 10 cores were idle. With a set of cores for each role, the p99 delay before the first fault fell from 24 to
+5 ms. A set is also a hard limit. A half-size run that kept the nodes' lower priority and the spread fallbacks saturated
+the nodes' cores and had 8 false evictions. Cores moved from the control plane to the nodes cost setups: 3,015 a second
+with 8, and 2,177 with 6 on a busy host.
+
+**A backlog fed itself.** The first guess was that moves of the 1 Gbit/s tunnel were slow for lack of priority. A profile by
+100 ms showed the target busy with page faults, `memmove` and `memset`. New pages cost 0.55 ms per MB here, and 3.7 ms as
+huge pages, the tunnel brings 250 MB/s, and each byte touched new pages in a doubling vector, in receive buffers of
+up to 32 MiB, in the delivery queue and in the link. Buffers now grow by chunks, a batch ends at 512 KiB, and a move's target
+touches up to 4 MiB before it is steered to. With 200 nodes on 16 cores and 40 moves, while the other cores compiled:
+
+| | p99 delay, ms | Lost packets |
+|---|---|---|
+| Before | 245, 322 | 41,104, 71,839 |
+| `SCHED_BATCH` for nodes alone | 163, 218 | 6,978, 32,393 |
+| Chunks and bounded batches alone | 32 | 554 |
+| Both | 13, 14, 26, 6 | 0 in each |
+| Both, with a 400 µs slice | 27, 20 | 0 |
+| The slice in place of `SCHED_BATCH` | 22, 23 | 0 |
+
+The slice gains nothing that the host's noise does not hide, and is not used.
+
+**Outages of about 4 s were the probes.** Tunnels are probed for 4 s after a fault, and an outage lasts while packets are late
+without a break. A thousand probed tunnels add 36,000 lone packets a second to the whole pool. With 400 nodes' attempts to
+reach the dead controller (1.6 cores in gRPC's threads alone) and a query per tunnel, the nodes' cores were saturated, and
+a busy worker got a fifth of a core until the probes ended. Nodes now reconnect every 750 ms, and get one query message.
+
+**Eight fallbacks.** Spread over 390 nodes, a failed node's traffic and probes lose all batching, in the control plane and in the
+ledger. The price is a reserve of up to 1/16 of a node where 1/39 would do. Its gain is not separated from the rest of attempt 7.
+
+**Steady workers.** A timeout of 150 ms for everyone doubles the idle cost and evicts starved nodes. A witness now applies it only
+to a worker that it has heard for 900 ms without a gap of 25 ms, which costs no datagram. By itself it moved the eviction
+from 317 and 328 ms to 189 and 176 ms. It is not 100 ms because a CPU quota can stop a healthy node for that long.
+
+**The drain's selection was a flaw of the scenario.** One seed in four drained a node with 92,000 packets/s, as attempt 9 did. Over
+350 nodes, that traffic needs more wake-ups than the machine has: P5 failed and a healthy node was evicted. The
+scenario now spares those two nodes, and always drains one with 5,000 packets/s, so that every run measures P4's throughput in a drain.
+
+**The load tool.** Listing all tunnels delayed each fault by 10 to 24 s, and reading the manifest took 30 ms of every 100 on
+some packet thread's core. In attempt 11 its threads stopped for 3 s on the mutex of the stall log.
+
+**Idle cost and memory.** Rarer probes took the idle front ends from 1.8 to 0.8 cores. Small pages for the first SAs took the
+peak from 49 to 32 KiB per tunnel, together with the rest of attempt 7.
 
 ## Wake-ups are the cost
 
@@ -77,10 +128,11 @@ controller did, because it applied one watch response per pass of its event loop
   the idle cost, and on a busy machine even 300 ms evicted healthy nodes.
 - **Eviction when a control stream closes.** It would help a killed node and not a frozen one, and controllers that resume from a
   pause would see every stream close.
-- **Fewer fallbacks per node.** Sixteen would let commands and statuses share messages, at the price of a less even reserve. It is
-  the next thing to try for the failover's second-longest phase.
-- **Small pages for a worker's first SAs.** The first huge page is 14 of the 17 KiB per tunnel at 150 tunnels per node, but it is
-  only 2 MiB per worker.
+- **One record for a node's whole failover.** The 2,000 acquires take 0.17 to 0.2 s and are now the longest phase. A fallback that
+  forwards before its acquire is stored must be a predecessor of any later target, and the controllers of the previous release
+  would not treat it as one during an upgrade. That would risk P1.
+- **Heartbeats that wake nobody.** Idle workers take 2.5 cores. Witnesses could read heartbeats from an unpolled socket on their
+  own timer, which needs another endpoint per node.
 
 ## Simulator
 
