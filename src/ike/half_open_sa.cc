@@ -148,6 +148,27 @@ void HalfOpenSa::adapt_to_fragment(ByteSpan authenticated_fragment) {
   adapt_max_message_size(authenticated_fragment, max_message_size_);
 }
 
+bool HalfOpenSa::insert_cookie(const CookieRule& rule) {
+  constexpr std::size_t next_payload_offset = 16;
+  constexpr std::size_t length_offset = 24;
+  const Bytes& original = transcript_.request;
+  const Header header = parse_header(original).value();
+  const SaInitRequest request{.datagram = {sa_init_path_.value_or(Path())},
+                              .initiator_spi = header.initiator_spi,
+                              .payloads = parse_plain_message(original).value()};
+  if (request.payloads.find_notify(NotifyType::cookie) != nullptr) return false;
+
+  // The cookie comes first, and the other payloads are unchanged (RFC 7296, section 2.6).
+  Bytes message = encode_plain_message(
+      header,
+      {.notifies = {{NotifyType::cookie, compute_cookie(rule.secret, rule.wall_time, request)}}});
+  message[Header::size] = original[next_payload_offset];
+  std::copy(original.begin() + Header::size, original.end(), std::back_inserter(message));
+  write_big_endian(&message[length_offset], static_cast<std::uint32_t>(message.size()));
+  transcript_.request = std::move(message);
+  return true;
+}
+
 bool HalfOpenSa::is_retransmitted_request(ByteSpan message) const {
   return std::ranges::equal(message, transcript_.request);
 }

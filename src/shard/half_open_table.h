@@ -54,6 +54,9 @@ class HalfOpenTable {
 
   // The result is null, or valid until control returns to the event loop.
   [[nodiscard]] Handshake* find_handshake(ike::IkeSpi local_spi);
+  [[nodiscard]] ike::CookieRule get_cookie_rule() const {
+    return {cookie_secret_, context_.loop.get_wall_time()};
+  }
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
 
  private:

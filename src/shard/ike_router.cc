@@ -96,6 +96,10 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     const auto tunnel = directory_.authenticate_peer(*request, *verdicts, frontend->group().name());
     if (tunnel) {
       handshake.tunnel = *tunnel;
+    } else if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
+               handshake.half_open_sa.insert_cookie(half_open_.get_cookie_rule())) {
+      // Another controller may have asked for a cookie, in answer to an earlier transmission.
+      return route_auth_request(handshake, datagram);
     } else {
       handle_authentication_failure(handshake, datagram, tunnel.error());
     }

@@ -249,6 +249,26 @@ TEST_F(IkeRouterTest, PeerWhoseCookieArrivesAfterTheLoadHasEndedAuthenticates) {
   EXPECT_TRUE(peer.session.is_established());
 }
 
+TEST_F(IkeRouterTest, PeerThatAnotherControllerAskedForACookieAuthenticates) {
+  const auto idle_controller = add_controller();
+  create_tunnel(1);
+  abandon_handshakes(HalfOpenTable::cookie_threshold);
+  TestPeer& peer = add_peer(1);
+  peer.is_paused = true;
+  peer.start_handshake();
+  ingress_controller = idle_controller;
+  ASSERT_TRUE(loop.run_until([&] { return peer.received_datagrams.size() == 2; }, 5s));
+
+  peer.is_paused = false;
+  for (const auto& response : std::exchange(peer.received_datagrams, {})) {
+    peer.handle_datagram(response);
+  }
+  loop.run_for(500ms);
+
+  EXPECT_EQ(peer.count_events(EventKind::authentication_failed), 0);
+  EXPECT_TRUE(peer.session.is_established());
+}
+
 TEST_F(IkeRouterTest, BoundsHalfOpenSasThatHaveValidCookiesAndStillAdmitsAnotherSource) {
   create_tunnel(1);
   abandon_handshakes(HalfOpenTable::cookie_threshold);
