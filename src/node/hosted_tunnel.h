@@ -79,6 +79,8 @@ struct HostedTunnel {
   int silent_scan_count = 0;
   std::uint32_t dpd_delay_seconds = 0;
   TunnelIcmpState icmp;
+  // Reports of a moved peer since the last command of a controller.
+  std::uint32_t unanswered_report_count = 0;
   TunnelDropCounts drop_counts;
 
   // For load reports.

@@ -247,9 +247,12 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
     clamp_tcp_mss(packet, info, path_mtus_.get_tcp_mtu(tunnel, *sa));
   }
   const std::size_t esp_size = sa->get_esp_size(info.total_size);
-  const LinkRecord datagram{.type = LinkRecordType::peer_datagram,
-                            .endpoint = sa->select_destination(esp_size),
-                            .ds_field = get_ds_field(packet)};
+  // Without a controller and the store nothing can verify a new address, so its limit is suspended.
+  const bool can_verify_peer = tunnel.unanswered_report_count <= 1;
+  const LinkRecord datagram{
+      .type = LinkRecordType::peer_datagram,
+      .endpoint = can_verify_peer ? sa->select_destination(esp_size) : sa->get_peer(),
+      .ds_field = get_ds_field(packet)};
   sa->encrypt_packet(packet, link_.reserve_record(egress, datagram, esp_size), cbc_jobs_);
   tunnel.has_sent = true;
   counters_.outbound.count_packet(info.total_size);

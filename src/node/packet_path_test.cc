@@ -237,6 +237,25 @@ TEST_F(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
   EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
 }
 
+TEST_F(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
+  place_tunnel(worker);
+  const std::string_view source = "198.51.100.77:1000";
+  send_esp(1, make_inbound_packet(1), source);
+  for (int count = 0; probe_peer_endpoint() == make_endpoint(source); ++count)
+    ASSERT_LT(count, 500);
+  for (int count = 0; count < 5; ++count) {
+    send_command();
+    loop.run_for(900ms);
+    EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+  }
+
+  loop.run_for(1200ms);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
+
+  send_command();
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+}
+
 TEST_F(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
   place_tunnel(worker);
   send_esp(1, make_inbound_packet(1), "203.0.113.1:1000");

@@ -61,6 +61,7 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command, TimePo
   if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
     tunnel->is_steered |= command.is_steered();
+    tunnel->unanswered_report_count = 0;
     tunnels_.apply_spec(*tunnel, command.spec());
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
     for (const proto::CounterSource& source : command.predecessors()) {

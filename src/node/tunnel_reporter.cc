@@ -48,9 +48,13 @@ void TunnelReporter::scan_tunnels(TimePoint current_time) {
 void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   if (tunnel.is_acquiring()) return;
   const bool is_peer_silent = detect_silent_peer(tunnel);
-  const bool has_sa_alert = std::ranges::any_of(tunnel.children, [](const auto& child) {
-    return child.sa->is_expiring() || child.sa->has_peer_moved();
-  });
+  const bool has_peer_moved = std::ranges::any_of(
+      tunnel.children, [](const auto& child) { return child.sa->has_peer_moved(); });
+  tunnel.unanswered_report_count = has_peer_moved ? tunnel.unanswered_report_count + 1 : 0;
+  const bool has_sa_alert =
+      has_peer_moved || std::ranges::any_of(tunnel.children, [](const auto& child) {
+        return child.sa->is_expiring();
+      });
   if (is_peer_silent || has_sa_alert || tunnel.ownership.get_phase() == OwnershipPhase::idle) {
     batch_.alerts.emplace_back(make_status(tunnel)).set_is_peer_silent(is_peer_silent);
   }

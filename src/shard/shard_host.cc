@@ -132,8 +132,20 @@ class ShardHost::Implementation {
     discard_if_obsolete(services_, shard->lease, status);
     if (const std::optional<RunningTunnel> tunnel = find_tunnel(status.tunnel_index())) {
       tunnel->lifecycle.handle_status(tunnel->context, status);
+      if (status.has_observed_peer()) answer_peer_report(status.tunnel_index());
     }
     schedule_tunnel(status.tunnel_index());
+  }
+
+  // The answer tells the node that IKE can verify the peer's new address, which needs the store.
+  void answer_peer_report(TunnelIndex index) {
+    services_.controller.store.synchronize_watch(
+        scope_.bind_callback([this, index](bool is_synchronized) {
+          const std::optional<RunningTunnel> tunnel = find_tunnel(index);
+          if (!is_synchronized || !tunnel) return;
+          tunnel->lifecycle.answer_peer_report(tunnel->context);
+          schedule_tunnel(index);
+        }));
   }
 
   void handle_steer_acknowledgement(const IncarnationId& frontend,
@@ -226,6 +238,7 @@ class ShardHost::Implementation {
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
   std::vector<Subscription> subscriptions_;
+  CallbackScope scope_;
 };
 
 ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request)

@@ -48,6 +48,11 @@ void TunnelLifecycle::handle_status(const TunnelContext& context,
   }
 }
 
+void TunnelLifecycle::answer_peer_report(const TunnelContext& context) {
+  if (auto* service = std::get_if<InService>(&stage_))
+    service->placement.answer_peer_report(context);
+}
+
 void TunnelLifecycle::handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch) {
   if (auto* service = std::get_if<InService>(&stage_)) {
     service->placement.handle_steer_acknowledgement(frontend, epoch);

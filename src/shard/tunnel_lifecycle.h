@@ -17,6 +17,7 @@ class TunnelLifecycle {
 
   void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
+  void answer_peer_report(const TunnelContext& context);
   void handle_ike_message(const TunnelContext& context, const proto::ShardMessage& message);
 
  private:

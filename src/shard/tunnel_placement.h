@@ -26,6 +26,8 @@ class TunnelPlacement {
   // Returns false, and ignores status, unless it is from the target of the current acquire.
   bool handle_status(const proto::TunnelStatus& status);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
+  // Sends the active target a command that changes nothing.
+  void answer_peer_report(const TunnelContext& context);
 
   // Returns true if the stored SA set is active on a node to which the front ends steer.
   [[nodiscard]] bool is_sa_set_installed(const TunnelRecords& records) const;
@@ -48,6 +50,7 @@ class TunnelPlacement {
     Epoch epoch = 0;
     WorkerId target;
     TimePoint start_time;
+    TimePoint next_answer_time;
     std::vector<WorkerId> undiscarded_workers;
 
     CommandVersion sent_version;

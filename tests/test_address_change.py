@@ -1,0 +1,41 @@
+"""A device's address changes, and the device then only receives."""
+
+import socket
+
+import pytest
+
+from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster
+from harness.loopback_site import LoopbackSite
+from harness.process import wait_until
+from harness.scapy_endpoints import build_udp_packet
+from harness.store import STORE_MEMBERS, kill_processes
+from harness.traffic_history import NON_ESP_MARKER
+
+BURST_PACKET_COUNT = 20  # More than twice the credit of an unverified address.
+
+
+@pytest.mark.parametrize("names", [STORE_MEMBERS, ["controller-1", "controller-2", "controller-3"]],
+                         ids=["store", "controllers"])
+def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster: Cluster,
+                                                                     names: list[str]) -> None:
+    def receive_burst() -> int:
+        for _ in range(BURST_PACKET_COUNT):
+            site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(1000)))
+        count = 0
+        with pytest.raises(TimeoutError):
+            while True:
+                count += not new_socket.recv(2000).startswith(NON_ESP_MARKER)
+        return count
+
+    new_cluster.run_json("cluster up", controllers=3)
+    with LoopbackSite(new_cluster) as site, socket.socket(type=socket.SOCK_DGRAM) as new_socket:
+        new_socket.bind(("127.0.0.77", 0))
+        new_socket.settimeout(0.5)
+        packet = site.peer.encrypt_packet(build_udp_packet(OFFICE_HOST, CLOUD_HOST, b"moved"))
+        new_socket.sendto(packet, site.peer.socket.getpeername())
+        site.vtep.receive_packet()
+        assert 0 < sum(receive_burst() for _ in range(7)) < BURST_PACKET_COUNT
+
+        kill_processes(new_cluster, *names)
+
+        wait_until(lambda: receive_burst() == BURST_PACKET_COUNT, "a whole burst arrives")
