@@ -71,6 +71,7 @@ class DataPlane {
     for (WorkerIndex index = 0; index < workers_.size(); ++index) {
       WorkerThread& worker = workers_[index];
       WorkerHost* host = worker.host.get();
+      PacketThread* thread = worker.thread.get();  // worker.thread is null while the thread stops.
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
       worker.thread->add_input(*worker.link_socket,
                                std::bind_front(&WorkerHost::handle_link_datagrams, host));
@@ -85,7 +86,7 @@ class DataPlane {
         const std::uint64_t previous_update_count = sent_updates.get_value();
         const TimePoint deadline = host->run_iteration(current_time);
         if (sent_updates.get_value() != previous_update_count) {
-          worker.thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
+          thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
         }
         if (witness == nullptr) return deadline;
         return std::min(deadline, witness->run_iteration(current_time));
