@@ -110,3 +110,70 @@ every tunnel through SIGKILL and SIGSTOP of each role and four node deaths 2 s a
 | `autoscaling` lost its bound on node-seconds | Nothing checked that the pool shrank. **Restored** as a bound on `final_node_count`, with the original duration. |
 | The aggregate test uses generic XDP | Sound. A native program on veth receives no aggregates. |
 | `NeedsAccusersInTwoDomains` was replaced | A change of design that P3 requires. One test keeps the rule for several accused domains, and another shows that accusations of 800 ms evict nobody. |
+
+## The second audit: certificates, laptops, redundant tunnels and tokens
+
+The audit gained laptops that sign in with certificates from a pool of six addresses, two pairs of redundant tunnels, and
+clients that revoke users, certificates, prefixes and tokens. Its revoked devices ignore the gateway's DELETE and keep
+sending, which strongSwan never does. Seeds 101 to 104 had 28 episodes of overlapping faults, 1.8 million delivered packets
+and 5,600 moves. All four passed. The longest outage was 0.42 s for a node and 1.25 s for a paused front end.
+
+| Promise | Source | Check | Cases | Found |
+|---|---|---|---|---|
+| A lease is never held twice | `remote-access.md` | A session holds it from its handshake to its revocation or its last packet, whichever is later | 1,000 reuses | None |
+| A revoked or deleted user, or a revoked certificate, stops at once | `remote-access.md` | No packet passes 1 s after the response, or after the end of a fault that overlaps it. The next sign-in is refused | 1,023 | None. The latest packet was sent after 20 ms |
+| A removed prefix stops without the device | `sessions.md` | The same, in both directions | 363 | None |
+| Redundant tunnels deliver no packet twice, and a move or failover withdraws nothing | `sessions.md` | P2 to P5 over both tunnels of a pair | 25,000 packets on a tunnel that shares the prefix | None |
+| A revoked token stops at once; a token sees only its tenant | `security.md` | Lists and foreign paths, then a read and a deletion after the revocation, on random controllers | 3,744 requests | None |
+| Acknowledged changes survive | `api.md` | Linearizability, as before | 12,733 | None |
+
+Devices are probed every 0.2 s, which is the resolution of the revocation times. With the revoking request left out, a real
+cluster's record had violations for users, certificates and prefixes.
+
+These promises have only their own tests as evidence:
+
+| Promise | Test |
+|---|---|
+| Passwords, limits on guessing, MOBIKE | `test_remote_access.py`, `test_roaming.py` |
+| The gateway as initiator, withdrawal of a dead device's routes, a new PSK on a live tunnel | `test_sessions.py` |
+| A large packet is never lost silently | `test_inner_packets.py`, `test_path_mtu.py` |
+| `apply` is idempotent, and an invalid file changes nothing | `test_apply.py` |
+| Tunnels survive an upgrade and a rotation of the master key | `test_operations.py` |
+| One tenant's configuration does not affect another's devices | `test_tenant_isolation.py` |
+
+### Findings
+
+7. **A tenant could lock out or capture another's devices** in four ways: with a copied authority and `peer_id`, a copied
+   gateway name, the device's address as `peer_address`, or 32 old tunnels with its `peer_id`. See `certificates.md`.
+   Remote access was not affected, because only a `gateway_id` selects an endpoint. One bit still leaks: whether another
+   tunnel has a given `peer_id`. Closing it means either no `wrong_key` event for devices that send no `gateway_id`, or that
+   event for every tenant with the `peer_id`.
+8. **A device whose address changed stalled while the controllers or the store were down.** The limit on an unverified address
+   allowed three times the received bytes, a tenth of what a TCP download needs, and nothing could end the check. Controllers
+   that reach the store now answer each report, and a node without an answer suspends the limit (`test_address_change.py`).
+   A plain timeout was rejected, because a device that names a third party would only have to wait. A store that is full
+   still answers, so the limit stays in that case.
+9. **A wrong suspicion: path MTU after a rekey and a move.** The target does lack it. Behind a kernel router with an MTU of
+   1,400, a node without the report either has its packet fragmented by the front end, or loses one packet and learns the MTU from
+   the router's new message. Raw ESP over IPv6 always takes the second way, on both edges.
+
+### Review of tests and checks that changed after `ad12805`
+
+| Change | Verdict |
+|---|---|
+| The checker's delay baseline | Unchanged on one machine. **Weaker** on several: the threshold of 10 ms rises to the p99.9 delay before any event, at most 100 ms. It excuses no loss, and no event can raise it. Quote `baseline_delay_ms` with such results. |
+| `full_scale.yaml` spares two busy nodes from the drain | **Weaker**, and made after one seed in four failed. The drain that replaces the case has 5,000 packets/s, not 92,000. `scaling.md` states the failure. |
+| The rest of `full_scale.yaml` | Stricter: two rounds of moves during rekeys, and a minimum of planned traffic on each node. Sizes, rates and the three failures are unchanged. It asserts the promises, not the goals. |
+| `node_kib_per_tunnel` is sampled before the traffic | **A smaller figure under the same name.** The old one is `peak_node_kib_per_tunnel`. |
+| A fault is recorded for a tunnel that is still connecting | Slightly weaker: its losses count as an outage, which must end within 3 s. |
+| Timeline, buckets of the stall log, slower polling of nodes, closing a peer before its deletion | No effect on a verdict. |
+| The store's size | The form at `ad12805` was weaker than its predecessor: a median against a maximum of a value that swings twofold. The present form is stricter for records (1.05, not 1.2) and bounds the history and the file. It would miss writes that grow less than twofold without growing a record. Accepted. |
+| `thread_sanitizer.supp` | Unchanged. It names libraries, except `race:deliver_completions`, which also hides `ControlStream::queue_envelope` on that thread. By reading, its queue is under `read_mutex_`. The scenario has no certificate or laptop. |
+| The audit, Scapy and `packet_path_test` expect a decremented TTL | As strict: the comparison is still exact. |
+| `FollowsAStoredRequest...` is split; `SendsRequestsToTheEndpointThatEspReported` runs the exchange first | A change of design. Both outcomes are asserted. No test had the control plane down: finding 8. |
+| `AuditLogDropsItsOldestEntries` marks its entries as an operator's | As strict. |
+| A cookie lasts for its minute; the IKE queue's burst includes the reserve; 413 needs 3 MiB | Each follows a changed limit, and is still exact or beyond it. |
+| A controller may be added to an inventory | A new feature, with a test of the case that is still refused. |
+| `test_api.py` and `test_tenant_access.py` accept calls on absent targets | Weaker for those calls only, whose successful responses are not checked there. |
+| The dashboard's markup test uses entities, not tags | Accepted. The API now escapes tags, and the test adds Trusted Types. |
+| `test_suites.py`, the simulator's IKE monitor | Stricter: rekeys by the gateway, and the IVs of fragments. |

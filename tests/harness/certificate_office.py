@@ -17,6 +17,9 @@ def write_pem_files(cluster: Cluster, texts: dict[str, str]) -> dict[str, Path]:
     """Save each field's text as Windows does, and return the options that name the files."""
     options = {}
     for field, text in texts.items():
+        if not text:
+            options[f"{field}_file"] = Path("/dev/null")
+            continue
         path = options[f"{field}_file"] = cluster.state_directory.with_name(f"{field}.pem")
         path.write_text(text.replace("-----BEGIN", "Bag Attributes\n\n-----BEGIN"),
                         encoding="utf-8-sig", newline="\r\n")
