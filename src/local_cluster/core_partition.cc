@@ -10,7 +10,7 @@ constexpr std::size_t min_core_count = 16;
 
 // Of every 32 cores, in proportion to their use in scenarios/full_scale.yaml. Nodes get the rest.
 constexpr std::size_t total_share = 32;
-constexpr std::size_t frontend_share = 7;
+constexpr std::size_t frontend_share = 8;
 constexpr std::size_t client_share = 6;
 constexpr std::size_t control_plane_share = 6;
 
@@ -38,9 +38,14 @@ bool set_thread_policy(int policy) {
 
 }  // namespace
 
-const CoreIndexes& CorePartition::get_role_cores(ProcessRole role) const {
-  if (role == ProcessRole::node) return nodes;
-  return role == ProcessRole::frontend ? frontends : control_plane;
+CoreIndexes CorePartition::get_member_cores(ProcessRole role, std::size_t number) const {
+  if (role != ProcessRole::frontend) return role == ProcessRole::node ? nodes : control_plane;
+  if (frontends.size() < frontend_count) return frontends;
+  CoreIndexes cores;
+  for (std::size_t index = number - 1; index < frontends.size(); index += frontend_count) {
+    cores.push_back(frontends[index]);
+  }
+  return cores;
 }
 
 const CoreIndexes& get_process_cores() {
@@ -63,7 +68,8 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
   return {.frontends = take_cores(frontend_share),
           .clients = take_cores(client_share),
           .control_plane = take_cores(control_plane_share),
-          .nodes = CoreIndexes(next_core, cores.end())};
+          .nodes = CoreIndexes(next_core, cores.end()),
+          .frontend_count = options.frontend_count};
 }
 
 ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores)

@@ -16,8 +16,10 @@ struct CorePartition {
   CoreIndexes clients;        // No member runs on them, so they are free for a load generator.
   CoreIndexes control_plane;  // Controllers and store members.
   CoreIndexes nodes;
+  std::size_t frontend_count = 1;
 
-  [[nodiscard]] const CoreIndexes& get_role_cores(ProcessRole role) const;
+  // number counts the processes of role from 1. Front ends share no core if there are enough.
+  [[nodiscard]] CoreIndexes get_member_cores(ProcessRole role, std::size_t number) const;
 };
 
 // Returns the cores that the process could use at the first call, whatever restricts a thread

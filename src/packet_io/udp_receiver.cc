@@ -48,7 +48,8 @@ ReceivedBatch UdpReceiver::receive_batch() {
   while (request_count > 0) {
     // An unconnected socket without IP_RECVERR reports no network errors, so -1 means no datagram.
     const std::size_t read_count =
-        std::max(0, recvmmsg(descriptor_, &headers_[message_count], static_cast<unsigned>(request_count), 0, nullptr));
+        std::max(0, recvmmsg(descriptor_, &headers_[message_count],
+                             static_cast<unsigned>(request_count), 0, nullptr));
     for (const mmsghdr& header : std::span(headers_).subspan(message_count, read_count)) {
       byte_count += header.msg_len;
     }
