@@ -42,12 +42,16 @@ their control plane was compiled by Clang at `-O1`.
 | 10 | Steady workers, fewer control messages, no drain of a busy group | 0.49, 0.42, 0.97 | 2.0 | 0 | 88% | 99.97% |
 | 11 | 13 cores for nodes in place of 11. The host took 1 to 3 cores, and a simulation one | 0.50, 1.7, 0.95 | 0.03 | 0 | 72% | 90.6% |
 | 12 | Early page faults, no wait for the stall log, a core per generator thread. The host took up to 2 cores | 0.55, 0.49, 0.99 | 0.84 | 0 | 88% | 99.99% |
+| 13 | A core for each front end, and 12 for nodes. A quiet host, and no profiler | 0.48, 0.36, 0.73 | 0.35 | 0 | 86% | 99.99% |
+
+Attempt 13 is the first in which every bin of the 1 Gbit/s tunnel passed. Its one slow bin was at the end of the 50-node drain,
+which in earlier attempts saturated the nodes' cores. That drain took 3.3 s of its 5, so pacing it is the next thing to try.
 
 **The kernel left cores idle.** In attempt 6, generator threads and busy workers waited on run queues for 60 to 85% of the
 time while 7 to 10 cores were idle. With a set of cores for each role, the p99 delay before the first fault fell from 24 to
 5 ms. A set is also a hard limit. A half-size run that kept the nodes' lower priority and the spread fallbacks saturated
-the nodes' cores and had 8 false evictions. Cores moved from the control plane to the nodes cost setups: 3,015 a second
-with 8, and 2,177 with 6 on a busy host.
+the nodes' cores and had 8 false evictions. Cores moved from the control plane to the nodes may cost setups: 3,015 a second
+with 8, and with 6, 2,177 on a busy host and 2,970 on a quiet one.
 
 **A backlog fed itself.** The first guess was that moves of the 1 Gbit/s tunnel were slow for lack of priority. A profile by
 100 ms showed the target busy with page faults, `memmove` and `memset`. New pages cost 0.55 ms per MB here, and 3.7 ms as
