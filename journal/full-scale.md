@@ -142,4 +142,4 @@ controller did, because it applied one watch response per pass of its event loop
 
 `ipsecgw-sim scale` passed at 250,000 tunnels on its first run, with the same writes and messages per tunnel as at 5,000. It
 found none of the above, because work takes no virtual time there. Draining 125 nodes in three concurrent requests took 8.1 s of
-virtual time, against 0.2 s for 50 of 400 nodes in one request. The cause is not known.
+virtual time, against 0.2 s for 50 of 400 nodes in one request. The cause was in the [commit queue](scheduler-commits.md#drains-in-several-requests).
