@@ -77,8 +77,7 @@ events:
   - {after: second kill, action: measure_recovery}
 
   - {after: restart_peer, action: set_load, group: drained, factor: 1}
-  # A drain of a busy group would spread its traffic over the pool, which the machine cannot afford.
-  - {after: restart_peer, delay: 1s, action: drain, count: 50, spare: [node-41, node-51, node-61]}
+  - {after: restart_peer, delay: 1s, action: drain, count: 50}
   - {after: restart_peer, delay: 2s, action: drain, process: node-61, name: drain of a loaded node}
   - {after: drain, delay: 1s, action: kill, role: controller, select: leader, probed_tunnels: 1000,
      name: kill of the scheduler}

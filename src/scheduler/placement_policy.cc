@@ -14,6 +14,8 @@ constexpr std::size_t sampled_node_count = 16;
 // are batched. Further nodes are used before one reserves more than the given share of itself.
 constexpr std::size_t fallback_node_count = 8;
 constexpr double max_preferred_standby_utilization = 1.0 / 16;
+// For the same reason, a node of a large pool drains to this many, and to more as they fill.
+constexpr std::size_t drain_target_count = 2;
 
 // Lower wins, and an earlier field outweighs every later one.
 struct NodeCost {
@@ -135,10 +137,15 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
     return !(checks_load && worker.get_load_utilization(tunnel.load) > fill_limit) &&
            worker.has_room(rate);
   };
-  return run_search(pool_.get_nodes(), engine_,
-                    {"the capacity that any one worker has free beside its failure reserve",
-                     tunnel.rate, static_cast<std::uint32_t>(engine_()), sampled_node_count,
-                     is_candidate, get_cost, get_utilization, has_room});
+  const PoolNode* source = pool_.find_node(tunnel.worker.owner);
+  const bool is_packed =
+      source != nullptr && source->is_draining && pool_.get_nodes().size() > sampled_node_count;
+  return run_search(
+      pool_.get_nodes(), engine_,
+      {"the capacity that any one worker has free beside its failure reserve", tunnel.rate,
+       static_cast<std::uint32_t>(is_packed ? source->owner.low : engine_()),
+       is_packed ? drain_target_count : sampled_node_count, is_candidate, get_cost, get_utilization,
+       has_room});
 }
 
 Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tunnel,

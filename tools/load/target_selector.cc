@@ -119,11 +119,7 @@ Expected<std::vector<LocalProcess>> TargetSelector::choose_processes(
 
 bool TargetSelector::matches_selector(const scenario::ProcessSelector& selector,
                                       const LocalProcess& process) const {
-  const auto has_name = [&](const std::string& name) {
-    return equals_ignoring_case(name, process.name);
-  };
-  if (std::ranges::any_of(selector.spared_names, has_name)) return false;
-  if (selector.name) return has_name(*selector.name);
+  if (selector.name) return equals_ignoring_case(*selector.name, process.name);
   if (selector.selection == Selection::previous) return previous_targets_.has_process(process.name);
   if (selector.role && process.role != selector.role) return false;
   return selector.selection != Selection::leader || is_leader(process);

@@ -26,9 +26,8 @@ struct ProcessSelector {
   std::optional<std::string> name;  // If set, role, selection and count do not apply.
   std::optional<ProcessRole> role = ProcessRole::node;  // nullopt: any.
   Selection selection = Selection::random;
-  std::optional<std::uint32_t> count;     // Default: one, or all with Selection::previous and all.
-  bool includes_failure_domain = false;   // Adds the processes that share one with those selected.
-  std::vector<std::string> spared_names;  // Never selected.
+  std::optional<std::uint32_t> count;    // Default: one, or all with Selection::previous and all.
+  bool includes_failure_domain = false;  // Adds the processes that share one with those selected.
 };
 
 struct SetLoad {

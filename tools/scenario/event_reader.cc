@@ -45,8 +45,7 @@ struct ActionFields {
   [[nodiscard]] ProcessSelector read_nodes() const {
     if (reader.has_field("process")) return {reader.read_required("process", parse_string)};
     return {.selection = read_selection(),
-            .count = reader.read_optional("count", parse_positive_count),
-            .spared_names = reader.read_optional_list("spare", parse_string)};
+            .count = reader.read_optional("count", parse_positive_count)};
   }
 
   [[nodiscard]] ProcessSelector read_processes() const {
