@@ -228,6 +228,20 @@ TEST_F(AssignmentTest, DrainsManyNodesOrNone) {
   EXPECT_EQ(get_node("t180"), "n0");
 }
 
+TEST_F(AssignmentTest, NodeOfALargePoolDrainsToTwoNodes) {
+  add_nodes(40);
+  ASSERT_EQ(create_tunnels(1200, {.rate = make_rate(1)}), 1200);
+  const auto previous_counts = count_tunnels_by_node();
+
+  EXPECT_EQ(get_outcome(make_set_draining({"n0"}, true)), "ok");
+
+  const auto has_grown = [&](const auto& entry) {
+    return entry.second > previous_counts.at(entry.first);
+  };
+  EXPECT_EQ(std::ranges::count_if(count_tunnels_by_node(), has_grown), 2);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(AssignmentTest, RefusedDrainRestoresEveryReservation) {
   add_nodes(4);
   ASSERT_EQ(create_tunnels(2400, {.rate = make_rate(1)}), 2400);
