@@ -30,7 +30,9 @@ case differed by about 2% in efficiency. A p99 delay marked * comes from a run i
 | AF_XDP chunks are refilled in address order, and `XDP_MAX_TX_SKB_BUDGET` sends a batch in one call | None visible: the stalls on chunks were 14% of NAPI before and 16% after |
 
 These gains are shares of profiles or counts. Each is too small for a run to resolve, so only their sum was timed
-against the previous release (`docs/performance.md`).
+against commit ad12805, in three alternating pairs at equal load. **On `mixed` it is no gain**: 130, 129 and 131 thousand
+packets per CPU-second against 134, 130 and 133, with rounds at 300 µs against 500. The p99 delay was 1.95*, 3.3* and 42* ms
+against 2.6, 2.1* and 2.0, so the host's noise hid any gain there too. `bulk` gained 6%: 164, 165 and 163 against 154, 162 and 151.
 
 ## Load, placement and intervals
 
@@ -86,8 +88,8 @@ Shares of the packet threads' profiles, from 400 kpps of `bulk` and from an over
 | Of which AES-GCM | 5% | 7% | | |
 
 **`mixed`.** At 1 Mpps a packet takes 7.4 µs: 2.0 in NAPI, 2.5 in front ends, 2.6 in nodes and 0.3 in the control plane.
-`ipsec-secgw` takes 3.5 to 4.5 µs, of which about 3.0 are the kernel's AF_XDP hop. With two link hops and AES-GCM at 0.2 µs
-each, this gateway's roofline is 3.6 µs, so parity needs every other cost to be zero and twice is below the hop alone.
+`ipsec-secgw` takes 3.5 to 4.5 µs, of which 3.0 to 4.0 are the kernel's AF_XDP hop. With two link hops and AES-GCM at 0.2 µs
+each, this gateway's roofline is 3.6 to 4.6 µs, so parity needs every other cost to be zero and twice is below the hop alone.
 About 2.2 µs of the excess follows from the delay limit. Every 200 µs, three front ends and four workers exchange 24 link
 messages and 12 ledger messages of about 8 µs, and seven threads wake up for about 25 µs: 460 µs for 200 packets.
 
@@ -104,3 +106,6 @@ a p99 of 875*, at 50,000 packets per CPU-second. The iterations' own system call
 **One tunnel at 10 Gbit/s** is 900 kpps, or 1.1 µs a packet on each thread. At 730 kpps the worker, the busier front end
 and the generator each used a whole core. The worker spent 15% in AES-GCM, 10% copying in user space and 47% in `sendmmsg`
 and `recvmmsg`, and the front end 75% in those two. To absorb a move, all three would have to be a third cheaper.
+
+**Shedding below saturation remains.** Three of nine `bulk` runs at 850 to 1,000 kpps lost 0.04 to 1.6%, with front ends that
+averaged under 0.85 cores. Front ends still calibrate on single datagrams (`af-xdp-edge.md`), which was not changed.
