@@ -162,7 +162,7 @@ These promises have only their own tests as evidence:
 | Change | Verdict |
 |---|---|
 | The checker's delay baseline | Unchanged on one machine. **Weaker** on several: the threshold of 10 ms rises to the p99.9 delay before any event, at most 100 ms. It excuses no loss, and no event can raise it. Quote `baseline_delay_ms` with such results. |
-| `full_scale.yaml` spares two busy nodes from the drain | **Weaker**, and made after one seed in four failed. The drain that replaces the case has 5,000 packets/s, not 92,000. `scaling.md` states the failure. |
+| `full_scale.yaml` spares two busy nodes from the drain | **Weaker**, and made after one seed in four failed. **Reverted**, and the drain itself was changed (`full-scale.md`). |
 | The rest of `full_scale.yaml` | Stricter: two rounds of moves during rekeys, and a minimum of planned traffic on each node. Sizes, rates and the three failures are unchanged. It asserts the promises, not the goals. |
 | `node_kib_per_tunnel` is sampled before the traffic | **A smaller figure under the same name.** The old one is `peak_node_kib_per_tunnel`. |
 | A fault is recorded for a tunnel that is still connecting | Slightly weaker: its losses count as an outage, which must end within 3 s. |
