@@ -1,10 +1,6 @@
 #include "local_cluster/core_partition.h"
 
-#include <fmt/core.h>
 #include <sched.h>
-#include <sys/resource.h>
-
-#include "common/file.h"
 
 namespace ipsecgw {
 namespace {
@@ -74,17 +70,6 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
           .control_plane = take_cores(control_plane_share),
           .nodes = CoreIndexes(next_core, cores.end()),
           .frontend_count = options.frontend_count};
-}
-
-void deprioritize_control_threads(pid_t node_pid) {
-  constexpr int nice_value = 10;
-  std::error_code error;  // A failure costs only speed.
-  for (const auto& task :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node_pid), error)) {
-    const Expected<std::string> name = read_text_file(task.path() / "comm");
-    if (name && !name->starts_with("worker-"))
-      setpriority(PRIO_PROCESS, std::stoi(task.path().filename()), nice_value);
-  }
 }
 
 ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores)

@@ -31,10 +31,6 @@ struct CorePartition {
 [[nodiscard]] CorePartition partition_cores(const LocalClusterOptions& options,
                                             const CoreIndexes& cores = get_process_cores());
 
-// Lowers the priority of every thread of a node but its workers. A message to all nodes otherwise
-// puts hundreds of control threads ahead of a busy worker.
-void deprioritize_control_threads(pid_t node_pid);
-
 // Restricts the calling thread to cores, unless that is empty, until it is destroyed. Threads and
 // processes that start meanwhile keep the restriction. They also get SCHED_BATCH, without which the
 // wake-ups of hundreds of idle nodes preempt a busy worker for over half of its time.

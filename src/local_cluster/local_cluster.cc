@@ -201,11 +201,6 @@ Expected<LocalCluster> LocalCluster::start(const fs::path& state_directory,
   std::vector<ProcessRecord> started_processes;
   Expected<void> status = launch_missing_processes(directory, manifest, started_processes);
   if (status) status = wait_until_ready(cluster, manifest);
-  if (status && !partition_cores(manifest.options).nodes.empty()) {
-    for (const ProcessRecord& process : started_processes) {
-      if (process.role == ProcessRole::node) deprioritize_control_threads(process.identity.pid);
-    }
-  }
   if (status) return cluster;
   RETURN_IF_ERROR(stop_processes(started_processes));
   return make_unexpected(std::move(status.error()));
