@@ -24,16 +24,30 @@ function(ipsecgw_add_fuzzer source)
   target_link_libraries(${name} PRIVATE ipsecgw_fuzz ${ARGN})
 endfunction()
 
-# ipsecgw_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# ipsecgw_add_test_shards(EXECUTABLE SHARD_COUNT)
+function(ipsecgw_add_test_shards executable shard_count)
+  if(NOT shard_count)
+    add_test(NAME ${executable} COMMAND ${executable} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    return()
+  endif()
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${executable}_${index} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+             COMMAND env GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${index}
+                     $<TARGET_FILE:${executable}>)
+  endforeach()
+endfunction()
+
+# ipsecgw_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [TEST_SHARDS count])
 #
 # Defines these targets from the files of the current directory:
 #   ipsecgw_NAME          library of *.cc, without main.cc and the files below
 #   ipsecgw_NAME_testing  library of testing/*: test doubles that other modules may use
-#   NAME_test             GoogleTest executable of *_test.cc
+#   NAME_test             GoogleTest executable of *_test.cc, which CTest runs as count processes
 #   NAME_benchmark        Google Benchmark executable of *_benchmark.cc
 #   X_fuzzer              libFuzzer executable of each X_fuzzer.cc (see tools/fuzz/fuzz_target.h)
 function(ipsecgw_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB testing_sources CONFIGURE_DEPENDS testing/*.cc testing/*.h)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
@@ -58,7 +72,7 @@ function(ipsecgw_add_module name)
     target_compile_options(${name}_test PRIVATE -O0 -U_FORTIFY_SOURCE)
     target_link_libraries(${name}_test PRIVATE
                           ${test_libraries} GTest::gmock GTest::gtest_main ${RAPIDCHECK_LIBRARY})
-    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    ipsecgw_add_test_shards(${name}_test "${module_TEST_SHARDS}")
   endif()
   if(benchmark_sources)
     add_executable(${name}_benchmark ${benchmark_sources})
