@@ -82,9 +82,21 @@ ledger. The price is a reserve of up to 1/16 of a node where 1/39 would do. Its 
 to a worker that it has heard for 900 ms without a gap of 25 ms, which costs no datagram. By itself it moved the eviction
 from 317 and 328 ms to 189 and 176 ms. It is not 100 ms because a CPU quota can stop a healthy node for that long.
 
-**The drain's selection was a flaw of the scenario.** One seed in four drained a node with 92,000 packets/s, as attempt 9 did. Over
-350 nodes, that traffic needs more wake-ups than the machine has: P5 failed and a healthy node was evicted. The
-scenario now spares those two nodes, and always drains one with 5,000 packets/s, so that every run measures P4's throughput in a drain.
+**A drain scattered its traffic.** One seed in four drains a node with 92,000 packets/s, as attempt 9 did. Over 350 nodes,
+that traffic needs more wake-ups than the machine has: P5 failed and a healthy node was evicted. Attempts 10 to 13 spared those
+two nodes, which hid the fault, and was reverted. The tunnels of a draining node now share one small sample of targets. Each
+row is one run of the GCC build. All held every promise but P4, and evicted no healthy node:
+
+| Targets per drained node | Busy node drained | Worst bin | Drain, s |
+|---|---|---|---|
+| 8 | Yes | 9% | 6.8 |
+| **2** | Yes | 87% | 7.4 |
+| **2** | No | 88% | 5.9 |
+| 2, with the nodes in one scheduling group and their control threads at nice 10 | Yes | 89% | 6.9 |
+
+The price is a slower drain than attempt 13's 3.3 s, and a p99 pause of 32 ms against 14, probably because more moves share
+one target. The last row tested the guess that control threads cause the remaining delays of 11 to 13 ms, and was removed. Not
+tried: a limit on a controller's concurrent moves, and a lower limit per target.
 
 **The load tool.** Listing all tunnels delayed each fault by 10 to 24 s, and reading the manifest took 30 ms of every 100 on
 some packet thread's core. In attempt 11 its threads stopped for 3 s on the mutex of the stall log.
