@@ -98,6 +98,10 @@ The price is a slower drain than attempt 13's 3.3 s, and a p99 pause of 32 ms ag
 one target. The last row tested the guess that control threads cause the remaining delays of 11 to 13 ms, and was removed. Not
 tried: a limit on a controller's concurrent moves, and a lower limit per target.
 
+Those runs moved the rekeying tunnels twice, which made the minimum of 1,000 overlaps easier to reach. With the single move restored,
+one run had 1,310. It also had a worst bin of 66%, a drain of 19 s without a busy node, 2,056 setups a second and one false eviction.
+Its machine stalls were 316 ms against 10 to 39 above, but they are not shown to be the cause.
+
 **The load tool.** Listing all tunnels delayed each fault by 10 to 24 s, and reading the manifest took 30 ms of every 100 on
 some packet thread's core. In attempt 11 its threads stopped for 3 s on the mutex of the stall log.
 

@@ -70,8 +70,7 @@ events:
   - {after: pause, delay: 7s, every: 207ms, repeat: 20, action: move, group: data-center}
   - {after: move, delay: 1s, action: set_load, group: data-center, factor: 0}
 
-  - {after: move, delay: 2s, every: 4s, repeat: 2, action: move, group: rekeying, with_rekey: true,
-     name: move during a rekey}
+  - {after: move, delay: 2s, action: move, group: rekeying, with_rekey: true, name: move during a rekey}
   - {after: move during a rekey, delay: 1s, action: restart_peer, group: offices}
   - {after: move during a rekey, delay: 1s, action: kill, process: node-21, name: second kill}
   - {after: second kill, action: measure_recovery}
