@@ -38,21 +38,27 @@ function(ipsecgw_add_test_shards executable shard_count)
   endforeach()
 endfunction()
 
-# ipsecgw_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [TEST_SHARDS count])
+# ipsecgw_add_module(NAME [SUBDIRECTORIES directory...] [DEPENDS target...]
+#                    [TEST_DEPENDS target...] [TEST_SHARDS count])
 #
-# Defines these targets from the files of the current directory:
+# Defines these targets from the files of the current directory and of SUBDIRECTORIES:
 #   ipsecgw_NAME          library of *.cc, without main.cc and the files below
 #   ipsecgw_NAME_testing  library of testing/*: test doubles that other modules may use
 #   NAME_test             GoogleTest executable of *_test.cc, which CTest runs as count processes
 #   NAME_benchmark        Google Benchmark executable of *_benchmark.cc
 #   X_fuzzer              libFuzzer executable of each X_fuzzer.cc (see tools/fuzz/fuzz_target.h)
 function(ipsecgw_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "TEST_SHARDS" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  set(patterns *.cc *.h)
+  foreach(directory IN LISTS module_SUBDIRECTORIES)
+    list(APPEND patterns ${directory}/*.cc ${directory}/*.h)
+  endforeach()
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
   file(GLOB testing_sources CONFIGURE_DEPENDS testing/*.cc testing/*.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
-  file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+  foreach(kind test benchmark fuzzer)
+    set(${kind}_sources ${sources})
+    list(FILTER ${kind}_sources INCLUDE REGEX "_${kind}\\.cc$")
+  endforeach()
   list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|_fuzzer|/main)\\.cc$")
 
   add_library(ipsecgw_${name} STATIC ${sources})
@@ -83,16 +89,18 @@ function(ipsecgw_add_module name)
   endforeach()
 endfunction()
 
-# ipsecgw_embed_bpf_object(TARGET NAME)
+# ipsecgw_embed_bpf_object(TARGET SOURCE)
 #
-# Compiles NAME.bpf.c, and adds the result to TARGET as the symbols NAME_object and NAME_object_size.
-function(ipsecgw_embed_bpf_object target name)
+# Compiles SOURCE, a file NAME.bpf.c, and adds the result to TARGET as the symbols NAME_object and
+# NAME_object_size.
+function(ipsecgw_embed_bpf_object target source)
+  cmake_path(GET source STEM name)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
   add_custom_command(
-    OUTPUT ${object} DEPENDS ${name}.bpf.c DEPFILE ${object}.d
+    OUTPUT ${object} DEPENDS ${source} DEPFILE ${object}.d
     COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Wextra -Werror -MD -MF ${object}.d
             -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
-            -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o ${object})
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object})
   # A command of its own, because ccache does not see the file that .incbin reads.
   set(assembly ${PROJECT_SOURCE_DIR}/cmake/embed_file.S)
   add_custom_command(

@@ -2,8 +2,8 @@
 
 #include "api/authorization.h"
 #include "api/entity_tag.h"
+#include "api/fields/timestamp.h"
 #include "api/resource_json.h"
-#include "api/timestamp.h"
 #include "common/proto_conversion.h"
 #include "crypto/hash.h"
 

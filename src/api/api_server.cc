@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "api/api_service.h"
-#include "api/https_server.h"
+#include "api/http/https_server.h"
 #include "api/rate_limiter.h"
 #include "common/file.h"
 #include "common/text.h"

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "api/client.h"
-#include "api/https_client.h"
-#include "api/https_server.h"
+#include "api/http/https_client.h"
+#include "api/http/https_server.h"
 #include "common/asio_event_loop.h"
 #include "common/field_reader.h"
 #include "common/testing/temporary_directory.h"

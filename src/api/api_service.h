@@ -1,8 +1,8 @@
 // The API without sockets and rate limits.
 #pragma once
 
+#include "api/access/token_directory.h"
 #include "api/router.h"
-#include "api/token_directory.h"
 
 namespace ipsecgw {
 

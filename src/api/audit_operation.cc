@@ -2,8 +2,8 @@
 #include <absl/strings/escaping.h>
 
 #include "api/authorization.h"
+#include "api/fields/timestamp.h"
 #include "api/resource_listing.h"
-#include "api/timestamp.h"
 
 namespace ipsecgw {
 namespace {

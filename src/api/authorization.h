@@ -1,8 +1,8 @@
 // What a principal may do and learn. docs/security.md gives the reasons.
 #pragma once
 
+#include "api/access/principal.h"
 #include "api/operation.h"
-#include "api/principal.h"
 
 namespace ipsecgw {
 

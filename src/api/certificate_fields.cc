@@ -1,9 +1,9 @@
 #include "api/certificate_fields.h"
 
 #include "api/api_call.h"
-#include "api/certificate_parsers.h"
+#include "api/fields/certificate_parsers.h"
 #include "crypto/pem.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "store/certificate_secrets.h"
 
 namespace ipsecgw {

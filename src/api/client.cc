@@ -11,7 +11,7 @@
 #include <optional>
 #include <thread>
 
-#include "api/https_client.h"
+#include "api/http/https_client.h"
 #include "common/identifiers.h"
 #include "common/text.h"
 

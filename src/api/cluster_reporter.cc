@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "api/tunnel_status_fields.h"
+#include "api/fields/tunnel_status_fields.h"
 #include "common/proto_conversion.h"
 #include "common/text.h"
-#include "scheduler/membership.h"
-#include "scheduler/node_pool.h"
-#include "scheduler/node_records.h"
+#include "scheduler/membership/membership.h"
+#include "scheduler/membership/node_records.h"
 #include "scheduler/not_found_error.h"
+#include "scheduler/placement/node_pool.h"
 
 namespace ipsecgw {
 namespace {

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "scheduler/liveness_tracker.h"
-#include "scheduler/owner_references.h"
-#include "scheduler/reservation.h"
+#include "scheduler/membership/owner_references.h"
+#include "scheduler/placement/reservation.h"
 
 namespace ipsecgw {
 

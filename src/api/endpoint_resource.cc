@@ -2,10 +2,10 @@
 #include <absl/strings/str_split.h>
 
 #include "api/api_call.h"
-#include "api/prefix_lists.h"
+#include "api/fields/prefix_lists.h"
+#include "api/fields/tunnel_policy_fields.h"
 #include "api/remote_access_resources.h"
 #include "api/tunnel_events.h"
-#include "api/tunnel_policy_fields.h"
 #include "api/tunnel_resource.h"
 
 namespace ipsecgw {

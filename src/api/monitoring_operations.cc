@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "api/api_call.h"
-#include "api/timestamp.h"
+#include "api/fields/timestamp.h"
 
 namespace ipsecgw {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "api/field_spec.h"
-#include "api/http_message.h"
+#include "api/fields/field_spec.h"
+#include "api/http/http_message.h"
 
 namespace ipsecgw {
 

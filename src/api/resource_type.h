@@ -2,7 +2,7 @@
 // schemas, its CLI commands, and its part in apply and export are all derived from it.
 #pragma once
 
-#include "api/field_table.h"
+#include "api/fields/field_table.h"
 #include "api/operation.h"
 #include "api/resource_source.h"
 

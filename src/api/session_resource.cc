@@ -1,7 +1,7 @@
+#include "api/fields/timestamp.h"
+#include "api/fields/tunnel_status_fields.h"
 #include "api/remote_access_resources.h"
-#include "api/timestamp.h"
 #include "api/tunnel_resource.h"
-#include "api/tunnel_status_fields.h"
 #include "common/proto_conversion.h"
 
 namespace ipsecgw {

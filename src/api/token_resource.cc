@@ -2,8 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
-#include "api/timestamp.h"
-#include "api/token_directory.h"
+#include "api/access/token_directory.h"
+#include "api/fields/timestamp.h"
 
 namespace ipsecgw {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/tunnel_status_fields.h"
+#include "api/fields/tunnel_status_fields.h"
 
 namespace ipsecgw {
 namespace {

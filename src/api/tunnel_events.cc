@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/timestamp.h"
-#include "api/tunnel_status_fields.h"
+#include "api/fields/timestamp.h"
+#include "api/fields/tunnel_status_fields.h"
 
 namespace ipsecgw {
 namespace {

@@ -2,15 +2,15 @@
 
 #include "api/api_call.h"
 #include "api/certificate_fields.h"
-#include "api/prefix_lists.h"
+#include "api/fields/prefix_lists.h"
+#include "api/fields/tunnel_policy_fields.h"
+#include "api/fields/tunnel_session_fields.h"
+#include "api/fields/tunnel_status_fields.h"
 #include "api/tunnel_events.h"
-#include "api/tunnel_policy_fields.h"
-#include "api/tunnel_session_fields.h"
-#include "api/tunnel_status_fields.h"
 #include "common/proto_conversion.h"
 #include "device_config/libreswan_config.h"
 #include "device_config/swanctl_config.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "store/tunnel_secrets.h"
 
 namespace ipsecgw {

@@ -6,7 +6,7 @@
 #include "api/remote_access_resources.h"
 #include "crypto/mschapv2.h"
 #include "device_config/client_profile.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "store/remote_users.h"
 
 namespace ipsecgw {

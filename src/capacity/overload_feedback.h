@@ -2,7 +2,7 @@
 // the message answers the probe and ignores the payload.
 #pragma once
 
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "proto/capacity.pb.h"
 
 namespace ipsecgw {

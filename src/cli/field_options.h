@@ -4,7 +4,7 @@
 // objects has an option for each member: the first is a list, and the others apply to all elements.
 #pragma once
 
-#include "api/field_spec.h"
+#include "api/fields/field_spec.h"
 #include "cli/command.h"
 
 namespace ipsecgw::cli {

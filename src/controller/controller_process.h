@@ -7,7 +7,7 @@
 #include "common/secret.h"
 #include "controller/command_provisioner.h"
 #include "rpc/member_config.h"
-#include "scheduler/pool_options.h"
+#include "scheduler/placement/pool_options.h"
 #include "store/peer_address_rules.h"
 
 namespace ipsecgw {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "common/proto_conversion.h"
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 
 namespace ipsecgw {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "scheduler/node_records.h"
+#include "scheduler/membership/node_records.h"
 
 namespace ipsecgw {
 namespace {

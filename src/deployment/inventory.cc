@@ -1,11 +1,11 @@
 #include "deployment/inventory.h"
 
-#include "api/value_parsers.h"
+#include "api/fields/value_parsers.h"
 #include "common/field_reader.h"
 #include "common/units.h"
 #include "node/node_options.h"
 #include "packet_io/ip_packet.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "rpc/member_config.h"
 
 namespace ipsecgw {

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "ike/algorithm_names.h"
+#include "ike/encoding/algorithm_names.h"
 #include "ike/policy.h"
 #include "store/cluster_state.h"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "packet_io/testing/test_packets.h"
 
 namespace ipsecgw {

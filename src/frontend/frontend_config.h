@@ -2,9 +2,9 @@
 #pragma once
 
 #include "capacity/capacity_override.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "packet_io/packet_thread.h"
-#include "packet_io/xdp_filter.h"
+#include "packet_io/xdp/xdp_filter.h"
 #include "rpc/member_config.h"
 
 namespace ipsecgw {

@@ -3,7 +3,7 @@
 #include "frontend/backlog_clock.h"
 #include "packet_io/datagram.h"
 #include "packet_io/drop_reason.h"
-#include "packet_io/xdp_socket.h"
+#include "packet_io/xdp/xdp_socket.h"
 
 namespace ipsecgw {
 

@@ -4,8 +4,8 @@
 
 #include "frontend/edge_frame.h"
 #include "frontend/send_path_selector.h"
-#include "packet_io/next_hop_resolver.h"
-#include "packet_io/xdp_socket.h"
+#include "packet_io/xdp/next_hop_resolver.h"
+#include "packet_io/xdp/xdp_socket.h"
 
 namespace ipsecgw {
 

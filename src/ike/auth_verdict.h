@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ike/payloads.h"
+#include "ike/encoding/payloads.h"
 #include "ike/session_state.h"
 
 namespace ipsecgw::ike {

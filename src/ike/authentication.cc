@@ -4,9 +4,9 @@
 
 #include "crypto/certificate_path.h"
 #include "ike/credentials.h"
+#include "ike/encoding/wire.h"
 #include "ike/message.h"
 #include "ike/signature_auth.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -2,8 +2,8 @@
 // takes about a millisecond, so it must not run on an event loop.
 #pragma once
 
+#include "ike/encoding/payloads.h"
 #include "ike/keys.h"
-#include "ike/payloads.h"
 #include "ike/policy.h"
 #include "proto/certificates.pb.h"
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "crypto/certificate.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "proto/certificates.pb.h"
 
 namespace ipsecgw::ike {

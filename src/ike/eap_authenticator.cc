@@ -5,8 +5,8 @@
 #include "common/text.h"
 #include "crypto/hash.h"
 #include "crypto/mschapv2.h"
-#include "ike/identity.h"
-#include "ike/wire.h"
+#include "ike/encoding/identity.h"
+#include "ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -1,7 +1,7 @@
 #include "ike/fragmentation.h"
 
+#include "ike/encoding/wire.h"
 #include "ike/step.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 

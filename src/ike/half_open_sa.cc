@@ -1,12 +1,12 @@
 #include "ike/half_open_sa.h"
 
+#include "ike/encoding/wire.h"
 #include "ike/fragmentation.h"
 #include "ike/key_agreement.h"
 #include "ike/message.h"
 #include "ike/nat_detection.h"
 #include "ike/signature_auth.h"
 #include "ike/step.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -11,10 +11,10 @@
 
 #include "common/random.h"
 #include "common/time.h"
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
+#include "ike/encoding/payloads.h"
 #include "ike/keys.h"
 #include "ike/negotiation.h"
-#include "ike/payloads.h"
 #include "ike/policy.h"
 
 namespace ipsecgw::ike {

@@ -2,6 +2,7 @@
 #include "ike/authentication.h"
 #include "ike/child_negotiation.h"
 #include "ike/credentials.h"
+#include "ike/encoding/wire.h"
 #include "ike/exchanges.h"
 #include "ike/limits.h"
 #include "ike/message.h"
@@ -10,7 +11,6 @@
 #include "ike/path_check.h"
 #include "ike/policy_enforcement.h"
 #include "ike/signature_auth.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

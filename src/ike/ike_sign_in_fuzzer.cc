@@ -1,8 +1,8 @@
 // EAP packets and configuration payloads from a remote user.
 #include "crypto/mschapv2.h"
 #include "fuzz/fuzz_target.h"
-#include "ike/configuration_payload.h"
 #include "ike/eap_authenticator.h"
+#include "ike/encoding/configuration_payload.h"
 #include "ike/testing/password_client.h"
 
 namespace ipsecgw::fuzz {

@@ -1,8 +1,8 @@
 // The nonces and the optional Diffie-Hellman exchange from which every kind of SA gets its keys.
 #pragma once
 
+#include "ike/encoding/payloads.h"
 #include "ike/keys.h"
-#include "ike/payloads.h"
 
 namespace ipsecgw::ike {
 

@@ -1,6 +1,6 @@
 #include "ike/keys.h"
 
-#include "ike/wire.h"
+#include "ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "common/secret.h"
-#include "ike/algorithms.h"
-#include "ike/datagram.h"
+#include "ike/encoding/algorithms.h"
+#include "ike/encoding/datagram.h"
 
 namespace ipsecgw::ike {
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/testing/hex.h"
-#include "ike/wire.h"
+#include "ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

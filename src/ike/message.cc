@@ -1,7 +1,7 @@
 #include "ike/message.h"
 
 #include "crypto/cipher.h"
-#include "ike/wire.h"
+#include "ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

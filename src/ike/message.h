@@ -2,8 +2,8 @@
 // and RFC 5282). Each parameter named message must have passed parse_header().
 #pragma once
 
+#include "ike/encoding/payloads.h"
 #include "ike/keys.h"
-#include "ike/payloads.h"
 
 namespace ipsecgw::ike {
 

@@ -1,8 +1,8 @@
 #include "ike/mobike.h"
 
+#include "ike/encoding/wire.h"
 #include "ike/nat_detection.h"
 #include "ike/path_check.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

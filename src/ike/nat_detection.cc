@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ike/wire.h"
+#include "ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -1,7 +1,7 @@
 // The NAT detection notifications of IKE_SA_INIT (RFC 7296, section 2.23).
 #pragma once
 
-#include "ike/payloads.h"
+#include "ike/encoding/payloads.h"
 
 namespace ipsecgw::ike {
 

@@ -1,9 +1,9 @@
 // The proposals that a policy makes, and its choice among those of a peer (RFC 7296, section 2.7).
 #pragma once
 
-#include "ike/payloads.h"
+#include "ike/encoding/payloads.h"
+#include "ike/encoding/proposal.h"
 #include "ike/policy.h"
-#include "ike/proposal.h"
 
 namespace ipsecgw::ike {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "common/proto_conversion.h"
-#include "ike/traffic_selector.h"
+#include "ike/encoding/traffic_selector.h"
 
 namespace ipsecgw::ike {
 namespace {

@@ -11,8 +11,8 @@
 #include "common/identifiers.h"
 #include "common/secret.h"
 #include "common/time.h"
-#include "ike/algorithms.h"
-#include "ike/identity.h"
+#include "ike/encoding/algorithms.h"
+#include "ike/encoding/identity.h"
 
 namespace ipsecgw::ike {
 

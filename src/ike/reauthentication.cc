@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ike/wire.h"
+#include "ike/encoding/wire.h"
 #include "proto/certificates.pb.h"
 
 namespace ipsecgw::ike {

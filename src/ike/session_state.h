@@ -9,9 +9,9 @@
 
 #include "common/identifiers.h"
 #include "common/time.h"
+#include "ike/encoding/traffic_selector.h"
 #include "ike/fragmentation.h"
 #include "ike/key_agreement.h"
-#include "ike/traffic_selector.h"
 
 namespace ipsecgw::proto {
 class CertificatePath;

@@ -1,7 +1,7 @@
 #include "ike/sign_in.h"
 
+#include "ike/encoding/wire.h"
 #include "ike/fragmentation.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "crypto/signature.h"
-#include "ike/payloads.h"
+#include "ike/encoding/payloads.h"
 
 namespace ipsecgw::ike {
 

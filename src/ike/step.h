@@ -8,7 +8,7 @@
 #include "common/identifiers.h"
 #include "common/random.h"
 #include "common/time.h"
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 #include "ike/policy.h"
 
 namespace ipsecgw::ike {

@@ -2,7 +2,7 @@
 // exchanges share. Internal to the ike module.
 #pragma once
 
-#include "ike/payloads.h"
+#include "ike/encoding/payloads.h"
 #include "ike/session_state.h"
 #include "ike/step.h"
 

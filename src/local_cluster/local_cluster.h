@@ -11,7 +11,7 @@
 #include "api/client.h"
 #include "common/address.h"
 #include "common/time.h"
-#include "scheduler/pool_options.h"
+#include "scheduler/placement/pool_options.h"
 
 namespace ipsecgw {
 

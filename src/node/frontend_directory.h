@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 namespace proto {

@@ -3,7 +3,7 @@
 #include "capacity/capacity_model.h"
 #include "ledger/ledger_replicator.h"
 #include "packet_io/ip_packet.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 

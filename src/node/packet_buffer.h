@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 

@@ -6,7 +6,7 @@
 
 #include "common/random.h"
 #include "esp/transform.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "proto/transfer.pb.h"
 
 namespace ipsecgw {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "scheduler/commit_queue.h"
-#include "scheduler/placement_policy.h"
-#include "scheduler/reservation_table.h"
+#include "scheduler/placement/placement_policy.h"
+#include "scheduler/placement/reservation_table.h"
 
 namespace ipsecgw {
 

@@ -1,6 +1,6 @@
 #include "scheduler/autoscaler.h"
 
-#include "scheduler/shortage.h"
+#include "scheduler/placement/shortage.h"
 
 namespace ipsecgw {
 

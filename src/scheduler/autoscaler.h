@@ -2,7 +2,7 @@
 #pragma once
 
 #include "scheduler/node_lifecycle.h"
-#include "scheduler/scaling_policy.h"
+#include "scheduler/placement/scaling_policy.h"
 
 namespace ipsecgw {
 

@@ -4,7 +4,7 @@
 
 #include "common/proto_conversion.h"
 #include "common/units.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "scheduler/field_update.h"
 #include "scheduler/not_found_error.h"
 #include "store/verified_identities.h"

@@ -6,7 +6,7 @@
 
 #include "common/address.h"
 #include "scheduler/commit_queue.h"
-#include "scheduler/tenant_quota.h"
+#include "scheduler/placement/tenant_quota.h"
 
 namespace ipsecgw {
 

@@ -3,7 +3,7 @@
 
 #include "common/time.h"
 #include "proto/load.pb.h"
-#include "scheduler/reservation_table.h"
+#include "scheduler/placement/reservation_table.h"
 
 namespace ipsecgw {
 

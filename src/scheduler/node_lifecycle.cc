@@ -1,8 +1,8 @@
 #include "scheduler/node_lifecycle.h"
 
 #include "common/log.h"
-#include "scheduler/membership.h"
-#include "scheduler/node_records.h"
+#include "scheduler/membership/membership.h"
+#include "scheduler/membership/node_records.h"
 
 namespace ipsecgw {
 namespace {

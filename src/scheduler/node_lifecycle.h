@@ -6,9 +6,9 @@
 #pragma once
 
 #include "scheduler/commit_queue.h"
-#include "scheduler/owner_references.h"
+#include "scheduler/membership/owner_references.h"
+#include "scheduler/placement/reservation_table.h"
 #include "scheduler/provisioner.h"
-#include "scheduler/reservation_table.h"
 
 namespace ipsecgw {
 

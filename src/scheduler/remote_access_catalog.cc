@@ -3,7 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/proto_conversion.h"
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "scheduler/field_update.h"
 #include "scheduler/not_found_error.h"
 #include "store/remote_users.h"

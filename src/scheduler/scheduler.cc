@@ -2,7 +2,7 @@
 
 #include "scheduler/admin_service.h"
 #include "scheduler/load_publisher.h"
-#include "scheduler/membership.h"
+#include "scheduler/membership/membership.h"
 #include "scheduler/traffic_collector.h"
 
 namespace ipsecgw {

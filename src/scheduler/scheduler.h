@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "scheduler/pool_options.h"
+#include "scheduler/placement/pool_options.h"
 #include "scheduler/provisioner.h"
 #include "store/controller_context.h"
 

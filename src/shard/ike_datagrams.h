@@ -1,7 +1,7 @@
 // IKE datagrams between a controller and the front ends.
 #pragma once
 
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 #include "rpc/transport.h"
 
 namespace ipsecgw {

@@ -1,8 +1,8 @@
 #include "shard/remote_session.h"
 
 #include "common/proto_conversion.h"
-#include "ike/configuration_payload.h"
-#include "ike/wire.h"
+#include "ike/encoding/configuration_payload.h"
+#include "ike/encoding/wire.h"
 #include "proto/ike.pb.h"
 #include "shard/ike_datagrams.h"
 

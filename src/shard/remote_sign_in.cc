@@ -3,7 +3,7 @@
 #include "common/proto_conversion.h"
 #include "common/text.h"
 #include "ike/algorithm_policy.h"
-#include "ike/configuration_payload.h"
+#include "ike/encoding/configuration_payload.h"
 #include "shard/ike_datagrams.h"
 #include "store/remote_users.h"
 

@@ -1,7 +1,7 @@
 // When, and on which paths, the gateway starts the handshakes of a tunnel with a peer_address.
 #pragma once
 
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 #include "shard/tunnel_context.h"
 
 namespace ipsecgw {

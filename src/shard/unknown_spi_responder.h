@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 #include "packet_io/rate_limiter.h"
 #include "shard/tunnel_directory.h"
 #include "store/controller_context.h"

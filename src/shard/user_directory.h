@@ -1,7 +1,7 @@
 // Finds the endpoint and the user of a sign-in, on any controller.
 #pragma once
 
-#include "ike/identity.h"
+#include "ike/encoding/identity.h"
 #include "shard/secondary_index.h"
 #include "store/cluster_state.h"
 

@@ -6,7 +6,7 @@
 
 #include "capacity/capacity_model.h"
 #include "capacity/congestion_detector.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 

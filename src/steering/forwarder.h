@@ -1,6 +1,6 @@
 #pragma once
 
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "proto/control.pb.h"
 #include "steering/forwarder_events.h"
 #include "steering/ike_queue.h"

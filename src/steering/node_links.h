@@ -6,7 +6,7 @@
 #include <set>
 
 #include "common/observer_clock.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "steering/steering_table.h"
 
 namespace ipsecgw {

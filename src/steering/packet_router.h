@@ -1,7 +1,7 @@
 #pragma once
 
 #include "packet_io/ip_packet.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "packet_io/neighbor_discovery.h"
 #include "steering/congestion_notifier.h"
 #include "steering/ike_queue.h"

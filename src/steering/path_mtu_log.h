@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "common/time.h"
-#include "packet_io/link_record.h"
+#include "packet_io/link/link_record.h"
 #include "packet_io/path_mtu_report.h"
 
 namespace ipsecgw {

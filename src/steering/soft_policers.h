@@ -6,7 +6,7 @@
 #include "capacity/rate_meter.h"
 #include "common/error.h"
 #include "packet_io/drop_reason.h"
-#include "packet_io/link_record.h"
+#include "packet_io/link/link_record.h"
 #include "proto/capacity.pb.h"
 
 namespace ipsecgw {

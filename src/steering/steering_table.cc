@@ -1,7 +1,7 @@
 #include "steering/steering_table.h"
 
 #include "common/proto_conversion.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 namespace {

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "packet_io/link_record.h"
+#include "packet_io/link/link_record.h"
 #include "proto/steering.pb.h"
 #include "steering/tenant_network.h"
 

@@ -12,7 +12,7 @@
 
 #include "common/time.h"
 #include "ledger/node_channel.h"
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 

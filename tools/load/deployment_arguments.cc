@@ -1,6 +1,6 @@
 #include "load/deployment_arguments.h"
 
-#include "api/value_parsers.h"
+#include "api/fields/value_parsers.h"
 #include "common/file.h"
 
 namespace ipsecgw::load {

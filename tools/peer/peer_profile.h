@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/time.h"
-#include "ike/algorithms.h"
+#include "ike/encoding/algorithms.h"
 
 namespace ipsecgw::peer {
 

@@ -2,8 +2,8 @@
 
 #include "capacity/cpu_quota.h"
 #include "checker/test_packet.h"
-#include "ike/algorithm_names.h"
 #include "ike/algorithm_policy.h"
+#include "ike/encoding/algorithm_names.h"
 #include "scenario/event_reader.h"
 #include "scenario/field_parsers.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ike/datagram.h"
+#include "ike/encoding/datagram.h"
 #include "simulator/cluster.h"
 
 namespace ipsecgw::simulator {

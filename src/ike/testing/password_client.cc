@@ -3,10 +3,10 @@
 #include "common/testing/hex.h"
 #include "crypto/mschapv2.h"
 #include "ike/child_negotiation.h"
+#include "ike/encoding/wire.h"
 #include "ike/message.h"
 #include "ike/nat_detection.h"
 #include "ike/testing/session_pair.h"
-#include "ike/wire.h"
 
 namespace ipsecgw::ike {
 namespace {

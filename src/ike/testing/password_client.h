@@ -2,8 +2,8 @@
 #pragma once
 
 #include "common/testing/seeded_random.h"
+#include "ike/encoding/payloads.h"
 #include "ike/key_agreement.h"
-#include "ike/payloads.h"
 
 namespace ipsecgw::ike {
 

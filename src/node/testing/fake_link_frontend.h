@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "packet_io/link_port.h"
+#include "packet_io/link/link_port.h"
 #include "packet_io/testing/memory_datagram_network.h"
 #include "packet_io/testing/recording_output.h"
 #include "proto/membership.pb.h"

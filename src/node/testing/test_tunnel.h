@@ -3,7 +3,7 @@
 #pragma once
 
 #include "esp/esp_header.h"
-#include "packet_io/link_record.h"
+#include "packet_io/link/link_record.h"
 #include "proto/transfer.pb.h"
 
 namespace ipsecgw {

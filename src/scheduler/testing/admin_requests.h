@@ -3,7 +3,7 @@
 
 #include "common/identifiers.h"
 #include "proto/admin.pb.h"
-#include "scheduler/reservation.h"
+#include "scheduler/placement/reservation.h"
 #include "store/cluster_state.h"
 
 namespace ipsecgw {

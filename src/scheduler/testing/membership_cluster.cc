@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "rpc/member_config.h"
 #include "rpc/status_interval.h"
-#include "scheduler/node_records.h"
+#include "scheduler/membership/node_records.h"
 
 namespace ipsecgw {
 

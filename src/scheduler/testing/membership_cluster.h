@@ -3,7 +3,7 @@
 #include <map>
 
 #include "common/testing/virtual_event_loop.h"
-#include "scheduler/membership.h"
+#include "scheduler/membership/membership.h"
 #include "scheduler/testing/simulated_node.h"
 #include "store/testing/test_controller.h"
 

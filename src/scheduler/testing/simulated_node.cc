@@ -2,7 +2,7 @@
 
 #include "rpc/member_config.h"
 #include "rpc/status_interval.h"
-#include "scheduler/node_records.h"
+#include "scheduler/membership/node_records.h"
 
 namespace ipsecgw {
 

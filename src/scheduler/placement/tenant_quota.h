@@ -1,0 +1,22 @@
+// A tenant's quotas, and the totals of its tunnels that they limit.
+#pragma once
+
+#include "common/error.h"
+#include "proto/configuration.pb.h"
+#include "scheduler/placement/reservation.h"
+
+namespace ipsecgw {
+
+struct QuotaUsage {
+  std::uint64_t tunnel_count = 0;
+  Rate committed;
+
+  void add_tunnel(const proto::TunnelRecord& tunnel);
+  void remove_tunnel(const proto::TunnelRecord& tunnel);
+};
+
+// Fails with ErrorCode::resource_exhausted, and names the quota, if usage exceeds one.
+[[nodiscard]] Expected<void> check_quotas(const proto::TenantRecord& tenant,
+                                          const QuotaUsage& usage);
+
+}  // namespace ipsecgw
