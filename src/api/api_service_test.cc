@@ -52,6 +52,15 @@ TEST_F(ApiServiceTest, TunnelHasDefaultsAndFollowsItsLifecycle) {
   EXPECT_EQ(send_request("DELETE", networks_path + "/lan").status, HttpStatus::no_content);
 }
 
+TEST_F(ApiServiceTest, ExportHasThePacketRateOnlyIfItIsNotTheDefault) {
+  const auto export_tunnel = [&] { return get_json("/v1/export/tunnels").at("items").at(0); };
+  post_json(tunnels_path, make_tunnel(R"({"committed_rate": "163k"})"));
+  EXPECT_FALSE(export_tunnel().contains("committed_packet_rate"));
+
+  send_request("PATCH", office_path, {{"committed_packet_rate", 42}});
+  EXPECT_EQ(export_tunnel().value("committed_packet_rate", 0), 42);
+}
+
 TEST_F(ApiServiceTest, UpdatesOnlyTheGivenFieldsOfATunnel) {
   post_json(tunnels_path, make_tunnel(R"({"committed_packet_rate": 2000})"));
 
@@ -230,7 +239,7 @@ TEST_F(ApiServiceTest, MoveFailsIfItsTargetDoes) {
               HasSubstr("on node 'n0' instead"));
 }
 
-TEST_F(ApiServiceTest, NodeIsDrainedOnceItHasNeitherTunnelsNorWitnessDuties) {
+TEST_F(ApiServiceTest, NodeIsDrainedOnceItHasNoTunnelsAndIsNoWitness) {
   post_json(tunnels_path, make_tunnel());
   post_json(office_path + "/move", {{"to", "n0"}});
   proto::NodeRecord record = *state.nodes.find_record(owners[1]);
@@ -254,7 +263,7 @@ TEST_F(ApiServiceTest, NodeIsDrainedOnceItHasNeitherTunnelsNorWitnessDuties) {
   EXPECT_EQ(post_json("/v1/nodes/undrain", {{"nodes", "n0"}})["items"][0]["is_drained"], false);
 }
 
-TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersAreHeard) {
+TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   const Member scheduler = control_plane.get_controller(0).transport->get_local_member();
   std::vector<Member> members{scheduler, {IncarnationId::generate(random), Role::frontend}};
   control_plane.put_record(&ClusterState::frontends, members[1].incarnation,

@@ -54,6 +54,7 @@ bool ResourceFormatter::is_default(const ResourceField& field, const RecordMessa
                                    const Json& value) {
   if (value.is_null()) return true;
   if (field.spec.has_flag(FieldFlag::required | FieldFlag::secret)) return false;
+  if (field.get_default) return value == field.get_default(record, context_);
   const auto [entry, is_new] = defaults_.try_emplace(&field, field.spec.default_value);
   if (is_new && !field.set_default) {
     entry->second = field.get_value(*std::unique_ptr<RecordMessage>(record.New()), context_);

@@ -43,6 +43,8 @@ struct ResourceField {
   std::function<void(RecordMessage&, FieldInput&)> set_default;
   // Null if only the response to a creation has the field.
   std::function<nlohmann::json(const RecordMessage&, const ControllerContext&)> get_value;
+  // May be null. Returns a default that depends on the record's other fields.
+  std::function<nlohmann::json(const RecordMessage&, const ControllerContext&)> get_default;
 
   [[nodiscard]] bool is_setting() const { return read_value != nullptr; }
 };
@@ -102,6 +104,15 @@ class FieldTable {
     };
   }
 
+  // Gives the last field a default that getter derives from the record's earlier fields.
+  template <typename Setter, typename Getter>
+  void set_derived_default(Setter setter, Getter getter) {
+    set_computed_default([=](Record& record, FieldInput& input) {
+      call_setter(setter, record, getter(record), input);
+    });
+    fields_.back().get_default = bind_getter(getter);
+  }
+
   // Adds a field that only the response to a creation has, such as a generated secret.
   // generate_value is callable as (Record&, FieldInput&), and returns the field's value.
   template <typename Function>
@@ -125,10 +136,13 @@ class FieldTable {
           inner(*(static_cast<Record&>(record).*get_mutable_part)(), input);
         };
       }
-      field.get_value = [=, inner = field.get_value](const RecordMessage& record,
-                                                     const ControllerContext& context) {
-        return inner((static_cast<const Record&>(record).*get_part)(), context);
-      };
+      for (auto* function : {&field.get_value, &field.get_default}) {
+        if (!*function) continue;
+        *function = [=, inner = *function](const RecordMessage& record,
+                                           const ControllerContext& context) {
+          return inner((static_cast<const Record&>(record).*get_part)(), context);
+        };
+      }
       fields_.push_back(std::move(field));
     }
   }

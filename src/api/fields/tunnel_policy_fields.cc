@@ -18,6 +18,15 @@ Expected<std::uint64_t> parse_mtu(std::string_view text) {
   return IntegerParser<std::uint64_t>{min_ipv4_mtu, jumbo_frame_mtu}(text);
 }
 
+void set_packet_rate(Tunnel& tunnel, std::uint64_t rate) {
+  tunnel.mutable_committed_rate()->set_packets_per_second(rate);
+}
+
+std::uint64_t get_default_packet_rate(const Tunnel& tunnel) {
+  return (tunnel.committed_rate().bits_per_second() + default_bits_per_packet - 1) /
+         default_bits_per_packet;
+}
+
 void add_rate_fields(FieldTable<Tunnel>& fields) {
   fields.add_setting(
       {"committed_rate", FieldType::bit_rate, "Guaranteed bit rate in each direction",
@@ -30,16 +39,9 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
   fields.add_setting(
       {"committed_packet_rate", FieldType::packet_rate,
        "Guaranteed packet rate. Follows the bit rate if omitted, initially with 500-byte packets"},
-      "committed_rate.packets_per_second", parse_committed_packet_rate,
-      [](Tunnel& tunnel, std::uint64_t rate) {
-        tunnel.mutable_committed_rate()->set_packets_per_second(rate);
-      },
+      "committed_rate.packets_per_second", parse_committed_packet_rate, set_packet_rate,
       [](const Tunnel& tunnel) { return tunnel.committed_rate().packets_per_second(); });
-  fields.set_computed_default([](Tunnel& tunnel, FieldInput& /*input*/) {
-    proto::Rate& rate = *tunnel.mutable_committed_rate();
-    rate.set_packets_per_second((rate.bits_per_second() + default_bits_per_packet - 1) /
-                                default_bits_per_packet);
-  });
+  fields.set_derived_default(set_packet_rate, get_default_packet_rate);
   fields.add_setting(
       {"peak_rate", FieldType::bit_rate, "Highest bit rate in each direction, or unlimited",
        FieldFlag::nullable},
