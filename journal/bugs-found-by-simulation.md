@@ -18,7 +18,7 @@ Absence is the only condition that can become true twice. Each deletion of a nod
 but every deletion would then conflict with every other deletion and admission, which is quadratic when a large
 pool restarts.
 
-Test: `MembershipJoinTest.LateCopyOfAdmissionDoesNotReviveDeletedOwner`.
+Test: `MembershipJoinTest.LateCopyOfAdmissionDoesNotRecreateDeletedOwner`.
 
 ## An abandoned handshake deleted the acknowledged one
 

@@ -104,7 +104,7 @@ def test_invalid_command_is_refused(cluster: Cluster, command: str, expected_tex
     assert set(cluster.get_node_states().values()) == {"active"}
 
 
-def test_admission_keeps_room_for_loss_of_one_node(new_cluster: Cluster) -> None:
+def test_admission_reserves_capacity_for_loss_of_one_node(new_cluster: Cluster) -> None:
     new_cluster.run_json("cluster up", nodes=4, node_rate="90mbit", frontend_rate="10G",
                          frontend_packet_rate="1M")
     new_cluster.run_json("tenant create acme")

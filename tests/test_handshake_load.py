@@ -131,7 +131,7 @@ def test_field_case_17_two_thousand_peers_reconnect_at_once(fleet: PeerFleet,
             connection.result()
 
 
-def test_sa_init_flood_hurts_neither_a_tunnel_nor_new_peers(fleet: PeerFleet,
+def test_sa_init_flood_affects_neither_a_tunnel_nor_new_peers(fleet: PeerFleet,
                                                             office: Office) -> None:
     office.connect_device()
     fleet.connect_peers([0])

@@ -143,7 +143,7 @@ def test_session_counts_against_tenant_quota(endpoint: RemoteEndpoint) -> None:
     assert laptop.sign_in()["committed_rate"] == 4_000_000
 
 
-def test_lease_of_vanished_laptop_is_reclaimed(endpoint: RemoteEndpoint) -> None:
+def test_lease_of_unreachable_laptop_is_reclaimed(endpoint: RemoteEndpoint) -> None:
     endpoint.cluster.run_json(f"endpoint update {ENDPOINT}", address_pool="10.1.0.200")
     first_laptop, second_laptop = Laptop(endpoint, "password"), Laptop(endpoint, "password", "bob")
     session = first_laptop.sign_in()

@@ -196,7 +196,7 @@ Json ClusterReporter::describe_node(const NodeSummary& summary) const {
 bool ClusterReporter::is_drained(const NodeSummary& summary) const {
   const std::string& name = summary.latest->record.node().name();
   return state_.is_node_draining(name) && !summary.is_referenced &&
-         !has_witness_duties(state_, name);
+         !is_in_any_witness_set(state_, name);
 }
 
 const char* ClusterReporter::get_state(const NodeSummary& summary) const {

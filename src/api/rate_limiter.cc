@@ -14,16 +14,17 @@ Duration RequestRateLimiter::admit_request(const std::string& client, std::size_
   const std::scoped_lock lock(mutex_);
   if (current_time >= next_cleanup_time_) {
     absl::erase_if(clients_, [&](const auto& entry) {
-      return entry.second.concurrent_count == 0 && entry.second.refill_time < current_time;
+      return entry.second.concurrent_count == 0 && entry.second.bucket.is_full(current_time);
     });
     next_cleanup_time_ = current_time + burst_interval;
   }
-  auto& [refill_time, concurrent_count] = clients_[client];
+  auto& [bucket, admission_time, concurrent_count] = clients_[client];
   if (concurrent_count == max_concurrent_count_) return get_cost(bytes_per_request);
-  refill_time = std::max(refill_time, current_time);
-  const Duration delay = refill_time + get_cost(bytes_per_request) - current_time - burst_interval;
+  const Duration delay =
+      bucket.get_available_time(get_cost(bytes_per_request).count()) - current_time;
   if (delay > 0s) return delay;
-  refill_time += get_cost(bytes_per_request + body_size);
+  admission_time = current_time;
+  bucket.charge_tokens(admission_time, get_cost(bytes_per_request + body_size).count());
   ++concurrent_count;
   return 0s;
 }
@@ -32,7 +33,8 @@ void RequestRateLimiter::finish_request(const std::string& client, std::size_t r
                                         std::size_t change_count) {
   const std::scoped_lock lock(mutex_);
   ClientUsage& usage = clients_.at(client);
-  usage.refill_time += get_cost(response_size + change_count * bytes_per_request);
+  usage.bucket.charge_tokens(usage.admission_time,
+                             get_cost(response_size + change_count * bytes_per_request).count());
   --usage.concurrent_count;
 }
 

@@ -6,10 +6,11 @@
 #include <string>
 
 #include "common/time.h"
+#include "packet_io/rate_limiter.h"
 
 namespace ipsecgw {
 
-// Limits the request rate of each client, by the generic cell rate algorithm. Thread-safe.
+// Limits the request rate of each client. Thread-safe.
 class RequestRateLimiter {
  public:
   // An idle client may send the requests of this interval at once.
@@ -32,7 +33,9 @@ class RequestRateLimiter {
 
  private:
   struct ClientUsage {
-    TimePoint refill_time;  // When it has its whole burst again.
+    // A token is one clock tick of get_cost().
+    RateLimiter bucket{Duration(1), burst_interval.count()};
+    TimePoint admission_time;  // Of the latest request.
     std::size_t concurrent_count = 0;
   };
 

@@ -149,7 +149,7 @@ TEST_F(RateEnforcerTest, ProtectsCommitmentIfModelIsTwiceTooOptimistic) {
   EXPECT_LT(max_queue_delay_, 60ms);
 }
 
-TEST_F(RateEnforcerTest, ManyTunnelsEarnOneShare) {
+TEST_F(RateEnforcerTest, TenantWithManyTunnelsGetsOneShare) {
   const Source& single = add_source({add_tunnel("small", 1), 150'000});
   const Source& modest = add_source({add_tunnel("modest", 1), 5000});
   std::vector<const Source*> sources(900);
@@ -175,7 +175,7 @@ TEST_F(RateEnforcerTest, ForgeriesFromPeerAddressAtCommittedRateCostNothing) {
   EXPECT_EQ(genuine.dropped_count, 0);
 }
 
-TEST_F(RateEnforcerTest, FloodOfForgeriesHurtsOnlyTunnelWhoseAddressItSpoofs) {
+TEST_F(RateEnforcerTest, FloodOfForgeriesAffectsOnlyTunnelWhoseAddressItSpoofs) {
   TunnelMeters& spoofed_tunnel = add_tunnel("a", 1000);
   TunnelMeters& other_tunnel = add_tunnel("a", 1000);
   const Source& spoofed = add_source({spoofed_tunnel, 1000});

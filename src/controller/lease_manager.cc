@@ -59,7 +59,7 @@ void LeaseManager::handle_tick() {
   for (std::uint32_t index = 0; index <= scheduler_lease_index; ++index) {
     if (pending_writes_.contains(index)) continue;
     const proto::LeaseRecord* lease = context_.state.leases.find_record(index);
-    // A vacant lease counts as silent since this controller's start, which gives controllers that
+    // An unheld lease counts as silent since this controller's start, which gives controllers that
     // start together the time to connect.
     const IncarnationId holder = lease ? to_incarnation_id(lease->holder()) : IncarnationId();
     if (holder == incarnation_) {

@@ -97,7 +97,9 @@ TEST_P(FragmentationTest, OnlyAHigherFragmentCountRestartsReassembly) {
     EXPECT_FALSE(add_fragment(position).value());
   }
   EXPECT_TRUE(add_fragment({1, 3}).value());
-  EXPECT_EQ(reassembler.get_request_count(), 0);
+  EXPECT_FALSE(add_fragment({1, 3}).value()) << "the completed request is still buffered";
+  EXPECT_FALSE(add_fragment({2, 3}).value());
+  EXPECT_TRUE(add_fragment({3, 3}).value());
   EXPECT_EQ(gateway.half_open_sas.back().get_max_message_size(), min_max_message_size);
 }
 
@@ -110,18 +112,22 @@ TEST_P(FragmentationTest, RefusesInvalidForgedAndOversizedFragments) {
   Bytes forged = make_fragment(gateway.half_open_sas.back(), {1, 2});
   forged[Header::size + payload_header_size + 1] = 2;
   EXPECT_FALSE(reassembler.add_fragment(gateway.half_open_sas.back(), forged, gateway.random));
-  EXPECT_EQ(reassembler.get_request_count(), 0);
+  EXPECT_FALSE(add_fragment({1, 2}).value()) << "the forged fragment is buffered";
+  EXPECT_TRUE(add_fragment({2, 2}).value()) << "the oversized request is still buffered";
 }
 
 TEST_P(FragmentationTest, BoundsTheNumberOfIncompleteRequests) {
   start_handshake(peer);
   const auto request = screen_sa_init(take_datagram(peer), {}, std::nullopt).value();
+  gateway.half_open_sas.clear();
   for (std::size_t index = 0; index <= HandshakeReassembler::max_request_count; ++index) {
-    gateway.half_open_sas = {HalfOpenSa::create(request, 0, gateway.random).value()};
+    gateway.half_open_sas.push_back(HalfOpenSa::create(request, 0, gateway.random).value());
     ASSERT_TRUE(add_fragment({1, 2}));
   }
-  EXPECT_EQ(reassembler.get_request_count(), HandshakeReassembler::max_request_count);
-  EXPECT_TRUE(add_fragment({2, 2}).value());
+  for (; gateway.half_open_sas.size() > 1; gateway.half_open_sas.pop_back()) {
+    ASSERT_TRUE(add_fragment({2, 2}).value());
+  }
+  EXPECT_FALSE(add_fragment({2, 2}).value()) << "the oldest request is still buffered";
 }
 
 }  // namespace

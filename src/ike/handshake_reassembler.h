@@ -19,8 +19,6 @@ class HandshakeReassembler {
   [[nodiscard]] Expected<std::optional<Bytes>> add_fragment(HalfOpenSa& sa, ByteSpan fragment,
                                                             RandomSource& random);
 
-  [[nodiscard]] std::size_t get_request_count() const { return requests_.size(); }
-
  private:
   using RequestList = std::list<std::pair<IkeSpi, FragmentBuffer>>;
 

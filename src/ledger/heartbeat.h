@@ -10,7 +10,7 @@ namespace ipsecgw {
   return failure_timeout / 4;
 }
 
-// A worker is steady once a witness has heard it for steady_duration without a gap above max_gap.
+// A worker is steady once its rounds have arrived for steady_duration without a gap above max_gap.
 // Its machine then evidently has CPU time to spare and its tunnels have traffic, so it is accused
 // after half the usual time, but not below 150 ms, which is more than a CPU quota's period.
 // Its first heartbeat after the traffic ends is late enough to be a gap.

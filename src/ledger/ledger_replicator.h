@@ -96,11 +96,12 @@ class LedgerReplicator {
   [[nodiscard]] std::uint64_t get_ready_generation() const;
 
   // False if too many witnesses are silent for a round to commit. The worker then fails probes.
-  // A joining owner is judged by its proposed set, because its activation may wait for probes.
+  // A joining owner is evaluated with its proposed set, because its activation may wait for probes.
   [[nodiscard]] bool has_quorum() const;
   // Returns the members of either set that have not answered for failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_silent_witnesses() const;
-  // True once a witness has said that the ledger is sealed: the node must rejoin as a new owner.
+  // True once a witness has reported that the ledger is sealed: the node must rejoin as a new
+  // owner.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
  private:

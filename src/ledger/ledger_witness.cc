@@ -30,7 +30,7 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
   apply_update(*header, worker_ledger);
   clock_.advance_time(current_time);
   const Duration time = clock_.get_observed_time();
-  if (time - std::exchange(worker_ledger.last_heard_time, time) >
+  if (time - std::exchange(worker_ledger.last_receive_time, time) >
       SteadyWorkerTiming(failure_timeout_).max_gap) {
     worker_ledger.last_gap_time = time;
   }
@@ -118,8 +118,8 @@ bool LedgerWitness::detect_silent_owners(TimePoint current_time) {
     Duration remaining_time = Duration::max();
     for (const auto& [worker_index, worker_ledger] : ledger.workers) {
       const bool is_steady =
-          worker_ledger.last_heard_time - worker_ledger.last_gap_time >= steady.steady_duration;
-      const Duration silence = clock_.get_observed_time() - worker_ledger.last_heard_time;
+          worker_ledger.last_receive_time - worker_ledger.last_gap_time >= steady.steady_duration;
+      const Duration silence = clock_.get_observed_time() - worker_ledger.last_receive_time;
       remaining_time =
           std::min(remaining_time, (is_steady ? steady.timeout : failure_timeout_) - silence);
     }

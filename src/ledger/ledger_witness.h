@@ -23,8 +23,8 @@ class LedgerWitness {
 
   // message has the kind ledger_update. The first update of an owner creates its ledger.
   Expected<void, DropReason> handle_update(const NodeMessage& message, TimePoint current_time);
-  // Answers each worker heard since the last call with one datagram, and flushes channel. Call it
-  // after each batch of updates.
+  // Answers each worker that has sent since the last call with one datagram, and flushes channel.
+  // Call it after each batch of updates.
   void send_acknowledgements(NodeChannel& channel);
 
   // Refuses every later update of owner, and returns its entries, or is_unknown if this process
@@ -54,7 +54,7 @@ class LedgerWitness {
     absl::flat_hash_map<SaId, Entry> entries;
     LedgerRound checkpoint_round = 0;
     UpdateSet received;
-    Duration last_heard_time{};
+    Duration last_receive_time{};
     Duration last_gap_time{};  // See SteadyWorkerTiming.
   };
   struct Ledger {

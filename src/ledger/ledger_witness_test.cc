@@ -125,7 +125,7 @@ TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoSteadyWorker) {
   EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
 }
 
-TEST_F(LedgerWitnessTest, StalledWitnessAccusesNobody) {
+TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoOwner) {
   deliver_update({.worker = {owner}});
   EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());

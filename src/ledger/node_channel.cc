@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint8_t format_version = 1;
 constexpr std::size_t header_size = NodeChannel::overhead_size - AesGcmKey::tag_size;
-// A channel hears a few others all the time, and any other worker during a move.
+// A channel receives from a few others continuously, and from any other worker during a move.
 constexpr std::size_t max_cached_key_count = 256;
 
 using ChannelName = std::pair<IncarnationId, std::uint64_t>;

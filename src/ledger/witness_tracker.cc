@@ -45,7 +45,7 @@ WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const NodeAddress& 
     if (witness.address == address) return witness;
   }
   return witnesses_.emplace_back(
-      Witness{.address = address, .last_heard_time = clock_.get_observed_time()});
+      Witness{.address = address, .last_receive_time = clock_.get_observed_time()});
 }
 
 void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
@@ -56,7 +56,7 @@ void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
       continue;
     }
     witness.has_answered = true;
-    witness.last_heard_time = clock_.get_observed_time();
+    witness.last_receive_time = clock_.get_observed_time();
     witness.received.merge_numbers(acknowledgement.received);
   }
 }

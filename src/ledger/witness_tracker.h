@@ -22,7 +22,7 @@ class WitnessTracker {
     bool is_proposed = false;
     Revision first_revision = 0;  // Every later revision of the record names this witness.
     bool has_answered = false;
-    Duration last_heard_time{};  // Observed time. Initially that at which it became a member.
+    Duration last_receive_time{};  // Observed time. Initially that at which it became a member.
     UpdateSet received;
   };
 
@@ -50,7 +50,7 @@ class WitnessTracker {
   }
   [[nodiscard]] const std::vector<Witness>& get_witnesses() const { return witnesses_; }
   [[nodiscard]] Duration get_silence(const Witness& witness) const {
-    return clock_.get_observed_time() - witness.last_heard_time;
+    return clock_.get_observed_time() - witness.last_receive_time;
   }
   [[nodiscard]] bool is_silent(const Witness& witness) const {
     return get_silence(witness) >= failure_timeout_;

@@ -47,8 +47,8 @@ struct LocalClusterOptions {
   std::optional<IpAddress> vxlan_address;
   LocalEdge edge = LocalEdge::sockets;  // The others need both addresses.
   bool accepts_raw_esp = false;
-  // If set, the processes of each role are dealt in turn to the failure domains "machine-1" to
-  // "machine-N", and nodes_per_failure_domain does not apply.
+  // If set, the processes of each role are assigned round-robin to the failure domains "machine-1"
+  // to "machine-N", and nodes_per_failure_domain does not apply.
   std::optional<std::uint32_t> machine_count;
   // If set, each process starts as `wrapper NAME COMMAND...`, and the wrapper must exec COMMAND.
   std::optional<std::string> wrapper;

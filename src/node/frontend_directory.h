@@ -58,7 +58,7 @@ class FrontendDirectory {
   FrontendDirectory(LinkPort& link, Duration failure_timeout);
 
   void set_frontends(const proto::NodeDirective& directive);
-  // The result is valid and current for the life of this object. Only the groups that were ever
+  // The result is valid and current for the lifetime of this object. Only the groups that were ever
   // passed here are probed, so an idle worker's cost does not grow with the cluster.
   [[nodiscard]] const UsableFrontends& monitor_group(const std::string& group_name);
 
@@ -74,7 +74,8 @@ class FrontendDirectory {
   }
 
  private:
-  // Counting probes instead of time means that a worker that was itself stalled suspects nobody.
+  // Counting probes instead of time means that a worker that was itself stalled suspects no front
+  // end.
   static constexpr int max_unanswered_probe_count = 4;
 
   struct Frontend {

@@ -142,7 +142,7 @@ PacketPath::Result PacketPath::dispatch_packet(HostedTunnel& tunnel, const Recei
   if (!is_inbound && record.vni != tunnel.vni) return make_unexpected(DropReason::vni_mismatch);
   if (!tunnel.is_forwarding()) [[unlikely]] {
     return tunnel.is_acquiring() ? buffer_packet(tunnel, record)
-                                 : forward_straggler(tunnel, record);
+                                 : forward_late_packet(tunnel, record);
   }
   if (record.payload.size() > max_steered_packet_size) {
     return make_unexpected(DropReason::packet_too_large);
@@ -276,16 +276,16 @@ PacketPath::Result PacketPath::buffer_packet(HostedTunnel& tunnel, const Receive
   return {};
 }
 
-PacketPath::Result PacketPath::forward_straggler(const HostedTunnel& tunnel,
-                                                 const ReceivedRecord& record) {
+PacketPath::Result PacketPath::forward_late_packet(const HostedTunnel& tunnel,
+                                                   const ReceivedRecord& record) {
   if (record.is_forwarded) return make_unexpected(DropReason::tunnel_released);
   // If every end marker was lost, the sender has probably switched since it sent this packet.
   const std::span<const LinkMemberId> switched_frontends = tunnel.drain.get_switched_frontends();
   const LinkMemberId frontend = switched_frontends.empty() ? record.sender : switched_frontends[0];
   if (!link_.has_member(frontend)) return make_unexpected(DropReason::no_frontend);
-  LinkRecord straggler = record;
-  straggler.is_forwarded = true;
-  link_.write_record(frontend, straggler, record.payload);
+  LinkRecord late_record = record;
+  late_record.is_forwarded = true;
+  link_.write_record(frontend, late_record, record.payload);
   counters_.forwarded_packets.increment();
   return {};
 }

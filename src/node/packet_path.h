@@ -110,7 +110,8 @@ class PacketPath {
                                                            const IpAddress& destination,
                                                            LinkMemberId egress);
   [[nodiscard]] Result buffer_packet(HostedTunnel& tunnel, const ReceivedRecord& record);
-  [[nodiscard]] Result forward_straggler(const HostedTunnel& tunnel, const ReceivedRecord& record);
+  [[nodiscard]] Result forward_late_packet(const HostedTunnel& tunnel,
+                                           const ReceivedRecord& record);
   [[nodiscard]] PacketBuffer take_waiting_packets(HostedTunnel& tunnel);
 
   // Each returns nullopt if the packet is to be forwarded whole, and otherwise disposes of it.

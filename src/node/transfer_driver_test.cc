@@ -175,7 +175,7 @@ TEST_F(TransferTest, IdleTunnelMovesWithoutEndMarkersOnceTheShardReportsSteering
   EXPECT_TRUE(has_phase(active));
 }
 
-TEST_F(TransferTest, ForwardsStragglersOfFrontendThatHasNotSwitched) {
+TEST_F(TransferTest, ForwardsLatePacketsOfFrontendThatHasNotSwitched) {
   start_traffic();
   start_acquire(target);
   frontends[0].steer_tunnel(test_tunnel_index, command.epoch(), target);

@@ -1,4 +1,4 @@
-// The node's duties as a witness, which last for the process whatever happens to its owners.
+// The node's witness role. It has the lifetime of the process, independent of the node's owners.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Everything that one worker thread runs, for the life of the process: a Worker for each of the
+// Everything that one worker thread runs, for the lifetime of the process: a Worker for each of the
 // node's successive owners, and the queue of commands for it.
 #pragma once
 

@@ -10,7 +10,6 @@ namespace ipsecgw {
 // The low bits of the DS field (RFC 3168). The others are the DSCP.
 inline constexpr std::uint8_t ecn_mask = 0x03;
 inline constexpr std::uint8_t ecn_not_ect = 0;
-inline constexpr std::uint8_t ecn_ect_1 = 1;
 inline constexpr std::uint8_t ecn_ect_0 = 2;
 inline constexpr std::uint8_t ecn_ce = 3;
 

@@ -41,15 +41,7 @@ class PrefixTable {
     if (--level->prefix_count == 0) levels_.erase(level);
   }
 
-  // Each returns null if there is no match. The result is valid until the next change.
-  [[nodiscard]] const Value* find_exact_match(const IpPrefix& prefix) const {
-    const Key key = make_key(prefix);
-    for (const Entry& entry : levels_.empty() ? std::span<const Entry>(inline_entries_)
-                                              : find_bucket(get_bucket_key(key))) {
-      if (entry.key == key) return &entry.value;
-    }
-    return nullptr;
-  }
+  // Returns null if there is no match. The result is valid until the next change.
   [[nodiscard]] const Value* find_longest_match(const IpAddress& address) const {
     const Key host = make_key({address, static_cast<std::uint8_t>(address.get_bit_count())});
     if (!inline_entries_.empty()) return find_first_match(inline_entries_, host);

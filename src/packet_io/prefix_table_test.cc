@@ -33,16 +33,17 @@ TEST(PrefixTableTest, AgreesWithALinearSearch) {
     } else {
       table.insert_prefix(prefix, step);
       model[prefix] = step;
-      ASSERT_EQ(*table.find_exact_match(prefix), step);
     }
 
-    const IpAddress address = generate_address(random);
-    int expected_value = -1;
-    for (const auto& [candidate, value] : model) {  // A prefix precedes those that it contains.
-      if (candidate.contains(address)) expected_value = value;
+    for (const IpAddress& address :
+         {generate_address(random), prefix.address, prefix.get_last_address()}) {
+      int expected_value = -1;
+      for (const auto& [candidate, value] : model) {  // A prefix precedes those that it contains.
+        if (candidate.contains(address)) expected_value = value;
+      }
+      const int* value = table.find_longest_match(address);
+      ASSERT_EQ(value == nullptr ? -1 : *value, expected_value) << address.to_string();
     }
-    const int* value = table.find_longest_match(address);
-    ASSERT_EQ(value == nullptr ? -1 : *value, expected_value) << address.to_string();
     ASSERT_EQ(table.is_empty(), model.empty());
   }
 }

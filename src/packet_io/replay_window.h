@@ -46,8 +46,6 @@ class ReplayWindow {
 
   // Adds every number that other has seen.
   void merge_window(const ReplayWindow& other);
-  // Adds every number up to and including mark.
-  void mark_seen_up_to(std::uint64_t mark) { merge_window(ReplayWindow(mark)); }
 
   // Returns at most size / 64 words. Bit b of word w is set if get_highest_number() - 64 * w - b is
   // NOT seen. Trailing zero words are omitted, so a window without gaps exports none.

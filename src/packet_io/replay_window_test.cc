@@ -69,11 +69,11 @@ TEST(ReplayWindowTest, AcceptsLowestNumberOfWindowButNoneBelow) {
 TEST(ReplayWindowTest, MarkKeepsGapsAboveIt) {
   ReplayWindow window;
   ASSERT_TRUE(window.accept_number(100));
-  window.mark_seen_up_to(50);
+  window.merge_window(ReplayWindow(50));
   EXPECT_TRUE(window.is_seen(50));
   EXPECT_FALSE(window.is_seen(51));
 
-  window.mark_seen_up_to(200);
+  window.merge_window(ReplayWindow(200));
   EXPECT_EQ(window.get_highest_number(), 200);
   EXPECT_TRUE(window.export_bitmap().empty());
 }

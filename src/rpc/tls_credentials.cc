@@ -10,7 +10,8 @@
 namespace ipsecgw {
 namespace {
 
-// Returns null unless text holds an unencrypted T.
+// Returns null unless text holds an unencrypted T. It accepts what gRPC accepts, unlike the parsers
+// in crypto/, which allow indented text and only the key types of IKE.
 template <typename T, auto read_object, auto free_object>
 crypto::OpenSslPointer<T, free_object> parse_pem(const std::string& text) {
   const crypto::OpenSslPointer<BIO, BIO_free> input(

@@ -139,7 +139,7 @@ Expected<TunnelReservation> AssignmentPlanner::replace_fallback(TunnelReservatio
 
 Expected<TunnelReservation> AssignmentPlanner::keep_or_replace_fallback(TunnelReservation tunnel) {
   if (has_usable_fallback(tunnel) &&
-      pool_.find_worker(tunnel.fallback)->has_standby_room(tunnel.domain, tunnel.rate)) {
+      pool_.find_worker(tunnel.fallback)->has_standby_capacity(tunnel.domain, tunnel.rate)) {
     return tunnel;
   }
   return replace_fallback(std::move(tunnel));
@@ -188,7 +188,7 @@ void AssignmentPlanner::repair_worker(TunnelReservation& tunnel) {
 void AssignmentPlanner::repair_fallback(TunnelReservation& tunnel) {
   const bool is_usable = has_usable_fallback(tunnel);
   if (is_usable &&
-      pool_.find_worker(tunnel.fallback)->has_standby_room(tunnel.domain, tunnel.rate)) {
+      pool_.find_worker(tunnel.fallback)->has_standby_capacity(tunnel.domain, tunnel.rate)) {
     return;
   }
   if (const auto fallback = policy_.select_fallback(tunnel, CapacityCheck::enforce)) {

@@ -1,4 +1,4 @@
-// Admission, placement, moves, drains and repair, judged from the stored assignments.
+// Admission, placement, moves, drains and repair, verified from the stored assignments.
 #include <gmock/gmock.h>
 
 #include "common/proto_conversion.h"

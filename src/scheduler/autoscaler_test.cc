@@ -1,4 +1,4 @@
-// The autoscaler in a whole scheduler, judged from what the provisioner and the store see.
+// The autoscaler in a whole scheduler, verified from what the provisioner and the store see.
 #include <gmock/gmock.h>
 
 #include "common/log.h"
@@ -32,7 +32,7 @@ class AutoscalerTest : public testing::Test, public LoadHarness {
     EXPECT_EQ(state.nodes.get_entries().size(), node_count);
     EXPECT_THAT(state.node_settings.get_entries(), IsEmpty());
     EXPECT_THAT(list_violations(), IsEmpty());
-    EXPECT_EQ(stranded_tunnel_count, 0);
+    EXPECT_EQ(orphaned_tunnel_count, 0);
     EXPECT_LE(max_utilization, default_options.get_hot_utilization());
   }
 

@@ -7,7 +7,7 @@
 
 namespace ipsecgw {
 
-// Knows which processes this controller has heard from lately, so that status reports can tell a
+// Tracks which processes recently reported to this controller, so that status reports can tell a
 // live member from the record of a dead one. No eviction or takeover depends on it.
 class LivenessTracker {
  public:

@@ -177,7 +177,7 @@ bool NodeLifecycle::is_drained(const std::string& name) const {
   const bool has_tunnels =
       node != nullptr && (references_.is_referenced(node->owner) ||
                           reservations_.get_tunnels_by_owner().contains(node->owner));
-  return !has_tunnels && !has_witness_duties(state_, name);
+  return !has_tunnels && !is_in_any_witness_set(state_, name);
 }
 
 void NodeLifecycle::move_to_end_of_start_order(const std::string& name) {

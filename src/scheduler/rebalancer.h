@@ -10,11 +10,11 @@ namespace ipsecgw {
 // traffic each tunnel moves at most once.
 class Rebalancer {
  public:
-  // on_shortage is called when a worker stays hot although an empty node would relieve it.
+  // on_shortage is called when a worker stays hot although an empty node would offload it.
   Rebalancer(EventLoop& loop, const ReservationTable& reservations, AssignmentPlanner& planner,
              CommitQueue& commits, Task on_shortage);
 
-  // Relieves, in later tasks, each worker that is hot now and was at the previous call.
+  // Offloads, in later tasks, each worker that is hot now and was at the previous call.
   void start_pass();
   void cancel_pass() { job_.cancel(); }
 
@@ -34,7 +34,7 @@ class Rebalancer {
   std::set<WorkerId> hot_workers_;
   std::vector<WorkerId> pending_workers_;
 
-  // The worker that is being relieved, and its tunnels that have not been tried.
+  // The worker that is being offloaded, and its tunnels that have not been tried.
   WorkerId source_;
   std::set<std::pair<Load, TunnelIndex>> candidates_;
   bool has_failed_move_ = false;

@@ -1,4 +1,4 @@
-// Placement under measured load and across front-end groups, judged from the stored records.
+// Placement under measured load and across front-end groups, verified from the stored records.
 #include <gmock/gmock.h>
 
 #include "common/proto_conversion.h"

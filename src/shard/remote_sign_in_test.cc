@@ -168,10 +168,10 @@ TEST_F(RemoteSignInTest, OnlyGatewayIdSelectsTenant) {
 
 TEST_F(RemoteSignInTest, UnknownUserAndWrongPasswordGetSameResponse) {
   PasswordClient unknown = make_client("bob@acme.ipsecgw.internal");
-  PasswordClient mistaken = make_client("alice@acme.ipsecgw.internal", "wrong");
-  EXPECT_FALSE(sign_in(unknown) || sign_in(mistaken));
-  EXPECT_EQ(unknown.responses.size(), mistaken.responses.size());
-  EXPECT_EQ(unknown.responses.back().eap_body, mistaken.responses.back().eap_body);
+  PasswordClient wrong_password = make_client("alice@acme.ipsecgw.internal", "wrong");
+  EXPECT_FALSE(sign_in(unknown) || sign_in(wrong_password));
+  EXPECT_EQ(unknown.responses.size(), wrong_password.responses.size());
+  EXPECT_EQ(unknown.responses.back().eap_body, wrong_password.responses.back().eap_body);
 }
 
 TEST_F(RemoteSignInTest, FailuresOnAllControllersCountTowardOneLimit) {

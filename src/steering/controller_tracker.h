@@ -23,7 +23,7 @@ class ControllerTracker {
   [[nodiscard]] Duration get_lag(const IncarnationId& controller) const;
 
   // Returns the controllers whose lag is below failure_timeout or, if there are none, those that
-  // were heard within failure_timeout.
+  // sent a message within failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_responsive_controllers() const;
 
  private:

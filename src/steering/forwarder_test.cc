@@ -176,7 +176,7 @@ TEST_F(ForwarderTest, ProbesANodeOnlyAfterItsUnrequestedResponsesStop) {
   EXPECT_THAT(take_silent_owners(), ElementsAre(worker.id.owner));
 }
 
-TEST_F(ForwarderTest, AccusesNobodyAfterItsOwnPause) {
+TEST_F(ForwarderTest, AccusesNoNodeAfterItsOwnPause) {
   start_forwarding();
   run_for(1s);
   workers_[2].answers_probes = false;

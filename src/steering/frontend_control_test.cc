@@ -136,7 +136,7 @@ class FrontendControlTest : public testing::Test {
   std::map<TunnelIndex, WorkerIndex> expected_workers_;
 };
 
-TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyHeardControllerIsAhead) {
+TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyReachableControllerIsAhead) {
   EXPECT_FALSE(control_.has_current_table());
   loop_.run_for(1s);
   EXPECT_TRUE(control_.has_current_table());

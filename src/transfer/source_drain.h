@@ -51,7 +51,7 @@ class SourceDrain {
   [[nodiscard]] const std::optional<ReleaseTarget>& get_target() const { return target_; }
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
-  // The front ends that have sent an end marker, and so can steer a straggler to the target.
+  // The front ends that have sent an end marker, and so can steer a late packet to the target.
   [[nodiscard]] std::span<const LinkMemberId> get_switched_frontends() const {
     return switched_frontends_;
   }

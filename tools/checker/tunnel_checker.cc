@@ -5,7 +5,7 @@
 namespace ipsecgw::checker {
 namespace {
 
-// An event must not raise the baseline against which it is judged.
+// An event must not raise the baseline with which it is compared.
 void discard_overlapped_baseline(Findings& findings, TimePoint event_time) {
   if (event_time - move_margin < findings.measurement_window.end) findings.baseline.reset();
 }

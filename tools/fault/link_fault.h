@@ -15,7 +15,7 @@ enum class LinkDirection { both, send, receive };
 enum class LinkTraffic { all, data, control };
 
 // Each ratio applies to every datagram or GSO send independently. TCP hides duplication and
-// reordering, so control traffic suffers only the loss.
+// reordering, so control traffic is affected only by the loss.
 struct Impairment {
   double loss_ratio = 1;
   double duplication_ratio = 0;

@@ -10,7 +10,6 @@
 
 namespace ipsecgw::load {
 
-// Returns the number of cores on which this process may run.
 [[nodiscard]] Expected<void> sleep_until(const std::stop_token& stop_token, TimePoint time);
 
 // Polls is_done. Returns false if deadline passes first.

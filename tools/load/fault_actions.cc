@@ -83,7 +83,7 @@ Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::Starve& eff
 
 void ActionExecutor::observe_fault(const ResolvedFault& fault, TimePoint fault_time,
                                    bool is_overlapping) {
-  // Any tunnel may suffer, for example because its node lost a witness.
+  // Any tunnel may be affected, for example because its node lost a witness.
   context_.generator.apply_command(context_.all_tunnel_ids,
                                    [fault_time](SimulatedTunnel& tunnel, TimePoint /*time*/) {
                                      tunnel.record_fault(fault_time);

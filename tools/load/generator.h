@@ -33,7 +33,7 @@ class Generator {
       std::span<const TunnelId> ids,
       const std::function<bool(const peer::SimulatedTunnel&)>& predicate);
 
-  // With is_baseline, later faults and moves are judged against the delays in window.
+  // With is_baseline, later faults and moves are compared with the delays in window.
   void set_measurement_window(const checker::TimeRange& window, bool is_baseline = false);
   [[nodiscard]] GeneratorResults collect_results();
 

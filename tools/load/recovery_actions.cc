@@ -32,15 +32,15 @@ bool measure_takeover(std::span<const LocalProcess> controllers, FaultRecord& fa
 }  // namespace
 
 Expected<Targets> ActionExecutor::execute_action(const scenario::MeasureRecovery& /*action*/) {
-  ASSIGN_OR_RETURN(const std::vector<LocalProcess> victims,
+  ASSIGN_OR_RETURN(const std::vector<LocalProcess> targets,
                    selector_.choose_processes({.selection = scenario::Selection::previous},
                                               [](auto& /*process*/) { return true; }));
   std::vector<FaultRecord> faults =
       context_.record.access_value([](const RunRecord& record) { return record.faults; });
-  if (faults.empty() || victims.size() != 1 ||
-      faults.back().process_names != std::vector{victims.front().name} ||
-      (victims.front().role != ProcessRole::node &&
-       victims.front().role != ProcessRole::controller)) {
+  if (faults.empty() || targets.size() != 1 ||
+      faults.back().process_names != std::vector{targets.front().name} ||
+      (targets.front().role != ProcessRole::node &&
+       targets.front().role != ProcessRole::controller)) {
     return make_error(ErrorCode::failed_precondition,
                       "`after` must name the latest fault, of one node or one controller");
   }
@@ -50,7 +50,7 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::MeasureRecovery
                        std::bind_front(&ActionExecutor::is_responsive, this)));
   if (controllers.empty()) return make_error(ErrorCode::unavailable, "no controller is running");
   const auto measure_recovery = [&] {
-    return victims.front().role == ProcessRole::node
+    return targets.front().role == ProcessRole::node
                ? measure_failover(controllers.front(), faults.back())
                : measure_takeover(controllers, faults.back());
   };
@@ -59,11 +59,11 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::MeasureRecovery
       wait_until(context_.stop_token, Clock::now() + recovery_timeout, measure_recovery));
   if (!has_recovered) {
     return make_error(ErrorCode::unavailable, "the loss of {} is not repaired after {}",
-                      victims.front().name, format_duration(recovery_timeout));
+                      targets.front().name, format_duration(recovery_timeout));
   }
   context_.record.access_value(
       [&](RunRecord& record) { record.faults[faults.size() - 1] = faults.back(); });
-  return Targets{victims};
+  return Targets{targets};
 }
 
 }  // namespace ipsecgw::load

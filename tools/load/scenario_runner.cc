@@ -18,7 +18,7 @@ namespace {
 using peer::SimulatedTunnel;
 
 // After the last probes have passed, late packets and duplicates get this long to arrive.
-constexpr Duration straggler_timeout = 250ms;
+constexpr Duration late_packet_timeout = 250ms;
 
 // The first VNI of a run is in this range.
 constexpr Vni min_vni = 1U << 22;
@@ -160,7 +160,7 @@ class RunPhases {
       if (group.wan) max_wan_delay = std::max(max_wan_delay, group.wan->get_max_delay());
     }
     RETURN_IF_ERROR(
-        sleep_until(context_.stop_token, Clock::now() + max_wan_delay + straggler_timeout));
+        sleep_until(context_.stop_token, Clock::now() + max_wan_delay + late_packet_timeout));
     generator.apply_command(context_.all_tunnel_ids, [](SimulatedTunnel& tunnel, TimePoint) {
       tunnel.get_checker().finalize_history();
     });

@@ -6,7 +6,7 @@
 
 namespace ipsecgw::peer {
 
-// A peer's anti-replay window (RFC 4303, section 3.4.3). It judges the gateway's output, so it
+// A peer's anti-replay window (RFC 4303, section 3.4.3). It checks the gateway's output, so it
 // deliberately shares neither code nor its data structure with the gateway's window.
 class ReplayFilter {
  public:

@@ -226,13 +226,13 @@ void SimulatedTunnel::send_esp_packet(TimePoint time, std::size_t size) {
     return;
   }
   const esp::Transform& transform = child->send_transform;
-  const auto [payload, treatment] =
+  const auto [payload, outcome] =
       wan_.reserve_datagram(time, environment_.gateway.nat_t, transform.get_packet_size(size));
   const MutableByteSpan packet = payload.subspan(transform.get_payload_offset(), size);
-  const auto index = checker_.offer_packet(Direction::inbound, time, treatment.delay, packet);
+  const auto index = checker_.offer_packet(Direction::inbound, time, outcome.delay, packet);
   const std::uint64_t sequence_number = ++child->sent_count;
   transform.encrypt_packet(sequence_number, /*iv=*/sequence_number, packet, payload);
-  if (treatment.is_lost) checker_.exempt_packet(index);
+  if (outcome.is_lost) checker_.exempt_packet(index);
   if (capture_) capture_->record_sent_packet(index, payload);
   if (sequence_number == esp::get_max_sequence_number(transform.uses_esn()) / 8 * 7) {
     rekey_child_sa(time);
@@ -269,10 +269,10 @@ void SimulatedTunnel::handle_arrival(TimePoint time, const WanArrival& arrival) 
   if (arrival.payload.size() < esp::Header::size) return;  // A NAT keepalive.
   if (is_nat_t_port && read_big_endian<Spi>(arrival.payload.data()) != 0) {
     handle_esp_packet(arrival);
-  } else if (!arrival.treatment.is_lost && arrival.is_port_mapped) {
+  } else if (!arrival.outcome.is_lost && arrival.is_port_mapped) {
     const ByteSpan message = arrival.payload.subspan(is_nat_t_port ? non_esp_marker_size : 0);
     ike_.handle_message(time, is_nat_t_port, message);
-    if (arrival.treatment.is_duplicated) ike_.handle_message(time, is_nat_t_port, message);
+    if (arrival.outcome.is_duplicated) ike_.handle_message(time, is_nat_t_port, message);
     finish_ike_step(time);
   }
 }
@@ -313,8 +313,8 @@ void SimulatedTunnel::handle_esp_packet(const WanArrival& arrival) {
 // Decides whether the real device would have accepted a verified packet.
 void SimulatedTunnel::filter_packet(const WanArrival& arrival, EspEndpoint::ChildSa& child,
                                     std::uint64_t sequence_number, std::uint64_t index) {
-  if (arrival.treatment.is_lost || arrival.treatment.is_reordered) checker_.exempt_packet(index);
-  if (arrival.treatment.is_lost) return;
+  if (arrival.outcome.is_lost || arrival.outcome.is_reordered) checker_.exempt_packet(index);
+  if (arrival.outcome.is_lost) return;
   GeneratorStatistics& statistics = environment_.statistics;
   if (!arrival.is_port_mapped) {
     ++statistics.unmapped_port_count;
@@ -322,7 +322,7 @@ void SimulatedTunnel::filter_packet(const WanArrival& arrival, EspEndpoint::Chil
     ++statistics.uninstalled_spi_count;
   } else if (child.replay_filter.accept_number(sequence_number)) {
     checker_.record_delivery(Direction::outbound, index, arrival.gateway_exit_time);
-  } else if (!arrival.treatment.is_reordered) {
+  } else if (!arrival.outcome.is_reordered) {
     ++statistics.window_rejection_count;
   }
 }

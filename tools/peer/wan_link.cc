@@ -12,7 +12,7 @@ WanLink::Transmission WanLink::reserve_datagram(TimePoint time, const Endpoint& 
                                                .gateway_endpoint = destination,
                                                .port = ports_.front(),
                                                .payload = Bytes(size)});
-  return {datagram.payload, datagram.treatment};
+  return {datagram.payload, datagram.outcome};
 }
 
 void WanLink::inject_datagram(const Endpoint& destination, ByteSpan payload,
@@ -42,18 +42,18 @@ void WanLink::handle_timeout(TimePoint time) {
 }
 
 WanLink::QueuedDatagram& WanLink::enqueue_datagram(QueuedDatagram datagram) {
-  datagram.treatment =
-      models_[datagram.direction].sample_treatment(*config_.wan, datagram.entry_time, engine_);
-  const TimePoint exit_time = datagram.entry_time + datagram.treatment.delay;
+  datagram.outcome =
+      models_[datagram.direction].sample_outcome(*config_.wan, datagram.entry_time, engine_);
+  const TimePoint exit_time = datagram.entry_time + datagram.outcome.delay;
   return in_transit_.emplace(exit_time, std::move(datagram))->second;
 }
 
 void WanLink::release_datagram(TimePoint time, QueuedDatagram& datagram) {
   if (datagram.direction == Direction::outbound) {
     handler_(time, {datagram.entry_time, datagram.gateway_endpoint, datagram.payload,
-                    datagram.treatment, datagram.port.number == get_mapped_port()});
-  } else if (!datagram.treatment.is_lost) {
-    for (int copy_count = datagram.treatment.is_duplicated ? 2 : 1; copy_count > 0; --copy_count) {
+                    datagram.outcome, datagram.port.number == get_mapped_port()});
+  } else if (!datagram.outcome.is_lost) {
+    for (int copy_count = datagram.outcome.is_duplicated ? 2 : 1; copy_count > 0; --copy_count) {
       datagram.port.output->add_datagram(datagram.gateway_endpoint, datagram.payload,
                                          config_.peer_address);
     }

@@ -24,7 +24,7 @@ struct WanArrival {
   TimePoint gateway_exit_time;
   Endpoint source;
   MutableByteSpan payload;
-  WanTreatment treatment;
+  WanOutcome outcome;
   bool is_port_mapped = true;  // If not, the NAT discards it.
 };
 
@@ -41,7 +41,7 @@ class WanLink {
 
   struct Transmission {
     MutableByteSpan payload;  // The caller fills it before its next call.
-    WanTreatment treatment;
+    WanOutcome outcome;
   };
   [[nodiscard]] Transmission reserve_datagram(TimePoint time, const Endpoint& destination,
                                               std::size_t size);
@@ -64,7 +64,7 @@ class WanLink {
     TimePoint entry_time;
     Endpoint gateway_endpoint;
     SharedPort port;
-    WanTreatment treatment;
+    WanOutcome outcome;
     Bytes payload;
   };
 

@@ -18,7 +18,7 @@ struct WanConditions {
 };
 
 // What the WAN does to one datagram.
-struct WanTreatment {
+struct WanOutcome {
   Duration delay{};
   bool is_lost = false;
   bool is_reordered = false;
@@ -28,8 +28,8 @@ struct WanTreatment {
 // One direction of one peer's WAN.
 class WanModel {
  public:
-  WanTreatment sample_treatment(const WanConditions& conditions, TimePoint entry_time,
-                                RandomEngine& engine) {
+  WanOutcome sample_outcome(const WanConditions& conditions, TimePoint entry_time,
+                            RandomEngine& engine) {
     last_exit_time_ = std::max(last_exit_time_, entry_time + conditions.delay +
                                                     sample_duration(engine, conditions.jitter));
     const bool is_reordered = sample_fraction(engine) < conditions.reordering_ratio;

@@ -43,7 +43,7 @@ class Replay {
     }
     result.move_count = harness_.move_count;
     result.start_count = harness_.fleet.get_start_count() - initial_start_count;
-    result.violation_count = harness_.stranded_tunnel_count;
+    result.violation_count = harness_.orphaned_tunnel_count;
     if (pool_options_.overcommit_ratio == 1)
       result.violation_count += harness_.list_violations().size();
     return result;

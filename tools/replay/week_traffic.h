@@ -12,7 +12,7 @@ namespace ipsecgw::replay {
 // 500 Gbit/s on nodes of 750 Mbit/s in each direction, and at night a fifth of that.
 //
 // Half of the tunnels are idle, and the rates of the others are log-normal. Each has its own office
-// hours and wanders around its mean. One retailer adds 8 Gbit/s in a sale on Saturday.
+// hours and varies around its mean. One retailer adds 8 Gbit/s in a sale on Saturday.
 class WeekTraffic {
  public:
   // The commitments total committed_share of the peak.

@@ -84,7 +84,7 @@ void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> dat
   }
   if (host != external_address) {
     std::vector<Duration> delays = network_.draw_delays(host, external_address, Channel::datagram);
-    // The checker judges what the gateway sends, so it must not see copies that are made later.
+    // The checker verifies what the gateway sends, so it must not see copies that are made later.
     if (!delays.empty()) delays.resize(1);
     post_copies(loop_, delays, [this, datagrams = std::move(datagrams)]() mutable {
       deliver_burst(datagrams, external_handler_);

@@ -81,7 +81,7 @@ void FaultInjector::watch_store() {
 void FaultInjector::schedule_random_fault() {
   cluster_.loop.post_delayed_task(sampler_.draw_duration(max_interval_),
                                   scope_.bind_callback([this] {
-                                    inject_fault(draw_victims());
+                                    inject_fault(draw_targets());
                                     schedule_random_fault();
                                   }));
 }
@@ -89,21 +89,21 @@ void FaultInjector::schedule_random_fault() {
 void FaultInjector::schedule_targeted_fault(Processes candidates) {
   std::erase(candidates, nullptr);
   if (candidates.empty() || !sampler_.draw_bool(targeting_probability_)) return;
-  Process* victim = sampler_.draw_element(candidates);
+  Process* target = sampler_.draw_element(candidates);
   cluster_.loop.post_delayed_task(draw_targeting_delay(sampler_),
-                                  scope_.bind_callback([this, victim] { inject_fault({victim}); }));
+                                  scope_.bind_callback([this, target] { inject_fault({target}); }));
 }
 
-void FaultInjector::inject_fault(const Processes& victims) {
+void FaultInjector::inject_fault(const Processes& targets) {
   if (active_faults_.size() == max_active_fault_count) return;
   const FaultKind& kind = sampler_.draw_element(kinds_);
   const auto [min_duration, max_duration] = sampler_.draw_element(duration_ranges_);
   const Duration duration = sampler_.draw_log_uniform(min_duration, max_duration);
-  last_victims_ = victims;
+  last_targets_ = targets;
   const std::uint64_t number = ++fault_count_;
   cluster_.trace.print_event("fault {}: {} for {:.6f} s", number, kind.name, to_seconds(duration));
   cluster_.trace.count_event(fmt::format("faults: {}", kind.name));
-  active_faults_[number] = (this->*kind.start_fault)(victims, duration);
+  active_faults_[number] = (this->*kind.start_fault)(targets, duration);
   schedule_fault_end(number, duration);
 }
 
@@ -117,8 +117,8 @@ void FaultInjector::schedule_fault_end(std::uint64_t number, Duration delay) {
   cluster_.loop.post_delayed_task(delay, scope_.bind_callback(end_fault));
 }
 
-Processes FaultInjector::draw_victims() {
-  if (!last_victims_.empty() && sampler_.draw_bool(0.2)) return last_victims_;
+Processes FaultInjector::draw_targets() {
+  if (!last_targets_.empty() && sampler_.draw_bool(0.2)) return last_targets_;
   const Processes& all = cluster_.get_processes();
   if (sampler_.draw_bool(0.7)) return {sampler_.draw_element(all)};
   return sampler_.draw_value<Processes>({
@@ -161,9 +161,9 @@ AddressSet FaultInjector::draw_store_clients() {
   return collect_addresses(clients);
 }
 
-Task FaultInjector::impair_links(const Processes& victims, LinkFault fault) {
+Task FaultInjector::impair_links(const Processes& targets, LinkFault fault) {
   const Processes others = draw_link_ends();
-  fault.sources = collect_addresses(victims);
+  fault.sources = collect_addresses(targets);
   fault.destinations = collect_addresses(others);
   const bool includes_edge = sampler_.draw_bool(0.3);
   if (includes_edge) fault.destinations.insert(external_address);
@@ -171,7 +171,7 @@ Task FaultInjector::impair_links(const Processes& victims, LinkFault fault) {
     fault.channel = sampler_.draw_value({Channel::control, Channel::datagram});
   const auto direction = sampler_.draw_value<std::string_view>({"<->", "<->", "->", "<-"});
   cluster_.trace.print_event(
-      "fault: links {} {} {}{}{}", format_names(victims), direction, format_names(others),
+      "fault: links {} {} {}{}{}", format_names(targets), direction, format_names(others),
       includes_edge ? ",edge" : "",
       !fault.channel ? ""
                      : (fault.channel == Channel::control ? ", control only" : ", datagrams only"));
@@ -180,71 +180,71 @@ Task FaultInjector::impair_links(const Processes& victims, LinkFault fault) {
   return cluster_.network.add_fault(std::move(fault));
 }
 
-Task FaultInjector::start_crash(const Processes& victims, Duration /*duration*/) {
-  return crash_processes(cluster_, victims);
+Task FaultInjector::start_crash(const Processes& targets, Duration /*duration*/) {
+  return crash_processes(cluster_, targets);
 }
 
-Task FaultInjector::start_pause(const Processes& victims, Duration /*duration*/) {
-  return pause_processes(cluster_, victims);
+Task FaultInjector::start_pause(const Processes& targets, Duration /*duration*/) {
+  return pause_processes(cluster_, targets);
 }
 
-Task FaultInjector::start_isolation(const Processes& victims, Duration /*duration*/) {
-  return isolate_processes(cluster_, victims);
+Task FaultInjector::start_isolation(const Processes& targets, Duration /*duration*/) {
+  return isolate_processes(cluster_, targets);
 }
 
-Task FaultInjector::start_partition(const Processes& victims, Duration /*duration*/) {
-  return impair_links(victims, {.loss_ratio = 1});
+Task FaultInjector::start_partition(const Processes& targets, Duration /*duration*/) {
+  return impair_links(targets, {.loss_ratio = 1});
 }
 
-Task FaultInjector::start_link_stall(const Processes& victims, Duration duration) {
+Task FaultInjector::start_link_stall(const Processes& targets, Duration duration) {
   return impair_links(
-      victims, {.release_time = cluster_.loop.get_time() + std::min(duration, max_message_delay)});
+      targets, {.release_time = cluster_.loop.get_time() + std::min(duration, max_message_delay)});
 }
 
-Task FaultInjector::start_message_loss(const Processes& victims, Duration /*duration*/) {
-  return impair_links(victims, {.loss_ratio = sampler_.draw_value({0.05, 0.3, 0.7})});
+Task FaultInjector::start_message_loss(const Processes& targets, Duration /*duration*/) {
+  return impair_links(targets, {.loss_ratio = sampler_.draw_value({0.05, 0.3, 0.7})});
 }
 
-Task FaultInjector::start_reordering(const Processes& victims, Duration /*duration*/) {
-  return impair_links(victims, {.delay_ratio = sampler_.draw_value({0.1, 0.5, 1.0}),
+Task FaultInjector::start_reordering(const Processes& targets, Duration /*duration*/) {
+  return impair_links(targets, {.delay_ratio = sampler_.draw_value({0.1, 0.5, 1.0}),
                                 .max_delay = sampler_.draw_log_uniform(2ms, max_message_delay)});
 }
 
-Task FaultInjector::start_duplication(const Processes& victims, Duration /*duration*/) {
+Task FaultInjector::start_duplication(const Processes& targets, Duration /*duration*/) {
   return impair_links(
-      victims, {.duplication_ratio = sampler_.draw_value({0.2, 1.0}),
+      targets, {.duplication_ratio = sampler_.draw_value({0.2, 1.0}),
                 .max_delay = sampler_.draw_value<Duration>({2ms, 300ms, max_message_delay})});
 }
 
-Task FaultInjector::start_clock_jump(const Processes& victims, Duration /*duration*/) {
+Task FaultInjector::start_clock_jump(const Processes& targets, Duration /*duration*/) {
   const Duration magnitude = sampler_.draw_log_uniform(100ms, 1000h);
   const Duration wall_offset = magnitude * sampler_.draw_value({-1, 1});
   const Duration monotonic_offset = magnitude * sampler_.draw_value({0, 0, 1});
   cluster_.trace.print_event("fault: clocks of {} jump by {:g} s (wall) and {:g} s (monotonic)",
-                             format_names(victims), to_seconds(wall_offset),
+                             format_names(targets), to_seconds(wall_offset),
                              to_seconds(monotonic_offset));
-  for (Process* victim : victims) {
-    victim->shift_wall_clock(wall_offset);
-    victim->advance_monotonic_clock(monotonic_offset);
+  for (Process* target : targets) {
+    target->shift_wall_clock(wall_offset);
+    target->advance_monotonic_clock(monotonic_offset);
   }
-  return [victims, wall_offset] {
-    for (Process* victim : victims) victim->shift_wall_clock(-wall_offset);
+  return [targets, wall_offset] {
+    for (Process* target : targets) target->shift_wall_clock(-wall_offset);
   };
 }
 
-Task FaultInjector::start_store_outage(const Processes& /*victims*/, Duration /*duration*/) {
+Task FaultInjector::start_store_outage(const Processes& /*targets*/, Duration /*duration*/) {
   return cluster_.store.add_fault(
       {.clients = draw_store_clients(), .unknown_ratio = 1, .is_watch_stalled = true});
 }
 
-Task FaultInjector::start_unknown_outcomes(const Processes& /*victims*/, Duration /*duration*/) {
+Task FaultInjector::start_unknown_outcomes(const Processes& /*targets*/, Duration /*duration*/) {
   return cluster_.store.add_fault(
       {.clients = draw_store_clients(),
        .unknown_ratio = sampler_.draw_value({0.1, 0.5, 1.0}),
        .max_apply_delay = sampler_.draw_value<Duration>({0s, 300ms, max_message_delay})});
 }
 
-Task FaultInjector::start_watch_lag(const Processes& /*victims*/, Duration /*duration*/) {
+Task FaultInjector::start_watch_lag(const Processes& /*targets*/, Duration /*duration*/) {
   return cluster_.store.add_fault({.clients = draw_store_clients(),
                                    .watch_lag = sampler_.draw_log_uniform(5ms, 2s),
                                    .is_watch_stalled = sampler_.draw_bool()});

@@ -20,7 +20,7 @@ class FaultInjector {
   struct FaultKind {
     const char* name;
     // Returns the task that ends the fault after duration.
-    Task (FaultInjector::*start_fault)(const Processes& victims, Duration duration);
+    Task (FaultInjector::*start_fault)(const Processes& targets, Duration duration);
   };
 
   using DurationRange = std::pair<Duration, Duration>;
@@ -28,29 +28,29 @@ class FaultInjector {
   void watch_store();
   void schedule_random_fault();
   void schedule_targeted_fault(Processes candidates);
-  void inject_fault(const Processes& victims);
+  void inject_fault(const Processes& targets);
   // Does nothing if the fault has ended by then.
   void schedule_fault_end(std::uint64_t number, Duration delay);
 
-  [[nodiscard]] Processes draw_victims();
+  [[nodiscard]] Processes draw_targets();
   [[nodiscard]] Processes draw_link_ends();
   [[nodiscard]] Processes list_witnesses(const Process& node) const;
   [[nodiscard]] AddressSet draw_store_clients();
   // Draws the other end, the channel and the direction of fault, and applies it.
-  [[nodiscard]] Task impair_links(const Processes& victims, LinkFault fault);
+  [[nodiscard]] Task impair_links(const Processes& targets, LinkFault fault);
 
-  Task start_crash(const Processes& victims, Duration duration);
-  Task start_pause(const Processes& victims, Duration duration);
-  Task start_isolation(const Processes& victims, Duration duration);
-  Task start_partition(const Processes& victims, Duration duration);
-  Task start_link_stall(const Processes& victims, Duration duration);
-  Task start_message_loss(const Processes& victims, Duration duration);
-  Task start_reordering(const Processes& victims, Duration duration);
-  Task start_duplication(const Processes& victims, Duration duration);
-  Task start_clock_jump(const Processes& victims, Duration duration);
-  Task start_store_outage(const Processes& victims, Duration duration);
-  Task start_unknown_outcomes(const Processes& victims, Duration duration);
-  Task start_watch_lag(const Processes& victims, Duration duration);
+  Task start_crash(const Processes& targets, Duration duration);
+  Task start_pause(const Processes& targets, Duration duration);
+  Task start_isolation(const Processes& targets, Duration duration);
+  Task start_partition(const Processes& targets, Duration duration);
+  Task start_link_stall(const Processes& targets, Duration duration);
+  Task start_message_loss(const Processes& targets, Duration duration);
+  Task start_reordering(const Processes& targets, Duration duration);
+  Task start_duplication(const Processes& targets, Duration duration);
+  Task start_clock_jump(const Processes& targets, Duration duration);
+  Task start_store_outage(const Processes& targets, Duration duration);
+  Task start_unknown_outcomes(const Processes& targets, Duration duration);
+  Task start_watch_lag(const Processes& targets, Duration duration);
 
   Cluster& cluster_;
   Sampler& sampler_;
@@ -60,7 +60,7 @@ class FaultInjector {
   double targeting_probability_;
   std::map<std::uint64_t, Task> active_faults_;  // Their ends, in the order of their starts.
   std::uint64_t fault_count_ = 0;
-  Processes last_victims_;
+  Processes last_targets_;
   std::vector<Subscription> subscriptions_;
   CallbackScope scope_;
 };

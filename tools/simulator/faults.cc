@@ -5,10 +5,10 @@
 namespace ipsecgw::simulator {
 namespace {
 
-void apply_action(Cluster& cluster, const Processes& victims, std::string_view name,
+void apply_action(Cluster& cluster, const Processes& targets, std::string_view name,
                   void (Process::*action)()) {
-  cluster.trace.print_event("fault: {} {}", name, format_names(victims));
-  for (Process* victim : victims) (victim->*action)();
+  cluster.trace.print_event("fault: {} {}", name, format_names(targets));
+  for (Process* target : targets) (target->*action)();
 }
 
 Task combine_tasks(Task first, Task second) {
@@ -20,24 +20,24 @@ Task combine_tasks(Task first, Task second) {
 
 }  // namespace
 
-Task crash_processes(Cluster& cluster, const Processes& victims) {
-  apply_action(cluster, victims, "crash", &Process::crash_process);
+Task crash_processes(Cluster& cluster, const Processes& targets) {
+  apply_action(cluster, targets, "crash", &Process::crash_process);
   return
-      [&cluster, victims] { apply_action(cluster, victims, "restart", &Process::start_process); };
+      [&cluster, targets] { apply_action(cluster, targets, "restart", &Process::start_process); };
 }
 
-Task pause_processes(Cluster& cluster, const Processes& victims) {
-  apply_action(cluster, victims, "pause", &Process::pause_process);
+Task pause_processes(Cluster& cluster, const Processes& targets) {
+  apply_action(cluster, targets, "pause", &Process::pause_process);
   return
-      [&cluster, victims] { apply_action(cluster, victims, "resume", &Process::resume_process); };
+      [&cluster, targets] { apply_action(cluster, targets, "resume", &Process::resume_process); };
 }
 
-Task isolate_processes(Cluster& cluster, const Processes& victims) {
-  cluster.trace.print_event("fault: isolate {}", format_names(victims));
-  const AddressSet addresses = collect_addresses(victims);
+Task isolate_processes(Cluster& cluster, const Processes& targets) {
+  cluster.trace.print_event("fault: isolate {}", format_names(targets));
+  const AddressSet addresses = collect_addresses(targets);
   return combine_tasks(
       add_two_way_fault(cluster.network, {.sources = addresses,
-                                          .destinations = collect_other_addresses(cluster, victims),
+                                          .destinations = collect_other_addresses(cluster, targets),
                                           .loss_ratio = 1}),
       cluster.store.add_fault(
           {.clients = addresses, .unknown_ratio = 1, .is_watch_stalled = true}));

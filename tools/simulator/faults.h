@@ -7,10 +7,10 @@ namespace ipsecgw::simulator {
 
 using Processes = std::vector<Process*>;
 
-[[nodiscard]] Task crash_processes(Cluster& cluster, const Processes& victims);
-[[nodiscard]] Task pause_processes(Cluster& cluster, const Processes& victims);
-// The victims still reach each other, but no other process, no peer and not the store.
-[[nodiscard]] Task isolate_processes(Cluster& cluster, const Processes& victims);
+[[nodiscard]] Task crash_processes(Cluster& cluster, const Processes& targets);
+[[nodiscard]] Task pause_processes(Cluster& cluster, const Processes& targets);
+// The targets still reach each other, but no other process, no peer and not the store.
+[[nodiscard]] Task isolate_processes(Cluster& cluster, const Processes& targets);
 // Applies fault in its own direction and in the opposite one.
 [[nodiscard]] Task add_two_way_fault(Network& network, LinkFault fault);
 

@@ -17,11 +17,11 @@ using ike::ExchangeType;
 using ::testing::HasSubstr;
 using Delay = std::optional<Duration>;
 
-enum class Disturbance { none, move, node_kill };
+enum class TransferCause { none, move, node_kill };
 
 constexpr std::uint64_t sequence_space_size = std::uint64_t{1} << 32U;
 
-class FieldCases : public ::testing::TestWithParam<Disturbance> {
+class FieldCases : public ::testing::TestWithParam<TransferCause> {
  protected:
   static constexpr TunnelIndex tunnel_index = 1;
 
@@ -114,9 +114,9 @@ class FieldCases : public ::testing::TestWithParam<Disturbance> {
     kill_process(*cluster_.find_node(state_.placements.find_record(tunnel_index)->worker()));
   }
 
-  void disturb_tunnel(Duration buffer_age = 10ms) {
-    if (GetParam() == Disturbance::node_kill) kill_node(buffer_age);
-    if (GetParam() == Disturbance::move) move_tunnel();
+  void transfer_tunnel(Duration buffer_age = 10ms) {
+    if (GetParam() == TransferCause::node_kill) kill_node(buffer_age);
+    if (GetParam() == TransferCause::move) move_tunnel();
   }
 
   void move_tunnel() {
@@ -176,7 +176,7 @@ TEST_P(FieldCases, FieldCase01RekeyCollisionWithALostRequestContinuesOnThePeersS
     return !is_from_gateway && header.exchange_type == ExchangeType::informational ? 2s : 0s;
   };
   site_.rekey_child();
-  disturb_tunnel();
+  transfer_tunnel();
   run_for(5s);
 
   EXPECT_THAT(device_.get_event_reason(EventKind::rekey_postponed), HasSubstr("TEMPORARY_FAILURE"));
@@ -225,7 +225,7 @@ TEST_P(FieldCases, FieldCase04PfsMismatchLeavesTheOldSaAndNamesBothProposals) {
   connect_device();
 
   site_.rekey_child();
-  disturb_tunnel();
+  transfer_tunnel();
   run_for(60s);
 
   EXPECT_EQ(device_.count_events(EventKind::child_rekeyed), 0U);
@@ -240,7 +240,7 @@ TEST_P(FieldCases, FieldCase06DelayedRekeyResponseLosesNothingAtTheCommittedRate
   site_.ike_rule = [](const auto&...) { return 500ms; };
   site_.start_traffic(56us, 1400);
   run_for(250ms);
-  disturb_tunnel(/*buffer_age=*/250ms);
+  transfer_tunnel(/*buffer_age=*/250ms);
   run_for(400ms);
   site_.start_traffic(10ms);
   run_for(2s);
@@ -261,7 +261,7 @@ TEST_P(FieldCases, FieldCase06DelayedKeyInstallationLosesNothingAtTheCommittedRa
   });
   site_.start_traffic(56us, 1400);
   run_for(250ms);
-  disturb_tunnel(/*buffer_age=*/250ms);
+  transfer_tunnel(/*buffer_age=*/250ms);
   run_for(250ms);
   // The shard repeats its command within 400 ms, which lengthens the delay but not the backlog.
   site_.start_traffic(10ms);
@@ -284,7 +284,7 @@ TEST_P(FieldCases, FieldCase07SimultaneousInitiationInEveryOrder) {
     };
     for (int count = 0; count < 1000 && !has_started; ++count) run_for(10ms);
     run_for(60ms);
-    disturb_tunnel();
+    transfer_tunnel();
     run_for(3s);
     start_traffic();
     run_for(3s);
@@ -310,7 +310,7 @@ TEST_P(FieldCases, FieldCase10FollowsANatsPortAndAddressButNotAReplay) {
     expect_outage(20ms);
     site_.nat_t_mapping = Endpoint::parse(mapping).value();
     run_for(50ms);
-    disturb_tunnel();
+    transfer_tunnel();
     for (int count = 0; count < 50; ++count) {
       run_for(103ms);
       if (site_.list_missing_packets().empty() || count > 30) {
@@ -333,7 +333,7 @@ TEST_P(FieldCases, FieldCase10KeepsAnAddressThatIkeLearnedAfterTheLastEspPacket)
   site_.run_step(&ike::Session::check_liveness);
   run_for(1s);
 
-  disturb_tunnel();
+  transfer_tunnel();
   run_for(3s);
 
   EXPECT_EQ(to_endpoint(get_session().peer()).port, 62'000);
@@ -343,7 +343,7 @@ TEST_P(FieldCases, FieldCase13CountersNearTheirEndCauseAnEarlyRekey) {
   connect_device();
   site_.set_next_sequence_number(sequence_space_size - 1000);
   run_for(50ms);
-  disturb_tunnel();
+  transfer_tunnel();
   run_for(6s);
   EXPECT_EQ(device_.count_events(EventKind::child_rekeyed), 1U);
 
@@ -367,7 +367,7 @@ TEST_P(FieldCases, FieldCase13ExtendedCountersCrossTwoToThe32) {
 
   site_.set_next_sequence_number(site_.highest_gateway_sequence_number);
   site_.start_traffic(120us);
-  disturb_tunnel();
+  transfer_tunnel();
   run_for(20ms);
   site_.start_traffic(10ms);
   run_for(3s);
@@ -383,7 +383,7 @@ TEST_P(FieldCases, FieldCase15ThreeIkeRekeysAndThenAControllerFailover) {
     run_for(100ms);
   }
 
-  disturb_tunnel();
+  transfer_tunnel();
   kill_process(*cluster_.find_lease_holder(get_shard_index(tunnel_index)));
   site_.rekey_child();
   run_for(8s);
@@ -415,7 +415,7 @@ TEST_P(FieldCases, FieldCase15EachControllerDiesAfterEachHandshakeMessage) {
         run_for(1s);
       }
       start_traffic();
-      disturb_tunnel();
+      transfer_tunnel();
       run_for(5s);
       site_.stop_traffic();
       run_for(100ms);
@@ -424,8 +424,8 @@ TEST_P(FieldCases, FieldCase15EachControllerDiesAfterEachHandshakeMessage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, FieldCases,
-                         ::testing::Values(Disturbance::none, Disturbance::move,
-                                           Disturbance::node_kill),
+                         ::testing::Values(TransferCause::none, TransferCause::move,
+                                           TransferCause::node_kill),
                          [](const auto& info) {
                            return std::to_array({"Undisturbed", "Move", "NodeKill"}).at(info.index);
                          });

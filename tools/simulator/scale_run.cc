@@ -108,23 +108,23 @@ class ScaleRun {
     });
   }
 
-  // The phase lasts until the cluster is redundant again. The victims then restart.
-  void inject_crash(std::string name, const Processes& victims) {
+  // The phase lasts until the cluster is redundant again. The targets then restart.
+  void inject_crash(std::string name, const Processes& targets) {
     const TimePoint fault_time = cluster_.loop.get_time();
     for (const TunnelId id : fleet_.get_open_tunnels()) {
       fleet_.apply_command(id, &SimulatedTunnel::record_fault);
     }
-    for (const TunnelId id : list_hosted_tunnels(victims)) {
+    for (const TunnelId id : list_hosted_tunnels(targets)) {
       fleet_.apply_command(
           id, [](SimulatedTunnel& tunnel, TimePoint time) { tunnel.probe_after_fault(time, 0s); });
     }
-    for (const Process* victim : victims) ++crash_counts_[victim->get_name()];
-    const Task restart_victims = crash_processes(cluster_, victims);
+    for (const Process* target : targets) ++crash_counts_[target->get_name()];
+    const Task restart_targets = crash_processes(cluster_, targets);
     run_phase(std::move(name),
               [this] { wait_until("the recovery", [this] { return has_recovered(); }); });
     simulation_.run_for(std::max<Duration>(
         fault_time + checker::min_fault_observation_time - cluster_.loop.get_time(), 0s));
-    restart_victims();
+    restart_targets();
     simulation_.wait_until([this] { return check_membership(cluster_); });
   }
 
@@ -162,7 +162,7 @@ class ScaleRun {
       return std::ranges::none_of(nodes, [&](const Process* node) {
         const auto owner = owners.find(node->get_name());
         return owner == owners.end() || references.is_referenced(owner->second) ||
-               has_witness_duties(state_, node->get_name());
+               is_in_any_witness_set(state_, node->get_name());
       });
     });
   }

@@ -13,7 +13,7 @@ constexpr Duration gateway_rekey_lifetime = 2s;
 // Each outlasts an undisturbed operation, and ends before the next rekey of the gateway.
 constexpr Duration planned_operation_time = 50ms;
 constexpr Duration failover_time = 800ms;
-// Longer than a takeover, so that the victim wakes without its leases.
+// Longer than a takeover, so that the target wakes without its leases.
 constexpr Duration pause_duration = 1s;
 
 TunnelOptions make_tunnel_options(const Script& script) {
@@ -125,11 +125,11 @@ class ScriptedRun {
   }
 
   void start_fault() {
-    const Processes victims{&cluster_.get_process(script_.fault->victim)};
+    const Processes targets{&cluster_.get_process(script_.fault->target)};
     if (script_.fault->kind == ScriptedFault::Kind::crash) {
-      std::ignore = crash_processes(cluster_, victims);
+      std::ignore = crash_processes(cluster_, targets);
     } else {
-      cluster_.loop.post_delayed_task(pause_duration, pause_processes(cluster_, victims));
+      cluster_.loop.post_delayed_task(pause_duration, pause_processes(cluster_, targets));
     }
   }
 
@@ -187,7 +187,7 @@ std::string Script::to_string() const {
   }
   if (fault) {
     text += fmt::format(", {} of {}", fault->kind == ScriptedFault::Kind::crash ? "crash" : "pause",
-                        fault->victim);
+                        fault->target);
   }
   return text;
 }

@@ -26,7 +26,7 @@ struct ScriptedFault {
   enum class Kind { crash, pause };
 
   Kind kind = Kind::crash;
-  std::string victim;
+  std::string target;
   TimePoint time;  // It follows every step of that time.
 };
 

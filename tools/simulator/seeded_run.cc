@@ -45,9 +45,9 @@ void inject_overlapping_faults(Simulation& simulation) {
 void inject_isolated_fault(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   Sampler& sampler = cluster.sampler;
-  Processes victims{sampler.draw_element(cluster.get_processes())};
+  Processes targets{sampler.draw_element(cluster.get_processes())};
   if (sampler.draw_bool()) {
-    victims = list_domain_processes(cluster, victims.front()->get_failure_domain());
+    targets = list_domain_processes(cluster, targets.front()->get_failure_domain());
     if (sampler.draw_bool()) {
       cluster.trace.print_event("fault: the store loses its leader");
       cluster.loop.post_delayed_task(
@@ -59,7 +59,7 @@ void inject_isolated_fault(Simulation& simulation) {
   }
   cluster.trace.count_event("faults: isolated, under P3");
   const Task end_fault =
-      sampler.draw_value({crash_processes, pause_processes, isolate_processes})(cluster, victims);
+      sampler.draw_value({crash_processes, pause_processes, isolate_processes})(cluster, targets);
   simulation.run_for(sampler.draw_bool() ? checker::outage_limit + 500ms
                                          : sampler.draw_log_uniform(10ms, 2s));
   cluster.trace.print_event("fault: ends");

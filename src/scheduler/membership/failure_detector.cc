@@ -44,7 +44,7 @@ FailureDetector::Evictions FailureDetector::select_evictions(const OwnersByName&
         !uncontrolled_owners.contains(owner)) {
       continue;
     }
-    // An owner that nobody has heard for a whole window is exempt from pacing.
+    // An owner that is silent to every observer for a whole window is exempt from pacing.
     if (admit_eviction(record) || (is_confirmed && reports_.nodes.get_silence(get_incarnation(
                                                        record)) >= get_pacing_window())) {
       if (!accusers.has_witness && reports_.nodes.is_responsive(get_incarnation(record))) {
@@ -90,7 +90,7 @@ std::map<OwnerId, FailureDetector::Accusers> FailureDetector::collect_accusation
     const proto::NodeDescriptor& node = report.status.node();
     for (const proto::Id128& id : report.status.silent_owners()) {
       const OwnerId owner = to_owner_id(id);
-      // A former witness also stops hearing the owner.
+      // A former witness also stops receiving the owner's rounds.
       if (state_.is_owner_active(owner) &&
           contains_witness(state_.nodes.find_record(owner)->witness_set(), incarnation)) {
         accusations[owner].add_accuser(node.name(), node.failure_domain());

@@ -45,7 +45,7 @@ bool FrontendRegistry::has_failed(const proto::FrontendRecord& frontend) const {
   // Nodes stop using a removed front end, so a scheduler that is cut off must remove none.
   const std::string& local_domain = context_.transport.get_local_member().failure_domain;
   return frontend.failure_domain() == local_domain ||
-         reports_.has_heard_member_outside(local_domain);
+         reports_.has_report_from_outside(local_domain);
 }
 
 void FrontendRegistry::add_frontend(const IncarnationId& incarnation,

@@ -11,7 +11,7 @@ MemberReports::MemberReports(Duration timeout, TimePoint current_time)
       nodes(clock, 3 * get_node_status_interval(timeout)),
       frontends(clock, 8 * get_frontend_status_interval(timeout)) {}
 
-bool MemberReports::has_heard_member_outside(const std::string& failure_domain) const {
+bool MemberReports::has_report_from_outside(const std::string& failure_domain) const {
   for (const auto& [incarnation, report] : nodes.get_reports()) {
     if (nodes.get_silence(incarnation) < failure_timeout &&
         report.status.node().failure_domain() != failure_domain) {

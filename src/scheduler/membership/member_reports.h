@@ -54,7 +54,7 @@ class ReportTable {
     return iterator == reports_.end() ? nullptr : &iterator->second;
   }
 
-  // For a member that was never heard, the silence began when this scheduler did.
+  // For a member that has never reported, the silence began when this scheduler did.
   [[nodiscard]] Duration get_silence(const IncarnationId& member) const {
     const Report* report = find_report(member);
     return clock_.get_observed_time() - (report == nullptr ? Duration() : report->time);
@@ -85,7 +85,7 @@ struct MemberReports {
 
   // Returns whether one reported within failure_timeout. False suggests that the scheduler, and not
   // a silent member, is the one that is cut off.
-  [[nodiscard]] bool has_heard_member_outside(const std::string& failure_domain) const;
+  [[nodiscard]] bool has_report_from_outside(const std::string& failure_domain) const;
 
   const Duration failure_timeout;
   ObserverClock clock;

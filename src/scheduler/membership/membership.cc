@@ -115,7 +115,7 @@ void Membership::handle_message(const Member& sender, const proto::ControlMessag
   implementation_->handle_message(sender, message);
 }
 
-bool has_witness_duties(const ClusterState& state, const std::string& node_name) {
+bool is_in_any_witness_set(const ClusterState& state, const std::string& node_name) {
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     for (const proto::Witness* witness : get_required_witnesses(entry.record)) {
       if (witness->name() == node_name) return true;

@@ -26,7 +26,7 @@ class Membership {
 };
 
 // Returns whether a current, proposed or frozen but unsealed witness set names the node. A draining
-// node may stop once it has neither tunnels nor such duties. Scans every node record.
-[[nodiscard]] bool has_witness_duties(const ClusterState& state, const std::string& node_name);
+// node may stop once this is false and it has no tunnels. Scans every node record.
+[[nodiscard]] bool is_in_any_witness_set(const ClusterState& state, const std::string& node_name);
 
 }  // namespace ipsecgw

@@ -181,7 +181,7 @@ TEST_F(MembershipFailureTest, PacesEvictionOfManyDomainsButNotOfTheFirst) {
   EXPECT_EQ(count_evictions(), 30);
 }
 
-TEST_F(MembershipFailureTest, IsolatedSchedulerRemovesNobody) {
+TEST_F(MembershipFailureTest, IsolatedSchedulerRemovesNoMember) {
   start_frontend("frontend");
   ASSERT_TRUE(start_pool(4, 4));
   const Revision revision = state.get_revision();

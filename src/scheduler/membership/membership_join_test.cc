@@ -11,7 +11,7 @@ namespace {
 
 class MembershipJoinTest : public testing::Test, public MembershipCluster {
  protected:
-  std::size_t get_max_duty_count() const {
+  std::size_t get_max_ledger_count() const {
     std::map<std::string, std::size_t> counts;
     std::size_t max_count = 0;
     for (const auto& [name, node] : nodes) {
@@ -57,17 +57,17 @@ TEST_F(MembershipJoinTest, LargePoolStartsWithFewWrites) {
   ASSERT_TRUE(wait_until_stable(50ms));
   // Each node needs three writes: its admission, a proposal and the proposal's adoption.
   EXPECT_LT(state.get_revision(), 3 * node_count + 20);
-  EXPECT_LE(get_max_duty_count(), 6);
+  EXPECT_LE(get_max_ledger_count(), 6);
 }
 
-TEST_F(MembershipJoinTest, RebalancesDutiesAfterDomainsJoinOneByOne) {
+TEST_F(MembershipJoinTest, RebalancesWitnessesAfterDomainsJoinOneByOne) {
   for (std::size_t index = 0; index < 30; ++index) {
     start_node(fmt::format("node-{}", index), fmt::format("rack-{}", index / 6));
     loop.run_for(20ms);
   }
-  ASSERT_GT(get_max_duty_count(), 6);
+  ASSERT_GT(get_max_ledger_count(), 6);
   loop.run_for(7s);
-  EXPECT_LE(get_max_duty_count(), 4);
+  EXPECT_LE(get_max_ledger_count(), 4);
 }
 
 TEST_F(MembershipJoinTest, StablePoolWritesNothingAndNeedsNoDirectives) {
@@ -87,7 +87,7 @@ TEST_F(MembershipJoinTest, OnlyNodeOfFourthDomainDoesNotWitnessWholePool) {
   ASSERT_TRUE(start_pool(45, 3));
   start_node("single");
   loop.run_for(1s);
-  EXPECT_EQ(get_max_duty_count(), 12);
+  EXPECT_EQ(get_max_ledger_count(), 12);
 }
 
 TEST_F(MembershipJoinTest, NodeIsNoMemberWhileTheAutoscalerStopsIt) {
@@ -108,16 +108,16 @@ TEST_F(MembershipJoinTest, NodeIsNoMemberWhileTheAutoscalerStopsIt) {
   EXPECT_TRUE(wait_until_stable());
 }
 
-TEST_F(MembershipJoinTest, DrainMovesDutiesAndFreesLedgers) {
+TEST_F(MembershipJoinTest, DrainReplacesWitnessAndFreesLedgers) {
   ASSERT_TRUE(start_pool(8, 8));
   const OwnerId owner = place_tunnel("node-0", 3);
   const std::vector<std::string> drained_names = get_witness_names("node-0");
   for (const std::string& name : drained_names) {
-    EXPECT_TRUE(has_witness_duties(state, name));
+    EXPECT_TRUE(is_in_any_witness_set(state, name));
     drain_node(name);
   }
   loop.run_for(20ms);
-  for (const std::string& name : drained_names) EXPECT_FALSE(has_witness_duties(state, name));
+  for (const std::string& name : drained_names) EXPECT_FALSE(is_in_any_witness_set(state, name));
 
   loop.run_for(1s);
   for (const std::string& name : drained_names) {
@@ -146,7 +146,7 @@ TEST_F(MembershipJoinTest, StaleStatusesNeitherRestoreOwnerNorEvictItsSuccessor)
   EXPECT_TRUE(state.is_owner_active(successor));
 }
 
-TEST_F(MembershipJoinTest, LateCopyOfAdmissionDoesNotReviveDeletedOwner) {
+TEST_F(MembershipJoinTest, LateCopyOfAdmissionDoesNotRecreateDeletedOwner) {
   ASSERT_TRUE(start_pool(4, 4));
   std::optional<Transaction> admission;
   controller.store.set_commit_observer([&](const Transaction& transaction) {

@@ -5,10 +5,10 @@
 namespace ipsecgw {
 namespace {
 
-// Duties are rebalanced at this interval, and not this soon after a join. While a pool starts, each
-// new node is about to get its share from those that follow it.
+// Witnesses are rebalanced at this interval, and not this soon after a join. While a pool starts,
+// each new node is about to get its share from those that follow it.
 constexpr Duration rebalance_interval = 3s;
-// A replaced witness has few duties, so rebalancing would otherwise choose it again at once.
+// A replaced witness has few ledgers, so rebalancing would otherwise choose it again at once.
 constexpr Duration suspicion_duration = 5min;
 
 proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
@@ -145,11 +145,11 @@ void NodeRegistry::admit_owners(const OwnersByName& live_owners) {
 
 // Of two running processes with one name the newer keeps it, or they would evict each other
 // forever.
-bool NodeRegistry::may_take_name(const IncarnationId& applicant, const OwnerId& holder) const {
+bool NodeRegistry::may_take_name(const IncarnationId& candidate, const OwnerId& holder) const {
   const auto* report =
       reports_.nodes.find_report(get_incarnation(*state_.nodes.find_record(holder)));
   return report == nullptr || !reports_.nodes.is_recent(*report) ||
-         report->arrival_index <= reports_.nodes.find_report(applicant)->arrival_index;
+         report->arrival_index <= reports_.nodes.find_report(candidate)->arrival_index;
 }
 
 void NodeRegistry::update_suspicions() {

@@ -38,7 +38,7 @@ class NodeRegistry {
   void delete_unreferenced_owners();
 
   void add_eviction(Transaction& transaction, const OwnerId& owner) const;
-  [[nodiscard]] bool may_take_name(const IncarnationId& applicant, const OwnerId& holder) const;
+  [[nodiscard]] bool may_take_name(const IncarnationId& candidate, const OwnerId& holder) const;
   void commit_record(const OwnerId& owner, proto::NodeRecord record);
 
   ControllerContext& context_;

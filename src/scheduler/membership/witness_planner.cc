@@ -7,7 +7,7 @@ namespace {
 
 // Two witnesses survive any one loss, so a node this busy is not made anybody's third. Otherwise
 // the only node of a fourth domain would witness the whole pool.
-constexpr std::size_t max_third_witness_duty_count = 4 * max_witness_count;
+constexpr std::size_t max_third_witness_ledger_count = 4 * max_witness_count;
 
 bool has_proposal(const proto::NodeRecord& record) {
   return record.proposed_witness_set().generation() != 0;
@@ -42,7 +42,7 @@ WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& r
     const auto unconfirmed = unconfirmed_records.find(owner);
     const proto::NodeRecord& record =
         unconfirmed == unconfirmed_records.end() ? entry.record : unconfirmed->second;
-    if (is_live(record)) count_duties(get_latest_set(record), 1);
+    if (is_live(record)) adjust_ledger_counts(get_latest_set(record), 1);
   }
 }
 
@@ -60,8 +60,8 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   if (has_same_members(latest, members)) return std::nullopt;
 
   proto::WitnessSet proposal = make_witness_set(members);
-  count_duties(latest, -1);
-  count_duties(proposal, 1);
+  adjust_ledger_counts(latest, -1);
+  adjust_ledger_counts(proposal, 1);
   if (has_same_members(record.witness_set(), members)) proposal.Clear();
   return proposal;
 }
@@ -112,9 +112,9 @@ std::optional<IncarnationId> WitnessPlanner::find_best_candidate(
   std::tuple<bool, bool, std::size_t> best_rank;
   for (const auto& [incarnation, candidate] : candidates_) {
     if (!candidate.is_responsive) continue;
-    if (is_third && candidate.duty_count >= max_third_witness_duty_count) continue;
+    if (is_third && candidate.ledger_count >= max_third_witness_ledger_count) continue;
     const std::tuple rank{constraints.silent_witnesses.contains(incarnation),
-                          candidate.is_suspected, candidate.duty_count};
+                          candidate.is_suspected, candidate.ledger_count};
     if ((!best || rank < best_rank) && is_compatible(candidate, members, constraints)) {
       best = incarnation;
       best_rank = rank;
@@ -133,23 +133,23 @@ void WitnessPlanner::add_members(Members& members, const Constraints& constraint
 
 void WitnessPlanner::replace_busy_member(Members& members, const Constraints& constraints) const {
   for (IncarnationId& member : members) {
-    const std::size_t duty_count = candidates_.at(member).duty_count;
-    if (duty_count <= max_witness_count) continue;
+    const std::size_t ledger_count = candidates_.at(member).ledger_count;
+    if (ledger_count <= max_witness_count) continue;
     Members others = members;
     std::erase(others, member);
     const std::optional<IncarnationId> replacement = find_best_candidate(others, constraints);
     if (replacement && !candidates_.at(*replacement).is_suspected &&
-        candidates_.at(*replacement).duty_count + 2 <= duty_count) {
+        candidates_.at(*replacement).ledger_count + 2 <= ledger_count) {
       member = *replacement;
       return;
     }
   }
 }
 
-void WitnessPlanner::count_duties(const proto::WitnessSet& set, int delta) {
+void WitnessPlanner::adjust_ledger_counts(const proto::WitnessSet& set, int delta) {
   for (const proto::Witness& witness : set.witnesses()) {
     const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
-    if (candidate != candidates_.end()) candidate->second.duty_count += delta;
+    if (candidate != candidates_.end()) candidate->second.ledger_count += delta;
   }
 }
 

@@ -21,14 +21,14 @@ using SuspicionTimes = std::map<IncarnationId, Duration>;
 // A view of the pool for one pass over the owners. It aliases the state, so an update ends its use.
 class WitnessPlanner {
  public:
-  // unconfirmed_records are written but not yet in state, and count toward the witnesses' duties.
+  // unconfirmed_records are written but not yet in state, and count toward the witnesses' ledgers.
   WitnessPlanner(const ClusterState& state, const MemberReports& reports,
                  const std::map<OwnerId, proto::NodeRecord>& unconfirmed_records,
                  const SuspicionTimes& suspicion_times);
 
   // Returns the new proposed_witness_set of a live owner, or nullopt to keep the record as it is.
   // A set of generation zero withdraws the proposal. Healthy witnesses stay, unless may_rebalance
-  // is set and another node has at least two duties fewer. status is the owner's latest.
+  // is set and another node has at least two ledgers fewer. status is the owner's latest.
   [[nodiscard]] std::optional<proto::WitnessSet> plan_proposal(const proto::NodeRecord& record,
                                                                const proto::NodeStatus& status,
                                                                bool may_rebalance);
@@ -37,7 +37,7 @@ class WitnessPlanner {
   // A live node that is not draining.
   struct Candidate {
     const proto::NodeDescriptor* node = nullptr;
-    std::size_t duty_count = 0;
+    std::size_t ledger_count = 0;
     bool is_responsive = false;
     bool is_suspected = false;
   };
@@ -58,7 +58,7 @@ class WitnessPlanner {
       const Members& members, const Constraints& constraints) const;
   void add_members(Members& members, const Constraints& constraints) const;
   void replace_busy_member(Members& members, const Constraints& constraints) const;
-  void count_duties(const proto::WitnessSet& set, int delta);
+  void adjust_ledger_counts(const proto::WitnessSet& set, int delta);
   [[nodiscard]] proto::WitnessSet make_witness_set(const Members& members) const;
 
   Revision revision_;

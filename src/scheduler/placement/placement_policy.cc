@@ -163,7 +163,7 @@ Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tun
                     .utilization = utilization};
   };
   const auto has_room = [&](const WorkerReservation& worker, const Rate& rate) {
-    return check == CapacityCheck::skip || worker.has_standby_room(tunnel.domain, rate);
+    return check == CapacityCheck::skip || worker.has_standby_capacity(tunnel.domain, rate);
   };
   return run_search(
       pool_.get_nodes(), engine_,

@@ -109,7 +109,7 @@ Rate WorkerReservation::get_deficit() const {
 }
 
 // No number of further machines helps a tunnel that exceeds one worker.
-bool WorkerReservation::has_room_beside(const Rate& standby, const Rate& rate) const {
+bool WorkerReservation::has_capacity_beside(const Rate& standby, const Rate& rate) const {
   return (assigned_ + departing_ + standby + rate).fits_within(capacity_, overcommit_ratio_) &&
          rate.fits_within(capacity_, 1);
 }

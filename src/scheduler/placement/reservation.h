@@ -77,10 +77,10 @@ class WorkerReservation {
 
   // Whether add_assigned() and add_standby(), respectively, would keep the invariant.
   [[nodiscard]] bool has_room(const Rate& rate) const {
-    return has_room_beside(failure_reserve_, rate);
+    return has_capacity_beside(failure_reserve_, rate);
   }
-  [[nodiscard]] bool has_standby_room(FailureDomainIndex domain, const Rate& rate) const {
-    return has_room_beside(get_standby(domain), rate);
+  [[nodiscard]] bool has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {
+    return has_capacity_beside(get_standby(domain), rate);
   }
 
   // Returns by how much the invariant is violated once the departing tunnels have left. It is
@@ -88,7 +88,7 @@ class WorkerReservation {
   [[nodiscard]] Rate get_deficit() const;
 
  private:
-  [[nodiscard]] bool has_room_beside(const Rate& standby, const Rate& rate) const;
+  [[nodiscard]] bool has_capacity_beside(const Rate& standby, const Rate& rate) const;
 
   CapacityModel capacity_;
   double overcommit_ratio_;

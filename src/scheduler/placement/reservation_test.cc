@@ -27,8 +27,8 @@ bool is_headroom(const WorkerReservation& worker, const Rate& headroom) {
 
 bool is_standby_headroom(const WorkerReservation& worker, FailureDomainIndex domain,
                          const Rate& headroom) {
-  return is_largest_rate(headroom,
-                         [&](const Rate& rate) { return worker.has_standby_room(domain, rate); });
+  return is_largest_rate(
+      headroom, [&](const Rate& rate) { return worker.has_standby_capacity(domain, rate); });
 }
 
 TEST(WorkerReservationTest, ReservesTheLargestStandbyOfEachDimension) {

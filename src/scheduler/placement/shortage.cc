@@ -24,22 +24,22 @@ tl::unexpected<Error> explain_shortage(const Rate& rate, std::string_view subjec
     return make_field_error(ErrorCode::resource_exhausted, "esp_ciphers",
                             "the added cost of these ciphers exceeds {}", subject);
   }
-  const auto has_room_for_bits = [&](std::uint64_t bits) {
+  const auto has_capacity_for_bits = [&](std::uint64_t bits) {
     return has_room(Rate::create_in_tier(rate.get_tier(), bits, 0));
   };
-  if (!has_room_for_bits(rate.bits_per_second)) {
+  if (!has_capacity_for_bits(rate.bits_per_second)) {
     return make_field_error(
         ErrorCode::resource_exhausted, "committed_rate", "{} exceeds {}, which is at most {}",
         format_bit_rate(rate.bits_per_second), subject,
-        format_bit_rate(find_largest_value(rate.bits_per_second, has_room_for_bits)));
+        format_bit_rate(find_largest_value(rate.bits_per_second, has_capacity_for_bits)));
   }
-  const auto has_room_for_packets = [&](std::uint64_t packets) {
+  const auto has_capacity_for_packets = [&](std::uint64_t packets) {
     return has_room(Rate::create_in_tier(rate.get_tier(), rate.bits_per_second, packets));
   };
   return make_field_error(ErrorCode::resource_exhausted, "committed_packet_rate",
                           "{} packets/s exceeds {}, which is at most {} packets/s at this bit rate",
                           rate.packets_per_second, subject,
-                          find_largest_value(rate.packets_per_second, has_room_for_packets));
+                          find_largest_value(rate.packets_per_second, has_capacity_for_packets));
 }
 
 }  // namespace ipsecgw

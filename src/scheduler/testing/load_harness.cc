@@ -13,12 +13,12 @@ LoadHarness::LoadHarness(const PoolOptions& options) : AdminHarness(options) {
     if (previous != nullptr && current != nullptr && get_worker(previous) != get_worker(current))
       ++move_count;
   };
-  const auto count_stranded = [this](const OwnerId& owner, const auto* /*previous*/,
-                                     const auto* current) {
-    if (current == nullptr) stranded_tunnel_count += tunnel_counts_[owner];
+  const auto count_orphaned_tunnels = [this](const OwnerId& owner, const auto* /*previous*/,
+                                             const auto* current) {
+    if (current == nullptr) orphaned_tunnel_count += tunnel_counts_[owner];
   };
   subscriptions_ = {state.placements.add_listener(count_placement),
-                    state.nodes.add_listener(count_stranded)};
+                    state.nodes.add_listener(count_orphaned_tunnels)};
 }
 
 void LoadHarness::set_utilizations(double utilization) {

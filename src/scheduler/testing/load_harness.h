@@ -18,7 +18,7 @@ struct LoadHarness : AdminHarness {
   double max_utilization = 0;  // Of any worker, in the latest summaries.
   std::size_t move_count = 0;
   // Tunnels that were placed on a node at the time when it stopped.
-  std::size_t stranded_tunnel_count = 0;
+  std::size_t orphaned_tunnel_count = 0;
 
  private:
   std::map<OwnerId, std::size_t> tunnel_counts_;
