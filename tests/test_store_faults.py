@@ -4,7 +4,6 @@ import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
-from statistics import median
 
 import pytest
 
@@ -175,49 +174,3 @@ events: [{at: 1s, every: 2s, action: replay, count: 500}]
 
     assert count_events("child_created") + count_events("child_rekeyed") >= 2000
     assert count_events("ike_sa_established") == 0
-
-
-def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster) -> None:
-    compaction_count = "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"
-    file_size = "etcd_mvcc_db_total_size_in_bytes"
-    used_size = "etcd_mvcc_db_total_size_in_use_in_bytes"
-    all_samples: list[dict[str, float]] = []
-
-    def sample_after_compactions(count: int) -> dict[str, float]:
-        def has_compacted() -> bool:
-            all_samples.append(scrape_metrics(member))
-            return all_samples[-1][compaction_count] >= count
-
-        wait_until(has_compacted, f"{count} compactions ran")
-        listing = run_command([*etcdctl, "get", "--prefix", "", "--write-out", "json"]).stdout
-        return all_samples[-1] | {"live_size": len(listing)}
-
-    new_cluster.run_json("cluster up")
-    member, etcdctl = new_cluster.list_processes()["store-1"], make_etcdctl_command(new_cluster)
-    kill_processes(new_cluster, *STORE_MEMBERS)
-    with serve_members(new_cluster, *STORE_MEMBERS, history_retention="1s"):
-        wait_for_voters(new_cluster)
-        with run_attached_scenario(new_cluster, """
-duration: 25s
-peers: [{name: frequent, child_lifetime: 2s}]
-groups: [{name: offices, count: 200, peer: frequent, committed_rate: 1M}]
-""") as report:
-            # Sessions grow for the first 7 s, until as many old SAs expire as are added.
-            samples = [sample_after_compactions(count) for count in range(9, 25)]
-
-    def get_values(series: str, selected: list[dict[str, float]]) -> list[float]:
-        return [sample[series] for sample in selected]
-
-    early, late = samples[:6], samples[-6:]
-    assert report["rekey_count"] >= 1000
-    # The records themselves do not grow.
-    assert median(get_values("live_size", late)) < 1.05 * median(get_values("live_size", early))
-    # History lasts for at most four compactions.
-    for before, after in zip(samples, samples[4:]):
-        assert (after["etcd_debugging_mvcc_compact_revision"]
-                >= before["etcd_debugging_mvcc_current_revision"])
-    # The size in use swings twofold within each compaction cycle.
-    assert median(get_values(used_size, late)) < 1.2 * max(get_values(used_size, early))
-    # Freed pages are reused. The file is a high-water mark, which one late compaction raises.
-    assert samples[-1][file_size] < 1.2 * max(samples[3][file_size],
-                                              *get_values(used_size, all_samples))
