@@ -7,6 +7,25 @@ compile, so the fuzzers share the `-O0` build of the unit tests. That costs exec
 sessions or nodes, which run about ten inputs a second. Seeds come from the production encoders at startup, so no binary
 corpus can go stale in the repository.
 
+One run of 10 minutes found nothing. It was on an overloaded 32-core machine, where each fuzzer had a fraction of a core.
+
+| Fuzzer | Executions |
+|---|---|
+| `ike_message` | 996,757 |
+| `ike_session` | 40,916 |
+| `ike_state` | 3,487,029 |
+| `ike_identity` | 349,509 |
+| `esp` | 8,688,916 |
+| `tenant_packet` | 16,069,056 |
+| `link` | 1,234,149 |
+| `ledger` | 622,368 |
+| `worker` | 9,229 |
+| `api_request` | 103,776 |
+| `record_key` | 64,651,891 |
+| `scalar` | 594,926 |
+| `document` | 1,143,792 |
+| `scenario` | 430,781 |
+
 ## Bugs found
 
 | Fuzzer | Bug | Fix |
