@@ -29,6 +29,13 @@ tl::unexpected<Error> make_depth_error() {
                     max_document_depth);
 }
 
+// Returns the library's message without its ID and the input that it quotes, which may be a secret.
+std::string_view describe_json_error(const Json::exception& error) {
+  std::string_view message = error.what();
+  message.remove_prefix(message.find(' ') + 1);
+  return message.substr(0, std::min(message.find("; last read"), message.find(" parsing '")));
+}
+
 // A SAX handler that checks what Json::parse() does not: nesting depth and duplicate keys.
 class JsonValidator final : public nlohmann::json_sax<Json> {
  public:
@@ -59,10 +66,10 @@ class JsonValidator final : public nlohmann::json_sax<Json> {
     }
     return status_.has_value();
   }
-  // The library's message quotes the input, which may be a secret.
   bool parse_error(std::size_t position, const std::string& /*token*/,
-                   const Json::exception& /*error*/) override {
-    status_ = make_error(ErrorCode::invalid_argument, "invalid JSON at byte {}", position);
+                   const Json::exception& error) override {
+    status_ = make_error(ErrorCode::invalid_argument, "invalid JSON at byte {}: {}", position,
+                         describe_json_error(error));
     return false;
   }
 
@@ -183,6 +190,23 @@ class YamlBuilder final : public YAML::EventHandler {
   std::size_t copied_size_ = 0;
 };
 
+// Quotes the line with escapes, which reveal characters that an editor hides, such as a tab.
+tl::unexpected<Error> make_yaml_error(const std::string& source, const YAML::Exception& error) {
+  const std::vector<std::string> lines = absl::StrSplit(source, '\n');
+  const auto make_line_error = [&lines](std::size_t index, std::string_view cause) {
+    return make_error(ErrorCode::invalid_argument, "line {}: {}, in {}", index + 1, cause,
+                      quote_text(lines[index]));
+  };
+  const std::size_t error_index = std::min<std::size_t>(error.mark.line, lines.size() - 1);
+  // Such a line is a valid scalar, so the parser fails only at a later one.
+  for (std::size_t index = 0; index <= error_index; ++index) {
+    if (lines[index].find(":\u00a0") < lines[index].find_first_of("#\"'")) {
+      return make_line_error(index, "expected a space after ':', got a no-break space");
+    }
+  }
+  return make_line_error(error_index, error.msg);
+}
+
 }  // namespace
 
 Expected<Json> parse_json_document(std::string_view text, std::size_t max_size) {
@@ -205,11 +229,7 @@ Expected<Json> parse_yaml_document(std::string_view text, std::size_t max_size) 
     }
     return builder.take_root();
   } catch (const YAML::Exception& error) {
-    // The escaped line reveals causes that an editor hides, such as a tab or a no-break space.
-    const std::vector<std::string> lines = absl::StrSplit(source, '\n');
-    const std::size_t index = std::min<std::size_t>(error.mark.line, lines.size() - 1);
-    return make_error(ErrorCode::invalid_argument, "line {}: {}, in {}", index + 1, error.msg,
-                      quote_text(lines[index]));
+    return make_yaml_error(source, error);
   }
 }
 

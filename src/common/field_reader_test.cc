@@ -84,6 +84,8 @@ TEST(FieldReaderTest, ReportsFirstYamlErrorWithItsLocation) {
       {", name: a", "expected one YAML document"},
       {"name: a\nroutes: [}", "line 2"},
       {"name: a\rroutes:\r\tmtu: 1500", R"(in "\tmtu: 1500")"},
+      {"name:\u00a0a\n\nmtu: 1500", "line 1: expected a space after ':', got a no-break space"},
+      {"name: a # b:\u00a0c\nroutes: [}", "line 2"},
       {"- a", "expected an object"},
       {"", "expected an object"},
       {"name: &cycle [*cycle]", "line 1: an alias must follow"},
@@ -107,7 +109,13 @@ TEST(FieldReaderTest, RefusesInvalidJson) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"name": 1.10})", "name: expected a string, got a value of type number"},
       {R"({"name": "a", "name": "b"})", "duplicate key \"name\""},
-      {R"({"name": "a"} x)", "invalid JSON at byte 15"},
+      {R"({"name": "a"} x)",
+       "invalid JSON at byte 15: parse error at line 1, column 15: syntax error while parsing "
+       "value - invalid literal"},
+      {"{\"name\": \"a\",\n}",
+       "invalid JSON at byte 15: parse error at line 2, column 1: syntax error while parsing "
+       "object key - unexpected '}'; expected string literal"},
+      {"[1e999]", "invalid JSON at byte 6: number overflow"},
       {std::string(100'000, '['), "nesting exceeds the limit of 32 levels"},
   };
   for (const auto& [text, expected_error] : cases) {
