@@ -10,16 +10,9 @@
 
 #include <limits>
 
+#include "common/text.h"
+
 namespace ipsecgw {
-namespace {
-
-std::string trim_whitespace(std::string_view text) {
-  std::string trimmed(text);
-  absl::StripAsciiWhitespace(&trimmed);
-  return trimmed;
-}
-
-}  // namespace
 
 Expected<IpAddress> IpAddress::from_bytes(ByteSpan bytes) {
   if (bytes.size() == ipv4_size) return read_ipv4(bytes.data());
@@ -29,7 +22,7 @@ Expected<IpAddress> IpAddress::from_bytes(ByteSpan bytes) {
 }
 
 Expected<IpAddress> IpAddress::parse(std::string_view text) {
-  const std::string trimmed = trim_whitespace(text);
+  const std::string trimmed(trim_whitespace(text));
   const bool is_ipv6 = trimmed.find(':') != std::string::npos;
   std::array<std::uint8_t, ipv6_size> bytes{};
   if (trimmed.find('\0') != std::string::npos ||
@@ -80,7 +73,7 @@ std::string IpPrefix::to_string() const {
 
 Expected<Endpoint> Endpoint::parse(std::string_view text) {
   const std::size_t colon_index = text.rfind(':');
-  const std::string host = trim_whitespace(text.substr(0, colon_index));
+  const std::string host(trim_whitespace(text.substr(0, colon_index)));
   const bool has_brackets = host.starts_with('[') && host.ends_with(']');
   const auto address = IpAddress::parse(has_brackets ? host.substr(1, host.size() - 2) : host);
   unsigned port = 0;
@@ -102,7 +95,7 @@ std::string Endpoint::to_string() const {
 Expected<MacAddress> MacAddress::parse(std::string_view text) {
   constexpr std::size_t digit_count = 12;
   const std::vector<std::string> groups =
-      absl::StrSplit(trim_whitespace(text), absl::ByAnyChar(":-."));
+      absl::StrSplit(std::string(trim_whitespace(text)), absl::ByAnyChar(":-."));
   const auto is_valid_group = [&](const std::string& group) {
     return group.size() * groups.size() == digit_count && group.size() % 2 == 0 &&
            std::all_of(group.begin(), group.end(), absl::ascii_isxdigit);

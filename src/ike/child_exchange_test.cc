@@ -177,7 +177,7 @@ TEST_F(ChildExchangeTest, DeletesTheOldChildIfThePeerNeverDoes) {
 TEST_F(ChildExchangeTest, DeleteThatCrossesARekeyLeavesNoChild) {
   connect_peer();
   gateway.start_child_rekey();
-  peer.run_step(&Session::delete_child, get_outbound_id(peer));
+  peer.start_child_deletion(get_outbound_id(peer));
   deliver_from(gateway);
   run_for(1min);
   EXPECT_THAT(gateway.session.get_children(), IsEmpty());
@@ -213,7 +213,7 @@ TEST_F(ChildExchangeTest, CreatesAChildAfreshIfThePeerLostIt) {
   // The peer deletes the child, and the gateway's state is then rolled back to before that.
   gateway.fails_over_before_each_message = false;
   const Session earlier_session = gateway.session;
-  peer.run_step(&Session::delete_child, get_outbound_id(peer));
+  peer.start_child_deletion(get_outbound_id(peer));
   run_until_idle();
   gateway.session = earlier_session;
 

@@ -85,7 +85,7 @@ class SessionDriver : public ike::SessionPair {
         host.run_step(&Session::check_liveness);
         break;
       case Operation::delete_child:
-        host.run_step(&Session::delete_child, child_id);
+        host.start_child_deletion(child_id);
         break;
       case Operation::delete_all_sas:
         host.run_step(&Session::delete_all_sas);

@@ -62,7 +62,7 @@ TEST_F(PolicyEnforcementTest, DeletesTheChildOfARemovedPrefixAndRepeatsTheReques
 TEST_F(PolicyEnforcementTest, InitiatorReplacesItsLastChild) {
   connect_gateway();
 
-  peer.run_step(&Session::delete_child, peer.get_outbound_children().at(0).sa_id());
+  peer.start_child_deletion(peer.get_outbound_children().at(0).sa_id());
   run_for(3s);
 
   EXPECT_TRUE(can_carry_traffic());

@@ -126,15 +126,6 @@ Effects Session::check_liveness(const StepContext& context) {
   return finish_step(transition);
 }
 
-Effects Session::delete_child(const StepContext& context, SaId child_id) {
-  Transition transition(state_, context);
-  ChildSa* child = state_.find_child(child_id);
-  if (child != nullptr && child->lifecycle.is_established()) {
-    transition.begin_deletion(*child, "deleted on command");
-  }
-  return finish_step(transition);
-}
-
 Effects Session::apply_policy(const StepContext& context) {
   Transition transition(state_, context);
   apply_policy_change(transition);
@@ -217,10 +208,6 @@ bool Session::uses_encapsulation() const {
 bool Session::is_established() const {
   return std::ranges::any_of(
       state_.children, [&](const ChildSa& child) { return state_.is_outbound_enabled(child); });
-}
-
-bool Session::is_connecting() const {
-  return std::ranges::any_of(state_.ike_sas, is_connecting_sa);
 }
 
 bool Session::needs_handshake() const {

@@ -66,7 +66,6 @@ class Session {
   // Reports the source of the newest authenticated ESP packet, so that IKE follows a NAT rebinding.
   [[nodiscard]] Effects set_peer_endpoint(const StepContext& context, const Endpoint& endpoint);
   [[nodiscard]] Effects check_liveness(const StepContext& context);
-  [[nodiscard]] Effects delete_child(const StepContext& context, SaId child_id);
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
   // response, deletes the children of removed prefixes and plans those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);
@@ -91,9 +90,8 @@ class Session {
   [[nodiscard]] bool uses_encapsulation() const;
   // Whether some child has is_outbound_enabled.
   [[nodiscard]] bool is_established() const;
-  // Whether a handshake of the local end is in progress.
-  [[nodiscard]] bool is_connecting() const;
-  // Whether it is not connecting, and every established IKE SA awaits its reauthentication.
+  // Whether no handshake of the local end is in progress, and every established IKE SA awaits its
+  // reauthentication.
   [[nodiscard]] bool needs_handshake() const;
   // Whether some IKE SA is established, and the peer is not known to answer on any of them.
   [[nodiscard]] bool is_liveness_unconfirmed() const;

@@ -74,7 +74,7 @@ TEST_F(SessionTest, FollowsAStoredRequestToANewPortAtOnce) {
 
 TEST_F(SessionTest, FollowsAStoredRequestToANewAddressOnlyAfterAProbe) {
   connect_peer();
-  peer.run_step(&Session::delete_child, peer.session.get_children().at(0).sa_id());
+  peer.start_child_deletion(peer.session.get_children().at(0).sa_id());
   peer.output_queue.front().path.local = second_endpoint_;
   deliver_from(peer);
   EXPECT_EQ(get_peer_endpoint(), first_endpoint_);
@@ -158,7 +158,7 @@ TEST_F(SessionTest, AnswersARetransmittedDeleteAndThenForgetsTheSa) {
 TEST_F(SessionTest, CrossingDeletesRemoveTheSasAtBothEnds) {
   connect_peer();
   for (SessionHost* host : {&peer, &gateway}) {
-    host->run_step(&Session::delete_child, host->session.get_children().at(0).sa_id());
+    host->start_child_deletion(host->session.get_children().at(0).sa_id());
   }
   run_for(5s);
   for (SessionHost* host : {&peer, &gateway}) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "proto/ike.pb.h"
+
 namespace ipsecgw::ike {
 namespace {
 
@@ -92,6 +94,21 @@ void SessionHost::start_child_rekey() {
 void SessionHost::start_ike_rekey() {
   run_step(&Session::rekey_ike_sa);
   run_due_timeout();
+}
+
+void SessionHost::start_child_deletion(SaId child_id) {
+  proto::ike::Session state;
+  IPSECGW_CHECK(state.ParseFromString(copy_to_string(session.serialize_state())),
+                "cannot parse the state of the session");
+  for (proto::ike::ChildSa& child : *state.mutable_children()) {
+    if (child.parameters().sa_id() == child_id &&
+        child.lifecycle().phase() == static_cast<std::uint32_t>(SaPhase::established)) {
+      child.mutable_lifecycle()->set_phase(static_cast<std::uint32_t>(SaPhase::deleting));
+    }
+  }
+  stored_state_ = copy_to_secret(as_byte_span(state.SerializeAsString()));
+  fail_over();
+  run_step(&Session::handle_timeout);
 }
 
 std::vector<proto::ChildSaParameters> SessionHost::get_outbound_children() const {

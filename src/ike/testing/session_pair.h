@@ -33,6 +33,8 @@ class SessionHost {
   // Each sends the request at once if the IKE SA is idle.
   void start_child_rekey();
   void start_ike_rekey();
+  // Edits the stored state, since a Session has no such command. Ignores an unknown child_id.
+  void start_child_deletion(SaId child_id);
 
   [[nodiscard]] std::vector<proto::ChildSaParameters> get_outbound_children() const;
   [[nodiscard]] std::size_t count_events(EventKind kind) const;
