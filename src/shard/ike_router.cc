@@ -101,7 +101,9 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
       // Another controller may have asked for a cookie, in answer to an earlier transmission.
       return route_auth_request(handshake, datagram);
     } else {
-      handle_authentication_failure(handshake, datagram, tunnel.error());
+      handle_authentication_failure(
+          handshake, datagram, tunnel.error().message,
+          directory_.list_tenant_failures(*request, *verdicts, frontend->group().name()));
     }
   }
   if (handshake.tunnel) {
@@ -128,20 +130,21 @@ void IkeRouter::handle_fragment(Handshake& handshake, proto::IkeDatagram datagra
 
 // Devices do not retry after AUTHENTICATION_FAILED, so it must not be sent merely because this
 // mirror lacks a tunnel whose creation the API has confirmed.
-void IkeRouter::handle_authentication_failure(Handshake& handshake,
-                                              const proto::IkeDatagram& datagram,
-                                              const AuthenticationFailure& failure) {
+void IkeRouter::handle_authentication_failure(
+    Handshake& handshake, const proto::IkeDatagram& datagram, const std::string& message,
+    const std::vector<AuthenticationFailure>& tenant_failures) {
   using MirrorCheck = Handshake::MirrorCheck;
   if (handshake.mirror_check == MirrorCheck::finished) {
     telemetry_.report_refused_handshake("authentication_failed", to_endpoint(datagram.peer()),
-                                        failure.message);
-    if (failure.tunnel != nullptr) {
+                                        message);
+    for (const AuthenticationFailure& failure : tenant_failures) {
       const std::string peer_address = to_endpoint(datagram.peer()).address.to_string();
       const std::string source = failure.may_show_peer ? " (from " + peer_address + ")" : "";
       telemetry_.get_event_log().record_event(*failure.tunnel, failure.event_kind,
                                               failure.event_message + source,
                                               /*is_authenticated=*/false);
     }
+    telemetry_.get_event_log().widen_next_write(tenant_failures.size());
     handshake.failure_response = handshake.half_open_sa.make_auth_failure(context_.random);
     return;
   }

@@ -44,7 +44,8 @@ class IkeRouter {
 
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
-                                     const AuthenticationFailure& failure);
+                                     const std::string& message,
+                                     const std::vector<AuthenticationFailure>& tenant_failures);
   void defer_attempt(std::function<bool()> attempt, Duration delay);
 
   ControllerContext& context_;

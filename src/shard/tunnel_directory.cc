@@ -7,12 +7,9 @@
 namespace ipsecgw {
 namespace {
 
-// The API stores only identities that parse.
+// Only a damaged record has an identity that does not parse. No peer's key is empty.
 std::string get_lookup_key(const std::string& identity_text) {
-  const Expected<ike::Identity> identity = ike::Identity::parse(identity_text);
-  IPSECGW_CHECK(identity.has_value(), "stored identity '{}' is invalid: {}", identity_text,
-                identity.error().message);
-  return identity->get_lookup_key();
+  return ike::Identity::parse(identity_text).map(&ike::Identity::get_lookup_key).value_or("");
 }
 
 std::string format_name(const proto::TunnelRecord& tunnel) {
@@ -25,8 +22,7 @@ AuthenticationFailure describe_ambiguity(const proto::TunnelRecord& first,
       .message = fmt::format("tunnels {} and {} have the same peer_id and pre-shared key, so the "
                              "peer must send a gateway_id as the responder's identity",
                              format_name(first), format_name(second)),
-      // Between tenants, the event would disclose a key.
-      .tunnel = first.tenant() == second.tenant() ? &first : nullptr,
+      .tunnel = &first,
       .event_kind = "ambiguous_identity",
       .event_message =
           fmt::format("tunnel {} has the same peer_id and pre-shared key", second.name())};
@@ -149,6 +145,36 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_p
     const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
     const std::string& frontend_group) const {
   ASSIGN_OR_RETURN(const auto candidates, list_candidates(request));
+  return select_tunnel(request, verdicts, frontend_group, candidates);
+}
+
+std::vector<AuthenticationFailure> TunnelDirectory::list_tenant_failures(
+    const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+    const std::string& frontend_group) const {
+  std::vector<AuthenticationFailure> failures;
+  const auto add_failure = [&](const Expected<TunnelReference, AuthenticationFailure>& result) {
+    if (!result && result.error().tunnel != nullptr) failures.push_back(result.error());
+  };
+  if (find_by_gateway_id(request) != nullptr) {
+    add_failure(authenticate_peer(request, verdicts, frontend_group));
+    return failures;
+  }
+  std::map<std::string_view, CandidateTunnels> tunnels_by_tenant;
+  for (const auto* tunnel : list_by_peer_id(request.initiator_id.get_lookup_key())) {
+    tunnels_by_tenant[tunnel->tenant()].push_back(tunnel);
+    if (tunnels_by_tenant.size() > max_notified_tenant_count) return {};
+  }
+  for (const auto& [tenant, tunnels] : tunnels_by_tenant) {
+    add_failure(filter_candidates(request, tunnels).and_then([&](const auto& candidates) {
+      return select_tunnel(request, verdicts, frontend_group, candidates);
+    }));
+  }
+  return failures;
+}
+
+Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::select_tunnel(
+    const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+    const std::string& frontend_group, const CandidateTunnels& candidates) const {
   ASSIGN_OR_RETURN(const proto::TunnelRecord* match,
                    verdicts.certificates.empty()
                        ? match_psk(request, verdicts, candidates)
@@ -183,7 +209,12 @@ Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::list_candidat
     return make_unexpected(AuthenticationFailure{message, tunnel, "identity_mismatch", message,
                                                  /*may_show_peer=*/true});
   }
-  const CandidateTunnels tunnels = list_by_peer_id(peer_key);
+  return filter_candidates(request, list_by_peer_id(peer_key));
+}
+
+Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::filter_candidates(
+    const ike::AuthRequest& request, const CandidateTunnels& tunnels) const {
+  const std::string peer_key = request.initiator_id.get_lookup_key();
   const std::string gateway_key =
       request.responder_id.value_or(request.initiator_id).get_lookup_key();
   CandidateTunnels candidates = tunnels;

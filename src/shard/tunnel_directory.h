@@ -33,6 +33,8 @@ class TunnelDirectory {
   // A request that names no gateway_id is tried against this many tunnels of each tenant, the
   // oldest ones. A limit on the total would let one tenant's tunnels displace another's.
   static constexpr std::size_t max_candidates_per_tenant = 32;
+  // Bounds the writes that one unauthenticated request causes.
+  static constexpr std::size_t max_notified_tenant_count = 64;
 
   TunnelDirectory(const ClusterState& state, const MasterKey& master_key);
 
@@ -54,6 +56,12 @@ class TunnelDirectory {
       const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
       const std::string& frontend_group) const;
 
+  // For a request that authenticate_peer() refused, returns the failure that each tenant would get
+  // if it were the only one, so that no tenant's events depend on another's tunnels.
+  [[nodiscard]] std::vector<AuthenticationFailure> list_tenant_failures(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group) const;
+
  private:
   // The create_revision and the index of a tunnel.
   using Candidate = std::pair<Revision, TunnelIndex>;
@@ -62,6 +70,12 @@ class TunnelDirectory {
   using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
 
   [[nodiscard]] CandidateTunnels list_by_peer_id(const std::string& peer_key) const;
+  // tunnels have the request's peer_id.
+  [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> filter_candidates(
+      const ike::AuthRequest& request, const CandidateTunnels& tunnels) const;
+  [[nodiscard]] Expected<TunnelReference, AuthenticationFailure> select_tunnel(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group, const CandidateTunnels& candidates) const;
   [[nodiscard]] Match match_psk(const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
                                 const CandidateTunnels& candidates) const;
   [[nodiscard]] Match match_certificate(const ike::AuthRequest& request,

@@ -92,7 +92,8 @@ void TunnelEventLog::schedule_writes() {
   if (timer_.is_pending()) return;
   timer_.start_periodic(write_interval, [this] {
     for (WriteQueue* queue : {&authenticated_, &unauthenticated_}) {
-      const std::size_t write_count = std::min(queue->order.size(), queue->limits.write_count);
+      const std::size_t write_count = std::min(
+          queue->order.size(), std::exchange(queue->next_write_count, queue->limits.write_count));
       for (std::size_t count = 0; count < write_count; ++count) write_oldest_additions(*queue);
     }
     if (authenticated_.order.empty() && unauthenticated_.order.empty()) timer_.cancel();

@@ -37,12 +37,18 @@ class TunnelEventLog {
   // key is the tunnel's index or the endpoint's VNI.
   void record_event(std::uint32_t key, std::uint64_t uid, std::string_view kind,
                     std::string_view message, bool is_authenticated);
+  // Lets the next write of unauthenticated events cover tunnel_count tunnels, so that the delay of
+  // an event does not show how many other tenants got it.
+  void widen_next_write(std::size_t tunnel_count) {
+    unauthenticated_.next_write_count = std::max(unauthenticated_.next_write_count, tunnel_count);
+  }
   // Includes the events that wait for their write on this controller.
   [[nodiscard]] bool has_events(TunnelIndex index) const;
 
  private:
   struct WriteQueue {
     Limits limits;
+    std::size_t next_write_count = limits.write_count;
     std::map<TunnelIndex, proto::TunnelEventsRecord> additions;
     std::deque<TunnelIndex> order;  // The keys of additions, oldest first.
   };
