@@ -137,8 +137,9 @@ class ShardHost::Implementation {
     schedule_tunnel(status.tunnel_index());
   }
 
-  // The answer tells the node that IKE can verify the peer's new address, which needs the store.
+  // The answer tells the node that IKE can verify the peer's new address, which needs a write.
   void answer_peer_report(TunnelIndex index) {
+    if (services_.controller.store.get_diagnosis().is_full) return;
     services_.controller.store.synchronize_watch(
         scope_.bind_callback([this, index](bool is_synchronized) {
           const std::optional<RunningTunnel> tunnel = find_tunnel(index);

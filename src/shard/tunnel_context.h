@@ -3,6 +3,7 @@
 
 #include "shard/command_outbox.h"
 #include "shard/gateway_credentials.h"
+#include "shard/large_write_limiter.h"
 #include "shard/lifetime_clock.h"
 #include "shard/move_limiter.h"
 #include "shard/pacing.h"
@@ -41,6 +42,7 @@ struct ShardServices {
   MoveLimiter move_limiter{work_queue};
   Pacer ike_timeout_pacer{ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};
+  LargeWriteLimiter large_write_limiter;
   PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
   ShardTelemetry telemetry;
   GatewayCredentials gateway_credentials{controller};

@@ -126,9 +126,11 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
     }
   }
 
-  if (unstored_state_id_ && !writer_.is_busy()) store_session(context);
+  const bool is_write_delayed = unstored_state_id_ && context.current_time < next_write_time_;
+  if (unstored_state_id_ && !writer_.is_busy() && !is_write_delayed) store_session(context);
   schedule_handshake(context);
-  return std::min(get_timeout_deadline(context), liveness_.get_deadline());
+  return std::min(is_write_delayed ? next_write_time_ : get_timeout_deadline(context),
+                  liveness_.get_deadline());
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
@@ -247,7 +249,11 @@ void TunnelSession::request_write(const TunnelContext& context) {
 void TunnelSession::store_session(const TunnelContext& context) {
   auto transaction = create_session_write(context, *session_, *unstored_state_id_,
                                           has_unstored_handshake_, policy_revision_);
-  if (transaction) return writer_.commit_transaction(context, std::move(*transaction));
+  if (transaction) {
+    next_write_time_ = context.services.large_write_limiter.charge_write(
+        context.tunnel.record.tenant(), get_byte_count(*transaction), context.current_time);
+    return writer_.commit_transaction(context, std::move(*transaction));
+  }
   if (is_step_running_) return;  // Its end reconciles the tunnel again.
   report_discarded_session(context, transaction.error());
   held_datagrams_.clear();

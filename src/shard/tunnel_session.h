@@ -83,6 +83,7 @@ class TunnelSession {
   bool has_unstored_handshake_ = false;
   std::vector<HeldDatagram> held_datagrams_;
   RecordWriter writer_;
+  TimePoint next_write_time_;
 
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
   InitiationSchedule initiation_;
