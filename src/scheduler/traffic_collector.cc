@@ -24,7 +24,7 @@ void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeL
   if (context_.loop.get_time() < source.next_request_time) return;
   source.next_request_time = context_.loop.get_time() + request_interval;
 
-  const Serial first_unstored_serial = find_oldest_change().first;
+  const Serial first_unstored_serial = find_first_unstored_serial();
   source.stored_number += std::erase_if(
       source.unstored_serials, [&](Serial serial) { return serial < first_unstored_serial; });
   proto::ControlMessage message;
@@ -53,7 +53,7 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
     }
     ++number;
   }
-  if (!is_writing_) write_oldest_chunk();
+  if (!is_writing_) write_oldest_chunks();
 }
 
 // A report is sorted by tunnel index, so each chunk's increments are adjacent.
@@ -78,7 +78,7 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
 
 void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
                                      WallTime time) const {
-  proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index() % traffic_chunk_size];
+  proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
   if (totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid()) {
     add_traffic(totals, increment);
   } else if (is_present(increment)) {
@@ -95,12 +95,12 @@ bool TrafficCollector::is_present(const proto::TunnelTraffic& traffic) const {
 }
 
 TrafficCollector::Chunk& TrafficCollector::load_chunk(std::uint32_t key) {
-  Chunk& chunk = chunks_[key];
-  if (!chunk.totals.empty()) return chunk;
-  chunk.totals.resize(traffic_chunk_size);
+  const auto [entry, is_new] = chunks_.try_emplace(key);
+  Chunk& chunk = entry->second;
+  if (!is_new) return chunk;
   if (const proto::TrafficRecord* record = context_.state.traffic.find_record(key)) {
     for (const proto::TunnelTraffic& totals : record->tunnels()) {
-      chunk.totals[totals.tunnel_index() % traffic_chunk_size] = totals;
+      chunk.totals[totals.tunnel_index()] = totals;
     }
     for (const proto::TrafficCursor& cursor : record->cursors()) {
       chunk.report_numbers[to_owner_id(cursor.owner())] = cursor.report_number();
@@ -109,17 +109,15 @@ TrafficCollector::Chunk& TrafficCollector::load_chunk(std::uint32_t key) {
   return chunk;
 }
 
-std::pair<TrafficCollector::Serial, std::uint32_t> TrafficCollector::find_oldest_change() const {
-  std::pair<Serial, std::uint32_t> oldest{no_serial, 0};
-  for (const auto& [key, chunk] : chunks_) {
-    oldest = std::min(oldest, {chunk.first_unstored_serial, key});
-  }
-  return oldest;
+TrafficCollector::Serial TrafficCollector::find_first_unstored_serial() const {
+  Serial serial = no_serial;
+  for (const auto& [key, chunk] : chunks_) serial = std::min(serial, chunk.first_unstored_serial);
+  return serial;
 }
 
 proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
   proto::TrafficRecord record;
-  for (const proto::TunnelTraffic& totals : chunk.totals) {
+  for (const auto& [index, totals] : chunk.totals) {
     if (is_present(totals)) *record.add_tunnels() = totals;
   }
   erase_deleted_owners(chunk.report_numbers, context_.state);
@@ -132,23 +130,38 @@ proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
 }
 
 // A chunk includes every earlier write of it, so one with an unknown outcome is simply replaced.
-void TrafficCollector::write_oldest_chunk() {
-  const auto [serial, key] = find_oldest_change();
-  is_writing_ = serial != no_serial;
+void TrafficCollector::write_oldest_chunks() {
+  constexpr auto max_batch_size =
+      static_cast<std::size_t>(max_written_bytes_per_second * min_write_interval / 1s);
+  std::multimap<Serial, std::uint32_t> keys_by_serial;
+  for (const auto& [key, chunk] : chunks_) {
+    if (chunk.first_unstored_serial != no_serial)
+      keys_by_serial.emplace(chunk.first_unstored_serial, key);
+  }
+  is_writing_ = !keys_by_serial.empty();
   if (!is_writing_) return;
-  Chunk& chunk = chunks_.at(key);
-  chunk.first_unwritten_serial = no_serial;
   Transaction transaction = lease_.create_transaction();
-  context_.state.traffic.add_put(transaction, key, make_record(chunk));
+  std::vector<Chunk*> written_chunks;
+  for (const auto& [serial, key] : keys_by_serial) {
+    if (transaction.conditions.size() == Transaction::max_operation_count ||
+        get_byte_count(transaction) >= max_batch_size) {
+      break;
+    }
+    Chunk& chunk = *written_chunks.emplace_back(&chunks_.at(key));
+    chunk.first_unwritten_serial = no_serial;
+    context_.state.traffic.add_put(transaction, key, make_record(chunk));
+  }
   const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
   const Duration pause =
       std::max(min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second);
   context_.store.commit_transaction(
-      std::move(transaction), scope_.bind_callback([this, &chunk, pause](CommitOutcome outcome) {
+      std::move(transaction),
+      scope_.bind_callback([this, written_chunks, pause](CommitOutcome outcome) {
         if (outcome == CommitOutcome::committed) {
-          chunk.first_unstored_serial = chunk.first_unwritten_serial;
+          for (Chunk* chunk : written_chunks)
+            chunk->first_unstored_serial = chunk->first_unwritten_serial;
         }
-        write_timer_.start_once(pause, [this] { write_oldest_chunk(); });
+        write_timer_.start_once(pause, [this] { write_oldest_chunks(); });
       }));
 }
 

@@ -29,7 +29,7 @@ class TrafficCollector {
   static constexpr Serial no_serial = std::numeric_limits<Serial>::max();
 
   struct Chunk {
-    std::vector<proto::TunnelTraffic> totals;  // By tunnel index modulo the chunk size.
+    std::map<TunnelIndex, proto::TunnelTraffic> totals;
     std::map<OwnerId, std::uint64_t> report_numbers;
     Serial first_unstored_serial = no_serial;
     Serial first_unwritten_serial = no_serial;  // Since the latest write began.
@@ -49,10 +49,9 @@ class TrafficCollector {
   void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, WallTime time) const;
   [[nodiscard]] bool is_present(const proto::TunnelTraffic& traffic) const;
   [[nodiscard]] Chunk& load_chunk(std::uint32_t key);
-  // Returns the lowest first_unstored_serial, and the key of its chunk.
-  [[nodiscard]] std::pair<Serial, std::uint32_t> find_oldest_change() const;
+  [[nodiscard]] Serial find_first_unstored_serial() const;
   [[nodiscard]] proto::TrafficRecord make_record(Chunk& chunk) const;
-  void write_oldest_chunk();
+  void write_oldest_chunks();
 
   ControllerContext& context_;
   Lease lease_;
