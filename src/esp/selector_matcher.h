@@ -28,7 +28,7 @@ class SelectorMatcher {
   struct Selector {
     explicit Selector(const proto::TrafficSelector& selector);
     [[nodiscard]] bool matches_endpoint(const IpPacketInfo& packet, const IpAddress& address,
-                                        std::uint16_t port) const;
+                                        std::uint16_t port, bool is_destination) const;
 
     __uint128_t first_address;  // Numeric, so that a range check is two comparisons.
     __uint128_t last_address;

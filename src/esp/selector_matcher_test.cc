@@ -69,5 +69,23 @@ TEST(SelectorMatcherTest, MatchesProtocolAndPorts) {
   EXPECT_FALSE(matcher.matches_inbound(make_packet("10.1.0.1", "10.2.0.2", 443)));
 }
 
+TEST(SelectorMatcherTest, OpaqueSelectorReceivesAnIcmpTypeThatItMayNotSend) {
+  const SelectorMatcher matcher =
+      make_matcher({make_selector("10.2.0.1", ip_protocol_icmp, 0, 0)},
+                   {make_selector("10.1.0.1", ip_protocol_icmp, 65535, 0)});
+  EXPECT_TRUE(matcher.matches_outbound(make_packet("10.2.0.1", "10.1.0.1", 0, ip_protocol_icmp)));
+  EXPECT_FALSE(matcher.matches_inbound(make_packet("10.1.0.1", "10.2.0.1", 0, ip_protocol_icmp)));
+}
+
+TEST(SelectorMatcherTest, OpaqueSelectorRefusesAFragmentThatOverlapsTheTransportHeader) {
+  const SelectorMatcher matcher = make_matcher(
+      {make_selector("10.2.0.1", ip_protocol_tcp, 65535, 0)}, {make_selector("10.1.0.1")});
+  IpPacketInfo fragment = make_packet("10.1.0.1", "10.2.0.1", std::nullopt);
+  fragment.fragment_offset = 8;
+  EXPECT_FALSE(matcher.matches_inbound(fragment));
+  fragment.fragment_offset = 16;
+  EXPECT_TRUE(matcher.matches_inbound(fragment));
+}
+
 }  // namespace
 }  // namespace ipsecgw::esp

@@ -78,6 +78,7 @@ struct HostedTunnel {
   std::vector<Spi> pending_inbound_spis;
   int silent_scan_count = 0;
   std::uint32_t dpd_delay_seconds = 0;
+  std::uint64_t child_lifetime_bytes = 0;
   TunnelIcmpState icmp;
   // Reports of a moved peer since the last command of a controller.
   std::uint32_t unanswered_report_count = 0;

@@ -3,6 +3,7 @@
 #include "common/proto_conversion.h"
 #include "ledger/outbound_block.h"
 #include "packet_io/datagram.h"
+#include "packet_io/icmp_error.h"
 #include "packet_io/prefetch.h"
 #include "proto/transfer.pb.h"
 
@@ -78,6 +79,7 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
   const auto inner_packet = inbound_.decrypt_packet(number, packet, output, icv);
   if (inner_packet || esp::is_authentic(inner_packet.error())) {
     if (!window.accept_number(number)) return make_unexpected(DropReason::replayed);
+    counters_.inbound_byte_count += packet.size();
     if (number == window.get_highest_number()) {
       // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
       if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
@@ -93,7 +95,10 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
   if (!inner_packet) return make_unexpected(to_drop_reason(inner_packet.error()));
   const IpPacketInfo& info = inner_packet->info;
   if (!(info.is_fragment ? admit_inbound_fragment(info) : selectors_.matches_inbound(info))) {
-    return make_unexpected(DropReason::selector_mismatch);
+    const auto reply = parse_reversed_quote(inner_packet->bytes, info);
+    if (!reply || !selectors_.matches_inbound(*reply)) {
+      return make_unexpected(DropReason::selector_mismatch);
+    }
   }
   return *inner_packet;
 }
@@ -136,6 +141,7 @@ void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,
   const esp::SequenceNumber number = counters_.next_outbound_number++;
   IPSECGW_CHECK(number < committed_limit_, "sequence_number={} is not below committed_limit={}",
                 number, committed_limit_);
+  counters_.outbound_byte_count += output.size();
   outbound_.encrypt_packet(number, esp::make_iv(epoch_ - first_epoch_, number), inner_packet,
                            output, &batch);
 }
@@ -161,7 +167,15 @@ void InstalledSa::prefetch_outbound() const {
 
 void InstalledSa::prefetch_state() const { prefetch_range(this, &counters_.window); }
 
-bool InstalledSa::is_expiring() const {
+bool InstalledSa::has_expired(std::uint64_t lifetime_bytes) const {
+  return lifetime_bytes != 0 && get_max_byte_count() >= lifetime_bytes / 10 * 11;
+}
+
+bool InstalledSa::is_expiring(std::uint64_t lifetime_bytes) const {
+  if (lifetime_bytes != 0 &&
+      (!counters_.are_byte_counts_exact || get_max_byte_count() >= lifetime_bytes / 10 * 9)) {
+    return true;
+  }
   const esp::SequenceNumber highest_number =
       std::max(counters_.next_outbound_number, counters_.window.get_highest_number());
   return highest_number > esp::get_max_sequence_number(outbound_.uses_esn()) / 4 * 3 ||

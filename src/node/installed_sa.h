@@ -87,8 +87,11 @@ class InstalledSa {
     return get_peer();
   }
   [[nodiscard]] bool has_peer_moved() const { return get_peer() != ike_peer_; }
-  // Whether it is near a sequence number or epoch limit, and so must be rekeyed.
-  [[nodiscard]] bool is_expiring() const;
+  // Whether it must be rekeyed: it is near a sequence number or epoch limit, or may have carried
+  // 0.9 times lifetime_bytes in one direction. A lifetime_bytes of zero means unlimited.
+  [[nodiscard]] bool is_expiring(std::uint64_t lifetime_bytes) const;
+  // Whether it has carried 1.1 times lifetime_bytes in one direction.
+  [[nodiscard]] bool has_expired(std::uint64_t lifetime_bytes) const;
   // For the transfer protocol, which changes them only before register_counters().
   [[nodiscard]] SaCounters& get_counters() { return counters_; }
 
@@ -96,6 +99,9 @@ class InstalledSa {
   [[nodiscard]] esp::SequenceNumber infer_number(const esp::Header& header) const {
     return inbound_.uses_esn() ? counters_.window.infer_extended_number(header.low_sequence_number)
                                : header.low_sequence_number;
+  }
+  [[nodiscard]] std::uint64_t get_max_byte_count() const {
+    return std::max(counters_.inbound_byte_count, counters_.outbound_byte_count);
   }
   [[nodiscard]] bool admit_outbound_fragment(const IpPacketInfo& fragment);
   [[nodiscard]] bool admit_inbound_fragment(const IpPacketInfo& fragment);

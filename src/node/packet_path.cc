@@ -220,6 +220,10 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
   if (is_switching_egress(tunnel)) return buffer_packet(tunnel, record);
   ASSIGN_OR_RETURN(const IpPacketInfo info, parse_ip_packet(record.payload));
   InstalledSa* sa = tunnel.find_outbound_sa(info);
+  if (sa == nullptr) [[unlikely]] {
+    const auto reply = parse_reversed_quote(record.payload, info);
+    if (reply) sa = tunnel.find_outbound_sa(*reply);
+  }
   if (sa == nullptr) {
     return make_unexpected(tunnel.children.empty() ? DropReason::tunnel_down
                                                    : DropReason::selector_mismatch);

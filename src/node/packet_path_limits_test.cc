@@ -127,5 +127,42 @@ TEST_F(PacketPathLimitsTest, SegmentsTcpAggregateAgainInsteadOfRejectingIt) {
   EXPECT_THAT(edge.vtep_datagrams, IsEmpty());
 }
 
+// Returns a router's error that quotes only the IP and UDP headers of a packet.
+Bytes make_router_error(std::string_view recipient, std::string_view source,
+                        std::string_view destination) {
+  const IpAddress address = make_address(recipient);
+  const bool is_ipv4 = address.is_ipv4();
+  Bytes message = decode_hex(is_ipv4 ? "0304 0000 00000500" : "0200 0000 00000500");
+  std::copy_n(make_udp_packet(source, destination, 1400).begin(),
+              get_ip_header_size(address.get_family()) + udp_header_size,
+              std::back_inserter(message));
+  return make_ip_packet({make_address(is_ipv4 ? "172.16.0.1" : "fd09::1"), address,
+                         is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6},
+                        message);
+}
+
+TEST_F(PacketPathLimitsTest, IcmpErrorFromOutsideTheSelectorsPassesIfItsQuoteMatchesThem) {
+  restrict_selectors_to_dns();
+  place_tunnel(worker);
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:54", "10.1.0.1:9"));
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:53", "10.9.0.1:9"));
+  send_from_peer(make_router_error("10.2.0.2", "10.2.0.1:53", "10.1.0.1:9"));
+  send_from_tenant(make_router_error("10.1.0.1", "10.1.0.1:9", "10.9.0.1:53"));
+  loop.run_for(settle_time);
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 4);
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:53", "10.1.0.1:9"));
+  send_from_tenant(make_router_error("10.1.0.1", "10.1.0.1:9", "10.2.0.1:53"));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
+}
+
+TEST(IcmpQuoteTest, ReversesATruncatedIpv6Packet) {
+  const Bytes error = make_router_error("fd01::1", "[fd01::1]:9", "[fd02::1]:53");
+  const IpPacketInfo reply = parse_reversed_quote(error, parse_ip_packet(error).value()).value();
+  EXPECT_EQ(reply.source, make_address("fd02::1"));
+  EXPECT_EQ(reply.source_port, 53);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -197,6 +197,34 @@ TEST_F(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
 }
 
+TEST_F(PacketPathTest, ByteLifetimeCountsEachDirectionAcrossAMove) {
+  const std::size_t esp_size = make_esp_packet(get_first_sa(), 1, make_inbound_packet(1)).size();
+  command.mutable_spec()->set_child_lifetime_bytes(10 * esp_size);
+  place_tunnel(get_worker(1));
+  for (PacketId id = 1; id <= 8; ++id) {
+    send_inbound(id);
+    send_inbound(id);  // A replay must not count.
+    send_outbound(id);
+  }
+  loop.run_for(settle_time);
+  move_tunnel(worker);
+  EXPECT_THAT(get_status().expiring_sa_ids(), IsEmpty());
+  send_inbound(9);
+  loop.run_for(2 * status_scan_interval);
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+  EXPECT_THAT(get_status().expired_sa_ids(), IsEmpty());
+  for (PacketId id = 9; id <= 11; ++id) send_outbound(id);
+  loop.run_for(2 * status_scan_interval);
+  EXPECT_THAT(get_status().expired_sa_ids(), ElementsAre(1));
+}
+
+TEST_F(PacketPathTest, FailoverRequestsTheRekeyOfAnSaWithAByteLifetime) {
+  command.mutable_spec()->set_child_lifetime_bytes(1'000'000'000);
+  place_with_counters(/*inbound_mark=*/1, /*outbound_limit=*/1);
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+  EXPECT_THAT(get_status().expired_sa_ids(), IsEmpty());
+}
+
 TEST_F(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
   get_first_sa().mutable_parameters()->set_uses_esn(true);
   place_with_counters(/*inbound_mark=*/0xffff'fffe, /*outbound_limit=*/0x1'0000'0000);

@@ -52,8 +52,8 @@ void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
       tunnel.children, [](const auto& child) { return child.sa->has_peer_moved(); });
   tunnel.unanswered_report_count = has_peer_moved ? tunnel.unanswered_report_count + 1 : 0;
   const bool has_sa_alert =
-      has_peer_moved || std::ranges::any_of(tunnel.children, [](const auto& child) {
-        return child.sa->is_expiring();
+      has_peer_moved || std::ranges::any_of(tunnel.children, [&](const auto& child) {
+        return child.sa->is_expiring(tunnel.child_lifetime_bytes);
       });
   if (is_peer_silent || has_sa_alert || tunnel.ownership.get_phase() == OwnershipPhase::idle) {
     batch_.alerts.emplace_back(make_status(tunnel)).set_is_peer_silent(is_peer_silent);
@@ -80,7 +80,9 @@ proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) cons
   }
   status.set_sa_set_version(tunnel.registered_sa_set_version);
   for (const HostedTunnel::Child& child : tunnel.children) {
-    if (child.sa->is_expiring()) status.add_expiring_sa_ids(child.sa->get_id());
+    const SaId sa_id = child.sa->get_id();
+    if (child.sa->is_expiring(tunnel.child_lifetime_bytes)) status.add_expiring_sa_ids(sa_id);
+    if (child.sa->has_expired(tunnel.child_lifetime_bytes)) status.add_expired_sa_ids(sa_id);
     if (child.sa->has_peer_moved() && !status.has_observed_peer()) {
       *status.mutable_observed_peer() = to_proto(child.sa->get_peer());
     }

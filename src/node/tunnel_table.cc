@@ -72,6 +72,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
                           static_cast<double>(spec.peak_bits_per_second()));
   tunnel.dpd_delay_seconds = spec.dpd_delay_seconds();
+  tunnel.child_lifetime_bytes = spec.child_lifetime_bytes();
   tunnel.meters.tenant = share_tenant_usage(network.tenant());
 }
 

@@ -55,4 +55,31 @@ MutableByteSpan write_icmp_error(const IcmpError& error, ByteSpan packet, const 
   return output;
 }
 
+std::optional<IpPacketInfo> parse_reversed_quote(ByteSpan packet, const IpPacketInfo& info) {
+  constexpr std::size_t ipv6_payload_length_offset = 4;
+  const std::size_t quote_offset = info.header_size + icmp_header_size;
+  const AddressFamily family = info.source.get_family();
+  if (info.is_fragment || !is_icmp_error(info) || !is_unicast(info.source) ||
+      info.total_size < quote_offset + get_ip_header_size(family)) {
+    return std::nullopt;
+  }
+  // The quote is usually truncated, so a copy gets the length that it really has.
+  IcmpErrorBuffer buffer;
+  const auto size =
+      static_cast<std::uint16_t>(std::min(info.total_size - quote_offset, buffer.size()));
+  const MutableByteSpan quote = std::span(buffer).first(size);
+  copy_bytes(packet.subspan(quote_offset, size), quote);
+  if (family == AddressFamily::ipv4) {
+    write_big_endian(&quote[ipv4_total_length_offset], size);
+  } else {
+    write_big_endian(&quote[ipv6_payload_length_offset],
+                     static_cast<std::uint16_t>(size - ipv6_header_size));
+  }
+  auto reply = parse_ip_packet(quote);
+  if (!reply || reply->source != info.destination) return std::nullopt;
+  std::swap(reply->source, reply->destination);
+  std::swap(reply->source_port, reply->destination_port);
+  return *reply;
+}
+
 }  // namespace ipsecgw

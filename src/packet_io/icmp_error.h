@@ -1,6 +1,8 @@
 // ICMP (RFC 792, RFC 1191) and ICMPv6 (RFC 4443) error messages.
 #pragma once
 
+#include <optional>
+
 #include "packet_io/ip_packet.h"
 
 namespace ipsecgw {
@@ -32,5 +34,11 @@ using IcmpErrorBuffer = std::array<std::uint8_t, min_ipv6_mtu>;
 // fragment other than the first, or a packet that is not between two unicast addresses.
 [[nodiscard]] MutableByteSpan write_icmp_error(const IcmpError& error, ByteSpan packet,
                                                const IpPacketInfo& info, IcmpErrorBuffer& buffer);
+
+// If packet is an ICMP error to the sender of the packet that it quotes, returns the quoted header
+// with its addresses and ports reversed. That selects the SA of an error whose own header matches
+// none (RFC 4301, section 6.2).
+[[nodiscard]] std::optional<IpPacketInfo> parse_reversed_quote(ByteSpan packet,
+                                                               const IpPacketInfo& info);
 
 }  // namespace ipsecgw

@@ -33,6 +33,10 @@ void read_ports(ByteSpan input, IpPacketInfo& info) {
     case ip_protocol_icmpv6:
       info.destination_port = read_big_endian<std::uint16_t>(message);
       break;
+    case ip_protocol_mobility:
+      info.source_port = info.destination_port = static_cast<std::uint16_t>(message[2] << 8U);
+      info.has_ports = true;
+      return;
     default:
       return;
   }

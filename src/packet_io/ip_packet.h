@@ -22,6 +22,7 @@ inline constexpr std::uint8_t ip_protocol_tcp = 6;
 inline constexpr std::uint8_t ip_protocol_udp = 17;
 inline constexpr std::uint8_t ip_protocol_esp = 50;
 inline constexpr std::uint8_t ip_protocol_icmpv6 = 58;
+inline constexpr std::uint8_t ip_protocol_mobility = 135;
 
 [[nodiscard]] constexpr std::size_t get_ip_header_size(AddressFamily family) {
   return family == AddressFamily::ipv4 ? ipv4_header_size : ipv6_header_size;
@@ -46,7 +47,8 @@ struct IpPacketInfo {
   // False for a protocol without ports, for a fragment other than the first, and for a packet that
   // ends before its ports. RFC 4301 calls such ports OPAQUE.
   bool has_ports = false;
-  // For ICMP and ICMPv6, each is type * 256 + code (RFC 7296, section 3.13.1).
+  // For ICMP and ICMPv6, each is type * 256 + code, and for a Mobility Header type * 256
+  // (RFC 7296, section 3.13.1).
   std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
   std::uint16_t fragment_offset = 0;  // In bytes.

@@ -99,5 +99,12 @@ TEST(VxlanTest, MatchesTheHeadersOfTheLinuxKernel) {
   EXPECT_EQ(make_vxlan_datagram(headers, {}), captured);
 }
 
+TEST(IpPacketTest, ReadsTheTypeOfAMobilityHeaderAsItsPorts) {
+  const Bytes packet =
+      make_ip_packet({make_address("fd00::1"), make_address("fd00::2"), ip_protocol_mobility},
+                     decode_hex("3b00 05ff 0000 0000"));
+  EXPECT_EQ(parse_ip_packet(packet).value().source_port, 0x0500);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -16,6 +16,7 @@ void fill_spec(const TunnelRecords& records, proto::TunnelSpec& spec) {
   spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
   spec.set_mtu(records.tunnel.record.mtu());
+  spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
 }
 
 void fill_counter_source(const TunnelContext& context, const proto::WorkerId& worker,

@@ -14,9 +14,13 @@ class ReleasedCounters;
 // Every merge is idempotent and commutative in the counters, and never lowers one.
 struct SaCounters {
   esp::SequenceNumber next_outbound_number = 1;
+  std::uint64_t inbound_byte_count = 0;  // Of whole ESP packets.
+  std::uint64_t outbound_byte_count = 0;
   // The source of the packet with the highest number. Port 0 means the endpoint that IKE uses.
   Endpoint observed_peer;
   ReplayWindow window;
+  // False after a failover, because the ledger has no byte counts, or a move from release 0.1.0.
+  bool are_byte_counts_exact = true;
 
   [[nodiscard]] proto::ReleasedCounters export_counters(SaId sa_id) const;
   void merge_release(const proto::ReleasedCounters& released);
