@@ -99,7 +99,8 @@ TEST_F(ApiServiceTest, QuotasLimitCreationsAndIncreases) {
   EXPECT_EQ(Json::parse(patch_tenant({{"max_tunnels", "Unlimited"}})), Json::parse(R"({
       "name": "acme", "max_tunnels": null, "max_committed_rate": 40000000,
       "max_committed_packet_rate": null, "ca_certificates": null, "gateway_certificate": null,
-      "revocation_lists": null, "revoked_certificate_count": 0, "verified_identities": []})"));
+      "revocation_lists": null, "revoked_certificate_count": 0, "revocation_update_time": null,
+      "has_stale_revocation_list": false, "verified_identities": []})"));
   EXPECT_EQ(send_request("POST", tunnels_path, second_tunnel).status, HttpStatus::created);
 }
 
@@ -142,6 +143,10 @@ TEST_F(ApiServiceTest, InvalidInputNamesTheFieldAndChangesNothing) {
       {tunnels_path, make_tunnel(R"({"committed_rate": 0})"), "committed_rate"},
       {tunnels_path, make_tunnel(R"({"committed_packet_rate": -1})"), "committed_packet_rate"},
       {tunnels_path, make_tunnel(R"({"child_lifetime": "1s"})"), "child_lifetime"},
+      {tunnels_path, make_tunnel(R"({"child_lifetime_bytes": "999 kB"})"), "child_lifetime_bytes"},
+      {tunnels_path, make_tunnel(R"({"child_lifetime_bytes": "8 Gbit"})"), "child_lifetime_bytes"},
+      {tunnels_path, make_tunnel(R"({"psk_hex": "abc"})"), "psk_hex"},
+      {tunnels_path, make_tunnel(R"({"psk": "a", "psk_hex": "ab"})"), "psk_hex"},
       {tunnels_path, make_tunnel(R"({"ike_lifetime": 2.5})"), "ike_lifetime"},
       {tunnels_path, make_tunnel(R"({"psk": ""})"), "psk"},
       {tunnels_path, make_tunnel(R"({"remote_prefixes": ["10.0.0.0/8", "10.1.1.1"]})"),

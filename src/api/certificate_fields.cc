@@ -2,9 +2,11 @@
 
 #include "api/api_call.h"
 #include "api/fields/certificate_parsers.h"
+#include "api/fields/timestamp.h"
 #include "crypto/pem.h"
 #include "ike/encoding/identity.h"
 #include "store/certificate_secrets.h"
+#include "store/revocation_lists.h"
 
 namespace ipsecgw {
 namespace {
@@ -26,8 +28,11 @@ Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
 void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInput& input) {
   const auto* current = static_cast<const Tenant*>(input.current_record);
   const bool keeps_authorities = current != nullptr && !input.body.has_field("ca_certificates");
-  const Expected<void> result =
-      verify_revocation_lists(lists, keeps_authorities ? current->ca_bundle() : tenant.ca_bundle());
+  // A list that has gone stale must not block the renewal of another, or a repeated apply.
+  const Expected<void> result = verify_revocation_lists(
+      lists, (current != nullptr ? *current : Tenant::default_instance()).revocation_lists(),
+      keeps_authorities ? current->ca_bundle() : tenant.ca_bundle(),
+      input.context.loop.get_wall_time());
   if (!result) return input.body.reject_field("revocation_lists", result.error().message);
   *tenant.mutable_revocation_lists() = std::move(lists);
 }
@@ -99,6 +104,18 @@ void add_certificate_fields(FieldTable<Tenant>& fields) {
   fields.add_status(
       {"revoked_certificate_count", FieldType::integer, "Entries of revocation_lists"},
       [](const Tenant& tenant) { return tenant.revocation_lists().revoked_ids_size(); });
+  fields.add_status(
+      {"revocation_update_time", FieldType::text, "The earliest nextUpdate of revocation_lists",
+       FieldFlag::nullable},
+      [](const Tenant& tenant) {
+        const std::int64_t unix_seconds = tenant.revocation_lists().next_update_unix_seconds();
+        return make_nullable(unix_seconds != 0, format_timestamp(1000 * unix_seconds));
+      });
+  fields.add_status({"has_stale_revocation_list", FieldType::boolean,
+                     "Whether revocation_update_time has passed"},
+                    [](const Tenant& tenant, const ControllerContext& context) {
+                      return has_stale_revocation_list(tenant, context.loop.get_wall_time());
+                    });
   fields.add_setting(
       {"gateway_certificate", FieldType::text,
        "Certificate and intermediates that replace the gateway's built-in one, in PEM", pem_flags},

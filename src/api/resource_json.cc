@@ -38,9 +38,12 @@ void ResourceFormatter::omit_defaults() { omits_defaults_ = true; }
 Json& ResourceFormatter::describe_resource(const QualifiedName& name, const RecordMessage& record) {
   if (type_.scope == ResourceScope::within_tenant) result_["tenant"] = name.tenant;
   result_["name"] = type_.scope == ResourceScope::tenant_itself ? name.tenant : name.name;
+  bool is_previous_null = false;
   for (const ResourceField* field : fields_) {
     Json value = field->get_value(record, context_);
-    if (omits_defaults_ && is_default(*field, record, value)) {
+    const bool is_redundant = !std::exchange(is_previous_null, value.is_null()) &&
+                              field->spec.has_flag(FieldFlag::alternative);
+    if (is_redundant || (omits_defaults_ && is_default(*field, record, value))) {
       result_.erase(field->spec.name);
     } else {
       result_[field->spec.name] = std::move(value);

@@ -30,6 +30,8 @@ constexpr auto advice_table = std::to_array<Advice>({
      "Check the device and its link. Other tunnels carry its prefixes meanwhile."},
     {"certificate_expired", "Renew that certificate, or correct the clock of its authority."},
     {"certificate_revoked", "Give the device a new certificate."},
+    {"revocation_list_stale",
+     "Upload the current lists with `tenant update --revocation-lists-file`."},
     {"certificate_untrusted",
      "Add the authority with `tenant update --ca-certificates-file`. Each intermediate authority "
      "must be in that file, or be sent by the device."},

@@ -3,6 +3,7 @@
 #include "api/api_call.h"
 #include "api/certificate_fields.h"
 #include "api/fields/prefix_lists.h"
+#include "api/fields/psk_fields.h"
 #include "api/fields/tunnel_policy_fields.h"
 #include "api/fields/tunnel_session_fields.h"
 #include "api/fields/tunnel_status_fields.h"
@@ -21,7 +22,6 @@ using Tunnel = proto::TunnelRecord;
 using enum FieldFlag;
 
 constexpr std::size_t max_prefix_count = 64;
-constexpr std::size_t max_psk_size = 256;
 
 // In a creation the scheduler resolves the name. In an update the VNI only detects a change.
 void set_network(Tunnel& tunnel, const std::string& network, FieldInput& input) {
@@ -45,27 +45,6 @@ void set_remote_prefixes(Tunnel& tunnel, const std::vector<IpPrefix>& prefixes, 
 
 Json get_remote_prefixes(const Tunnel& tunnel) { return format_prefixes(tunnel.remote_prefixes()); }
 
-void set_psk(Tunnel& tunnel, const std::string& psk, FieldInput& input) {
-  if (psk.empty() || psk.size() > max_psk_size) {
-    return input.body.reject_field(
-        "psk", fmt::format("has {} bytes, expected 1 to {}", psk.size(), max_psk_size));
-  }
-  encrypt_psk(input.context.master_key, input.context.random, as_byte_span(psk), tunnel);
-}
-
-// 256 random bits as hexadecimal text, which every device accepts.
-void generate_psk(Tunnel& tunnel, FieldInput& input) {
-  SecretBytes psk(64);
-  input.context.random.fill_bytes(psk);
-  for (std::uint8_t& byte : psk) byte = "0123456789abcdef"[byte % 16];
-  encrypt_psk(input.context.master_key, input.context.random, psk, tunnel);
-}
-
-Json get_psk(const Tunnel& tunnel, const ControllerContext& context) {
-  const Expected<SecretBytes> psk = decrypt_psk(context.master_key, tunnel);
-  return psk ? Json(as_string_view(*psk)) : Json();
-}
-
 FieldTable<Tunnel> make_tunnel_fields() {
   FieldTable<Tunnel> fields;
   fields.add_setting({"network", FieldType::text, "A network of the same tenant",
@@ -83,9 +62,7 @@ FieldTable<Tunnel> make_tunnel_fields() {
   add_tunnel_policy_fields(fields);
   add_certificate_fields(fields);
   add_tunnel_session_fields(fields);
-  fields.add_setting({"psk", FieldType::text, "Pre-shared key (initially random)", secret},
-                     "encrypted_psk", parse_string, set_psk, get_psk);
-  fields.set_computed_default(generate_psk);
+  add_psk_fields(fields);
   add_tunnel_status_fields(fields);
   return fields;
 }

@@ -5,6 +5,8 @@
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace ipsecgw {
 namespace {
 
@@ -25,6 +27,13 @@ std::string quote_text(std::string_view text) {
   constexpr std::size_t max_size = 80;
   return fmt::format("\"{}{}\"", absl::CHexEscape(as_absl_view(text.substr(0, max_size))),
                      text.size() > max_size ? "..." : "");
+}
+
+std::optional<std::string> parse_hex_digits(std::string_view digits) {
+  if (digits.size() % 2 != 0 || !std::all_of(digits.begin(), digits.end(), absl::ascii_isxdigit)) {
+    return std::nullopt;
+  }
+  return absl::HexStringToBytes({digits.data(), digits.size()});
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 // Handling of text that users supply.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,5 +14,8 @@ namespace ipsecgw {
 
 // Returns text for an error message: quoted, escaped to printable ASCII, and cut off if it is long.
 [[nodiscard]] std::string quote_text(std::string_view text);
+
+// Returns nullopt unless digits is an even number of hexadecimal digits.
+[[nodiscard]] std::optional<std::string> parse_hex_digits(std::string_view digits);
 
 }  // namespace ipsecgw

@@ -132,6 +132,10 @@ Expected<std::uint64_t> parse_packet_rate(std::string_view text) {
                         {"pps", "/s", "p/s", "pkt/s", "packet/s", "packets/s", "packets/sec"});
 }
 
+Expected<std::uint64_t> parse_byte_count(std::string_view text) {
+  return parse_quantity(text, "a size such as 500 MB or 4G", {"b", "byte", "bytes"});
+}
+
 Expected<Duration> parse_duration(std::string_view text) {
   const std::string normalized = normalize_text(text);
   if (normalized == "0") return Duration::zero();

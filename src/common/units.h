@@ -17,6 +17,8 @@ namespace ipsecgw {
 [[nodiscard]] Expected<std::uint64_t> parse_bit_rate(std::string_view text);
 // Returns packets per second: "5000", "5k", "5 kpps", "1.5 Mpps", "200 packets/s".
 [[nodiscard]] Expected<std::uint64_t> parse_packet_rate(std::string_view text);
+// "1000000", "500 MB", "4G", "1.5 Gbytes".
+[[nodiscard]] Expected<std::uint64_t> parse_byte_count(std::string_view text);
 // "300ms", "1.5 s", "10 min", "1h30m", "2 days". Only zero may omit the unit.
 [[nodiscard]] Expected<Duration> parse_duration(std::string_view text);
 // "0.25", "1e-3".

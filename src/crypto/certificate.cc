@@ -17,6 +17,11 @@ CertificateTime decode_time(const ASN1_TIME* time) {
   return CertificateTime(std::chrono::seconds(timegm(&fields)));
 }
 
+std::optional<CertificateTime> get_next_update_time(const X509_CRL* list) {
+  const ASN1_TIME* time = X509_CRL_get0_nextUpdate(list);
+  return time != nullptr ? std::optional(decode_time(time)) : std::nullopt;
+}
+
 std::string format_name(const X509_NAME* name) {
   constexpr std::size_t max_size = 255;
   return format_distinguished_name(encode_der<i2d_X509_NAME>(name))
@@ -125,7 +130,7 @@ Bytes Certificate::compute_key_hash() const {
                         {encode_der<i2d_X509_PUBKEY>(X509_get_X509_PUBKEY(get_handle()))});
 }
 
-Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der) {
+Expected<RevocationList> parse_revocation_list(ByteSpan der) {
   const OpenSslErrorScope error_scope;
   const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(decode_der<d2i_X509_CRL>(der));
   if (!parsed)
@@ -145,21 +150,33 @@ Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der) {
     }
     ids.push_back(compute_certificate_id(issuer_hash, X509_REVOKED_get0_serialNumber(entry)));
   }
-  return ids;
+  return RevocationList{std::move(ids), get_next_update_time(parsed.get())};
 }
 
-Expected<void> verify_revocation_list(ByteSpan der, const std::vector<Certificate>& authorities) {
+Expected<void> verify_revocation_list(ByteSpan der, const std::vector<Certificate>& authorities,
+                                      WallTime wall_time) {
   const OpenSslErrorScope error_scope;
   const OpenSslPointer<X509_CRL, X509_CRL_free> parsed(
       check_openssl_object(decode_der<d2i_X509_CRL>(der), "d2i_X509_CRL"));
   const X509_NAME* issuer = X509_CRL_get_issuer(parsed.get());
+  const std::optional<CertificateTime> next_update_time = get_next_update_time(parsed.get());
+  if (next_update_time &&
+      *next_update_time <= std::chrono::floor<std::chrono::seconds>(wall_time)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the CRL of '{}' expired at {}; expected the authority's current one",
+                      format_name(issuer), format_certificate_time(*next_update_time));
+  }
   bool is_issuer_known = false;
   for (const Certificate& authority : authorities) {
     if (X509_NAME_cmp(issuer, X509_get_subject_name(authority.get_handle())) != 0) continue;
     if (X509_CRL_verify(parsed.get(), X509_get0_pubkey(authority.get_handle())) == 1) return {};
     is_issuer_known = true;
   }
-  if (!is_issuer_known) return {};
+  if (!is_issuer_known) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the CRL of '{}' cannot be verified; add that authority to ca_certificates",
+                      format_name(issuer));
+  }
   return make_error(ErrorCode::invalid_argument,
                     "the CRL of '{}' was not signed with the key of that authority",
                     format_name(issuer));

@@ -1,6 +1,7 @@
 // X.509 certificates and revocation lists (RFC 5280), on OpenSSL. Everything is thread-safe.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -58,12 +59,17 @@ class Certificate {
   std::shared_ptr<X509> certificate_;
 };
 
-// Returns the certificates that a revocation list names. Refuses a delta list and an indirect one,
-// whose entries have another meaning.
-[[nodiscard]] Expected<std::vector<CertificateId>> parse_revocation_list(ByteSpan der);
-// Fails if some of authorities have the name of the list's issuer, and none of those signed it.
-// der has passed parse_revocation_list().
+struct RevocationList {
+  std::vector<CertificateId> revoked_ids;
+  std::optional<CertificateTime> next_update_time;
+};
+
+// Refuses a delta list and an indirect one, whose entries have another meaning.
+[[nodiscard]] Expected<RevocationList> parse_revocation_list(ByteSpan der);
+// Fails unless one of authorities issued and signed the list, and its nextUpdate, if any, is after
+// wall_time. der has passed parse_revocation_list().
 [[nodiscard]] Expected<void> verify_revocation_list(ByteSpan der,
-                                                    const std::vector<Certificate>& authorities);
+                                                    const std::vector<Certificate>& authorities,
+                                                    WallTime wall_time);
 
 }  // namespace ipsecgw::crypto

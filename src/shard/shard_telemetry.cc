@@ -1,6 +1,7 @@
 #include "shard/shard_telemetry.h"
 
 #include "common/log.h"
+#include "store/revocation_lists.h"
 
 namespace ipsecgw {
 namespace {
@@ -56,6 +57,10 @@ void ShardTelemetry::report_ike_event(const proto::TunnelRecord& tunnel, const i
     log_failure(fmt::format("tunnel {}/{}: {}: {}", tunnel.tenant(), tunnel.name(),
                             ike::to_string(event.kind), event.reason));
   }
+  if (event.kind == ike::EventKind::ike_sa_established ||
+      event.kind == ike::EventKind::ike_sa_rekeyed) {
+    report_stale_revocation_list(tunnel);
+  }
   if (tunnel.has_remote_session()) return record_session_event(tunnel, event);
   // A creation shows that earlier failures have ended. A tunnel without any costs the store
   // nothing.
@@ -79,6 +84,24 @@ void ShardTelemetry::record_session_event(const proto::TunnelRecord& tunnel,
       endpoint->vni(), endpoint->uid(), ike::to_string(event.kind),
       fmt::format("{} (user {})", event.reason, tunnel.remote_session().user()),
       /*is_authenticated=*/true);
+}
+
+void ShardTelemetry::report_stale_revocation_list(const proto::TunnelRecord& tunnel) {
+  constexpr std::string_view kind = "revocation_list_stale";
+  constexpr std::string_view message =
+      "a certificate was accepted while one of the tenant's revocation_lists is past its "
+      "nextUpdate";
+  const proto::TenantRecord* tenant = state_.tenants.find_record(tunnel.tenant());
+  if (tenant == nullptr || !has_stale_revocation_list(*tenant, loop_.get_wall_time())) return;
+  if (!tunnel.has_remote_session()) {
+    if (tunnel.uses_certificates()) {
+      event_log_.record_event(tunnel, kind, message, /*is_authenticated=*/true);
+    }
+  } else if (const auto* endpoint = state_.endpoints.find_record(tunnel.vni());
+             endpoint != nullptr && !tunnel.remote_session().uses_password()) {
+    endpoint_event_log_.record_event(endpoint->vni(), endpoint->uid(), kind, message,
+                                     /*is_authenticated=*/true);
+  }
 }
 
 void ShardTelemetry::log_failure(std::string_view message) {

@@ -40,6 +40,7 @@ class ShardTelemetry {
   using Counts = std::map<std::string_view, std::uint64_t>;
 
   void record_session_event(const proto::TunnelRecord& tunnel, const ike::Event& event);
+  void report_stale_revocation_list(const proto::TunnelRecord& tunnel);
   void log_failure(std::string_view message);
 
   const EventLoop& loop_;

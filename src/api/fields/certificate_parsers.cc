@@ -1,5 +1,7 @@
 #include "api/fields/certificate_parsers.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 #include "common/text.h"
@@ -75,23 +77,31 @@ Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text) {
                    decode_blocks(text, crypto::revocation_list_label, revocation_limits));
   auto& revoked_ids = *record.mutable_revoked_ids();
   for (const SecretBytes& der : blocks) {
-    ASSIGN_OR_RETURN(const auto ids, crypto::parse_revocation_list(der));
+    ASSIGN_OR_RETURN(const auto list, crypto::parse_revocation_list(der));
     record.add_lists(copy_to_string(der));
-    revoked_ids.Add(ids.begin(), ids.end());
+    revoked_ids.Add(list.revoked_ids.begin(), list.revoked_ids.end());
+    if (!list.next_update_time) continue;
+    const std::int64_t unix_seconds = list.next_update_time->time_since_epoch().count();
+    if (record.next_update_unix_seconds() == 0 ||
+        unix_seconds < record.next_update_unix_seconds()) {
+      record.set_next_update_unix_seconds(unix_seconds);
+    }
   }
   std::sort(revoked_ids.begin(), revoked_ids.end());
   return record;
 }
 
 Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
-                                       const proto::CaBundle& bundle) {
+                                       const proto::RevocationLists& accepted_lists,
+                                       const proto::CaBundle& bundle, WallTime wall_time) {
   std::vector<Certificate> authorities;
   for (const std::string& der : bundle.certificates()) {
     ASSIGN_OR_RETURN(Certificate authority, Certificate::parse(as_byte_span(der)));
     authorities.push_back(std::move(authority));
   }
   for (const std::string& der : lists.lists()) {
-    RETURN_IF_ERROR(crypto::verify_revocation_list(as_byte_span(der), authorities));
+    if (absl::c_linear_search(accepted_lists.lists(), der)) continue;
+    RETURN_IF_ERROR(crypto::verify_revocation_list(as_byte_span(der), authorities, wall_time));
   }
   return {};
 }

@@ -4,15 +4,18 @@
 
 #include "common/error.h"
 #include "common/secret.h"
+#include "common/time.h"
 #include "proto/certificates.pb.h"
 
 namespace ipsecgw {
 
 [[nodiscard]] Expected<proto::CaBundle> parse_ca_bundle(std::string_view text);
 [[nodiscard]] Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text);
-// As crypto::verify_revocation_list(), for each list.
+// As crypto::verify_revocation_list(), for each list that accepted_lists lacks.
 [[nodiscard]] Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
-                                                     const proto::CaBundle& bundle);
+                                                     const proto::RevocationLists& accepted_lists,
+                                                     const proto::CaBundle& bundle,
+                                                     WallTime wall_time);
 
 // The certificates may be in any order. The result has no key.
 [[nodiscard]] Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view text);

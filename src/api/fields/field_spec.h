@@ -24,6 +24,8 @@ enum class FieldFlag : std::uint32_t {
   secret = 1U << 8U,          // Only an export with secrets has it. The CLI reads a one-line file.
   hashed = 1U << 9U,          // With secret: the getter returns a hash, so no export has it.
   file = 1U << 10U,           // The CLI reads it from a text file, named by --NAME-file.
+  // Another encoding of the previous field. An export has it only if that one is null.
+  alternative = 1U << 11U,
 };
 
 [[nodiscard]] constexpr FieldFlag operator|(FieldFlag left, FieldFlag right) {

@@ -85,6 +85,17 @@ void add_tunnel_session_fields(FieldTable<Tunnel>& fields) {
               "Time within which the device must authenticate again, or none"},
              "reauth_lifetime_seconds", SecondsParser{10s, 30 * 24h},
              &Tunnel::set_reauth_lifetime_seconds, &Tunnel::reauth_lifetime_seconds);
+  fields.add_setting(
+      {"child_lifetime_bytes", FieldType::integer,
+       "Bytes in either direction after which a child SA is rekeyed, or unlimited",
+       FieldFlag::nullable, "SIZE"},
+      "child_lifetime_bytes", parse_limit<parse_byte_lifetime>,
+      [](Tunnel& tunnel, std::optional<std::uint64_t> byte_count) {
+        tunnel.set_child_lifetime_bytes(byte_count.value_or(0));
+      },
+      [](const Tunnel& tunnel) {
+        return make_nullable(tunnel.child_lifetime_bytes() != 0, tunnel.child_lifetime_bytes());
+      });
   fields.add_status({"are_routes_withdrawn", FieldType::boolean,
                      "Whether it has a route_priority, and is down or its device is silent"},
                     [](const Tunnel& tunnel, const ControllerContext& context) {

@@ -49,6 +49,12 @@ Expected<std::uint64_t> parse_committed_packet_rate(std::string_view text) {
                                     format_packet_rate);
 }
 
+Expected<std::uint64_t> parse_byte_lifetime(std::string_view text) {
+  return check_range<std::uint64_t>(
+      parse_byte_count(text), 1'000'000, 1'000'000'000'000'000,
+      [](std::uint64_t count) { return fmt::format("{} bytes", count); });
+}
+
 Expected<std::uint32_t> SecondsParser::operator()(std::string_view text) const {
   const auto parsed = parse_number(text) ? parse_duration(fmt::format("{}s", trim_whitespace(text)))
                                          : parse_duration(text);

@@ -12,6 +12,7 @@ namespace ipsecgw {
 
 [[nodiscard]] Expected<std::uint64_t> parse_committed_rate(std::string_view text);
 [[nodiscard]] Expected<std::uint64_t> parse_committed_packet_rate(std::string_view text);
+[[nodiscard]] Expected<std::uint64_t> parse_byte_lifetime(std::string_view text);
 
 // Parses a duration of whole seconds. A number without a unit is in seconds, as in responses.
 struct SecondsParser {

@@ -1,7 +1,6 @@
 #include "ike/encoding/identity.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
@@ -9,6 +8,7 @@
 #include <optional>
 
 #include "common/address.h"
+#include "common/text.h"
 #include "crypto/distinguished_name.h"
 
 namespace ipsecgw::ike {
@@ -62,11 +62,12 @@ Expected<Identity> parse_email(std::string_view text) {
 }
 
 Expected<Identity> parse_hex_key_id(const std::string& digits) {
-  if (digits.size() % 2 != 0 || !std::all_of(digits.begin(), digits.end(), absl::ascii_isxdigit)) {
+  const std::optional<std::string> key_id = parse_hex_digits(digits);
+  if (!key_id) {
     return make_error(ErrorCode::invalid_argument,
                       "expected an even number of hexadecimal digits after '#'");
   }
-  return make_identity(IdentityType::key_id, absl::HexStringToBytes(digits));
+  return make_identity(IdentityType::key_id, *key_id);
 }
 
 Expected<Identity> parse_distinguished_name(std::string text) {
