@@ -101,6 +101,7 @@ def test_upload_does_not_affect_a_device_that_asks_for_the_gateway_id(
 
 def test_revocation_ends_the_session_and_refuses_the_next(office: CertificateOffice) -> None:
     office.connect_device()
+    office.upload_issuer()
     other_device = issue_credential("other", office.issuer)
     largest_list = office.issuer.encode_revocation_list([other_device] * 6_500)
     with office.expect_no_loss():
@@ -198,6 +199,10 @@ def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateO
             ({"revocation_lists": certificate}, "BEGIN X509 CRL"),
             ({"revocation_lists": create_authority("root").encode_revocation_list([])},
              "was not signed with the key of that authority"),
+            ({"revocation_lists": office.issuer.encode_revocation_list([])},
+             "CN=issuer' cannot be verified"),
+            ({"revocation_lists": office.root.encode_revocation_list([], remaining_days=-1)},
+             "CN=root' expired at 20"),
             ({"revocation_lists": office.root.encode_revocation_list([], is_delta=True)},
              "got a delta CRL"),
             ({"revocation_lists": office.root.encode_revocation_list(

@@ -89,6 +89,15 @@ class Direction:
                        else fragment(header / datagram, 1200)):
             assert self.pass_packet(bytes(packet)) == bytes(packet)
 
+    def check_router_error(self) -> None:
+        """The router's address is outside the selectors, and the quoted packet is within them."""
+        quote = make_header(self._receiver.host, self._sender.host) / UDP() / bytes(1400)
+        router = "2001:db8:ffff::1" if self._is_ipv6 else "172.16.0.1"
+        error = bytes(make_header(router, self._receiver.host)
+                      / (ICMPv6TimeExceeded() if self._is_ipv6 else ICMP(type=11))
+                      / bytes(quote)[:64])
+        assert self.pass_packet(error) == error
+
     def check_hop_limit(self) -> None:
         assert self.pass_packet(self.make_packet(hop_limit=2)) == self.make_packet(hop_limit=2)
         self._check_icmp_error(self.make_packet(hop_limit=1),
@@ -192,6 +201,7 @@ def test_field_case_12_large_packets_are_never_lost_silently(tmp_path: Path, edg
             for direction in (tunnel.inbound, tunnel.outbound):
                 direction.check_inner_fragments()
                 direction.check_hop_limit()
+                direction.check_router_error()
             tunnel.inbound.check_ds_field(expected_outer_dscp=0)
             tunnel.outbound.check_ds_field(expected_outer_dscp=EXPEDITED_FORWARDING)
 

@@ -13,8 +13,8 @@ from harness.cluster import CLOUD_HOST, OFFICE_HOST, make_tunnel_options
 from harness.namespace import NetworkNamespace
 from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS, VTEP_ADDRESS, VXLAN_ADDRESS
 from harness.office import CLOUD_HOSTS, NO_RESTART, OFFICE_HOSTS, RESPONDER_ONLY, Office, OfficeSite
-from harness.pki import create_authority
-from harness.process import wait_until
+from harness.pki import create_authority, write_file
+from harness.process import run_in_background, wait_until
 
 pytestmark = pytest.mark.interop
 
@@ -85,6 +85,34 @@ def test_reauth_lifetime_causes_handshakes_without_loss(office: Office, initiato
         office.replace_sa("ESTABLISHED")
 
     assert count_handshakes(office) >= 2
+
+
+def test_byte_lifetime_and_a_failover_cause_rekeys(office: Office) -> None:
+    office.update_tunnel(child_lifetime_bytes="1 MB")
+    assert office.show_tunnel()["child_lifetime_bytes"] == 1_000_000
+    office.connect_device(**NO_RESTART)
+
+    def count_rekeys() -> int:
+        """The gateway deletes the old child once its node has the new one."""
+        return office.read_device_log().count("received DELETE for ESP CHILD_SA")
+
+    command = f"ping -q -s 1200 -i 0.002 -I {OFFICE_HOST} {CLOUD_HOST}".split()
+    with run_in_background(office.namespace.command_prefix + command, office.directory / "log"):
+        wait_until(count_rekeys, "the gateway rekeys the child")
+    office.update_tunnel(child_lifetime_bytes="1 GB")
+    rekey_count = count_rekeys()
+    office.kill_node()
+    wait_until(lambda: count_rekeys() > rekey_count, "the gateway rekeys after the failover")
+    office.wait_for_paths()
+    assert count_handshakes(office) == 1
+
+
+def test_hexadecimal_key_authenticates_and_is_exported(office: Office) -> None:
+    key = "0x00ff80c3" + "a1" * 28
+    office.update_tunnel(psk_hex_file=write_file(office.directory / "key", key.upper() + "\r\n"))
+    office.connect_device(secret=key)
+    [tunnel] = office.site.cluster.run_json("export acme --secrets")["tunnels"]
+    assert tunnel["psk_hex"] == key and "psk" not in tunnel
 
 
 def test_standby_and_flow_hashed_tunnels(office: Office,

@@ -74,6 +74,7 @@ def test_copied_authority_does_not_lock_out_a_device(office: CertificateOffice) 
 
 
 def test_copied_authority_does_not_capture_a_revoked_device(office: CertificateOffice) -> None:
+    office.upload_issuer()
     office.update_tenant(revocation_lists=office.issuer.encode_revocation_list([office.credential]))
     office.restart_device_as(PEER_ID, "%any")
     wait_for_refusal(office)

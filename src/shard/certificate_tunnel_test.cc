@@ -117,5 +117,22 @@ TEST_F(CertificateTunnelTest, HandshakesBeyondThePoolLimitNeedNoRetransmission) 
   EXPECT_EQ(list_authenticated_tunnels().size(), count);
 }
 
+TEST_F(CertificateTunnelTest, StaleRevocationListIsReportedAndLocksNobodyOut) {
+  loop.run_for(10ms);
+  proto::TenantRecord tenant = *state.tenants.find_record("acme");
+  tenant.mutable_revocation_lists()->set_next_update_unix_seconds(
+      (loop.get_wall_time() + 10s).time_since_epoch() / 1s);
+  put_record(state.tenants, tenant.name(), tenant);
+  create_certificate_tunnel(1, "acme");
+  TestPeer& peer = start_peer(1, acme_ca);
+  loop.run_for(10s);
+  EXPECT_EQ(state.tunnel_events.find_record(1), nullptr);
+  peer.run_step(&ike::Session::rekey_ike_sa);
+  loop.run_for(2s);
+  ASSERT_NE(state.tunnel_events.find_record(1), nullptr);
+  EXPECT_EQ(state.tunnel_events.find_record(1)->events(0).kind(), "revocation_list_stale");
+  EXPECT_TRUE(wait_until_same_child(1, peer));
+}
+
 }  // namespace
 }  // namespace ipsecgw

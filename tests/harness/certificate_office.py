@@ -45,6 +45,11 @@ class CertificateOffice(Office):
         cluster = self.site.cluster
         cluster.run_json("tenant update acme", **write_pem_files(cluster, texts))
 
+    def upload_issuer(self) -> None:
+        """Add the intermediate to the tenant's authorities, as its revocation list requires."""
+        self.update_tenant(
+            ca_certificates=self.root.encode_certificate() + self.issuer.encode_certificate())
+
     def verify_identity(self, identity: str) -> None:
         """Replace the tenant's verified_identities."""
         self.site.cluster.run_json("tenant update acme", verified_identity=identity)
