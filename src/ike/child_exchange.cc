@@ -87,7 +87,7 @@ void plan_child(Transition& transition, PlannedChild planned) {
   transition.state.planned_children.push_back(std::move(planned));
 }
 
-void handle_rekey_failure(Transition& transition, ChildSa& child, Failure failure) {
+void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Failure failure) {
   NotifyType& type = failure.notify.type;
   // The peer will know the child once it receives the response that created it.
   if (type == NotifyType::child_sa_not_found && child.awaits_confirmation) {
@@ -100,10 +100,12 @@ void handle_rekey_failure(Transition& transition, ChildSa& child, Failure failur
     plan_child(transition, {child.chain_id, child.selectors, immediate_time});
   } else if (!transition.reschedule_rekey(child.lifecycle, failure)) {
     transition.begin_deletion(child, "its lifetime ended and the peer refused to rekey it");
+    // A handshake can create a child where CREATE_CHILD_SA cannot (section 2.8).
+    transition.begin_deletion(sa, "the lifetime of one of its children ended without a rekey");
   }
 }
 
-void handle_failure(Transition& transition, const IkeSa& sa, const CreateChildTask& task,
+void handle_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                     const Failure& failure) {
   if (task.rekeyed_child_id == 0) {
     transition.report_failure(Side::local, failure);
@@ -114,7 +116,7 @@ void handle_failure(Transition& transition, const IkeSa& sa, const CreateChildTa
   // If the peer has rekeyed or deleted the child meanwhile, the failure is expected.
   ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
   if (child != nullptr && child->lifecycle.is_established()) {
-    handle_rekey_failure(transition, *child, failure);
+    handle_rekey_failure(transition, sa, *child, failure);
   }
 }
 

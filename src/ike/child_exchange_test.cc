@@ -252,5 +252,23 @@ TEST_F(ChildExchangeTest, BoundsLingeringChildren) {
   EXPECT_TRUE(can_carry_traffic());
 }
 
+TEST_F(ChildExchangeTest, SoftLimitKeepsTheRetryDelayAndHardLimitClosesTheIkeSa) {
+  peer.policy.esp.groups = {DhGroup::none};
+  gateway.policy.esp.groups = {DhGroup::x25519};
+  connect_peer();
+  gateway.fails_over_before_each_message = false;
+  const std::vector child_ids{get_outbound_id(gateway)};
+  for (int report_count = 0; report_count < 10; ++report_count) {
+    gateway.run_step(&Session::apply_usage_limits, child_ids, std::vector<SaId>());
+    run_for(1s);
+  }
+  EXPECT_EQ(gateway.count_events(EventKind::negotiation_failed), 1);
+  EXPECT_TRUE(can_carry_traffic());
+  gateway.run_step(&Session::apply_usage_limits, child_ids, child_ids);
+  run_until_idle();
+  EXPECT_TRUE(gateway.session.needs_handshake());
+  EXPECT_TRUE(peer.session.is_empty());
+}
+
 }  // namespace
 }  // namespace ipsecgw::ike

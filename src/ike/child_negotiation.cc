@@ -96,12 +96,16 @@ void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
   request.proposals = make_child_proposals(policy, offer.inbound_spi, offered_group);
   request.initiator_selectors = offer.selectors.local;
   request.responder_selectors = offer.selectors.remote;
+  // The responder may narrow the selectors to ports (RFC 4301, section 7.3).
+  request.notifies.push_back({NotifyType::non_first_fragments_also});
 }
 
 Negotiated<ChildTerms> negotiate_child(const Transition& transition,
                                        const ChildConstraints& constraints,
                                        const Payloads& peer_payloads) {
   ChildTerms terms;
+  terms.accepts_later_fragments =
+      peer_payloads.find_notify(NotifyType::non_first_fragments_also) != nullptr;
   ASSIGN_OR_RETURN(terms.selection,
                    select_child_proposal(transition.policy.esp, peer_payloads.proposals,
                                          constraints.offered_group));
@@ -115,6 +119,9 @@ void add_child_answer(const ChildTerms& terms, Spi inbound_spi, Payloads& respon
   response.proposals.front().spi = inbound_spi;
   response.initiator_selectors = terms.selectors.remote;
   response.responder_selectors = terms.selectors.local;
+  if (terms.accepts_later_fragments) {
+    response.notifies.push_back({NotifyType::non_first_fragments_also});
+  }
 }
 
 ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
@@ -145,7 +152,7 @@ Negotiated<void> check_child_refusal(const EspPolicy& policy, const ChildOffer& 
                                      std::optional<DhGroup> offered_group,
                                      const Payloads& response) {
   const Notify* error = response.find_error();
-  if (error == nullptr) return {};
+  if (error == nullptr) return check_single_suite(response);
   return make_failure(
       error->type, "the peer refused a child with {} and {}",
       format_proposals(make_child_proposals(policy, offer.inbound_spi, offered_group)),

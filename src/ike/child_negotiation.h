@@ -10,6 +10,7 @@ namespace ipsecgw::ike {
 struct ChildTerms {
   Selection<EspSuite> selection;
   ChildSelectors selectors;
+  bool accepts_later_fragments = false;  // The peer sent NON_FIRST_FRAGMENTS_ALSO.
 };
 
 // What the local end brings to the negotiation of one child.

@@ -89,7 +89,8 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   }
   adapt_max_message_size(datagram.payload, sa.max_message_size);
   ASSIGN_OR_RETURN(const auto chain,
-                   sa.request_fragments.add_datagram(datagram.payload, std::move(content)));
+                   sa.request_fragments.add_datagram(datagram.payload, std::move(content),
+                                                     transition.context.current_time));
   if (chain) process_new_request(transition, sa, header, *chain, datagram.path);
   return {};
 }
@@ -143,7 +144,8 @@ Expected<void> dispatch_response(Transition& transition, IkeSa& sa, const Header
   ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
   adapt_max_message_size(datagram.payload, sa.max_message_size);
   ASSIGN_OR_RETURN(const auto chain,
-                   sa.response_fragments.add_datagram(datagram.payload, std::move(content)));
+                   sa.response_fragments.add_datagram(datagram.payload, std::move(content),
+                                                      transition.context.current_time));
   if (chain) process_response(transition, sa, *chain, datagram.path);
   return {};
 }

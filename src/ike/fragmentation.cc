@@ -41,7 +41,9 @@ EncryptedMessage encrypt_fragments(const IkeSaKeys& keys, const Header& header,
 }
 
 Expected<std::optional<PayloadChain>> FragmentBuffer::add_datagram(ByteSpan datagram,
-                                                                   PayloadChain content) {
+                                                                   PayloadChain content,
+                                                                   TimePoint current_time) {
+  discard_expired_fragments(current_time);
   const auto position = find_fragment_position(datagram);
   if (!position) return content;
   if (position->number == 0 || position->number > position->count ||
@@ -54,6 +56,7 @@ Expected<std::optional<PayloadChain>> FragmentBuffer::add_datagram(ByteSpan data
   if (key < message_id_and_count_) return std::nullopt;
   if (key > message_id_and_count_) *this = {};
   message_id_and_count_ = key;
+  expiry_time_ = std::min(expiry_time_, current_time + reassembly_timeout);
   if (fragments_.contains(position->number)) return std::nullopt;
   content_size_ += content.bytes.size();
   if (content_size_ > max_content_size) {
@@ -69,6 +72,10 @@ Expected<std::optional<PayloadChain>> FragmentBuffer::add_datagram(ByteSpan data
   PayloadChain whole{fragments_.at(1).first_type, writer.take_output()};
   *this = {};
   return whole;
+}
+
+void FragmentBuffer::discard_expired_fragments(TimePoint current_time) {
+  if (expiry_time_ <= current_time) *this = {};
 }
 
 }  // namespace ipsecgw::ike

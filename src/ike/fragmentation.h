@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "common/time.h"
 #include "ike/message.h"
 
 namespace ipsecgw::ike {
@@ -36,17 +37,25 @@ class FragmentBuffer {
  public:
   static constexpr std::size_t max_fragment_count = 96;
   static constexpr std::size_t max_content_size = 32'768;
+  // From the first fragment. It is the default timeout of a request (RFC 7383, section 2.6).
+  static constexpr Duration reassembly_timeout = 143s;
 
   // content is decrypt_message() of datagram. Returns the content of the whole message if datagram
   // is not a fragment or was the last missing one. A fragment with a higher message ID or fragment
   // count replaces the buffered ones.
   [[nodiscard]] Expected<std::optional<PayloadChain>> add_datagram(ByteSpan datagram,
-                                                                   PayloadChain content);
+                                                                   PayloadChain content,
+                                                                   TimePoint current_time);
+
+  // TimePoint::max() if the buffer is empty.
+  [[nodiscard]] TimePoint get_expiry_time() const { return expiry_time_; }
+  void discard_expired_fragments(TimePoint current_time);
 
  private:
   std::pair<MessageId, std::uint16_t> message_id_and_count_;
   std::map<std::uint16_t, PayloadChain> fragments_;
   std::size_t content_size_ = 0;
+  TimePoint expiry_time_ = TimePoint::max();
 };
 
 }  // namespace ipsecgw::ike

@@ -28,7 +28,8 @@ struct FragmentationTest : ::testing::TestWithParam<Cipher>, SessionPair {
 
   Expected<std::optional<Bytes>> add_fragment(FragmentPosition position, std::size_t size = 100) {
     HalfOpenSa& sa = gateway.half_open_sas.back();
-    return reassembler.add_fragment(sa, make_fragment(sa, position, size), gateway.random);
+    return reassembler.add_fragment(sa, make_fragment(sa, position, size), gateway.current_time,
+                                    gateway.random);
   }
 
   HandshakeReassembler reassembler;
@@ -111,7 +112,8 @@ TEST_P(FragmentationTest, RefusesInvalidForgedAndOversizedFragments) {
   EXPECT_FALSE(add_fragment({2, 3}, 1));
   Bytes forged = make_fragment(gateway.half_open_sas.back(), {1, 2});
   forged[Header::size + payload_header_size + 1] = 2;
-  EXPECT_FALSE(reassembler.add_fragment(gateway.half_open_sas.back(), forged, gateway.random));
+  EXPECT_FALSE(reassembler.add_fragment(gateway.half_open_sas.back(), forged, gateway.current_time,
+                                        gateway.random));
   EXPECT_FALSE(add_fragment({1, 2}).value()) << "the forged fragment is buffered";
   EXPECT_TRUE(add_fragment({2, 2}).value()) << "the oversized request is still buffered";
 }
@@ -128,6 +130,28 @@ TEST_P(FragmentationTest, BoundsTheNumberOfIncompleteRequests) {
     ASSERT_TRUE(add_fragment({2, 2}).value());
   }
   EXPECT_FALSE(add_fragment({2, 2}).value()) << "the oldest request is still buffered";
+}
+
+TEST_P(FragmentationTest, DiscardsAnIncompleteHandshakeRequestAtTheTimeout) {
+  EXPECT_FALSE(add_fragment({1, 2}).value());
+  advance_clocks(FragmentBuffer::reassembly_timeout);
+  EXPECT_FALSE(add_fragment({2, 2}).value());
+  reassembler.discard_expired_requests(gateway.current_time + FragmentBuffer::reassembly_timeout);
+  EXPECT_FALSE(add_fragment({1, 2}).value());
+  advance_clocks(FragmentBuffer::reassembly_timeout - 1s);
+  reassembler.discard_expired_requests(gateway.current_time);
+  EXPECT_TRUE(add_fragment({2, 2}).value());
+}
+
+TEST_P(FragmentationTest, SessionDiscardsAnIncompleteRequestAtTheTimeoutAndKeepsItsSa) {
+  peer.start_child_rekey();
+  deliver_from(peer);
+  advance_clocks(FragmentBuffer::reassembly_timeout);
+  EXPECT_TRUE(gateway.run_due_timeout());
+  EXPECT_FALSE(gateway.run_due_timeout());
+  while (!peer.output_queue.empty()) EXPECT_TRUE(deliver_from(peer).datagrams.empty());
+  run_until_idle();
+  EXPECT_EQ(gateway.count_events(EventKind::child_rekeyed), 1);
 }
 
 }  // namespace

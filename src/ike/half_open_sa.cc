@@ -98,6 +98,14 @@ Bytes encode_sa_init_response(const SaInitRequest& request, const IkeSaKeys& key
   return encode_plain_message(header, response);
 }
 
+Negotiated<Payloads> parse_auth_payloads(const PayloadChain& chain) {
+  Negotiated<Payloads> payloads = parse_payloads(chain);
+  if (payloads && payloads->initiator_id_body.empty()) {
+    return make_failure(NotifyType::invalid_syntax, "the IDi payload is missing");
+  }
+  return payloads;
+}
+
 }  // namespace
 
 Expected<SaInitRequest, SaInitRefusal> screen_sa_init(
@@ -173,18 +181,29 @@ bool HalfOpenSa::is_retransmitted_request(ByteSpan message) const {
   return std::ranges::equal(message, transcript_.request);
 }
 
-Expected<AuthRequest> HalfOpenSa::read_auth_request(ByteSpan message) const {
+Expected<PayloadChain> HalfOpenSa::decrypt_auth_request(ByteSpan message) const {
   ASSIGN_OR_RETURN(const Header header, parse_header(message));
   if (header.exchange_type != ExchangeType::ike_auth || header.is_response ||
       header.message_id != auth_message_id) {
     return make_error(ErrorCode::invalid_argument, "the header is not that of an IKE_AUTH request");
   }
-  ASSIGN_OR_RETURN(const PayloadChain chain, decrypt_message(keys_, message));
-  auto payloads = parse_payloads(chain);
+  return decrypt_message(keys_, message);
+}
+
+std::optional<Failure> HalfOpenSa::find_request_error(const Datagram& request) const {
+  const Expected<PayloadChain> chain = decrypt_auth_request(request.payload);
+  if (!chain) return std::nullopt;
+  const Negotiated<Payloads> payloads = parse_auth_payloads(*chain);
+  if (!payloads) return payloads.error();
+  if (!has_prohibited_nat(*payloads, request.path)) return std::nullopt;
+  return Failure{{NotifyType::unexpected_nat_detected},
+                 "the request's addresses and ports are not those of its NO_NATS_ALLOWED"};
+}
+
+Expected<AuthRequest> HalfOpenSa::read_auth_request(ByteSpan message) const {
+  ASSIGN_OR_RETURN(const PayloadChain chain, decrypt_auth_request(message));
+  auto payloads = parse_auth_payloads(chain);
   if (!payloads) return make_error(ErrorCode::invalid_argument, "{}", payloads.error().reason);
-  if (payloads->initiator_id_body.empty()) {
-    return make_error(ErrorCode::invalid_argument, "the IDi payload is missing");
-  }
   AuthRequest request{.initiator_id = decode_identity(payloads->initiator_id_body)};
   if (!payloads->responder_id_body.empty()) {
     request.responder_id = decode_identity(payloads->responder_id_body);
@@ -200,10 +219,10 @@ bool HalfOpenSa::verify_psk(const AuthRequest& request, ByteSpan psk) const {
 }
 
 // The plaintext is constant, so repeating the IV with it reveals nothing.
-Bytes HalfOpenSa::make_auth_failure(RandomSource& random) const {
+Bytes HalfOpenSa::make_auth_failure(RandomSource& random, const Notify& error) const {
   const Header header =
       make_header(keys_, ExchangeType::ike_auth, auth_message_id, /*is_response=*/true);
-  const Payloads response{.notifies = {{NotifyType::authentication_failed}}};
+  const Payloads response{.notifies = {error}};
   return encrypt_message(keys_, header, encode_payloads(response, header.exchange_type),
                          IvAllocator::reserved_iv, random);
 }

@@ -80,8 +80,14 @@ class HalfOpenSa {
   // Fails unless message is a well-formed IKE_AUTH request under this SA's keys. Drop it then.
   [[nodiscard]] Expected<AuthRequest> read_auth_request(ByteSpan message) const;
   [[nodiscard]] bool verify_psk(const AuthRequest& request, ByteSpan psk) const;
-  // Returns the IKE_AUTH response AUTHENTICATION_FAILED.
-  [[nodiscard]] Bytes make_auth_failure(RandomSource& random) const;
+  // Returns why an IKE_AUTH request under this SA's keys fails whatever its credentials: it is
+  // malformed (RFC 7296, section 2.21.2) or has crossed a NAT that it prohibits.
+  [[nodiscard]] std::optional<Failure> find_request_error(const Datagram& request) const;
+  // Returns the IKE_AUTH response that has only error. Its IV is constant, so every call for one SA
+  // must have the same error.
+  [[nodiscard]] Bytes make_auth_failure(RandomSource& random,
+                                        const Notify& error = {
+                                            NotifyType::authentication_failed}) const;
 
   [[nodiscard]] const IkeSaKeys& get_keys() const { return keys_; }
   [[nodiscard]] const Transcript& get_transcript() const { return transcript_; }
@@ -97,6 +103,8 @@ class HalfOpenSa {
 
  private:
   HalfOpenSa() = default;
+
+  [[nodiscard]] Expected<PayloadChain> decrypt_auth_request(ByteSpan message) const;
 
   IkeSaKeys keys_;
   Transcript transcript_;

@@ -17,7 +17,9 @@ class HandshakeReassembler {
   // it without fragmentation. That message repeats an IV, so it must be shown only to holders of
   // the SA's keys. Also adapts the size of the fragments that sa sends.
   [[nodiscard]] Expected<std::optional<Bytes>> add_fragment(HalfOpenSa& sa, ByteSpan fragment,
+                                                            TimePoint current_time,
                                                             RandomSource& random);
+  void discard_expired_requests(TimePoint current_time);
 
  private:
   using RequestList = std::list<std::pair<IkeSpi, FragmentBuffer>>;

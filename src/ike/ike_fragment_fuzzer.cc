@@ -17,15 +17,18 @@ void run_input(ByteSpan input) {
   ike::HandshakeReassembler reassembler;
   SeededRandom random(0);
   for (const Step& step : decode_steps(input)) {
-    IPSECGW_CHECK(!reassembler.add_fragment(sa, step.payload, random), "accepted a forgery");
+    IPSECGW_CHECK(!reassembler.add_fragment(sa, step.payload, TimePoint(), random),
+                  "accepted a forgery");
     const ike::FragmentPosition position{static_cast<std::uint16_t>(step.selector / 16),
                                          static_cast<std::uint16_t>(step.selector % 16)};
     const Bytes fragment = encrypt_message(
         peer_keys, header, {ike::PayloadType::initiator_id, step.payload}, 1, random, position);
-    const auto request = reassembler.add_fragment(sa, fragment, random).value_or(std::nullopt);
+    const auto request =
+        reassembler.add_fragment(sa, fragment, TimePoint(), random).value_or(std::nullopt);
     if (!request) continue;
     IPSECGW_CHECK(decrypt_message(sa.get_keys(), *request), "the whole request does not decrypt");
     std::ignore = sa.read_auth_request(*request);
+    std::ignore = sa.find_request_error({{}, *request});
   }
 }
 

@@ -14,6 +14,17 @@ constexpr std::size_t body_offset = Header::size + payload_header_size;
 constexpr std::size_t fragment_position_size = 4;
 constexpr std::size_t aead_iv_size = 8;
 
+unsigned read_major_version(ByteSpan bytes) { return bytes[17] >> 4U; }
+
+Header read_header(ByteSpan bytes) {
+  return Header{.initiator_spi = read_big_endian<IkeSpi>(&bytes[0]),
+                .responder_spi = read_big_endian<IkeSpi>(&bytes[8]),
+                .exchange_type = ExchangeType{bytes[18]},
+                .is_from_initiator = (bytes[19] & initiator_flag) != 0,
+                .is_response = (bytes[19] & response_flag) != 0,
+                .message_id = read_big_endian<MessageId>(&bytes[20])};
+}
+
 void write_header(const Header& header, PayloadType first_type, std::size_t message_size,
                   WireWriter& writer) {
   writer.write_integer<IkeSpi>(header.initiator_spi);
@@ -114,7 +125,7 @@ class Protection {
 
 Expected<Header> parse_header(ByteSpan message) {
   ASSIGN_OR_RETURN(const ByteSpan bytes, WireReader(message).read_bytes("header", Header::size));
-  if (const unsigned version = bytes[17] >> 4U; version != major_version) {
+  if (const unsigned version = read_major_version(bytes); version != major_version) {
     return make_field_error(ErrorCode::invalid_argument, "major version", "is {}, expected {}",
                             version, major_version);
   }
@@ -127,12 +138,14 @@ Expected<Header> parse_header(ByteSpan message) {
     return make_field_error(ErrorCode::invalid_argument, "length",
                             "is {}, but the message has {} bytes", length, message.size());
   }
-  return Header{.initiator_spi = read_big_endian<IkeSpi>(&bytes[0]),
-                .responder_spi = read_big_endian<IkeSpi>(&bytes[8]),
-                .exchange_type = exchange_type,
-                .is_from_initiator = (bytes[19] & initiator_flag) != 0,
-                .is_response = (bytes[19] & response_flag) != 0,
-                .message_id = read_big_endian<MessageId>(&bytes[20])};
+  return read_header(bytes);
+}
+
+std::optional<Header> parse_later_version_header(ByteSpan message) {
+  if (message.size() < Header::size || read_major_version(message) <= major_version) {
+    return std::nullopt;
+  }
+  return read_header(message);
 }
 
 Bytes encode_plain_message(const Header& header, const Payloads& payloads) {

@@ -9,6 +9,9 @@ namespace ipsecgw::ike {
 
 inline constexpr MessageId auth_message_id = 1;
 
+// Accepts any message. Returns nullopt unless its major version is above 2.
+[[nodiscard]] std::optional<Header> parse_later_version_header(ByteSpan message);
+
 [[nodiscard]] Bytes encode_plain_message(const Header& header, const Payloads& payloads);
 [[nodiscard]] Negotiated<Payloads> parse_plain_message(ByteSpan message);
 

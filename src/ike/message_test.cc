@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "common/testing/hex.h"
+#include "ike/limits.h"
 #include "ike/nat_detection.h"
 #include "ike/testing/session_pair.h"
 
@@ -222,6 +223,53 @@ TEST_F(AuthenticatedMessageTest, EveryVariantOfARekeyResponseEndsTheRequest) {
     EXPECT_THAT(gateway.session.get_pending_inbound_spis(), IsEmpty());
     expect_selectors_within_policy();
   });
+}
+
+TEST_F(AuthenticatedMessageTest, RefusesAResponseThatSelectsSeveralSuites) {
+  gateway.start_child_rekey();
+  deliver_from(gateway);
+  const Bytes message = take_datagram(peer).payload;
+  std::vector responses(2, parse_payloads(decrypt_message(gateway_keys_, message).value()).value());
+  responses[0].proposals.push_back(responses[1].proposals.at(0));
+  responses[1].proposals.at(0).ciphers.push_back(Cipher::aes_128_gcm);
+  const Session session = gateway.session;
+  for (const Payloads& response : responses) {
+    gateway.session = session;
+    send_message(parse_header(message).value(),
+                 encode_payloads(response, ExchangeType::create_child_sa));
+  }
+  EXPECT_EQ(gateway.count_events(EventKind::child_rekeyed), 0);
+  EXPECT_EQ(gateway.count_events(EventKind::negotiation_failed), 2);
+}
+
+TEST_F(AuthenticatedMessageTest, AnswersNonFirstFragmentsAlsoOnlyIfTheRequestHasIt) {
+  peer.start_child_rekey();
+  const Bytes message = take_datagram(peer).payload;
+  Payloads request = parse_payloads(decrypt_message(gateway_keys_, message).value()).value();
+  const Session session = gateway.session;
+  for (const bool is_offered : {true, false}) {
+    gateway.session = session;
+    if (!is_offered) request.notifies.pop_back();
+    const Payloads response = read_response(send_message(
+        parse_header(message).value(), encode_payloads(request, ExchangeType::create_child_sa)));
+    EXPECT_THAT(response.proposals, SizeIs(1));
+    EXPECT_EQ(response.find_notify(NotifyType::non_first_fragments_also) != nullptr, is_offered);
+  }
+}
+
+TEST_F(AuthenticatedMessageTest, EndlessTemporaryFailureDoesNotKeepAnExpiredChild) {
+  const std::vector child_ids{gateway.get_outbound_children().at(0).sa_id()};
+  gateway.run_step(&Session::apply_usage_limits, child_ids, child_ids);
+  for (unsigned count = 0; count <= max_postponed_rekey_count; ++count) {
+    ASSERT_TRUE(can_carry_traffic());
+    advance_clocks(3s);
+    gateway.run_due_timeout();
+    const MessageId message_id = parse_header(take_datagram(gateway).payload)->message_id;
+    const Header header = make_header(peer_keys_, ExchangeType::create_child_sa, message_id, true);
+    send_message(header, encode_payloads({.notifies = {{NotifyType::temporary_failure}}},
+                                         header.exchange_type));
+  }
+  EXPECT_FALSE(gateway.session.is_established());
 }
 
 }  // namespace

@@ -1,23 +1,10 @@
 #include "ike/mobike.h"
 
-#include "ike/encoding/wire.h"
 #include "ike/nat_detection.h"
 #include "ike/path_check.h"
 
 namespace ipsecgw::ike {
 namespace {
-
-// Sections 3.9 and 4.2.6.
-bool has_prohibited_nat(const Payloads& request, const Path& path) {
-  const Notify* prohibition = request.find_notify(NotifyType::no_nats_allowed);
-  if (prohibition == nullptr) return false;
-  WireWriter writer;
-  writer.write_bytes(path.remote.address.get_bytes());
-  writer.write_bytes(path.local.address.get_bytes());
-  writer.write_integer<std::uint16_t>(path.remote.port);
-  writer.write_integer<std::uint16_t>(path.local.port);
-  return prohibition->data != writer.take_output();
-}
 
 // Encapsulation is turned on for a new NAT but never off, since the front ends may require it.
 void update_addresses(Transition& transition, IkeSa& sa, const Header& header, const Path& path,

@@ -37,6 +37,17 @@ bool has_nat_notifies(const Payloads& payloads) {
          payloads.find_notify(NotifyType::nat_detection_destination_ip) != nullptr;
 }
 
+bool has_prohibited_nat(const Payloads& request, const Path& path) {
+  const Notify* prohibition = request.find_notify(NotifyType::no_nats_allowed);
+  if (prohibition == nullptr) return false;
+  WireWriter writer;
+  writer.write_bytes(path.remote.address.get_bytes());
+  writer.write_bytes(path.local.address.get_bytes());
+  writer.write_integer<std::uint16_t>(path.remote.port);
+  writer.write_integer<std::uint16_t>(path.local.port);
+  return prohibition->data != writer.take_output();
+}
+
 Negotiated<bool> negotiate_encapsulation(const Header& header, const Path& path,
                                          const Payloads& payloads, bool forces_encapsulation) {
   if (!has_nat_notifies(payloads)) {

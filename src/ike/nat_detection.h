@@ -17,4 +17,7 @@ namespace ipsecgw::ike {
                                                        const Payloads& payloads,
                                                        bool forces_encapsulation);
 
+// Whether request has a NO_NATS_ALLOWED that differs from path (RFC 4555, sections 3.9 and 4.2.6).
+[[nodiscard]] bool has_prohibited_nat(const Payloads& request, const Path& path);
+
 }  // namespace ipsecgw::ike

@@ -197,10 +197,23 @@ DhGroup choose_group(const std::vector<DhGroup>& allowed_groups, DhGroup previou
   return contains_value(allowed_groups, previous_group) ? previous_group : allowed_groups.front();
 }
 
+Negotiated<void> check_single_suite(const Payloads& response) {
+  const auto has_alternatives = [](const Proposal& proposal) {
+    return std::max({proposal.ciphers.size(), proposal.integrity_algorithms.size(),
+                     proposal.prfs.size(), proposal.esn_modes.size()}) > 1;
+  };
+  if (response.proposals.size() <= 1 &&
+      std::ranges::none_of(response.proposals, has_alternatives)) {
+    return {};
+  }
+  return make_failure(NotifyType::no_proposal_chosen, "the peer selected {}, expected one suite",
+                      format_proposals(response.proposals));
+}
+
 Negotiated<void> check_ike_refusal(const IkePolicy& policy, DhGroup offered_group,
                                    const Payloads& response) {
   const Notify* error = response.find_error();
-  if (error == nullptr) return {};
+  if (error == nullptr) return check_single_suite(response);
   return make_failure(error->type, "the peer refused an IKE SA with {}",
                       format_proposals(make_proposals(policy, 0, offered_group)));
 }

@@ -40,7 +40,12 @@ struct Selection {
 [[nodiscard]] DhGroup choose_group(const std::vector<DhGroup>& allowed_groups,
                                    DhGroup previous_group);
 
+// Fails if response has several proposals, or several transforms of one type (section 3.3.6).
+// Groups are exempt: the KE payload selects one, and some peers leave them in IKE_AUTH.
+[[nodiscard]] Negotiated<void> check_single_suite(const Payloads& response);
+
 // Fails with the first error notification in response, and names what was offered.
+// Otherwise as check_single_suite().
 [[nodiscard]] Negotiated<void> check_ike_refusal(const IkePolicy& policy, DhGroup offered_group,
                                                  const Payloads& response);
 

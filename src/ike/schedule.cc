@@ -140,6 +140,8 @@ void expire_timers(Transition& transition) {
     expire_request(transition, sa);
     expire_authentication(transition, sa);
     expire_phase(transition, sa.lifecycle);
+    sa.request_fragments.discard_expired_fragments(transition.context.current_time);
+    sa.response_fragments.discard_expired_fragments(transition.context.current_time);
   }
   for (ChildSa& child : transition.state.children) expire_phase(transition, child.lifecycle);
 }
@@ -163,6 +165,8 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
   };
   for (const IkeSa& sa : state.ike_sas) {
     if (sa.request) deadline = std::min(deadline, sa.request->timeout_time);
+    deadline = std::min({deadline, sa.request_fragments.get_expiry_time(),
+                         sa.response_fragments.get_expiry_time()});
     if (const auto job = find_next_job(state, sa)) consider_wall_time(job->start_time);
     consider_wall_time(get_phase_end_time(sa.lifecycle));
     consider_wall_time(sa.get_authentication_expiry_time());

@@ -90,6 +90,25 @@ Effects Session::rekey_ike_sa(const StepContext& context) {
   return finish_step(transition);
 }
 
+Effects Session::apply_usage_limits(const StepContext& context, std::span<const SaId> expiring_ids,
+                                    std::span<const SaId> expired_ids) {
+  Transition transition(state_, context);
+  for (const SaId child_id : expiring_ids) {
+    ChildSa* child = state_.find_child(child_id);
+    if (child != nullptr && !std::exchange(child->has_reached_soft_limit, true)) {
+      child->lifecycle.rekey_time = immediate_time;
+    }
+  }
+  for (const SaId child_id : expired_ids) {
+    ChildSa* child = state_.find_child(child_id);
+    if (child != nullptr &&
+        std::exchange(child->lifecycle.expiry_time, immediate_time) != immediate_time) {
+      child->lifecycle.rekey_time = immediate_time;
+    }
+  }
+  return finish_step(transition);
+}
+
 Effects Session::discard_children(const StepContext& context, std::span<const SaId> child_ids) {
   Transition transition(state_, context);
   for (const SaId child_id : child_ids) {

@@ -57,6 +57,11 @@ class Session {
   // Commands. Each ignores a child that is unknown or that it no longer applies to.
   [[nodiscard]] Effects rekey_child(const StepContext& context, SaId child_id);
   [[nodiscard]] Effects rekey_ike_sa(const StepContext& context);
+  // Reports the children whose use is near a limit, and those of them that are past it. The former
+  // are rekeyed, and the latter expire if the peer refuses that. A repetition hastens no retry.
+  [[nodiscard]] Effects apply_usage_limits(const StepContext& context,
+                                           std::span<const SaId> expiring_ids,
+                                           std::span<const SaId> expired_ids);
   // Wipes the keys of the children at once, and replaces them over their IKE SA.
   [[nodiscard]] Effects discard_children(const StepContext& context,
                                          std::span<const SaId> child_ids);

@@ -41,6 +41,7 @@ struct Lifecycle {
   std::optional<WallTime> rekey_time;
   std::optional<WallTime> expiry_time;  // Takes effect only when the peer refuses a rekey.
   WallTime phase_end_time;              // For replaced and lingering.
+  unsigned postponed_rekey_count = 0;   // Not stored. Each was a TEMPORARY_FAILURE.
 
   [[nodiscard]] bool is_established() const { return phase == SaPhase::established; }
   // Whether neither end has begun to delete the SA.
@@ -60,6 +61,7 @@ struct ChildSa {
   // The peer may not have received the response that created this child, and another child can
   // carry the traffic meanwhile.
   bool awaits_confirmation = false;
+  bool has_reached_soft_limit = false;  // Not stored, because ESP repeats its report.
 
   // A discarded child remains only so that it can be named in its rekey and its deletion.
   [[nodiscard]] bool is_discarded() const { return keys.inbound.empty(); }

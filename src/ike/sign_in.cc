@@ -38,8 +38,13 @@ Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
   if (header->message_id == message_id_) return true;
   if (header->message_id != message_id_ + 1 || stage_ != Stage::eap) return false;
   ++message_id_;
-  // A malformed request fails for lack of the expected payload.
-  RETURN_IF_ERROR(continue_eap(parse_payloads(*chain).value_or(Payloads{}), find_password));
+  const Negotiated<Payloads> request = parse_payloads(*chain);
+  if (!request) {
+    stage_ = Stage::refused;
+    set_response({.notifies = {request.error().notify}});
+    return make_unexpected(SignInFailure{"eap_failed", request.error().to_string()});
+  }
+  RETURN_IF_ERROR(continue_eap(*request, find_password));
   return true;
 }
 

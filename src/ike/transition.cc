@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "ike/limits.h"
 #include "ike/message.h"
 
 namespace ipsecgw::ike {
@@ -155,7 +156,9 @@ WallTime Transition::choose_retry_time(const Failure& failure) const {
 // Time alone never expires an SA, so a clock that jumps ahead causes a rekey and nothing worse.
 bool Transition::reschedule_rekey(Lifecycle& lifecycle, const Failure& failure) const {
   lifecycle.rekey_time = choose_retry_time(failure);
-  if (is_temporary(failure) || !lifecycle.expiry_time) return true;
+  const bool is_postponed =
+      is_temporary(failure) && ++lifecycle.postponed_rekey_count <= max_postponed_rekey_count;
+  if (is_postponed || !lifecycle.expiry_time) return true;
   lifecycle.rekey_time = std::min(lifecycle.rekey_time, lifecycle.expiry_time);
   return context.wall_time < *lifecycle.expiry_time;
 }

@@ -13,11 +13,18 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
       directory_(context.state, context.master_key),
       sign_in_services_{context, telemetry, std::move(submit_request),
                         std::bind_front(&IkeRouter::send_to_shard, this)},
-      half_open_(context, telemetry) {}
+      half_open_(context, telemetry) {
+  reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
+    reassembler_.discard_expired_requests(context_.loop.get_time());
+  });
+}
 
 void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
-  if (!header) return telemetry_.count_refused_message("malformed");
+  if (!header) {
+    unknown_spi_responder_.handle_unparsed_datagram(datagram);
+    return telemetry_.count_refused_message("malformed");
+  }
   if (header->is_sa_init_request()) {
     return half_open_.handle_sa_init(to_incarnation_id(datagram.frontend()), *header,
                                      to_ike_datagram(datagram));
@@ -73,6 +80,7 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     handshake.sign_in->handle_request(datagram);
     return true;
   }
+  if (!handshake.tunnel && refuse_invalid_request(handshake, datagram)) return true;
   const auto request = handshake.half_open_sa.read_auth_request(as_byte_span(datagram.payload()));
   if (!request) {
     telemetry_.report_refused_handshake("invalid_auth_request", to_endpoint(datagram.peer()),
@@ -116,9 +124,25 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
   return true;
 }
 
+bool IkeRouter::refuse_invalid_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
+  const ike::Datagram request = to_ike_datagram(datagram);
+  const std::optional<ike::Failure> failure = handshake.half_open_sa.find_request_error(request);
+  if (!failure) return false;
+  if (!handshake.failure_response) {
+    telemetry_.report_refused_handshake("invalid_auth_request", request.path.remote,
+                                        failure->to_string());
+    handshake.failure_response =
+        handshake.half_open_sa.make_auth_failure(context_.random, failure->notify);
+  }
+  send_ike_datagram(context_.transport, to_incarnation_id(datagram.frontend()),
+                    {request.path, *handshake.failure_response});
+  return true;
+}
+
 void IkeRouter::handle_fragment(Handshake& handshake, proto::IkeDatagram datagram) {
-  const auto request = reassembler_.add_fragment(handshake.half_open_sa,
-                                                 as_byte_span(datagram.payload()), context_.random);
+  const auto request =
+      reassembler_.add_fragment(handshake.half_open_sa, as_byte_span(datagram.payload()),
+                                context_.loop.get_time(), context_.random);
   if (!request) {
     return telemetry_.report_refused_handshake("invalid_fragment", to_endpoint(datagram.peer()),
                                                request.error().to_string());

@@ -42,6 +42,9 @@ class IkeRouter {
                                       const proto::IkeDatagram& datagram, ByteSpan half_open_sa);
   bool send_to_shard(proto::ShardMessage body);
 
+  // Returns false, and sends nothing, if the request's credentials are to be checked.
+  [[nodiscard]] bool refuse_invalid_request(Handshake& handshake,
+                                            const proto::IkeDatagram& datagram);
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const std::string& message,
@@ -55,6 +58,7 @@ class IkeRouter {
   SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;
+  Timer reassembly_timer_{context_.loop};
   CredentialChecker credential_checker_{context_};
   UnknownSpiResponder unknown_spi_responder_{context_, directory_};
   std::size_t deferred_count_ = 0;

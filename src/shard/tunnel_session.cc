@@ -83,9 +83,13 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
 }
 
 void TunnelSession::handle_status(const TunnelContext& context, const proto::TunnelStatus& status) {
-  for (const SaId sa_id : status.expiring_sa_ids()) {
-    queue_step(context, {[sa_id](auto& session, const auto& step_context) {
-                 return session.rekey_child(step_context, sa_id);
+  if (!status.expiring_sa_ids().empty()) {
+    const std::vector<SaId> expiring_ids(status.expiring_sa_ids().begin(),
+                                         status.expiring_sa_ids().end());
+    const std::vector<SaId> expired_ids(status.expired_sa_ids().begin(),
+                                        status.expired_sa_ids().end());
+    queue_step(context, {[expiring_ids, expired_ids](auto& session, const auto& step_context) {
+                 return session.apply_usage_limits(step_context, expiring_ids, expired_ids);
                }});
   }
   if (status.has_observed_peer()) {

@@ -12,14 +12,16 @@ struct UnknownSpiResponderTest : ::testing::Test, ShardCluster {
   // Returns the responses to count copies of a message that has header.
   std::vector<ike::Datagram> send_copies(std::size_t count, std::size_t nonce_size = 32) {
     peer.received_datagrams.clear();
-    const ike::Datagram datagram{peer.sent_datagrams.back().path,
-                                 ike::encode_plain_message(header, {.nonce = Bytes(nonce_size)})};
+    ike::Datagram datagram{peer.sent_datagrams.back().path,
+                           ike::encode_plain_message(header, {.nonce = Bytes(nonce_size)})};
+    datagram.payload.at(17) = version;
     for (std::size_t index = 0; index < count; ++index) send_from_peer(datagram);
     loop.run_for(2s);
     return peer.received_datagrams;
   }
 
   TestPeer& peer = connect_tunnel(1);
+  std::uint8_t version = 0x20;
   ike::Header header{.initiator_spi = 7,
                      .responder_spi = 8,
                      .exchange_type = ike::ExchangeType::create_child_sa,
@@ -51,6 +53,19 @@ TEST_F(UnknownSpiResponderTest, IgnoresSmallRequestsResponsesAndHandshakes) {
   EXPECT_TRUE(send_copies(1).empty());
   header.is_response = false;
   header.exchange_type = ike::ExchangeType::ike_auth;
+  EXPECT_TRUE(send_copies(1).empty());
+}
+
+TEST_F(UnknownSpiResponderTest, AnswersOnlyRequestsOfALaterMajorVersion) {
+  header.exchange_type = ike::ExchangeType::ike_sa_init;
+  version = 0x10;
+  EXPECT_TRUE(send_copies(1).empty());
+  version = 0x30;
+  const Bytes response = send_copies(1).at(0).payload;
+  EXPECT_EQ(ike::parse_header(response).value().message_id, header.message_id);
+  EXPECT_EQ(ike::parse_plain_message(response)->notifies.at(0).type,
+            ike::NotifyType::invalid_major_version);
+  header.is_response = true;
   EXPECT_TRUE(send_copies(1).empty());
 }
 

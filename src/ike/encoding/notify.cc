@@ -8,6 +8,8 @@ std::string to_string(NotifyType type) {
       return "UNSUPPORTED_CRITICAL_PAYLOAD";
     case NotifyType::invalid_ike_spi:
       return "INVALID_IKE_SPI";
+    case NotifyType::invalid_major_version:
+      return "INVALID_MAJOR_VERSION";
     case NotifyType::invalid_syntax:
       return "INVALID_SYNTAX";
     case NotifyType::no_proposal_chosen:
@@ -42,6 +44,8 @@ std::string to_string(NotifyType type) {
       return "AUTH_LIFETIME";
     case NotifyType::rekey_sa:
       return "REKEY_SA";
+    case NotifyType::non_first_fragments_also:
+      return "NON_FIRST_FRAGMENTS_ALSO";
     case NotifyType::mobike_supported:
       return "MOBIKE_SUPPORTED";
     case NotifyType::update_sa_addresses:

@@ -15,6 +15,7 @@ enum class Protocol : std::uint8_t { none = 0, ike = 1, esp = 3 };
 enum class NotifyType : std::uint16_t {
   unsupported_critical_payload = 1,
   invalid_ike_spi = 4,
+  invalid_major_version = 5,
   invalid_syntax = 7,
   no_proposal_chosen = 14,
   invalid_ke_payload = 17,
@@ -31,6 +32,7 @@ enum class NotifyType : std::uint16_t {
   nat_detection_destination_ip = 16389,
   cookie = 16390,
   rekey_sa = 16393,
+  non_first_fragments_also = 16395,
   auth_lifetime = 16403,
   mobike_supported = 16396,
   update_sa_addresses = 16400,

@@ -277,7 +277,7 @@ Negotiated<Payloads> parse_payloads(const PayloadChain& chain) {
   return payloads;
 }
 
-// The order is that of the figures in sections 1.2 and 1.3.
+// The order is that of the figures in sections 1.2 and 1.3, and of section 2.23.
 PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_type) {
   const bool is_nonce_first = exchange_type == ExchangeType::create_child_sa;
   ChainWriter writer;
@@ -294,7 +294,6 @@ PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_typ
   if (is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);
   writer.add_payload(PayloadType::key_exchange, encode_key_exchange(payloads.key_exchange));
   if (!is_nonce_first) writer.add_payload(PayloadType::nonce, payloads.nonce);
-  if (exchange_type == ExchangeType::ike_sa_init) add_certificate_request(payloads, writer);
   writer.add_payload(PayloadType::initiator_selectors,
                      encode_selectors(payloads.initiator_selectors));
   writer.add_payload(PayloadType::responder_selectors,
@@ -304,6 +303,7 @@ PayloadChain encode_payloads(const Payloads& payloads, ExchangeType exchange_typ
       writer.add_payload(PayloadType::notify, encode_notify(notify));
     }
   }
+  if (exchange_type == ExchangeType::ike_sa_init) add_certificate_request(payloads, writer);
   writer.add_payload(PayloadType::deletion, encode_deletion(payloads));
   return writer.take_chain();
 }

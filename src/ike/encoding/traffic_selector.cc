@@ -6,6 +6,18 @@
 namespace ipsecgw::ike {
 namespace {
 
+// OPAQUE, the range from 65535 to 0, lies only within itself and ANY (RFC 7296, section 3.13.1).
+bool has_ports_within(const TrafficSelector& inner, const TrafficSelector& outer) {
+  constexpr std::pair<std::uint16_t, std::uint16_t> any_ports{0, 0xffff};
+  constexpr std::pair<std::uint16_t, std::uint16_t> opaque_ports{0xffff, 0};
+  const std::pair outer_ports{outer.first_port, outer.last_port};
+  if (std::pair{inner.first_port, inner.last_port} == opaque_ports) {
+    return outer_ports == opaque_ports || outer_ports == any_ports;
+  }
+  return outer.first_port <= inner.first_port && inner.first_port <= inner.last_port &&
+         inner.last_port <= outer.last_port;
+}
+
 // Addresses are ordered by family first, so ranges of different families never intersect.
 std::optional<TrafficSelector> intersect_selectors(const TrafficSelector& left,
                                                    const TrafficSelector& right) {
@@ -17,7 +29,8 @@ std::optional<TrafficSelector> intersect_selectors(const TrafficSelector& left,
                                .ip_protocol = std::max(left.ip_protocol, right.ip_protocol),
                                .first_port = std::max(left.first_port, right.first_port),
                                .last_port = std::min(left.last_port, right.last_port)};
-  if (common.first_address > common.last_address || common.first_port > common.last_port) {
+  if (common.first_address > common.last_address || !has_ports_within(common, left) ||
+      !has_ports_within(common, right)) {
     return std::nullopt;
   }
   return common;
@@ -26,7 +39,7 @@ std::optional<TrafficSelector> intersect_selectors(const TrafficSelector& left,
 bool is_subset(const TrafficSelector& inner, const TrafficSelector& outer) {
   return outer.first_address <= inner.first_address && inner.last_address <= outer.last_address &&
          (outer.ip_protocol == 0 || outer.ip_protocol == inner.ip_protocol) &&
-         outer.first_port <= inner.first_port && inner.last_port <= outer.last_port;
+         has_ports_within(inner, outer);
 }
 
 bool is_subset(const SelectorList& inner, const SelectorList& outer) {

@@ -60,5 +60,19 @@ TEST(TrafficSelectorPropertyTest, NarrowingMatchesExactlyThePacketsThatBothInput
   }
 }
 
+TEST(TrafficSelectorTest, OpaquePortsIntersectOnlyAnyAndOpaque) {
+  const auto make_selectors = [](std::uint16_t first_port, std::uint16_t last_port) {
+    const TrafficSelector selector{
+        .ip_protocol = 17, .first_port = first_port, .last_port = last_port};
+    return ChildSelectors{{selector}, {selector}};
+  };
+  const ChildSelectors opaque = make_selectors(0xffff, 0);
+  EXPECT_EQ(opaque.narrow_to(make_selectors(0, 0xffff)), opaque);
+  EXPECT_EQ(opaque.narrow_to(opaque), opaque);
+  EXPECT_TRUE(opaque.narrow_to(make_selectors(53, 53)).is_empty());
+  EXPECT_FALSE(make_selectors(53, 53).contains(opaque));
+  EXPECT_TRUE(make_selectors(0, 0).narrow_to(make_selectors(0xffff, 0xffff)).is_empty());
+}
+
 }  // namespace
 }  // namespace ipsecgw::ike

@@ -71,7 +71,7 @@ Effects SessionHost::answer_auth(HalfOpenSa& sa, const Datagram& datagram) {
     return run_step(&Session::accept_handshake, sa, datagram);
   }
   const auto request =
-      reassembler_.add_fragment(sa, datagram.payload, random).value_or(std::nullopt);
+      reassembler_.add_fragment(sa, datagram.payload, current_time, random).value_or(std::nullopt);
   return request ? answer_auth(sa, {datagram.path, *request}) : Effects();
 }
 
