@@ -132,7 +132,7 @@ def test_field_case_17_two_thousand_peers_reconnect_at_once(fleet: PeerFleet,
 
 
 def test_sa_init_flood_affects_neither_a_tunnel_nor_new_peers(fleet: PeerFleet,
-                                                            office: Office) -> None:
+                                                              office: Office) -> None:
     office.connect_device()
     fleet.connect_peers([0])
     command = [*fleet.namespace.command_prefix, sys.executable, sa_init_flood.__file__,
