@@ -10,8 +10,7 @@ constexpr std::size_t min_core_count = 16;
 
 // Of every 32 cores, in proportion to their use in scenarios/full_scale.yaml. Nodes get the rest.
 constexpr std::size_t total_share = 32;
-constexpr std::size_t frontend_share = 8;
-constexpr std::size_t client_share = 6;
+constexpr std::size_t edge_share = 13;
 constexpr std::size_t control_plane_share = 6;
 
 CoreIndexes list_thread_cores() {
@@ -38,14 +37,9 @@ bool set_thread_policy(int policy) {
 
 }  // namespace
 
-CoreIndexes CorePartition::get_member_cores(ProcessRole role, std::size_t number) const {
-  if (role != ProcessRole::frontend) return role == ProcessRole::node ? nodes : control_plane;
-  if (frontends.size() < frontend_count) return frontends;
-  CoreIndexes cores;
-  for (std::size_t index = number - 1; index < frontends.size(); index += frontend_count) {
-    cores.push_back(frontends[index]);
-  }
-  return cores;
+const CoreIndexes& CorePartition::get_role_cores(ProcessRole role) const {
+  if (role == ProcessRole::frontend) return edge;
+  return role == ProcessRole::node ? nodes : control_plane;
 }
 
 const CoreIndexes& get_process_cores() {
@@ -65,11 +59,9 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
     std::advance(next_core, cores.size() * share / total_share);
     return CoreIndexes(first_core, next_core);
   };
-  return {.frontends = take_cores(frontend_share),
-          .clients = take_cores(client_share),
+  return {.edge = take_cores(edge_share),
           .control_plane = take_cores(control_plane_share),
-          .nodes = CoreIndexes(next_core, cores.end()),
-          .frontend_count = options.frontend_count};
+          .nodes = CoreIndexes(next_core, cores.end())};
 }
 
 ScopedCoreAffinity::ScopedCoreAffinity(const CoreIndexes& cores)

@@ -12,14 +12,13 @@ namespace ipsecgw {
 using CoreIndexes = std::vector<int>;
 
 struct CorePartition {
-  CoreIndexes frontends;
-  CoreIndexes clients;        // No member runs on them, so they are free for a load generator.
+  // Front ends, and a load generator. They share these, because a thread with a core of its own
+  // could not leave it when another program takes it.
+  CoreIndexes edge;
   CoreIndexes control_plane;  // Controllers and store members.
   CoreIndexes nodes;
-  std::size_t frontend_count = 1;
 
-  // number counts the processes of role from 1. Front ends share no core if there are enough.
-  [[nodiscard]] CoreIndexes get_member_cores(ProcessRole role, std::size_t number) const;
+  [[nodiscard]] const CoreIndexes& get_role_cores(ProcessRole role) const;
 };
 
 // Returns the cores that the process could use at the first call, whatever restricts a thread

@@ -19,14 +19,10 @@ CoreIndexes make_even_cores(int count) {
 }
 
 TEST(CorePartitionTest, GivesEachRoleOfALargePoolItsOwnCores) {
-  const CorePartition partition =
-      partition_cores({.node_count = 100, .frontend_count = 2}, make_even_cores(16));
-  EXPECT_THAT(partition.get_member_cores(ProcessRole::frontend, 1), ElementsAre(0, 4));
-  EXPECT_THAT(partition.get_member_cores(ProcessRole::frontend, 2), ElementsAre(2, 6));
-  EXPECT_THAT(partition.clients, ElementsAre(8, 10, 12));
-  EXPECT_THAT(partition.get_member_cores(ProcessRole::store, 1), ElementsAre(14, 16, 18));
-  EXPECT_THAT(partition.get_member_cores(ProcessRole::node, 7),
-              ElementsAre(20, 22, 24, 26, 28, 30));
+  const CorePartition partition = partition_cores({.node_count = 100}, make_even_cores(16));
+  EXPECT_THAT(partition.get_role_cores(ProcessRole::frontend), ElementsAre(0, 2, 4, 6, 8, 10));
+  EXPECT_THAT(partition.get_role_cores(ProcessRole::store), ElementsAre(12, 14, 16));
+  EXPECT_THAT(partition.get_role_cores(ProcessRole::node), ElementsAre(18, 20, 22, 24, 26, 28, 30));
 }
 
 TEST(CorePartitionTest, RestrictsNoSmallPoolSmallMachineOrElasticPool) {

@@ -137,8 +137,7 @@ Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOpt
 
 Expected<void> launch_member(const fs::path& directory, const Manifest& manifest,
                              ProcessRecord& process) {
-  const ScopedCoreAffinity affinity(
-      partition_cores(manifest.options).get_member_cores(process.role, process.number));
+  const ScopedCoreAffinity affinity(partition_cores(manifest.options).get_role_cores(process.role));
   return launch_process(directory, manifest, process);
 }
 

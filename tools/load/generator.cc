@@ -33,8 +33,8 @@ std::size_t choose_thread_count(const scenario::Scenario& scenario, const scenar
   for (const auto& tunnel : plan.tunnels) utilization += estimate_utilization(tunnel);
   const double required_count =
       std::ceil(max_load_factor * utilization / target_thread_utilization);
-  return std::min<std::size_t>(std::lround(required_count),
-                               cores.empty() ? (count_available_cores() + 1) / 2 : cores.size());
+  const std::size_t core_count = cores.empty() ? count_available_cores() : cores.size();
+  return std::min<std::size_t>(std::lround(required_count), (core_count + 1) / 2);
 }
 
 }  // namespace
@@ -48,8 +48,7 @@ Expected<std::unique_ptr<Generator>> Generator::start(
   const std::uint64_t salt = engine();
   const std::size_t thread_count = choose_thread_count(scenario, plan, cores);
   for (std::size_t index = 0; index < thread_count; ++index) {
-    const ScopedCoreAffinity affinity(cores.empty() ? cores
-                                                    : CoreIndexes{cores[index % cores.size()]});
+    const ScopedCoreAffinity affinity(cores);
     ASSIGN_OR_RETURN(std::unique_ptr<HostTransport> transport, create_transport());
     generator->threads_.push_back(
         std::make_unique<GeneratorThread>(std::move(transport), gateway, salt, engine()));

@@ -201,7 +201,7 @@ Expected<void> run_on_cluster(const LocalCluster& cluster, const scenario::Scena
   ASSIGN_OR_RETURN(const LocalClusterOptions cluster_options, cluster.get_options());
   const CorePartition cores = partition_cores(cluster_options);
   ASSIGN_OR_RETURN(const auto generator,
-                   Generator::start(scenario, plan, gateway, options.seed, cores.clients));
+                   Generator::start(scenario, plan, gateway, options.seed, cores.edge));
   // Requests and samples would delay the packets on any other core.
   const ScopedCoreAffinity affinity(cores.control_plane);
 
