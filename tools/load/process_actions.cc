@@ -41,8 +41,10 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::AddNodes& actio
 
 Expected<Targets> ActionExecutor::execute_action(const scenario::DrainNodes& action) {
   const std::set<std::string> draining_names = changes_.copy_value().draining;
+  // An earlier event may have drawn a named node at random. Draining it again only waits for it.
   const auto can_drain = [&](const LocalProcess& process) {
-    return is_responsive(process) && !draining_names.contains(process.name);
+    return is_responsive(process) &&
+           (action.processes.name || !draining_names.contains(process.name));
   };
   ASSIGN_OR_RETURN(Targets targets, selector_.select_processes(action.processes, can_drain));
   const std::vector<std::string> names = targets.get_process_names();
