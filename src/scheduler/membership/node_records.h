@@ -13,6 +13,10 @@ namespace ipsecgw {
   return record.state() < proto::OWNER_STATE_FAILED;
 }
 
+[[nodiscard]] inline bool has_proposal(const proto::NodeRecord& record) {
+  return record.proposed_witness_set().generation() != 0;
+}
+
 [[nodiscard]] inline IncarnationId get_incarnation(const proto::NodeRecord& record) {
   return to_incarnation_id(record.node().incarnation());
 }

@@ -10,6 +10,19 @@ namespace {
 constexpr Duration rebalance_interval = 3s;
 // A replaced witness has few ledgers, so rebalancing would otherwise choose it again at once.
 constexpr Duration suspicion_duration = 5min;
+// A drain of many nodes changes the witnesses of three times as many. Each change copies a ledger
+// and wakes five nodes, so changes that no failure requires start only below this many.
+constexpr std::ptrdiff_t max_planned_change_count = 12;
+
+bool has_healthy_witnesses(const proto::NodeRecord& record, const proto::NodeStatus& status,
+                           const OwnersByName& live_owners) {
+  const auto is_live_witness = [&](const proto::Witness& witness) {
+    return live_owners.contains(witness.name());
+  };
+  const auto& witnesses = record.witness_set().witnesses();
+  return record.state() == proto::OWNER_STATE_ACTIVE && status.silent_witnesses().empty() &&
+         std::all_of(witnesses.begin(), witnesses.end(), is_live_witness);
+}
 
 proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
   record.set_state(proto::OWNER_STATE_ACTIVE);
@@ -52,7 +65,7 @@ void NodeRegistry::reconcile_nodes() {
   seal_ledgers(live_owners);
   admit_owners(live_owners);
   update_suspicions();
-  change_witness_sets();
+  change_witness_sets(live_owners);
   delete_unreferenced_owners();
 }
 
@@ -164,15 +177,21 @@ void NodeRegistry::update_suspicions() {
   std::erase_if(suspicion_times_, [&](const auto& entry) { return entry.second < expiry_time; });
 }
 
-void NodeRegistry::change_witness_sets() {
+void NodeRegistry::change_witness_sets(const OwnersByName& live_owners) {
   const bool may_rebalance = reports_.clock.get_observed_time() >= rebalance_time_;
   if (may_rebalance) rebalance_time_ = reports_.clock.get_observed_time() + rebalance_interval;
   WitnessPlanner planner(state_, reports_, unconfirmed_records_, suspicion_times_);
+  std::ptrdiff_t change_count = count_witness_changes();
   for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
     const OwnerId owner = to_owner_id(report.status.owner());
     const proto::NodeRecord* record = state_.nodes.find_record(owner);
     if (!reports_.nodes.is_recent(report) || record == nullptr || !is_live(*record) ||
         commits_.contains(owner)) {
+      continue;
+    }
+    const bool is_new_change = !has_proposal(*record);
+    if (is_new_change && change_count >= max_planned_change_count &&
+        has_healthy_witnesses(*record, report.status, live_owners)) {
       continue;
     }
     const std::uint64_t ready_generation = report.status.ready_witness_generation();
@@ -186,8 +205,19 @@ void NodeRegistry::change_witness_sets() {
       proto::NodeRecord changed_record = *record;
       *changed_record.mutable_proposed_witness_set() = std::move(*proposal);
       commit_record(owner, std::move(changed_record));
+      if (is_new_change) ++change_count;
     }
   }
+}
+
+// An owner that is silent or joining could keep its proposal for a long time, so it does not count.
+std::ptrdiff_t NodeRegistry::count_witness_changes() const {
+  return std::ranges::count_if(state_.nodes.get_entries(), [this](const auto& entry) {
+    const proto::NodeRecord& record = entry.second.record;
+    return (has_proposal(record) || unconfirmed_records_.contains(entry.first)) &&
+           record.state() == proto::OWNER_STATE_ACTIVE &&
+           reports_.nodes.is_responsive(get_incarnation(record));
+  });
 }
 
 void NodeRegistry::commit_record(const OwnerId& owner, proto::NodeRecord record) {

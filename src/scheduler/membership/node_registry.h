@@ -34,7 +34,8 @@ class NodeRegistry {
   void seal_ledgers(const OwnersByName& live_owners);
   void admit_owners(const OwnersByName& live_owners);
   void update_suspicions();
-  void change_witness_sets();
+  void change_witness_sets(const OwnersByName& live_owners);
+  [[nodiscard]] std::ptrdiff_t count_witness_changes() const;
   void delete_unreferenced_owners();
 
   void add_eviction(Transaction& transaction, const OwnerId& owner) const;

@@ -9,10 +9,6 @@ namespace {
 // the only node of a fourth domain would witness the whole pool.
 constexpr std::size_t max_third_witness_ledger_count = 4 * max_witness_count;
 
-bool has_proposal(const proto::NodeRecord& record) {
-  return record.proposed_witness_set().generation() != 0;
-}
-
 const proto::WitnessSet& get_latest_set(const proto::NodeRecord& record) {
   return has_proposal(record) ? record.proposed_witness_set() : record.witness_set();
 }
