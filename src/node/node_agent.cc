@@ -190,6 +190,7 @@ void NodeAgent::send_node_status() {
     *status.add_witnessed_owners() = to_proto(id);
   }
   transport_.send_to_controllers(message);
+  send_load();
 
   const Duration interval = get_node_status_interval(failure_timeout_);
   const bool is_urgent =
@@ -200,6 +201,11 @@ void NodeAgent::send_node_status() {
 
 void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {
   owner_.unsent_loads[index] = std::move(load);
+  // Otherwise the next status precedes the next summary, and this one shares its write.
+  if (get_node_status_interval(failure_timeout_) >= LoadMeter::interval) send_load();
+}
+
+void NodeAgent::send_load() {
   if (owner_.unsent_loads.size() < workers_.size()) return;
   proto::ControlMessage message;
   proto::NodeLoad& node_load = *message.mutable_node_load();

@@ -66,6 +66,7 @@ class NodeAgent {
   void replace_failed_owner();
   void send_node_status();
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
+  void send_load();
   void collect_traffic(const TrafficBatch& batch);
   void send_traffic(const IncarnationId& controller);
   void send_tunnel_statuses(StatusBatch statuses);

@@ -18,6 +18,9 @@ namespace {
 
 constexpr std::uint32_t protocol_version = 1;
 constexpr int keepalive_interval_ms = 2000;
+// A node's statuses already reveal a broken connection, by staying unacknowledged. Each ping costs
+// an idle node more CPU time than a status.
+constexpr int node_keepalive_interval_ms = 30'000;
 // Nodes are many, and each attempt to connect costs about a millisecond of CPU time.
 constexpr int max_node_backoff_ms = 750;
 constexpr Duration reconnect_delay = 100ms;
@@ -55,10 +58,12 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     } else {
       queue_.emplace(loop_, std::make_unique<grpc::CompletionQueue>());
     }
+    const bool is_node = options.role == Role::node;
     for (const Endpoint& endpoint : options.member.controllers) {
-      channels_[endpoint] = create_tls_channel(
-          endpoint, options.member.tls, "controller", keepalive_interval_ms,
-          options.role == Role::node ? max_node_backoff_ms : default_max_backoff_ms);
+      channels_[endpoint] =
+          create_tls_channel(endpoint, options.member.tls, "controller",
+                             is_node ? node_keepalive_interval_ms : keepalive_interval_ms,
+                             is_node ? max_node_backoff_ms : default_max_backoff_ms);
       connect_stream(endpoint);
     }
     warning_timer_.start_periodic(connect_warning_interval, [this] { log_missing_connections(); });
