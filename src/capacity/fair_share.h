@@ -26,13 +26,17 @@ class FairShare {
   }
   void charge_work(TenantUsage& tenant, double work, TimePoint time);
 
-  void finish_interval(QueueState state, Duration interval);
+  // forwarded_work is that of all packets in the interval, including those within commitments.
+  void finish_interval(QueueState state, Duration interval, double forwarded_work);
   void remove_limit() { share_.reset(); }
 
  private:
   std::optional<double> share_;
   std::uint64_t interval_number_ = 0;
   double max_interval_work_ = 0;  // Of any one tenant.
+  // A tenant is near its share once its work in this interval reaches near_share_work_.
+  double near_share_work_ = 0;
+  int near_share_tenant_count_ = 0;
 };
 
 }  // namespace ipsecgw

@@ -44,7 +44,8 @@ void RateEnforcer::finish_iteration(TimePoint current_time) {
   if (!state) return;
   if (std::exchange(is_frontend_congested_, false)) state = QueueState::congested;
   if (state == QueueState::congested) overload_end_time_ = current_time + overload_timeout;
-  fair_share_.finish_interval(*state, detector_.get_last_interval());
+  fair_share_.finish_interval(*state, detector_.get_last_interval(),
+                              std::exchange(forwarded_work_, 0));
   if (current_time >= overload_end_time_) fair_share_.remove_limit();
 }
 

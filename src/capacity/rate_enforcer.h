@@ -36,10 +36,12 @@ class RateEnforcer {
     DirectionMeters& direction = meters.get_direction(traffic_class);
     direction.offered.add_packet(inner_size);
     direction.peak.charge_packet(arrival_time_, inner_size);
+    const double work = meters.cost.get_cost(inner_size);
+    forwarded_work_ += work;
     if (direction.committed.has_credit(arrival_time_)) {
       direction.committed.charge_packet(arrival_time_, inner_size);
     } else {
-      fair_share_.charge_work(*meters.tenant, meters.cost.get_cost(inner_size), arrival_time_);
+      fair_share_.charge_work(*meters.tenant, work, arrival_time_);
     }
   }
 
@@ -72,6 +74,7 @@ class RateEnforcer {
   double work_ = 0;
 
   CongestionDetector detector_;
+  double forwarded_work_ = 0;  // In the current interval of detector_.
   bool is_frontend_congested_ = false;
   TimePoint overload_end_time_;
   std::vector<TunnelClass> newly_shed_classes_;

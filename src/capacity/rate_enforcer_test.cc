@@ -40,6 +40,20 @@ class RateEnforcerTest : public testing::Test {
   Source& add_source(const Source& source) { return sources_.emplace_back(source); }
   Source& add_flood() { return add_source({add_tunnel("flood", 100), 3 * worker_packet_rate}); }
 
+  // Adds 100 tenants whose rates follow Zipf's law, nearly all of it above their commitments.
+  void add_uneven_tenants(double total_packet_rate) {
+    constexpr double harmonic_number = 5.1874;
+    for (int rank = 1; rank <= 100; ++rank) {
+      add_source({add_tunnel(std::to_string(rank), 1), total_packet_rate / harmonic_number / rank});
+    }
+  }
+
+  [[nodiscard]] double count_dropped_packets() const {
+    double count = 0;
+    for (const Source& source : sources_) count += source.dropped_count;
+    return count;
+  }
+
   void run_for(Duration duration) {
     for (const TimePoint end_time = time_ + duration; time_ < end_time;) {
       stall_worker(std::max<Duration>(process_batch(), 200us));
@@ -119,6 +133,47 @@ TEST_F(RateEnforcerTest, BacklogOfStallIsNeitherOverloadNorAbovePeak) {
   run_for(4s);
   EXPECT_EQ(source.dropped_count, 0);
   EXPECT_NEAR(source.forwarded_count, 420'000, 200);
+}
+
+TEST_F(RateEnforcerTest, BacklogThatDrainsSlowlyIsNoOverload) {
+  add_uneven_tenants(0.95 * worker_packet_rate);
+  run_for(500ms);
+  stall_worker(60ms);
+  run_for(2s);
+  EXPECT_EQ(count_dropped_packets(), 0);
+}
+
+TEST_F(RateEnforcerTest, BrieflySlowerCoreCausesNoDrop) {
+  add_uneven_tenants(0.85 * worker_packet_rate);
+  run_for(500ms);
+  forwarding_cost_ = 12500ns;
+  run_for(300ms);
+  forwarding_cost_ = 10us;
+  run_for(500ms);
+  EXPECT_GT(max_queue_delay_, 15ms);
+  EXPECT_EQ(count_dropped_packets(), 0);
+}
+
+TEST_F(RateEnforcerTest, ShedsLittleMoreThanTheExcess) {
+  add_uneven_tenants(1.1 * worker_packet_rate);
+  run_for(5s);
+  // Batches are rounded up to 50 us and a drop has a cost, so the excess is about 0.124.
+  EXPECT_LT(count_dropped_packets() / 5, 0.14 * worker_packet_rate);
+  EXPECT_LT(max_queue_delay_, 60ms);
+}
+
+TEST_F(RateEnforcerTest, RecoversSoonAfterFrontendCongestion) {
+  add_uneven_tenants(0.8 * worker_packet_rate);
+  run_for(500ms);
+  for (int count = 0; count < 6; ++count) {
+    enforcer_.handle_frontend_congestion();
+    run_for(CongestionDetector::interval);
+  }
+  run_for(200ms);
+  const double dropped_count = count_dropped_packets();
+  run_for(1s);
+  EXPECT_GT(dropped_count, 0);
+  EXPECT_EQ(count_dropped_packets(), dropped_count);
 }
 
 TEST_F(RateEnforcerTest, PolicesPeakRateInEachDirection) {

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "frontend/socket_edge.h"
 #include "frontend/xdp_edge.h"
+#include "packet_io/cpu_throttle.h"
 
 namespace ipsecgw {
 namespace {
@@ -33,11 +34,11 @@ Metric make_packet_metric(std::string name, std::string help, const Counter& pee
 Expected<std::unique_ptr<ForwarderThread>> ForwarderThread::start(EventLoop& loop,
                                                                   const FrontendConfig& config,
                                                                   const IncarnationId& incarnation,
-                                                                  const PacketCost& packet_cost,
+                                                                  double cpu_share,
                                                                   Handlers handlers) {
   std::unique_ptr<ForwarderThread> result(
       new ForwarderThread(loop, config.edge, std::move(handlers)));
-  RETURN_IF_ERROR(result->start_thread(config, incarnation, packet_cost));
+  RETURN_IF_ERROR(result->start_thread(config, incarnation, cpu_share));
   return result;
 }
 
@@ -46,17 +47,20 @@ ForwarderThread::~ForwarderThread() {
 }
 
 Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
-                                             const IncarnationId& incarnation,
-                                             const PacketCost& packet_cost) {
+                                             const IncarnationId& incarnation, double cpu_share) {
   if (config.edge.xdp) {
     ASSIGN_OR_RETURN(xdp_interfaces_, XdpInterfaces::attach(config.edge));
   }
   ASSIGN_OR_RETURN(link_socket_, UdpSocket::open({.local_endpoint = {config.address},
+                                                  .kernel_buffer_size = link_kernel_buffer_size,
                                                   .has_receive_timestamps = true},
                                                  counters_.drops));
   ASSIGN_OR_RETURN(thread_, PacketThread::create(config.batch_interval));
+  const auto read_busy_time = [cpu_share] {
+    return std::chrono::duration_cast<Duration>(read_thread_cpu_time() / cpu_share);
+  };
   forwarder_.emplace(
-      ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout, packet_cost},
+      ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout, read_busy_time},
       *link_socket_, counters_, Clock::now());
   thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
     forwarder_->get_packet_router().handle_link_segments(datagrams);

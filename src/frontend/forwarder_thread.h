@@ -19,10 +19,10 @@ class ForwarderThread {
     std::function<void(Expected<void>)> handle_edge_opened;
   };
 
-  // loop must outlive the result.
+  // loop must outlive the result. cpu_share is the share of a core that the thread may use.
   [[nodiscard]] static Expected<std::unique_ptr<ForwarderThread>> start(
       EventLoop& loop, const FrontendConfig& config, const IncarnationId& incarnation,
-      const PacketCost& packet_cost, Handlers handlers);
+      double cpu_share, Handlers handlers);
 
   // These are thread-safe.
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
@@ -43,7 +43,7 @@ class ForwarderThread {
       : loop_(loop), edge_config_(std::move(edge_config)), handlers_(std::move(handlers)) {}
 
   Expected<void> start_thread(const FrontendConfig& config, const IncarnationId& incarnation,
-                              const PacketCost& packet_cost);
+                              double cpu_share);
 
   // These run on the packet thread.
   TimePoint finish_iteration(TimePoint current_time);

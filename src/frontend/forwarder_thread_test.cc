@@ -40,7 +40,7 @@ class ForwarderThreadTest : public testing::Test {
   std::optional<Expected<void>> edge_result_;
   std::unique_ptr<ForwarderThread> forwarder_ =
       ForwarderThread::start(
-          loop_, config_, {1, 1}, /*packet_cost=*/{},
+          loop_, config_, {1, 1}, /*cpu_share=*/1,
           {.handle_events = std::bind_front(&ForwarderThreadTest::echo_ike_datagrams, this),
            .handle_edge_opened = [this](const auto& result) { edge_result_ = result; }})
           .value();

@@ -114,10 +114,9 @@ class FrontendProcess {
     ForwarderThread::Handlers handlers{
         .handle_events = std::bind_front(&FrontendProcess::handle_events, this),
         .handle_edge_opened = std::bind_front(&FrontendProcess::handle_edge_opened, this)};
-    const PacketCost packet_cost =
-        CapacityModel(cost_model_).get_packet_cost(proto::ESP_CIPHER_UNSPECIFIED);
-    ASSIGN_OR_RETURN(forwarder_, ForwarderThread::start(loop_, config_, incarnation, packet_cost,
-                                                        std::move(handlers)));
+    ASSIGN_OR_RETURN(forwarder_,
+                     ForwarderThread::start(loop_, config_, incarnation, cost_model_.cpu_share(),
+                                            std::move(handlers)));
     return {};
   }
 

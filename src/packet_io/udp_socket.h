@@ -10,6 +10,9 @@
 
 namespace ipsecgw {
 
+// The kernel doubles it, so that it holds 100 ms at 10 Gbit/s.
+inline constexpr std::size_t link_kernel_buffer_size = std::size_t{64} << 20U;
+
 struct UdpSocketOptions {
   // Port 0 selects a free port. On the wildcard address (0.0.0.0 or ::) the socket reports each
   // datagram's real destination and honors OutgoingDatagram::source_address.

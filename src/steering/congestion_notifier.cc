@@ -1,5 +1,6 @@
 #include "steering/congestion_notifier.h"
 
+#include "capacity/capacity_model.h"
 #include "capacity/overload_feedback.h"
 
 namespace ipsecgw {
@@ -14,15 +15,17 @@ void CongestionNotifier::notify_senders(std::span<const ReceivedRecord> records)
   }
 }
 
-void CongestionNotifier::finish_iteration(std::uint64_t edge_datagram_count,
-                                          TimePoint current_time) {
-  // A forwarded packet crosses the edge twice.
-  const double packet_count =
-      static_cast<double>(edge_datagram_count -
-                          std::exchange(edge_datagram_count_, edge_datagram_count)) /
-      2;
-  const std::optional<QueueState> state = detector_.record_iteration(
-      std::exchange(queue_delay_, {}), packet_count * packet_cost_.per_packet, current_time);
+void CongestionNotifier::finish_iteration(TimePoint current_time) {
+  // Reading the busy time is a system call, and the detector ignores the work without a backlog.
+  constexpr Duration min_backlog_delay = 1ms;
+  const std::optional<Duration> previous_busy_time = std::exchange(busy_time_, std::nullopt);
+  double work = 0;
+  if (queue_delay_ > min_backlog_delay) {
+    busy_time_ = read_busy_time_();
+    work = to_seconds(*busy_time_ - previous_busy_time.value_or(*busy_time_)) / committable_share;
+  }
+  const std::optional<QueueState> state =
+      detector_.record_iteration(std::exchange(queue_delay_, {}), work, current_time);
   if (!state) return;
   is_congested_ = state == QueueState::congested;
   notified_workers_.clear();

@@ -4,17 +4,22 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "capacity/capacity_model.h"
+#include <functional>
+
 #include "capacity/congestion_detector.h"
 #include "packet_io/link/link_port.h"
 
 namespace ipsecgw {
 
+// Returns the CPU time that the calling thread has used, divided by the share of a core that it may
+// use. No model gives that: a packet's cost varies tenfold with the back end and with GSO and GRO.
+using BusyTimeReader = std::function<Duration()>;
+
 class CongestionNotifier {
  public:
-  // port must outlive this object. packet_cost is that of this front end.
-  CongestionNotifier(LinkPort& port, const PacketCost& packet_cost)
-      : port_(port), packet_cost_(packet_cost) {}
+  // port must outlive this object.
+  CongestionNotifier(LinkPort& port, BusyTimeReader read_busy_time)
+      : port_(port), read_busy_time_(std::move(read_busy_time)) {}
 
   // Takes a batch from any socket.
   void record_batch(std::span<const ReceivedDatagram> datagrams) {
@@ -23,14 +28,13 @@ class CongestionNotifier {
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   // Notifies each sender among records, once per congested interval.
   void notify_senders(std::span<const ReceivedRecord> records);
-  // edge_datagram_count is the total received and sent at the edge.
-  void finish_iteration(std::uint64_t edge_datagram_count, TimePoint current_time);
+  void finish_iteration(TimePoint current_time);
 
  private:
   LinkPort& port_;
-  PacketCost packet_cost_;
-  Duration queue_delay_{};  // Of the slowest socket in this iteration.
-  std::uint64_t edge_datagram_count_ = 0;
+  BusyTimeReader read_busy_time_;
+  Duration queue_delay_{};             // Of the slowest socket in this iteration.
+  std::optional<Duration> busy_time_;  // After the previous iteration, if that had a backlog.
   CongestionDetector detector_;
   bool is_congested_ = false;
   absl::flat_hash_set<LinkMemberId> notified_workers_;

@@ -10,7 +10,7 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
       node_links_(port_, config.failure_timeout, start_time),
       table_(node_links_),
-      packet_router_(table_, port_, node_links_, ike_queue_, config.packet_cost, counters) {}
+      packet_router_(table_, port_, node_links_, ike_queue_, config.read_busy_time, counters) {}
 
 void Forwarder::handle_message(const IncarnationId& controller,
                                const proto::ControlMessage& message, TimePoint current_time) {

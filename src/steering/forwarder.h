@@ -13,7 +13,8 @@ struct ForwarderConfig {
   IncarnationId incarnation;
   std::size_t mtu = default_link_mtu;
   Duration failure_timeout{};
-  PacketCost packet_cost;  // As calibrated. Without it a front end never finds itself congested.
+  // With the default, a front end never finds itself congested.
+  BusyTimeReader read_busy_time = [] { return Duration(); };
 };
 
 // Everything that runs on a front end's packet thread. Sans-I/O, and not thread-safe. The caller

@@ -51,27 +51,49 @@ TEST_F(FrontendOverloadTest, LimitDoesNotFollowTunnelToNextWorker) {
   EXPECT_EQ(count_steered_packets(1, workers_[2]), 100);
 }
 
-TEST(CongestionNotifierTest, NotifiesSendersOnlyOfStandingQueue) {
-  constexpr LinkMemberId worker{2};
-  RecordingOutput output;
-  DropCounters drops;
-  LinkPort port(LinkMemberId{1}, default_link_mtu, output, drops);
-  port.add_member(worker, {});
-  CongestionNotifier notifier(port, {.per_packet = 10e-6});
-  TimePoint time{1h};
-  std::uint64_t datagram_count = 0;
-  const auto count_notices = [&](Duration queue_delay) {
+class CongestionNotifierTest : public testing::Test {
+ protected:
+  CongestionNotifierTest() { port_.add_member(worker, {}); }
+
+  // Runs for 100 ms, in which the delay grows from first_delay by growth.
+  std::size_t count_notices(Duration first_delay, Duration growth = 0s) {
     for (int count = 0; count < 100; ++count) {
-      notifier.record_batch(std::array{ReceivedDatagram{.queue_delay = queue_delay}});
-      notifier.notify_senders(std::array{ReceivedRecord{{}, worker}});
-      notifier.finish_iteration(datagram_count += 240, time += 1ms);
-      port.flush_segments();
+      const Duration queue_delay = first_delay + growth * count / 100;
+      notifier_.record_batch(std::array{ReceivedDatagram{.queue_delay = queue_delay}});
+      notifier_.notify_senders(std::array{ReceivedRecord{{}, worker}});
+      busy_time_ += busy_time_per_iteration_;
+      notifier_.finish_iteration(time_ += 1ms);
+      port_.flush_segments();
     }
-    return output.take_datagrams().size();
-  };
+    return output_.take_datagrams().size();
+  }
+
+  Duration busy_time_per_iteration_ = 1ms;
+
+ private:
+  static constexpr LinkMemberId worker{2};
+  RecordingOutput output_;
+  DropCounters drops_;
+  LinkPort port_{LinkMemberId{1}, default_link_mtu, output_, drops_};
+  Duration busy_time_{};
+  CongestionNotifier notifier_{port_, [this] { return busy_time_; }};
+  TimePoint time_{1h};
+};
+
+TEST_F(CongestionNotifierTest, NotifiesSendersOnlyOfStandingQueue) {
   EXPECT_EQ(count_notices(1ms), 0);
   EXPECT_GT(count_notices(20ms), 0);
   EXPECT_EQ(count_notices(20ms), 100ms / CongestionDetector::interval);
+}
+
+TEST_F(CongestionNotifierTest, ToleratesSlowGrowthWhileQueueIsShort) {
+  EXPECT_EQ(count_notices(0ms, /*growth=*/25ms), 0);
+  EXPECT_GT(count_notices(25ms, /*growth=*/25ms), 0);
+}
+
+TEST_F(CongestionNotifierTest, SendsNoNoticeWhileThreadWaitsForCore) {
+  busy_time_per_iteration_ = 100us;
+  EXPECT_EQ(count_notices(20ms, /*growth=*/80ms), 0);
 }
 
 }  // namespace

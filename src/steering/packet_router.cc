@@ -53,14 +53,14 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
 }  // namespace
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-                           IkeQueue& ike_queue, const PacketCost& packet_cost,
+                           IkeQueue& ike_queue, BusyTimeReader read_busy_time,
                            PacketCounters& counters)
     : table_(table),
       port_(port),
       node_links_(node_links),
       ike_queue_(ike_queue),
       counters_(counters),
-      congestion_(port, packet_cost) {}
+      congestion_(port, std::move(read_busy_time)) {}
 
 void PacketRouter::handle_ike_datagrams(std::span<const ReceivedDatagram> datagrams,
                                         TimePoint current_time) {
@@ -128,10 +128,7 @@ void PacketRouter::finish_iteration(TimePoint current_time) {
   path_mtus_.expire_reports(current_time);
   // In arrival time, a backlog is thinned evenly instead of passing as one burst and then one gap.
   policers_.advance_time(current_time - congestion_.get_queue_delay());
-  congestion_.finish_iteration(
-      counters_.received_from_peers.get_value() + counters_.received_from_tenants.get_value() +
-          counters_.sent_to_peers.get_value() + counters_.sent_to_tenants.get_value(),
-      current_time);
+  congestion_.finish_iteration(current_time);
 }
 
 PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram& datagram,

@@ -32,9 +32,9 @@ struct EdgeOutputs {
 // and datagrams for the edge leave before the method returns. Forwarding allocates no memory.
 class PacketRouter {
  public:
-  // Every argument but packet_cost must outlive this object.
+  // Every argument but read_busy_time must outlive this object.
   PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-               IkeQueue& ike_queue, const PacketCost& packet_cost, PacketCounters& counters);
+               IkeQueue& ike_queue, BusyTimeReader read_busy_time, PacketCounters& counters);
 
   // Until this call, only handle_link_segments() and send_ike_datagram() may be called.
   void open_edge(const EdgeOutputs& outputs) { edge_.emplace(outputs); }
