@@ -7,7 +7,7 @@
 #include "node/frontend_directory.h"
 #include "node/huge_page_pool.h"
 #include "node/installed_sa.h"
-#include "node/packet_buffer.h"
+#include "node/packet_queue.h"
 #include "node/tenant_routes.h"
 #include "node/traffic_increment.h"
 #include "node/tunnel_mtu.h"
@@ -90,7 +90,7 @@ struct HostedTunnel {
   TrafficCount reported_outbound_count;
 
   // Packets that wait for the activation, for the keys of a pending SPI or for sequence numbers.
-  PacketBuffer waiting_packets;
+  PacketQueue waiting_packets;
   TimePoint wait_start_time;
 
   // For release requests.

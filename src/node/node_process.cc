@@ -46,6 +46,7 @@ class DataPlane {
   Expected<void> open_sockets(const NodeConfig& config) {
     const UdpSocketOptions socket_options{.local_endpoint = {config.address, 0}};
     UdpSocketOptions link_options = socket_options;
+    link_options.kernel_buffer_size = link_kernel_buffer_size;
     link_options.has_receive_timestamps = true;
     link_options.receive_message_count = link_messages_per_iteration;
     for (WorkerIndex index = 0; index < config.worker_count; ++index) {

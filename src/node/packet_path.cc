@@ -1,7 +1,6 @@
 #include "node/packet_path.h"
 
 #include "capacity/overload_feedback.h"
-#include "packet_io/copy_bytes.h"
 #include "packet_io/ip_forwarding.h"
 #include "packet_io/prefetch.h"
 #include "packet_io/tcp_header.h"
@@ -26,6 +25,7 @@ void prefetch_lookups(const TunnelTable& tunnels, std::span<const ReceivedRecord
 
 void prefetch_sa(const HostedTunnel& tunnel, const ReceivedRecord& record) {
   if (tunnel.children.empty()) return;
+  __builtin_prefetch(tunnel.meters.tenant.get());
   if (record.type == LinkRecordType::tenant_packet) {
     tunnel.children.front().sa->prefetch_outbound();
   } else if (const InstalledSa* sa =
@@ -94,7 +94,10 @@ void PacketPath::process_packet(HostedTunnel& tunnel, const ReceivedRecord& reco
   const auto admission =
       enforcer_.admit_packet(tunnel.meters, traffic_class, record.payload.size());
   if (!admission) return count_drop(tunnel, admission.error());
-  charge_result(tunnel, record, traffic_class, dispatch_packet(tunnel, record));
+  charge_result(tunnel, record, traffic_class,
+                has_backlog(tunnel)
+                    ? enqueue_packet(tunnel, backlogs_[tunnel.index].packets, record)
+                    : dispatch_packet(tunnel, record));
 }
 
 void PacketPath::finish_cbc_packets(bool charges_tunnels) {
@@ -264,22 +267,6 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
   return info.total_size;
 }
 
-PacketPath::Result PacketPath::buffer_packet(HostedTunnel& tunnel, const ReceivedRecord& record) {
-  PacketBuffer& buffer = tunnel.waiting_packets;
-  const std::size_t previous_byte_count = buffer.get_byte_count();
-  if (previous_byte_count >= max_tunnel_buffer_size ||
-      waiting_byte_count_ >= max_worker_buffer_size) {
-    return make_unexpected(DropReason::tunnel_buffer_full);
-  }
-  if (buffer.is_empty() && tunnel.is_acquiring()) paused_tunnels_.push_back(tunnel.index);
-  copy_bytes(record.payload, buffer.reserve_payload(record.payload.size()));
-  buffer.commit_record(record.sender, record, record.payload.size());
-  waiting_byte_count_ += buffer.get_byte_count() - previous_byte_count;
-  ++waiting_packet_count_;
-  counters_.buffered_packets.increment();
-  return {};
-}
-
 PacketPath::Result PacketPath::forward_late_packet(const HostedTunnel& tunnel,
                                                    const ReceivedRecord& record) {
   if (record.is_forwarded) return make_unexpected(DropReason::tunnel_released);
@@ -327,30 +314,6 @@ void PacketPath::handle_commit() {
     if (tunnel != nullptr && !tunnel->is_acquiring()) resume_packets(*tunnel);
   }
   delivery_queue_.deliver_records(ledger_.get_committed_round(), link_, counters_.drops);
-}
-
-void PacketPath::resume_packets(HostedTunnel& tunnel) {
-  PacketBuffer packets = take_waiting_packets(tunnel);
-  packets.visit_records(
-      [&](LinkMemberId sender, const LinkRecord& record, MutableByteSpan payload) {
-        // It was admitted when it arrived. Charging the whole backlog now would make it a burst.
-        const Result result = dispatch_packet(tunnel, {record, sender, payload});
-        if (!result) count_drop(tunnel, result.error());
-        if (unverified_count_ == max_unverified_count)
-          finish_cbc_packets(/*charges_tunnels=*/false);
-      });
-  finish_cbc_packets(/*charges_tunnels=*/false);
-  delivery_queue_.close_batch(ledger_.get_required_round());
-}
-
-void PacketPath::drop_waiting_packets(HostedTunnel& tunnel) {
-  count_drop(tunnel, DropReason::tunnel_released, take_waiting_packets(tunnel).get_record_count());
-}
-
-PacketBuffer PacketPath::take_waiting_packets(HostedTunnel& tunnel) {
-  waiting_byte_count_ -= tunnel.waiting_packets.get_byte_count();
-  waiting_packet_count_ -= tunnel.waiting_packets.get_record_count();
-  return std::exchange(tunnel.waiting_packets, {});
 }
 
 void PacketPath::send_echo_request(HostedTunnel& tunnel) {

@@ -11,8 +11,10 @@
 // fragments or rejects what exceeds the tunnel's MTU.
 //
 // AES-CBC and its HMAC are fast only on several packets at once, so that work is queued and runs
-// before process_packets() or resume_packets() returns.
+// before each public method returns.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include "capacity/rate_enforcer.h"
 #include "node/delivery_queue.h"
@@ -21,13 +23,16 @@
 #include "node/wait_queue.h"
 #include "node/worker_counters.h"
 #include "packet_io/icmp_error.h"
+#include "packet_io/rate_limiter.h"
 
 namespace ipsecgw {
 
 // No acquire has this epoch.
 inline constexpr Epoch egress_switch_epoch = 0;
 
-// The limits on waiting packets. One tunnel can wait for 130 ms at 1 Gbit/s.
+// The limits on waiting packets. Until a tunnel holds 500 ms of its commitment, only the first
+// applies, which is for the whole worker.
+inline constexpr std::size_t max_committed_buffer_size = std::size_t{512} << 20U;
 inline constexpr std::size_t max_tunnel_buffer_size = std::size_t{16} << 20U;
 inline constexpr std::size_t max_worker_buffer_size = std::size_t{64} << 20U;
 
@@ -61,8 +66,15 @@ class PacketPath {
   // processed, or that packet could overtake them.
   void handle_commit();
 
-  // Processes the waiting packets of tunnel again, after a change of its phase or SA set.
+  // Processes the waiting packets of tunnel again, after a change of its phase or SA set. All
+  // but the first slice become its backlog, which later packets join.
   void resume_packets(HostedTunnel& tunnel);
+  // Call it in each iteration, and by get_backlog_deadline(), which may be in the past.
+  void drain_backlogs(TimePoint current_time);
+  [[nodiscard]] TimePoint get_backlog_deadline() const;
+  [[nodiscard]] bool has_backlog(const HostedTunnel& tunnel) const {
+    return !backlogs_.empty() && backlogs_.contains(tunnel.index);
+  }
   // Call it before erasing tunnel.
   void drop_waiting_packets(HostedTunnel& tunnel);
   // Sends an echo request to the egress front end, behind every packet processed so far.
@@ -78,6 +90,14 @@ class PacketPath {
   struct ClassifiedPacket {
     const ReceivedRecord* record;
     HostedTunnel* tunnel;
+  };
+
+  // Processing a large one at once would stall the other tunnels and overflow the receive buffers
+  // of this worker and of the front end. See journal/node-transfer.md.
+  struct Backlog {
+    PacketQueue packets;
+    std::size_t max_byte_count = 0;  // At the end of an iteration. It falls by one slice per token.
+    RateLimiter slice_limiter{1ms, /*burst_size=*/32};  // 8 MiB, and then 2 Gbit/s.
   };
 
   // An admitted inbound CBC packet that waits for its ICV.
@@ -112,7 +132,10 @@ class PacketPath {
   [[nodiscard]] Result buffer_packet(HostedTunnel& tunnel, const ReceivedRecord& record);
   [[nodiscard]] Result forward_late_packet(const HostedTunnel& tunnel,
                                            const ReceivedRecord& record);
-  [[nodiscard]] PacketBuffer take_waiting_packets(HostedTunnel& tunnel);
+  [[nodiscard]] Result enqueue_packet(const HostedTunnel& tunnel, PacketQueue& queue,
+                                      const ReceivedRecord& record);
+  [[nodiscard]] PacketBuffer dequeue_slice(PacketQueue& queue);
+  void process_slice(HostedTunnel& tunnel, PacketQueue& queue);
 
   // Each returns nullopt if the packet is to be forwarded whole, and otherwise disposes of it.
   [[nodiscard]] std::optional<Result> enforce_outbound_limits(HostedTunnel& tunnel,
@@ -142,7 +165,8 @@ class PacketPath {
   std::vector<TunnelIndex> paused_tunnels_;
   absl::btree_set<TunnelIndex> switching_tunnels_;
   TimePoint switch_deadline_ = TimePoint::max();
-  std::size_t waiting_byte_count_ = 0;
+  absl::btree_map<TunnelIndex, Backlog> backlogs_;
+  std::size_t waiting_byte_count_ = 0;  // This and the next include backlogs_.
   std::size_t waiting_packet_count_ = 0;
   TimePoint current_time_;  // Of the latest batch.
   PathMtuTable path_mtus_;

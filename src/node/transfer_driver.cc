@@ -13,6 +13,7 @@ constexpr Duration min_request_interval = 2ms;
 constexpr Duration max_request_interval = 50ms;
 // Longer than a source that can be reached takes to answer.
 constexpr Duration relay_delay = 2 * (end_marker_timeout + echo_timeout);
+constexpr Duration backlog_poll_interval = 200us;
 
 // A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
 // So the target of a planned move takes those page faults before it is steered to.
@@ -243,14 +244,18 @@ void TransferDriver::handle_marker(const ReceivedRecord& record, TimePoint curre
 void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time) {
   const std::optional<ReleaseTarget>& target = tunnel.drain.get_target();
   if (!target || tunnel.ownership.get_phase() != OwnershipPhase::active) return;
-  const DrainAction action = tunnel.drain.poll_action(tunnel.egress.get_candidates(), current_time);
+  const TimePoint retry_time = current_time + backlog_poll_interval;
+  if (packets_.has_backlog(tunnel)) return timers_.add_waiter(retry_time, tunnel.index);
+  const DrainAction action = tunnel.drain.poll_action(
+      tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
   if (action == DrainAction::release) {
     if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
     return release_tunnel(tunnel.index, *target);
   }
   if (action == DrainAction::request_echo) packets_.send_echo_request(tunnel);
   const TimePoint deadline = tunnel.drain.get_deadline();
-  if (deadline != TimePoint::max()) timers_.add_waiter(deadline, tunnel.index);
+  if (deadline == TimePoint::max()) return;
+  timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
 }
 
 void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& target) {
@@ -302,6 +307,7 @@ void TransferDriver::run_timers(TimePoint current_time) {
     request_releases(*tunnel, current_time);
     advance_drain(*tunnel, current_time);
   }
+  link_read_time_.reset();
   outbox_.flush_messages();
 }
 

@@ -26,6 +26,8 @@ class TransferDriver {
                                                     TimePoint current_time);
   // A request that stays unanswered also goes through each of witnesses.
   void set_relays(const proto::WitnessSet& witnesses);
+  // Datagrams that arrived after time may still wait in the link. It holds until run_timers() ends.
+  void set_link_read_time(TimePoint time) { link_read_time_ = time; }
   // record is an end marker or an echo response.
   void handle_marker(const ReceivedRecord& record, TimePoint current_time);
   // The first packet of an acquiring tunnel has started to wait.
@@ -62,6 +64,7 @@ class TransferDriver {
   WorkerCounters& counters_;
   TransferOutbox outbox_;
   std::vector<NodeAddress> relays_;
+  std::optional<TimePoint> link_read_time_;
   WaitQueue<TimePoint> timers_;
   WaitQueue<LedgerRound> registration_waiters_;
 };

@@ -199,6 +199,26 @@ TEST_F(TransferTest, RepeatsReleaseWhoseResponseIsLost) {
   expect_lossless_history();
 }
 
+TEST_F(TransferTest, KeepsOrderOfLargeBacklogThroughTheNextMove) {
+  drop_datagrams(is_transfer_datagram);
+  start_acquire(target);
+  steer_tunnel();
+  // These exceed the burst of the backlog's pacing, and fail the selectors.
+  const Bytes packet = make_udp_packet("203.0.113.1:1", "203.0.113.2:1", 16'000);
+  for (int count = 0; count < 900; ++count) {
+    frontends[1].steer_packet(make_tenant_record(), packet);
+    send_next_packets();
+  }
+  start_traffic();
+  heal_network();
+  wait_for_phase(active);
+  record_activation();
+  EXPECT_LT(edge.peer_datagrams.size(), 900);
+  move_tunnel(get_worker(2));
+  expect_lossless_history();
+  EXPECT_EQ(get_counters(target).forwarded_packets.get_value(), 0);
+}
+
 TEST_F(TransferTest, ReleasesManySparseWindowsWithinTheMtu) {
   constexpr SaId sa_count = 16;
   for (SaId sa_id = 2; sa_id <= sa_count; ++sa_id) add_sa(sa_id);
@@ -393,6 +413,32 @@ TEST_F(TransferTest, ReusedIndexInheritsNothing) {
   ASSERT_THAT(collect_delivered_ids(), ElementsAre(1));
   EXPECT_EQ(parse_vxlan_headers(edge.vtep_datagrams[0].payload)->vni, test_vni + 1);
   EXPECT_THAT(collect_sent_packets(), IsEmpty());
+}
+
+TEST_F(TransferTest, BuffersHalfASecondOfTheCommitmentForPendingSpi) {
+  command.mutable_spec()->set_revision(command.spec().revision() + 1);
+  *command.mutable_spec()->mutable_committed_rate() = to_proto(TrafficRate{1.2e9, 10'000});
+  const proto::ChildSa new_sa = make_test_sa(2);
+  command.mutable_sa_set()->set_version(2);
+  command.mutable_sa_set()->add_pending_inbound_spis(new_sa.parameters().inbound_spi());
+  send_command();
+  loop.run_for(settle_time);
+  edge = {};
+  std::vector<PacketId> expected_ids;
+  Bytes packet = make_udp_packet("10.1.0.1:1", "10.2.0.1:1", 1300);
+  traffic_timer.start_periodic(10us, [&] {
+    const PacketId id = expected_ids.emplace_back(expected_ids.size() + 1);
+    write_big_endian(&packet[packet.size() - sizeof(id)], id);
+    frontends[0].steer_packet(make_esp_record(), make_esp_packet(new_sa, id, packet));
+  });
+  loop.run_for(500ms);
+  add_sa(2);
+  send_command();
+  loop.run_for(20ms);
+  traffic_timer.cancel();
+  loop.run_for(300ms);
+  EXPECT_GT(expected_ids.size() * packet.size(), max_worker_buffer_size);
+  EXPECT_EQ(collect_delivered_ids(), expected_ids);
 }
 
 TEST_F(TransferTest, BoundsTheBufferOfOneTunnel) {

@@ -39,6 +39,7 @@ void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
   if (!datagrams.empty()) {
     enforcer_.start_batch(records.size(), datagrams.front().queue_delay,
                           datagrams.back().queue_delay, current_time);
+    transfers_.set_link_read_time(current_time - datagrams.back().queue_delay);
   }
   packets_.process_packets(records, current_time);
   for (const auto& [index, traffic_class] : enforcer_.take_newly_shed_classes()) {
@@ -110,6 +111,7 @@ void Worker::handle_commit(TimePoint current_time) {
 }
 
 TimePoint Worker::run_iteration(TimePoint current_time) {
+  packets_.drain_backlogs(current_time);
   transfers_.run_timers(current_time);
   const TimePoint switch_deadline = packets_.expire_egress_switches(current_time);
   ledger_.send_updates(current_time);
@@ -124,8 +126,8 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
   load_meter_.scan_tunnels(current_time);
   counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
   counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);
-  return std::min({switch_deadline, transfers_.get_deadline(), ledger_.get_deadline(),
-                   frontends_.get_deadline(), reporter_.get_deadline(),
+  return std::min({switch_deadline, packets_.get_backlog_deadline(), transfers_.get_deadline(),
+                   ledger_.get_deadline(), frontends_.get_deadline(), reporter_.get_deadline(),
                    load_meter_.get_deadline()});
 }
 

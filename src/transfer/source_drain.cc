@@ -14,9 +14,9 @@ void SourceDrain::handle_end_marker(LinkMemberId frontend) {
 }
 
 DrainAction SourceDrain::poll_action(std::span<const LinkMemberId> frontends,
-                                     TimePoint current_time) {
+                                     TimePoint link_read_time, TimePoint current_time) {
   if (has_stopped_) {
-    if (!is_echoed_ && current_time < deadline_) return DrainAction::wait;
+    if (!is_echoed_ && link_read_time < deadline_) return DrainAction::wait;
     has_timed_out_ |= !is_echoed_;
     return DrainAction::release;
   }
@@ -26,7 +26,7 @@ DrainAction SourceDrain::poll_action(std::span<const LinkMemberId> frontends,
   }
   const bool has_all_markers = std::ranges::all_of(
       frontends, [this](LinkMemberId frontend) { return has_switched(frontend); });
-  if (!has_all_markers && current_time < deadline_) return DrainAction::wait;
+  if (!has_all_markers && link_read_time < deadline_) return DrainAction::wait;
 
   has_timed_out_ = !has_all_markers;
   has_stopped_ = true;

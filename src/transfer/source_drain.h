@@ -42,9 +42,12 @@ class SourceDrain {
   void handle_end_marker(LinkMemberId frontend);
   void handle_echo_response() { is_echoed_ = has_stopped_; }
 
-  // Requires a target. frontends are those from which an end marker is expected.
+  // Requires a target. frontends are those from which an end marker is expected. The source
+  // has read what reached its link until link_read_time. A timeout ends by that clock, because the
+  // marker that it waits for may be in the link's backlog, behind packets that must not be
+  // overtaken.
   [[nodiscard]] DrainAction poll_action(std::span<const LinkMemberId> frontends,
-                                        TimePoint current_time);
+                                        TimePoint link_read_time, TimePoint current_time);
   // Returns TimePoint::max() until a front end has switched.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
 
