@@ -30,8 +30,17 @@ void write_ttl_and_checksum(std::uint8_t* header, std::uint8_t ttl) {
 }
 
 void write_filler(std::uint64_t word, MutableByteSpan filler) {
+  // GCC 12 does not vectorize the second loop at -O2, which made it a fifth of a bulk generator's
+  // time.
+  using WordPair [[gnu::vector_size(16)]] = std::uint64_t;
+  WordPair pair{word, word + hash_multiplier};
   std::size_t offset = 0;
-  for (; offset + sizeof(word) <= filler.size(); offset += sizeof(word)) {
+#pragma GCC unroll 4
+  for (; offset + sizeof(pair) <= filler.size(); offset += sizeof(pair)) {
+    std::memcpy(filler.data() + offset, &pair, sizeof(pair));
+    pair += 2 * hash_multiplier;
+  }
+  for (word = pair[0]; offset + sizeof(word) <= filler.size(); offset += sizeof(word)) {
     std::memcpy(filler.data() + offset, &word, sizeof(word));
     word += hash_multiplier;
   }
