@@ -1,5 +1,7 @@
 #include "api/fields/psk_fields.h"
 
+#include <fmt/format.h>
+
 #include "store/tunnel_secrets.h"
 
 namespace ipsecgw {
