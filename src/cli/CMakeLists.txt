@@ -3,4 +3,4 @@ ipsecgw_add_module(cli DEPENDS ipsecgw_api ipsecgw_controller ipsecgw_frontend
 target_compile_definitions(ipsecgw_cli PRIVATE IPSECGW_VERSION="${PROJECT_VERSION}")
 
 add_executable(ipsecgw main.cc)
-target_link_libraries(ipsecgw PRIVATE ipsecgw_cli ipsecgw_wipe_on_free)
+target_link_libraries(ipsecgw PRIVATE ipsecgw_cli ipsecgw_monotonic_wait ipsecgw_wipe_on_free)
