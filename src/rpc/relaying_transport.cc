@@ -11,6 +11,9 @@ namespace {
 constexpr int path_lifetime_factor = 2;
 constexpr int contact_lifetime_factor = 20;
 
+// A connection attempt that a fault has stalled times out after 3 s, and a backoff follows it.
+constexpr Duration max_reconnection_time = 5s;
+
 proto::ControlMessage make_relayed_message(const IncarnationId& recipient) {
   proto::ControlMessage message;
   *message.mutable_relayed_message()->mutable_recipient() = to_proto(recipient);
@@ -60,14 +63,35 @@ void RelayingTransport::send_copy(const IncarnationId& recipient, const Path& pa
   direct_->send_message(path.relay, std::move(copy));
 }
 
-void RelayingTransport::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  if (is_controller()) {
-    const Duration interval = sender.role == Role::node
-                                  ? get_node_status_interval(failure_timeout_)
-                                  : get_frontend_status_interval(failure_timeout_);
-    contacts_[sender.incarnation] = {clock_.get_observed_time() + interval + failure_timeout_ / 2,
-                                     get_contact_expiry_time(), sender.role == Role::controller};
+bool RelayingTransport::may_be_reconnecting(const IncarnationId& member) const {
+  if (!isolation_end_time_ ||
+      clock_.get_observed_time() >= *isolation_end_time_ + max_reconnection_time) {
+    return false;
   }
+  const auto contact = contacts_.find(member);
+  return contact == contacts_.end() || contact->second.message_time < isolation_end_time_;
+}
+
+void RelayingTransport::record_contact(const Member& sender) {
+  const Duration current_time = clock_.get_observed_time();
+  const Duration interval = sender.role == Role::node
+                                ? get_node_status_interval(failure_timeout_)
+                                : get_frontend_status_interval(failure_timeout_);
+  contacts_[sender.incarnation] = {current_time + interval + failure_timeout_ / 2,
+                                   get_contact_expiry_time(), sender.role == Role::controller,
+                                   current_time};
+  if (sender.role == Role::controller ||
+      sender.failure_domain == get_local_member().failure_domain) {
+    return;
+  }
+  const std::optional<Duration> previous_time = std::exchange(remote_message_time_, current_time);
+  if (!previous_time || current_time - *previous_time >= failure_timeout_ * 3 / 2) {
+    isolation_end_time_ = current_time;
+  }
+}
+
+void RelayingTransport::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (is_controller()) record_contact(sender);
   if (!message.has_relayed_message()) return handler_(sender, message);
   const proto::RelayedMessage& relayed = message.relayed_message();
   if (to_incarnation_id(relayed.recipient()) != get_local_member().incarnation) {

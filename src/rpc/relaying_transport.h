@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "common/event_loop.h"
 #include "common/observer_clock.h"
@@ -26,6 +27,7 @@ class RelayingTransport final : public Transport {
   void send_message(const IncarnationId& recipient, proto::ControlMessage message) override;
   void send_to_controllers(const proto::ControlMessage& message) override;
   void expect_member(const IncarnationId& member) override;
+  [[nodiscard]] bool may_be_reconnecting(const IncarnationId& member) const override;
 
  private:
   struct Path {
@@ -38,9 +40,11 @@ class RelayingTransport final : public Transport {
     Duration silence_time{};  // From then on, its next direct message is overdue.
     Duration expiry_time{};
     bool is_controller = false;
+    std::optional<Duration> message_time;  // Of its latest direct message.
   };
 
   void handle_message(const Member& sender, const proto::ControlMessage& message);
+  void record_contact(const Member& sender);
   void forward_message(const Member& sender, proto::ControlMessage message);
   void accept_message(const Member& relay, const proto::RelayedMessage& relayed);
   void send_copy(const IncarnationId& recipient, const Path& path,
@@ -55,6 +59,10 @@ class RelayingTransport final : public Transport {
   std::map<IncarnationId, Path> paths_;
   std::map<IncarnationId, Contact> contacts_;  // Kept by controllers only.
   ObserverClock clock_;
+  // On clock_: the latest message from a node or front end of another failure domain, and the
+  // latest one that ended a silence of them all.
+  std::optional<Duration> remote_message_time_;
+  std::optional<Duration> isolation_end_time_;
   Timer request_timer_;
   std::unique_ptr<Transport> direct_;
 };

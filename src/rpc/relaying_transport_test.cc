@@ -66,7 +66,7 @@ class RelayingTransportTest : public testing::Test {
   Process first_{loop_, network_, {{1, 1}, Role::controller, "first"}};
   Process second_{loop_, network_, {{2, 2}, Role::controller, "second"}};
   Process third_{loop_, network_, {{3, 3}, Role::controller, "third"}};
-  Process node_{loop_, network_, {{4, 4}, Role::node, "node"}};
+  Process node_{loop_, network_, {{4, 4}, Role::node, "node", "rack-1"}};
 };
 
 TEST_F(RelayingTransportTest, RelaysBothWaysAndLosesAtMostOneStatus) {
@@ -77,6 +77,23 @@ TEST_F(RelayingTransportTest, RelaysBothWaysAndLosesAtMostOneStatus) {
 
   EXPECT_THAT(node_.requester_names, ElementsAre("first"));
   EXPECT_EQ(first_.node_status_times.size(), second_.node_status_times.size() - 1);
+}
+
+TEST_F(RelayingTransportTest, MemberMayBeReconnectingOnlyAfterAStartOrAnIsolation) {
+  const IncarnationId silent_member{5, 5};
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(first_.transport.may_be_reconnecting(node_.id));
+    loop_.run_for(3s);
+    EXPECT_TRUE(first_.transport.may_be_reconnecting(silent_member));
+    loop_.run_for(2s);
+    EXPECT_FALSE(first_.transport.may_be_reconnecting(silent_member));
+
+    broken_link_ = {"first", "node"};
+    loop_.run_for(1s);
+    broken_link_.clear();
+    loop_.run_for(1s);
+    EXPECT_FALSE(second_.transport.may_be_reconnecting(silent_member));
+  }
 }
 
 TEST_F(RelayingTransportTest, RelaysBetweenControllers) {

@@ -40,6 +40,11 @@ class Transport {
 
   // Says that member should be sending to this process, so that a path to it can be sought.
   virtual void expect_member(const IncarnationId& /*member*/) {}
+  // Whether this controller has only just started or become reachable again, and member has not yet
+  // had the time to connect. Its silence is then no evidence of a failure.
+  [[nodiscard]] virtual bool may_be_reconnecting(const IncarnationId& /*member*/) const {
+    return false;
+  }
 };
 
 }  // namespace ipsecgw

@@ -24,6 +24,10 @@ class MemoryNetwork::MemoryTransport final : public Transport {
     }
   }
 
+  [[nodiscard]] bool may_be_reconnecting(const IncarnationId& /*member*/) const override {
+    return network_.is_reconnecting_;
+  }
+
  private:
   void deliver_message(const Member& sender, proto::ControlMessage message) {
     if (sender.role != Role::controller && member_.role != Role::controller) return;

@@ -25,12 +25,15 @@ class MemoryNetwork {
   void set_message_rewriter(std::function<void(proto::ControlMessage&)> rewriter) {
     rewriter_ = std::move(rewriter);
   }
+  // Sets the result of every Transport::may_be_reconnecting().
+  void set_reconnecting(bool is_reconnecting) { is_reconnecting_ = is_reconnecting; }
 
  private:
   class MemoryTransport;
 
   std::map<IncarnationId, MemoryTransport*> transports_;
   std::function<void(proto::ControlMessage&)> rewriter_;
+  bool is_reconnecting_ = false;
   DeliveryPolicy policy_ = [](const auto&...) { return std::vector<Duration>{100us}; };
 };
 

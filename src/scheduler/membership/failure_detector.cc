@@ -145,7 +145,10 @@ std::set<OwnerId> FailureDetector::find_uncontrolled_owners(const OwnersByName& 
     if (entry.record.state() != proto::OWNER_STATE_ACTIVE) continue;
     const IncarnationId incarnation = get_incarnation(entry.record);
     responsive_balance += reports_.nodes.is_responsive(incarnation) ? 1 : -1;
-    if (reports_.nodes.get_silence(incarnation) >= get_pacing_window()) owners.insert(owner);
+    if (reports_.nodes.get_silence(incarnation) >= get_pacing_window() &&
+        !reports_.transport.may_be_reconnecting(incarnation)) {
+      owners.insert(owner);
+    }
   }
   if (responsive_balance <= 0) return {};  // More likely, the scheduler is cut off.
   // Such an owner still forwards, so it is better left running than evicted without its counters.

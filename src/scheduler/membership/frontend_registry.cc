@@ -41,7 +41,11 @@ bool FrontendRegistry::is_replaced(const proto::FrontendRecord& frontend) const 
 
 bool FrontendRegistry::has_failed(const proto::FrontendRecord& frontend) const {
   if (is_replaced(frontend)) return true;
-  if (!reports_.frontends.is_silent(to_incarnation_id(frontend.incarnation()))) return false;
+  const IncarnationId incarnation = to_incarnation_id(frontend.incarnation());
+  if (!reports_.frontends.is_silent(incarnation) ||
+      context_.transport.may_be_reconnecting(incarnation)) {
+    return false;
+  }
   // Nodes stop using a removed front end, so a scheduler that is cut off must remove none.
   const std::string& local_domain = context_.transport.get_local_member().failure_domain;
   return frontend.failure_domain() == local_domain ||

@@ -5,8 +5,10 @@
 
 namespace ipsecgw {
 
-MemberReports::MemberReports(Duration timeout, TimePoint current_time)
-    : failure_timeout(timeout),
+MemberReports::MemberReports(const Transport& controller_transport, Duration timeout,
+                             TimePoint current_time)
+    : transport(controller_transport),
+      failure_timeout(timeout),
       clock(make_observer_clock(timeout, current_time)),
       nodes(clock, 3 * get_node_status_interval(timeout)),
       frontends(clock, 8 * get_frontend_status_interval(timeout)) {}

@@ -7,6 +7,7 @@
 #include "common/identifiers.h"
 #include "common/observer_clock.h"
 #include "proto/membership.pb.h"
+#include "rpc/transport.h"
 
 namespace ipsecgw {
 
@@ -79,7 +80,8 @@ class ReportTable {
 };
 
 struct MemberReports {
-  MemberReports(Duration timeout, TimePoint current_time);
+  // controller_transport must outlive this object.
+  MemberReports(const Transport& controller_transport, Duration timeout, TimePoint current_time);
   MemberReports(const MemberReports&) = delete;
   MemberReports& operator=(const MemberReports&) = delete;
 
@@ -87,6 +89,7 @@ struct MemberReports {
   // a silent member, is the one that is cut off.
   [[nodiscard]] bool has_report_from_outside(const std::string& failure_domain) const;
 
+  const Transport& transport;
   const Duration failure_timeout;
   ObserverClock clock;
   ReportTable<proto::NodeStatus> nodes;

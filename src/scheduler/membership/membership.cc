@@ -43,7 +43,7 @@ class Membership::Implementation {
  public:
   Implementation(ControllerContext& context, Lease lease, Duration failure_timeout)
       : loop_(context.loop),
-        reports_(failure_timeout, loop_.get_time()),
+        reports_(context.transport, failure_timeout, loop_.get_time()),
         directives_(context, reports_),
         nodes_(context, lease, reports_, directives_, [this] { schedule_reconciliation(); }),
         frontends_(context, std::move(lease), reports_, [this] { schedule_reconciliation(); }),

@@ -121,6 +121,24 @@ TEST_F(MembershipFailureTest, EvictsNodeThatOneFrontendPersistentlyCannotReach) 
   EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 300ms));
 }
 
+TEST_F(MembershipFailureTest, KeepsSilentMembersWhileTheyMayBeReconnecting) {
+  start_frontend("frontend-0");
+  ASSERT_TRUE(start_pool(4, 4));
+  const OwnerId owner = place_tunnel("node-0");
+  control_network.set_reconnecting(true);
+  control_network.set_delivery_policy([](const Member& sender, const auto&...) {
+    const bool is_lost = sender.name == "node-0" || sender.role == Role::frontend;
+    return std::vector<Duration>(is_lost ? 0 : 1, 100us);
+  });
+  loop.run_for(4s);
+  EXPECT_TRUE(state.is_owner_active(owner));
+  EXPECT_EQ(state.frontends.get_entries().size(), 1U);
+
+  control_network.set_reconnecting(false);
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 300ms));
+  EXPECT_TRUE(state.frontends.get_entries().empty());
+}
+
 TEST_F(MembershipFailureTest, EvictsNodeThatLosesOnlyItsControlConnections) {
   ASSERT_TRUE(start_pool(4, 4));
   const OwnerId owner = place_tunnel("node-0");
