@@ -26,11 +26,10 @@ void Forwarder::handle_message(const IncarnationId& controller,
 
 TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   TimePoint probe_deadline = TimePoint::max();
-  if (join_time_) {
+  if (is_member_) {
     probe_deadline = node_links_.probe_nodes(table_, current_time);
     if (!is_ready_ && table_.is_complete()) {
-      is_ready_ =
-          node_links_.has_every_node_responded() || current_time >= *join_time_ + failure_timeout_;
+      is_ready_ = node_links_.is_every_node_responsive_or_silent();
     }
   }
   packet_router_.finish_iteration(current_time);
@@ -57,8 +56,7 @@ ForwarderEvents Forwarder::take_events() {
 
 void Forwarder::apply_update(const proto::SteeringUpdate& update, TimePoint current_time) {
   table_.apply_update(update);
-  if (update.is_member() != join_time_.has_value()) {
-    join_time_ = update.is_member() ? std::optional(current_time) : std::nullopt;
+  if (std::exchange(is_member_, update.is_member()) != update.is_member()) {
     node_links_.reset_probes();
   }
   std::erase_if(deferred_targets_, [&](const auto& entry) {

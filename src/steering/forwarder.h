@@ -39,7 +39,7 @@ class Forwarder {
   [[nodiscard]] ForwarderEvents take_events();
 
   // Whether the edge may be opened: the table is complete, this front end is a member, and every
-  // node has accepted it or has had failure_timeout to do so. Once true, it stays true.
+  // node has accepted it or is reported as silent. Once true, it stays true.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
 
  private:
@@ -61,7 +61,7 @@ class Forwarder {
   IkeQueue ike_queue_;
   PacketRouter packet_router_;
 
-  std::optional<TimePoint> join_time_;  // Set while this front end is a member.
+  bool is_member_ = false;
   bool is_ready_ = false;
   bool is_ike_relay_deferred_ = false;
   std::map<TunnelIndex, DeferredTarget> deferred_targets_;

@@ -133,12 +133,11 @@ TEST_F(ForwarderTest, GivesANodeTimeToAcceptANewFrontEnd) {
   workers_[2].answers_probes = false;
   apply_update(make_initial_update());
 
-  run_for(failure_timeout - 1ms);
-  EXPECT_FALSE(forwarder_.is_ready());
-  run_for((NodeLinks::first_response_factor - 1) * failure_timeout);
-  EXPECT_TRUE(forwarder_.is_ready());
+  run_for(NodeLinks::first_response_factor * failure_timeout - 1ms);
+  EXPECT_FALSE(forwarder_.is_ready());  // The node would drop this front end's packets.
   EXPECT_THAT(take_silent_owners(), IsEmpty());
   run_for(2ms);
+  EXPECT_TRUE(forwarder_.is_ready());
   EXPECT_THAT(take_silent_owners(), ElementsAre(workers_[2].id.owner));
 }
 

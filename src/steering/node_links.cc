@@ -107,9 +107,8 @@ std::size_t NodeLinks::count_responsive_nodes() const {
   });
 }
 
-bool NodeLinks::has_every_node_responded() const {
-  return std::ranges::all_of(nodes_,
-                             [](const auto& entry) { return entry.second.probe.has_responded; });
+bool NodeLinks::is_every_node_responsive_or_silent() const {
+  return count_responsive_nodes() + silent_owners_.size() == nodes_.size();
 }
 
 }  // namespace ipsecgw

@@ -39,7 +39,7 @@ class NodeLinks final : public SteeringTable::Listener {
 
   // Returns the owners with a worker that has not answered for failure_timeout.
   [[nodiscard]] const std::set<OwnerId>& get_silent_owners() const { return silent_owners_; }
-  [[nodiscard]] bool has_every_node_responded() const;
+  [[nodiscard]] bool is_every_node_responsive_or_silent() const;
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // Counts the nodes that have answered a probe and are not silent.
   [[nodiscard]] std::size_t count_responsive_nodes() const;
