@@ -18,8 +18,10 @@ EcmpGroup::NextHop::NextHop(const Endpoint& health_endpoint)
     : address(health_endpoint.address),
       check_thread([this, health_endpoint](const std::stop_token& stop_token) {
         do {
+          // A check ends only with its timeout if the machine fails just after its response.
+          const TimePoint start_time = Clock::now();
           if (is_frontend_healthy(health_endpoint)) {
-            health_expiry_time = Clock::now() + detection_multiplier * check_interval;
+            health_expiry_time = start_time + detection_multiplier * check_interval;
           }
         } while (sleep_until(stop_token, Clock::now() + check_interval));
       }) {}
