@@ -105,7 +105,7 @@ interop: interop-build
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive" --numprocesses $$(($$(nproc) / 6))
 
 audit: test-packages build
-	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit $(if $(SEED),--seed $(SEED))
+	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit local $(if $(SEED),--seed $(SEED))
 
 bench-build: build
 	scripts/install-packages.sh test bench

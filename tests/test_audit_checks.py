@@ -1,5 +1,7 @@
 """The checks of `make audit` accept a correct record, and find each kind of violation."""
 
+from pathlib import Path
+
 import pytest
 
 from audit.api_clients import LIMITED_TENANT_PATH
@@ -8,6 +10,7 @@ from audit.check_api import check_api
 from audit.check_safety import Packet, check_safety, decrement_ttl
 from audit.check_service import check_service
 from audit.esp import EspCipher
+from audit.external_faults import read_episodes
 from audit.record import (INBOUND, LABEL, OUTBOUND, Call, CapturedDatagram, Episode, Findings,
                           Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
 from audit.traffic import build_packet
@@ -95,6 +98,32 @@ def test_gap_in_traffic(record: Record, events: list[Episode | Move], gap_second
             packet.arrival_time = None if is_lost else 5 + gap_seconds
     check_service(record, packets, findings := Findings())
     assert list(findings.violations) == expected_violations
+
+
+@pytest.mark.parametrize("next_send_time, direction, expected_violations", [
+    (7.9, INBOUND, []), (8.1, INBOUND, ["P3"]), (6, OUTBOUND, ["P3"])])
+def test_packet_that_a_paused_process_held(record: Record, next_send_time: float, direction: int,
+                                           expected_violations: list[str]) -> None:
+    record.episodes = [Episode("pause", True, 5, 12, 15)]
+    packets = [Packet(0, INBOUND, b"x", 5.1, 12),
+               Packet(0, direction, b"x", next_send_time, next_send_time)]
+    check_service(record, packets, findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
+def test_fault_file_is_sorted(tmp_path: Path) -> None:
+    (path := tmp_path / "faults").write_text("\ufeff20 21 severe all\r\n\r\n1 8.5 Single a b \r\n")
+    assert read_episodes(path) == [Episode("a b", True, 1, 8.5, 11.5),
+                                   Episode("all", False, 20, 21, 24)]
+
+
+@pytest.mark.parametrize("text, expected_error", [
+    ("1 9 single", "line 1: expected START"), ("1 9 double a", "KIND is 'double'"),
+    ("\n1 4 single a", "line 2: REPAIR"), ("1 9 single a\n11 12 severe b", "'b' starts less")])
+def test_invalid_fault_file(tmp_path: Path, text: str, expected_error: str) -> None:
+    (path := tmp_path / "faults").write_text(text)
+    with pytest.raises(ValueError, match=expected_error):
+        read_episodes(path)
 
 
 @pytest.mark.parametrize("rekey_time, expected_violations", [(9, []), (2, ["P3"])])

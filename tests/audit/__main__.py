@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import functools
 import gc
 import pickle
 import random
@@ -10,14 +11,20 @@ import signal
 import sys
 import tempfile
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
+from audit.api_clients import ApiAccess
 from audit.check_access import check_access
 from audit.check_api import check_api
 from audit.check_safety import check_safety
 from audit.check_service import check_service
+from audit.external_faults import probe_periodically, read_episodes
+from audit.faults import FaultInjector
 from audit.record import Findings, Record
-from audit.run import PSK_PREFIX, AuditRun
+from audit.run import PSK_PREFIX, AuditRun, FaultPhase
+from audit.sites import DeployedSite, LocalSite, Site
+from audit.traffic import MAX_PACKET_SIZE, MIN_PACKET_SIZE, Shape
 
 # A run that exercised less proves too little.
 MINIMUM_FIGURES = {
@@ -26,7 +33,8 @@ MINIMUM_FIGURES = {
     "acknowledged_change_count": 300, "refused_change_count": 100, "read_count": 500,
     "user_revocation_count": 10, "user_deletion_count": 10, "certificate_revocation_count": 10,
     "prefix_removal_count": 10, "reused_lease_count": 30, "token_use_count": 200,
-    "shared_prefix_packet_count": 1_000}
+    "shared_prefix_packet_count": 1_000, "peer_ike_rekey_count": 20, "gateway_ike_rekey_count": 20,
+    "searched_log_count": 4}
 
 
 def check_record(record: Record, log_directory: Path) -> Findings:
@@ -39,53 +47,137 @@ def check_record(record: Record, log_directory: Path) -> Findings:
     secrets = [PSK_PREFIX, PSK_PREFIX.encode().hex()]
     secrets += [key[:16].hex() for tunnel in record.tunnels for child in tunnel.sas
                 for key in (child.sa.inbound_key, child.sa.outbound_key)]
-    for path in log_directory.glob("*.log"):
+    for path in log_directory.rglob("*.log"):
+        findings.increment_figure("searched_log_count")
         text = path.read_text(errors="replace").lower()
         if any(secret in text for secret in secrets):
             findings.add_violation("P6", f"{path} contains a key")
     for name, minimum in MINIMUM_FIGURES.items():
         if findings.figures.get(name, 0) < minimum:
             findings.add_violation("validity", f"{name} is below {minimum}")
+    if record.error:
+        findings.add_violation("validity", f"the run ended early: {record.error}")
     return findings
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(prog="audit", description=__doc__)
-    parser.add_argument("--seed", type=int, default=random.randrange(2**32),
-                        help="decides the traffic shapes, lifetimes and faults (default: random)")
-    parser.add_argument("--overlapping-episodes", type=int, default=4,
-                        help="episodes of 3 to 7 overlapping faults (default: %(default)s)")
-    parser.add_argument("cluster_arguments", nargs="*", help="after --, options of `cluster up`")
-    arguments = parser.parse_args()
-    directory = Path(tempfile.mkdtemp(prefix="ipsecgw-audit-"))
-    print(f"seed={arguments.seed}", flush=True)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    gc.disable()  # A collection of the whole record would pause the traffic.
-    sys.setswitchinterval(0.001)
-
-    record, error = Record(), None
-    try:
-        with contextlib.ExitStack() as resources:
-            AuditRun(directory, resources, record, arguments.seed,
-                     arguments.cluster_arguments).record_history(arguments.overlapping_episodes)
-    except Exception:  # The partial record may explain it.
-        error = traceback.format_exc()
-    findings = check_record(record, directory / "cluster" / "logs")
-    if error:
-        findings.add_violation("validity", f"the run ended early: {error}")
-
+def report_findings(findings: Findings) -> int:
+    """Return the exit status."""
     for name, value in sorted(findings.figures.items()):
         print(f"{name}: {value}")
     for promise, descriptions in sorted(findings.violations.items()):
         print(f"{promise}: {len(descriptions)} violations", *descriptions[:10], sep="\n  ")
-    if not findings.violations:
+    if findings.violations:
+        return 1
+    print("Every promise held.")
+    return 0
+
+
+def create_record(arguments: argparse.Namespace, open_site: Callable[
+        [contextlib.ExitStack, Record], tuple[Site, FaultPhase]]) -> Record:
+    print(f"seed={arguments.seed}", flush=True)
+    record = Record()
+    try:
+        with contextlib.ExitStack() as resources:
+            site, run_faults = open_site(resources, record)
+            AuditRun(site, record, arguments.seed, arguments.shape).record_history(run_faults)
+    except Exception:  # The partial record may explain it.
+        record.error = traceback.format_exc()
+    return record
+
+
+def audit_local_cluster(arguments: argparse.Namespace) -> int:
+    directory = Path(tempfile.mkdtemp(prefix="ipsecgw-audit-"))
+
+    def open_site(resources: contextlib.ExitStack, record: Record) -> tuple[Site, FaultPhase]:
+        site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments)
+        return site, lambda request_probes: FaultInjector(
+            site.cluster, site.topology.gateway, random.Random(f"faults {arguments.seed}"),
+            request_probes, record.episodes).run_all_episodes(arguments.overlapping_episodes)
+
+    record = create_record(arguments, open_site)
+    if exit_status := report_findings(check_record(record, directory / "cluster" / "logs")):
+        (directory / "record.pickle").write_bytes(pickle.dumps(record))
+        print(f"The record and the logs are in {directory}.")
+    else:
         shutil.rmtree(directory)
-        print("Every promise held.")
-        return 0
-    with (directory / "record.pickle").open("wb") as file:
+    return exit_status
+
+
+def record_deployment(arguments: argparse.Namespace) -> int:
+    api = ApiAccess(arguments.endpoint.split(","), arguments.token_file, arguments.ca_file)
+    record = create_record(arguments, lambda resources, _: (
+        DeployedSite(resources, api, arguments.address, arguments.interface,
+                     arguments.next_hop.split(",")),
+        functools.partial(probe_periodically, arguments.duration)))
+    with arguments.record as file:
         pickle.dump(record, file)
-    print(f"The record and the logs are in {directory}.")
-    return 1
+    print(record.error or "The record is complete.")
+    return 1 if record.error else 0
+
+
+def check_deployment(arguments: argparse.Namespace) -> int:
+    try:
+        episodes = read_episodes(arguments.faults)
+    except (OSError, ValueError) as error:
+        sys.exit(f"--faults: {error}")
+    record = pickle.load(arguments.record)
+    record.episodes = episodes
+    return report_findings(check_record(record, arguments.log_directory))
+
+
+def parse_shape(text: str) -> Shape:
+    packet_rate, run_length, max_size = map(int, text.split(","))
+    if min(packet_rate, run_length) < 1 or not MIN_PACKET_SIZE <= max_size <= MAX_PACKET_SIZE:
+        raise argparse.ArgumentTypeError(f"{text!r} needs a positive RATE and RUN_LENGTH, and a "
+                                         f"MAX_SIZE from {MIN_PACKET_SIZE} to {MAX_PACKET_SIZE}")
+    return Shape(packet_rate, run_length=run_length, max_size=max_size)
+
+
+def parse_arguments() -> argparse.Namespace:
+    workload = argparse.ArgumentParser(add_help=False)
+    workload.add_argument("--seed", type=int, default=random.randrange(2**32),
+                          help="decides the traffic shapes, lifetimes and faults (default: random)")
+    workload.add_argument("--shape", type=parse_shape, action="append", default=[],
+                          metavar="RATE,RUN_LENGTH,MAX_SIZE",
+                          help="adds a tunnel with RATE packets/s each way; may be repeated")
+    parser = argparse.ArgumentParser(prog="audit", description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    local = commands.add_parser("local", parents=[workload], help="start and audit a cluster")
+    local.set_defaults(run_command=audit_local_cluster)
+    local.add_argument("--overlapping-episodes", type=int, default=4,
+                       help="episodes of 3 to 7 overlapping faults (default: %(default)s)")
+    local.add_argument("cluster_arguments", nargs="*", help="after --, options of `cluster up`")
+
+    record = commands.add_parser("record", parents=[workload],
+                                 help="record a deployed cluster that has no tenants")
+    record.set_defaults(run_command=record_deployment)
+    record.add_argument("record", type=argparse.FileType("wb"))
+    record.add_argument("--endpoint", required=True, help="each controller's API, with commas")
+    record.add_argument("--token-file", type=Path, required=True)
+    record.add_argument("--ca-file", type=Path, required=True)
+    record.add_argument("--next-hop", required=True,
+                        help="each front end's metrics_endpoint, with commas")
+    record.add_argument("--address", required=True, help="this machine's IPv4 address")
+    record.add_argument("--interface", required=True, help="the interface that has --address")
+    record.add_argument("--duration", type=float, required=True, help="seconds for the faults")
+
+    check = commands.add_parser("check", help="check the file that `record` wrote")
+    check.set_defaults(run_command=check_deployment)
+    check.add_argument("record", type=argparse.FileType("rb"))
+    check.add_argument("--faults", type=Path, required=True,
+                       help="a file with one line for each: START REPAIR single|severe DESCRIPTION")
+    check.add_argument("--log-directory", type=Path, required=True,
+                       help="has the *.log files of the cluster's processes")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    gc.disable()  # A collection of the whole record would pause the traffic.
+    sys.setswitchinterval(0.001)
+    return int(arguments.run_command(arguments))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import itertools
-import socket
 import threading
 import time
 
@@ -11,12 +10,11 @@ from audit.api_clients import ApiClient
 from audit.devices import Device, Laptop
 from audit.record import (INBOUND, LABEL, OUTBOUND, Grant, Record, SaRecord, TokenUse,
                           TunnelRecord)
+from audit.sites import Site
 from audit.traffic import build_packet, build_vxlan_header
-from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, PEER_ID, Cluster, Resource
+from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, PEER_ID, Resource
 from harness.ike_initiator import InitiatorConfig
-from harness.namespace_site import GATEWAY_ADDRESS, VXLAN_ADDRESS, NamespaceTopology
 from harness.pki import Credential, create_authority, issue_credential
-from harness.traffic_history import NAT_T_PORT, VXLAN_PORT
 
 ACCESS_TENANT = "access"
 ACCESS_PATH = f"/v1/tenants/{ACCESS_TENANT}"
@@ -27,11 +25,11 @@ PROBED_DEVICE_COUNT = 8
 _unique_values = itertools.count()
 
 
-class AccessSite:
+class AccessTenant:
     """The tenant that all AccessClient instances share. Thread-safe."""
 
-    def __init__(self, client: ApiClient, topology: NamespaceTopology, network: Resource) -> None:
-        self.topology, self.network = topology, network
+    def __init__(self, client: ApiClient, site: Site, network: Resource) -> None:
+        self.site, self.network = site, network
         self.record_lock = threading.Lock()
         self.authority = create_authority("root")
         client.send_request("PATCH", ACCESS_PATH,
@@ -39,26 +37,20 @@ class AccessSite:
         self.endpoint = client.create_resource(
             f"{ACCESS_PATH}/endpoints", name=network["name"], address_pools=[ADDRESS_POOL],
             committed_rate="200kbit")
-        self._vtep_socket = topology.resources.enter_context(topology.cloud.open_udp_socket())
-
-    def open_device_socket(self) -> socket.socket:
-        udp_socket = self.topology.office.open_udp_socket()
-        udp_socket.connect((GATEWAY_ADDRESS, NAT_T_PORT))
-        return udp_socket
 
     def send_probes(self, tunnel_index: int, device: Device) -> None:
         inbound_label, outbound_label = (LABEL.pack(tunnel_index, direction, next(_unique_values))
                                          for direction in (INBOUND, OUTBOUND))
         device.send_packet(build_packet(device.host, CLOUD_HOST, inbound_label))
         packet = build_packet(CLOUD_HOST, device.host, outbound_label)
-        self._vtep_socket.sendto(build_vxlan_header(self.network) + packet,
-                                 (VXLAN_ADDRESS, VXLAN_PORT))
+        self.site.send_vxlan(build_vxlan_header(self.network) + packet)
 
 
 class AccessClient(ApiClient):
-    def __init__(self, cluster: Cluster, record: Record, seed: float, site: AccessSite) -> None:
-        super().__init__(cluster, record, seed)
-        self._site = site
+    def __init__(self, record: Record, seed: float, tenant: AccessTenant) -> None:
+        super().__init__(tenant.site.api, record, seed)
+        self._site = tenant.site
+        self._tenant = tenant
         self._revoked_credentials: list[Credential] = []
         self._devices: collections.deque[tuple[int, Device]] = collections.deque()
 
@@ -114,10 +106,10 @@ class AccessClient(ApiClient):
     def _cycle_user(self, kind: str) -> None:
         name = f"user-{next(_unique_values)}"
         identity, path = f"{name}.example", f"{ACCESS_PATH}/users/{name}"
-        credential = issue_credential(name, self._site.authority, dns_names=[identity])
+        credential = issue_credential(name, self._tenant.authority, dns_names=[identity])
         self.create_resource(f"{ACCESS_PATH}/users", name=name, networks=["prod"],
                              certificate_id=identity)
-        config = InitiatorConfig(identity, self._site.endpoint["gateway_id"], "", "0.0.0.0/0",
+        config = InitiatorConfig(identity, self._tenant.endpoint["gateway_id"], "", "0.0.0.0/0",
                                  CLOUD_PREFIX)
         grant = self._connect_device(Laptop(config, self._site.open_device_socket(), credential),
                                      kind)
@@ -130,7 +122,7 @@ class AccessClient(ApiClient):
             self._revoke_grant(grant, "PATCH", path, {"is_revoked": True})
         else:
             self._revoked_credentials.append(credential)
-            text = self._site.authority.encode_revocation_list(self._revoked_credentials)
+            text = self._tenant.authority.encode_revocation_list(self._revoked_credentials)
             self._revoke_grant(grant, "PATCH", ACCESS_PATH, {"revocation_lists": text})
         with (self._site.open_device_socket() as udp_socket,
               contextlib.suppress(PermissionError, TimeoutError)):
@@ -145,11 +137,11 @@ class AccessClient(ApiClient):
         except (PermissionError, TimeoutError):
             device.socket.close()
         else:
-            tunnel = TunnelRecord(f"{ACCESS_TENANT}/{device.host}", self._site.network["vni"],
+            tunnel = TunnelRecord(f"{ACCESS_TENANT}/{device.host}", self._tenant.network["vni"],
                                   device.socket.getsockname()[1], False, float("inf"),
                                   [SaRecord(sa, time.time())], shared_prefix=device.host)
             grant = Grant(kind, tunnel)
-            with self._site.record_lock:
+            with self._tenant.record_lock:
                 self._devices.append((len(self._record.list_all_tunnels()), device))
                 self._record.grants.append(grant)
             if len(self._devices) > PROBED_DEVICE_COUNT:
@@ -166,5 +158,5 @@ class AccessClient(ApiClient):
 
     def _probe_devices(self) -> None:
         for tunnel_index, device in self._devices:
-            self._site.send_probes(tunnel_index, device)
+            self._tenant.send_probes(tunnel_index, device)
         time.sleep(PROBE_INTERVAL_SECONDS)

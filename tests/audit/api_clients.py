@@ -9,10 +9,11 @@ import ssl
 import threading
 import time
 import uuid
+from pathlib import Path
 from typing import NamedTuple
 
 from audit.record import Call, Move, Record
-from harness.cluster import Cluster, Resource
+from harness.cluster import Resource
 
 CALL_TIMEOUT_SECONDS = 90
 # A short timeout abandons a request that the gateway is still processing.
@@ -23,6 +24,12 @@ SHARED_TENANT_COUNT = 2
 _unique_values = itertools.count(1000)
 
 
+class ApiAccess(NamedTuple):
+    endpoints: list[str]
+    token_file: Path
+    ca_file: Path
+
+
 class Response(NamedTuple):
     status: int
     body: Resource
@@ -30,15 +37,14 @@ class Response(NamedTuple):
 
 
 class ApiClient:
-    """Its methods must run in a thread of the cluster's network namespace."""
+    """Its methods must run in a thread that reaches the API."""
 
-    def __init__(self, cluster: Cluster, record: Record, seed: float) -> None:
+    def __init__(self, api: ApiAccess, record: Record, seed: float) -> None:
         self._record = record
         self._random = random.Random(seed)
-        self._endpoints = cluster.run_json("cluster status")["api_endpoints"]
-        self._token = (cluster.credentials_directory / "api-token").read_text().strip()
-        self._tls_context = ssl.create_default_context(
-            cafile=cluster.credentials_directory / "api-ca.pem")
+        self._endpoints = api.endpoints
+        self._token = api.token_file.read_text(encoding="utf-8-sig").strip()
+        self._tls_context = ssl.create_default_context(cafile=api.ca_file)
 
     def send_request(self, method: str, path: str, body: Resource | None = None,
                      token: str = "") -> Response:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from audit import esp
 from audit.record import (INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, CapturedDatagram,
                           Findings, Record, TunnelRecord)
+from harness.ike_initiator import PayloadType
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER, Exchange
 
 PEER_WINDOW_SIZE = 32
@@ -94,6 +95,10 @@ class _CaptureDecoder:
     def add_received_ike(self, message: bytes) -> None:
         """Only an INFORMATIONAL message may be encrypted anew, because it may be unstored."""
         spis, exchange = message[:16], message[18]
+        if exchange != Exchange.IKE_SA_INIT and message[16] == PayloadType.NOTIFY:
+            # It uses no key. A peer records a failure if it had a message on that IKE SA before.
+            self._findings.increment_figure("unprotected_notification_count")
+            return
         keys = [] if exchange == Exchange.IKE_SA_INIT else [("IV", spis + message[32:40])]
         if exchange in (Exchange.IKE_AUTH, Exchange.CREATE_CHILD_SA):
             keys.append(("message ID", spis + message[19:24]))

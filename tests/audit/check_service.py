@@ -34,14 +34,28 @@ def _describe_losses(tunnel: TunnelRecord, packets: list[Packet]) -> str:
     return f"{tunnel.name} lost {len(lost)} of {len(packets)} packets, sent at {examples}"
 
 
+def _find_outage_end(packets: list[Packet]) -> float:
+    """A late packet interrupts its flow until it or a later packet of that flow arrives."""
+    end_time = 0.0
+    next_arrival_times: dict[tuple[int, int], float] = {}
+    for packet in reversed(packets):
+        time = packet.send_time
+        if packet.arrival_time is not None:
+            flow = packet.tunnel_index, packet.direction
+            time = min(packet.arrival_time, next_arrival_times.get(flow, float("inf")))
+            next_arrival_times[flow] = time
+        if _is_lost_or_late(packet):
+            end_time = max(end_time, time)
+    return end_time
+
+
 def _check_outage(episode: Episode, packets: list[Packet], findings: Findings) -> float:
     """Return the time until which episode explains losses."""
     if not episode.is_tolerated:
         return episode.recovery_time
     observed = _select_packets(packets, episode.start_time - MAX_TRANSIT_SECONDS,
                                episode.repair_time)
-    end_time = max([episode.start_time, *(packet.arrival_time or packet.send_time
-                                          for packet in observed if _is_lost_or_late(packet))])
+    end_time = max(episode.start_time, _find_outage_end(observed))
     outage = end_time - episode.start_time
     findings.figures[f"outage_seconds ({episode.description})"] = round(outage, 3)
     if outage >= OUTAGE_LIMIT_SECONDS:
@@ -50,6 +64,8 @@ def _check_outage(episode: Episode, packets: list[Packet], findings: Findings) -
 
 
 def _check_negotiations(record: Record, tunnel: TunnelRecord, findings: Findings) -> None:
+    for initiator, count in tunnel.ike_rekey_counts.items():
+        findings.increment_figure(f"{initiator}_ike_rekey_count", count)
     failures = list(tunnel.ike_failures)
     for old, new in itertools.pairwise(tunnel.sas):
         findings.increment_figure(f"{'gateway' if new.is_from_gateway else 'peer'}_rekey_count")

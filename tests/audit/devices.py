@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from audit.esp import EspCipher
-from audit.peer import RETRANSMISSION_SECONDS
+from audit.ike_sa import RETRANSMISSION_SECONDS
 from harness import ike_initiator as ike
 from harness.ike_initiator import PayloadType
 from harness.pki import Credential

@@ -1,27 +1,25 @@
-"""A device that rekeys its child SA, answers the gateway's requests, and never reconnects."""
+"""A device that rekeys its SAs, answers the gateway's requests, and never reconnects."""
 
-import collections
 import itertools
 import os
 import socket
 import struct
 import time
-from collections.abc import Callable
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from audit.esp import EspCipher
+from audit.ike_sa import IkeSa
 from audit.record import SaRecord, TunnelRecord
 from harness import ike_initiator as ike
 from harness.ike_initiator import Payloads, PayloadType
-from harness.traffic_history import IKE_RESPONSE_FLAG, NON_ESP_MARKER, Exchange
+from harness.traffic_history import Exchange
 
 REKEY_SA, TEMPORARY_FAILURE = 16393, 43
 KEY_BITS = 256
-RETRANSMISSION_SECONDS = 0.5
-
-ResponseHandler = Callable[[dict[int, bytes]], None]
+REQUEST_TIMEOUT_SECONDS = 30
+REFUSAL: Payloads = [(PayloadType.NOTIFY, struct.pack("!2xH", TEMPORARY_FAILURE))]
 
 
 def encode_delete(spis: list[int]) -> Payloads:
@@ -29,21 +27,36 @@ def encode_delete(spis: list[int]) -> Payloads:
                                              *spis))] if spis else []
 
 
-class Peer(ike.IkeInitiator):
+def encode_key_exchange(key: X25519PrivateKey) -> tuple[PayloadType, bytes]:
+    public_value = key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+    return PayloadType.KE, struct.pack("!H2x", ike.DH_CURVE25519) + public_value
+
+
+def compute_secret(key: X25519PrivateKey, payloads: dict[int, bytes]) -> bytes:
+    return key.exchange(X25519PublicKey.from_public_bytes(payloads[PayloadType.KE][4:]))
+
+
+def encode_ike_rekey(spi: bytes, nonce: bytes, key: X25519PrivateKey) -> Payloads:
+    transforms = {ike.TRANSFORM_PRF: ike.PRF_HMAC_SHA2_256, ike.TRANSFORM_DH: ike.DH_CURVE25519}
+    return [(PayloadType.SA, ike.encode_proposal(ike.PROTOCOL_IKE, spi, KEY_BITS, transforms)),
+            (PayloadType.NONCE, nonce), encode_key_exchange(key)]
+
+
+class Peer:
     """Connects through udp_socket on construction. Later messages go to handle_message()."""
 
     def __init__(self, config: ike.InitiatorConfig, udp_socket: socket.socket,
-                 tunnel: TunnelRecord, lifetime: float) -> None:
-        super().__init__(config, self._exchange_message)
+                 tunnel: TunnelRecord, child_lifetime: float, ike_lifetime: float) -> None:
         self.socket = udp_socket
+        self._config = config
         self._tunnel = tunnel
-        self._lifetime = lifetime
+        self._child_lifetime, self._ike_lifetime = child_lifetime, ike_lifetime
         self._children: list[SaRecord] = []  # Traffic uses the first.
         self._senders: dict[int, tuple[EspCipher, itertools.count[int]]] = {}
-        self._requests: collections.deque[tuple[bytes, ResponseHandler]] = collections.deque()
-        self._send_time = 0.0
-        self._responses: dict[int, bytes] = {}
-        self._add_child(self.establish_child_sa(), is_from_gateway=False)
+        self._ike_sa = IkeSa(config, udp_socket)
+        self._add_child(self._ike_sa.establish_child_sa(), is_from_gateway=False)
+        self._ike_sas = {self._ike_sa.spis: self._ike_sa}  # With those that were replaced.
+        self._closing_sa: IkeSa | None = None  # Until the gateway confirms its deletion.
 
     def encrypt_packet(self, packet: bytes) -> bytes:
         child = self._children[0] if self._children else self._tunnel.sas[-1]
@@ -53,63 +66,93 @@ class Peer(ike.IkeInitiator):
 
     def send_due_request(self) -> None:
         """Retransmit, rekey, or else check liveness, which the gateway does not store."""
-        if time.time() < self._send_time + RETRANSMISSION_SECONDS:
+        ike_sa = self._closing_sa or self._ike_sa
+        if not ike_sa.is_transmission_due:
             return
-        if not self._requests:
-            if (len(self._children) == 1
-                    and time.time() > self._children[0].creation_time + self._lifetime):
-                self._start_rekey(self._children[0])
-            else:
-                self._queue_request(Exchange.INFORMATIONAL, [], lambda _: None)
-        self._send_time = time.time()
-        self.socket.send(NON_ESP_MARKER + self._requests[0][0])
+        if ike_sa.requests:
+            if time.time() > ike_sa.requests[0].creation_time + REQUEST_TIMEOUT_SECONDS:
+                self._record_failure(f"a request has no response after {REQUEST_TIMEOUT_SECONDS} s")
+        elif (len(self._children) == 1
+              and time.time() > self._children[0].creation_time + self._child_lifetime):
+            self._start_child_rekey(self._children[0])
+        elif time.time() > ike_sa.creation_time + self._ike_lifetime:
+            self._start_ike_rekey()
+        else:
+            ike_sa.queue_request(Exchange.INFORMATIONAL, [])
+        ike_sa.send_first_request()
 
     def handle_message(self, message: bytes) -> None:
-        _, _, first_payload, _, exchange, flags, message_id, _ = ike.HEADER.unpack_from(message)
-        if exchange in (Exchange.IKE_SA_INIT, Exchange.IKE_AUTH):
+        _, _, first_payload, _, exchange, *_ = ike.HEADER.unpack_from(message)
+        # A request on a new IKE SA may overtake the response that creates that SA.
+        ike_sa = self._ike_sas.get(message[:16])
+        if not ike_sa or exchange in (Exchange.IKE_SA_INIT, Exchange.IKE_AUTH):
             return
-        if first_payload != PayloadType.SK:
+        if first_payload == PayloadType.SK:
+            ike_sa.handle_message(message, self._answer_request)
+        elif ike_sa is self._closing_sa:
+            self._closing_sa = None
+        elif ike_sa is self._ike_sa and ike_sa.is_known_to_gateway:
             self._record_failure("an unprotected notification")
-        elif not flags & IKE_RESPONSE_FLAG:
-            if message_id not in self._responses:
-                answer = (self._answer_rekey if exchange == Exchange.CREATE_CHILD_SA
-                          else self._answer_informational)
-                self._responses[message_id] = self._encrypt_message(
-                    exchange, answer(self._decrypt_message(message)), response_id=message_id)
-            self.socket.send(NON_ESP_MARKER + self._responses[message_id])
-        elif self._requests and message[20:24] == self._requests[0][0][20:24]:
-            self._requests.popleft()[1](self._decrypt_message(message))
 
-    def _exchange_message(self, request: bytes) -> bytes:
-        self.socket.send(NON_ESP_MARKER + request)
-        while True:
-            response = self.socket.recv(65535).removeprefix(NON_ESP_MARKER)
-            if response[20:24] == request[20:24]:
-                return response
+    def _check_rekey_response(self, response: dict[int, bytes]) -> bool:
+        """Return whether the gateway accepted the rekey."""
+        if PayloadType.SA in response:
+            return True
+        notify_type = int.from_bytes(response[PayloadType.NOTIFY][2:4], "big")
+        if notify_type != TEMPORARY_FAILURE:
+            self._record_failure(f"a rekey failed with notify_type={notify_type}")
+        return False
 
-    def _queue_request(self, exchange: int, payloads: Payloads, handler: ResponseHandler) -> None:
-        self._requests.append((self._encrypt_message(exchange, payloads), handler))
-        self._send_time = 0.0
+    def _start_ike_rekey(self) -> None:
+        spi, nonce, key = os.urandom(8), os.urandom(32), X25519PrivateKey.generate()
 
-    def _start_rekey(self, old_child: SaRecord) -> None:
+        def finish_deletion(_: dict[int, bytes]) -> None:
+            self._closing_sa = None
+
+        def handle_response(response: dict[int, bytes]) -> None:
+            if not self._check_rekey_response(response):
+                return
+            self._closing_sa = self._ike_sa
+            self._closing_sa.queue_request(
+                Exchange.INFORMATIONAL,
+                [(PayloadType.DELETE, struct.pack("!B3x", ike.PROTOCOL_IKE))], finish_deletion)
+            self._replace_ike_sa(compute_secret(key, response), nonce + response[PayloadType.NONCE],
+                                 spi + response[PayloadType.SA][8:16], is_from_gateway=False)
+
+        self._ike_sa.queue_request(Exchange.CREATE_CHILD_SA, encode_ike_rekey(spi, nonce, key),
+                                   handle_response)
+
+    def _answer_ike_rekey(self, request: dict[int, bytes]) -> Payloads:
+        if any(pending.payloads for pending in self._ike_sa.requests):
+            return REFUSAL
+        spi, nonce, key = os.urandom(8), os.urandom(32), X25519PrivateKey.generate()
+        self._replace_ike_sa(compute_secret(key, request), request[PayloadType.NONCE] + nonce,
+                             request[PayloadType.SA][8:16] + spi, is_from_gateway=True)
+        return encode_ike_rekey(spi, nonce, key)
+
+    def _replace_ike_sa(self, secret: bytes, nonces: bytes, spis: bytes,
+                        is_from_gateway: bool) -> None:
+        self._ike_sa = self._ike_sa.derive_successor(secret, nonces, spis, not is_from_gateway)
+        self._ike_sas[spis] = self._ike_sa
+        self._tunnel.ike_rekey_counts["gateway" if is_from_gateway else "peer"] += 1
+
+    def _start_child_rekey(self, old_child: SaRecord) -> None:
         spi, nonce = b"\xc1" + os.urandom(3), os.urandom(32)
 
         def record_deletion(_: dict[int, bytes]) -> None:
             old_child.deletion_time = time.time()
 
         def handle_response(response: dict[int, bytes]) -> None:
-            if PayloadType.SA not in response:
-                notify_type = int.from_bytes(response[PayloadType.NOTIFY][2:4], "big")
-                if notify_type != TEMPORARY_FAILURE:
-                    self._record_failure(f"a rekey failed with notify_type={notify_type}")
+            if not self._check_rekey_response(response):
                 return
             self._derive_child(nonce + response[PayloadType.NONCE], spi, response, False)
             self._children = [child for child in self._children if child is not old_child]
-            self._queue_request(Exchange.INFORMATIONAL, encode_delete([old_spi]), record_deletion)
+            self._ike_sa.queue_request(Exchange.INFORMATIONAL, encode_delete([old_spi]),
+                                       record_deletion)
 
         old_spi = old_child.sa.inbound_spi
         notification = struct.pack("!BBHI", ike.PROTOCOL_ESP, 4, REKEY_SA, old_spi)
-        self._queue_request(Exchange.CREATE_CHILD_SA, [
+        self._ike_sa.queue_request(Exchange.CREATE_CHILD_SA, [
             (PayloadType.NOTIFY, notification),
             (PayloadType.SA, self._encode_proposal(spi, {})),
             (PayloadType.NONCE, nonce),
@@ -117,17 +160,24 @@ class Peer(ike.IkeInitiator):
             (PayloadType.TSR, ike.encode_traffic_selector(self._config.remote_prefix))
         ], handle_response)
 
-    def _answer_rekey(self, request: dict[int, bytes]) -> Payloads:
-        if any(message[18] == Exchange.CREATE_CHILD_SA for message, _ in self._requests):
-            return [(PayloadType.NOTIFY, struct.pack("!2xH", TEMPORARY_FAILURE))]
+    def _answer_request(self, ike_sa: IkeSa, exchange: int, request: dict[int, bytes]) -> Payloads:
+        if exchange != Exchange.CREATE_CHILD_SA:
+            return self._answer_informational(ike_sa, request)
+        if ike_sa is not self._ike_sa or any(pending.exchange == Exchange.CREATE_CHILD_SA
+                                             for pending in ike_sa.requests):
+            return REFUSAL
+        if request[PayloadType.SA][5] == ike.PROTOCOL_IKE:
+            return self._answer_ike_rekey(request)
+        return self._answer_child_rekey(request)
+
+    def _answer_child_rekey(self, request: dict[int, bytes]) -> Payloads:
         spi, nonce, secret = b"\xc2" + os.urandom(3), os.urandom(32), b""
         transforms, key_exchange = {}, []
-        if offer := request.get(PayloadType.KE):
+        if PayloadType.KE in request:
             key = X25519PrivateKey.generate()
-            secret = key.exchange(X25519PublicKey.from_public_bytes(offer[4:]))
-            public_value = key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+            secret = compute_secret(key, request)
             transforms[ike.TRANSFORM_DH] = ike.DH_CURVE25519
-            key_exchange.append((PayloadType.KE, offer[:4] + public_value))
+            key_exchange.append(encode_key_exchange(key))
         self._derive_child(secret + request[PayloadType.NONCE] + nonce, spi, request, True)
         return [(PayloadType.SA, self._encode_proposal(spi, transforms)),
                 (PayloadType.NONCE, nonce),
@@ -135,10 +185,10 @@ class Peer(ike.IkeInitiator):
                 (PayloadType.TSI, request[PayloadType.TSI]),
                 (PayloadType.TSR, request[PayloadType.TSR])]
 
-    def _answer_informational(self, request: dict[int, bytes]) -> Payloads:
+    def _answer_informational(self, ike_sa: IkeSa, request: dict[int, bytes]) -> Payloads:
         if (deletion := request.get(PayloadType.DELETE)) is None:
             return []
-        if deletion[0] == ike.PROTOCOL_IKE:
+        if deletion[0] == ike.PROTOCOL_IKE and ike_sa is self._ike_sa:
             self._record_failure("the IKE SA was deleted")
         spis = {spi for spi, in struct.iter_unpack("!I", deletion[4:])}
         deleted_children = [child for child in self._children if child.sa.outbound_spi in spis]
@@ -155,7 +205,7 @@ class Peer(ike.IkeInitiator):
 
     def _derive_child(self, seed: bytes, inbound_spi: bytes, payloads: dict[int, bytes],
                       is_from_gateway: bool) -> None:
-        keys = ike.derive_keys(self._sk_d, seed, [KEY_BITS // 8 + ike.SALT_SIZE] * 2)
+        keys = self._ike_sa.derive_child_keys(seed, KEY_BITS // 8 + ike.SALT_SIZE)
         outbound_spi = int.from_bytes(payloads[PayloadType.SA][8:12], "big")
         self._add_child(ike.ChildSa(outbound_spi, keys[is_from_gateway],
                                     int.from_bytes(inbound_spi, "big"), keys[not is_from_gateway]),

@@ -1,6 +1,7 @@
 """What one run observed. Times are seconds of the system clock, which the captures use too."""
 
 import struct
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -40,6 +41,7 @@ class TunnelRecord:
     # When the gateway refused, forgot or deleted an SA that the peer needed, and how.
     ike_failures: list[tuple[float, str]] = field(default_factory=list)
     shared_prefix: str = ""  # Tunnels of one VNI with the same one may get each other's packets.
+    ike_rekey_counts: Counter[str] = field(default_factory=Counter)  # By initiator.
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,7 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     grants: list[Grant] = field(default_factory=list)
     token_uses: list[TokenUse] = field(default_factory=list)
+    error: str = ""  # The exception that ended the run early.
 
     def list_all_tunnels(self) -> list[TunnelRecord]:
         """A packet's label has an index into the result."""

@@ -1,6 +1,5 @@
 """Open-loop traffic and replays for every tunnel, and the capture of both edge links."""
 
-import contextlib
 import heapq
 import random
 import socket
@@ -10,14 +9,12 @@ import time
 from dataclasses import dataclass, field
 
 from audit.peer import Peer
-from audit.record import (INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, CapturedDatagram,
-                          Record)
-from harness.capture import Capture
+from audit.record import INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, Record
+from audit.sites import Site
 from harness.cluster import CLOUD_HOST, ROUTER_MAC, Resource
-from harness.namespace_site import GATEWAY_ADDRESS, VXLAN_ADDRESS, NamespaceTopology
-from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER, VXLAN_PORT
+from harness.traffic_history import NON_ESP_MARKER
 
-MAX_PACKET_SIZE = 1400
+MIN_PACKET_SIZE, MAX_PACKET_SIZE = 40, 1400
 TICK_SECONDS = 0.02
 MAX_LAG_SECONDS = 0.1  # Catching up on more would exceed the commitments.
 REPLAYING_TUNNELS_PER_TICK = 4
@@ -66,20 +63,15 @@ def build_vxlan_header(network: Resource) -> bytes:
 
 
 class TrafficGenerator:
-    def __init__(self, topology: NamespaceTopology, record: Record,
-                 generator: random.Random) -> None:
+    def __init__(self, site: Site, record: Record, generator: random.Random) -> None:
         self.flows: list[Flow] = []
+        self._site = site
         self._record = record
         self._random = generator
         self._packet_count = 0
         self._undelivered_esp: dict[bytes, tuple[Flow, bytes]] = {}
         self._probe_event = threading.Event()
-        self._vtep_socket, self._replay_socket = (
-            topology.resources.enter_context(namespace.open_udp_socket())
-            for namespace in (topology.cloud, topology.office))
-        self._wan_capture, self._vxlan_capture = (
-            topology.resources.enter_context(contextlib.closing(Capture(*link, True)))
-            for link in ((topology.office, "wan0"), (topology.cloud, "vtep0")))
+        self._replay_socket = site.resources.enter_context(site.open_device_socket())
 
     def request_probes(self) -> None:
         """Make every tunnel send a packet each way. Thread-safe."""
@@ -106,23 +98,18 @@ class TrafficGenerator:
             self.read_captures()
 
     def read_captures(self) -> None:
-        for datagram in self._read_capture(self._wan_capture, GATEWAY_ADDRESS):
+        wan_datagrams, vxlan_datagrams = self._site.read_captures()
+        for datagram in wan_datagrams:
             self._record.wan_datagrams.append(datagram)
             if datagram.is_from_gateway and datagram.payload.startswith(NON_ESP_MARKER):
                 for flow, tunnel in zip(self.flows, self._record.tunnels):
                     if tunnel.peer_port == datagram.destination_port:
                         flow.peer.handle_message(datagram.payload[len(NON_ESP_MARKER):])
-        for datagram in self._read_capture(self._vxlan_capture, VXLAN_ADDRESS):
+        for datagram in vxlan_datagrams:
             self._record.vxlan_datagrams.append(datagram)
             label = datagram.payload[VXLAN_OVERHEAD:][LABEL_RANGE]
             if entry := self._undelivered_esp.pop(label, None):
                 entry[0].delivered_esp.append(entry[1])
-
-    @staticmethod
-    def _read_capture(capture: Capture, gateway_address: str) -> list[CapturedDatagram]:
-        return [CapturedDatagram(datagram.timestamp, datagram.source == gateway_address,
-                                 datagram.destination_port, datagram.payload)
-                for datagram in capture.read_datagrams()]
 
     def _run_tick(self) -> None:
         for flow in self.flows:
@@ -141,15 +128,14 @@ class TrafficGenerator:
             return
         for packet in (packets[-1], self._random.choice(packets[-64:]),
                        self._random.choice(packets)):
-            sender = self._random.choice((flow.peer.socket, self._replay_socket))
-            sender.sendto(packet, (GATEWAY_ADDRESS, NAT_T_PORT))
+            self._random.choice((flow.peer.socket, self._replay_socket)).send(packet)
 
     def _send_packet(self, index: int, direction: int) -> None:
         flow = self.flows[index]
         self._packet_count += 1
         label = LABEL.pack(index, direction, self._packet_count)
-        size = self._random.choice((40, flow.shape.max_size,
-                                    self._random.randint(40, flow.shape.max_size)))
+        size = self._random.choice((MIN_PACKET_SIZE, flow.shape.max_size,
+                                    self._random.randint(MIN_PACKET_SIZE, flow.shape.max_size)))
         payload = label + self._random.randbytes(size - LABEL_RANGE.stop)
         if direction == INBOUND:
             packet = flow.peer.encrypt_packet(build_packet(flow.office_host, CLOUD_HOST, payload))
@@ -157,4 +143,4 @@ class TrafficGenerator:
             flow.peer.socket.send(packet)
         else:
             packet = build_packet(CLOUD_HOST, flow.office_host, payload)
-            self._vtep_socket.sendto(flow.vxlan_header + packet, (VXLAN_ADDRESS, VXLAN_PORT))
+            self._site.send_vxlan(flow.vxlan_header + packet)

@@ -1,5 +1,6 @@
-"""Lossless capture of the IPv4 UDP datagrams and raw ESP on an Ethernet interface."""
+"""Lossless capture of the IPv4 UDP datagrams and raw ESP on an interface."""
 
+import functools
 import mmap
 import socket
 import struct
@@ -56,12 +57,12 @@ class Datagram:
 
 
 class Capture:
-    """Never records the frames that inject_frame() sends."""
+    """Never records the frames that inject_frame() sends. namespace=None is the caller's."""
 
-    def __init__(self, namespace: NetworkNamespace, interface: str,
+    def __init__(self, namespace: NetworkNamespace | None, interface: str,
                  includes_outgoing: bool) -> None:
-        self._socket = namespace.call_function(
-            lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+        open_socket = functools.partial(socket.socket, socket.AF_PACKET, socket.SOCK_RAW)
+        self._socket = namespace.call_function(open_socket) if namespace else open_socket()
         self._socket.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, not includes_outgoing)
         self._socket.setsockopt(SOL_PACKET, PACKET_RX_RING, struct.pack(
             "IIII", SLOT_SIZE * SLOTS_PER_BLOCK, SLOT_COUNT // SLOTS_PER_BLOCK, SLOT_SIZE,
@@ -81,8 +82,7 @@ class Capture:
         """Return the datagrams since the last call. Fail if the capture missed any."""
         datagrams = []
         while self._ring[self._offset] & TP_STATUS_USER:
-            timestamp, frame = self._read_frame()
-            packet = Ipv4Packet.parse_frame(frame)
+            timestamp, frame, packet = self._read_frame()
             if not packet or packet.fragment_offset:
                 continue
             if packet.protocol == socket.IPPROTO_ESP:
@@ -97,12 +97,15 @@ class Capture:
         assert drop_count == 0, "the capture ring overflowed"
         return datagrams
 
-    def _read_frame(self) -> tuple[float, bytes]:
-        _, size, captured_size, frame_offset, _, seconds, microseconds = (
+    def _read_frame(self) -> tuple[float, bytes, Ipv4Packet | None]:
+        _, size, captured_size, frame_offset, network_offset, seconds, microseconds = (
             TPACKET_HEADER.unpack_from(self._ring, self._offset))
-        assert captured_size == size, "a frame exceeds SLOT_SIZE"
         start = self._offset + frame_offset
-        frame = self._ring[start:start + size]
+        frame = self._ring[start:start + captured_size]
         struct.pack_into("L", self._ring, self._offset, TP_STATUS_KERNEL)
         self._offset = (self._offset + SLOT_SIZE) % len(self._ring)
-        return seconds + microseconds / 1e6, frame
+        data = frame[network_offset - frame_offset:]  # An interface may have no link header.
+        packet = Ipv4Packet(data) if data and data[0] >> 4 == 4 else None
+        is_tcp = packet and packet.protocol == socket.IPPROTO_TCP
+        assert captured_size == size or is_tcp, "a frame exceeds SLOT_SIZE"
+        return seconds + microseconds / 1e6, frame, packet
