@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import pytest
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
 from harness.certificate_office import GATEWAY_NAME, SUBJECT, CertificateOffice, write_pem_files
@@ -106,6 +107,10 @@ def test_revocation_ends_the_session_and_refuses_the_next(office: CertificateOff
     largest_list = office.issuer.encode_revocation_list([other_device] * 6_500)
     with office.expect_no_loss():
         office.update_tenant(revocation_lists=largest_list)
+    tenant = office.site.cluster.run_json("tenant show acme")
+    next_update = x509.load_pem_x509_crl(largest_list.encode()).next_update
+    assert tenant["revocation_update_time"] == f"{next_update:%FT%TZ}"
+    assert not tenant["has_stale_revocation_list"]
 
     office.update_tenant(revocation_lists=office.root.encode_revocation_list([])
                          + office.issuer.encode_revocation_list([other_device, office.credential]))

@@ -275,5 +275,19 @@ TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
   }
 }
 
+TEST_F(TunnelSessionTest, ClosesTheSasIfThePeerRefusesTheRekeyOfAnExpiredOne) {
+  TestPeer& peer = connect_tunnel(1);
+  peer.policy.esp.ciphers = {ike::Cipher::aes_128_cbc};
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.add_expiring_sa_ids(get_sa_set(0).child_sas(0).parameters().sa_id());
+  nodes[0].broadcast_status(status);
+  loop.run_for(1s);
+  EXPECT_TRUE(have_same_child(1, peer));
+  status.add_expired_sa_ids(status.expiring_sa_ids(0));
+  nodes[0].broadcast_status(status);
+  loop.run_for(1s);
+  EXPECT_TRUE(peer.session.is_empty());
+}
+
 }  // namespace
 }  // namespace ipsecgw
