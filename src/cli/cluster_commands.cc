@@ -31,6 +31,7 @@ Expected<LocalClusterOptions> override_options(LocalClusterOptions options,
   override_field(options.frontend_packets_per_second, "frontend_packet_rate", parse_packet_rate);
   override_field(options.failure_timeout, "failure_timeout", parse_failure_timeout);
   override_field(options.batch_interval, "batch_interval", parse_batch_interval);
+  override_field(options.node_batch_interval, "node_batch_interval", parse_batch_interval);
   override_field(options.ledger_interval, "ledger_interval", parse_batch_interval);
   override_field(options.uses_ledger_hedging, "ledger_hedging", parse_boolean);
   override_field(options.uses_vxlan_gro, "vxlan_gro", parse_boolean);
@@ -171,6 +172,7 @@ CommandGroup make_cluster_commands() {
        {"--frontend-packet-rate", "RATE", "Packet rate that each front end can commit"},
        {"--failure-timeout", "DURATION", "Silence after which a process counts as failed"},
        {"--batch-interval", "DURATION", "Time between batches under load (default: 200us)"},
+       {"--node-batch-interval", "DURATION", "Overrides --batch-interval on nodes"},
        {"--ledger-interval", "DURATION", "Time between ledger rounds under load (default: 500us)"},
        {"--ledger-hedging", "on|off", "Send rounds to a quorum of witnesses only (default: off)"},
        {"--vxlan-gro", "on|off", "Receive runs of VXLAN datagrams as one (default: off)"},

@@ -38,6 +38,7 @@ struct LocalClusterOptions {
   std::optional<std::uint64_t> frontend_packets_per_second;
   std::optional<Duration> failure_timeout;
   std::optional<Duration> batch_interval;
+  std::optional<Duration> node_batch_interval;  // Overrides batch_interval.
   std::optional<Duration> ledger_interval;
   std::optional<bool> uses_ledger_hedging;
   std::optional<bool> uses_vxlan_gro;

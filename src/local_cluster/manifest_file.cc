@@ -39,6 +39,7 @@ Json encode_options(const LocalClusterOptions& options) {
   };
   add_duration("failure_timeout", options.failure_timeout);
   add_duration("batch_interval", options.batch_interval);
+  add_duration("node_batch_interval", options.node_batch_interval);
   add_duration("ledger_interval", options.ledger_interval);
   if (options.uses_vxlan_gro) object["vxlan_gro"] = *options.uses_vxlan_gro;
   if (options.uses_ledger_hedging) object["ledger_hedging"] = *options.uses_ledger_hedging;
@@ -70,6 +71,7 @@ LocalClusterOptions read_options(FieldReader& reader) {
               reader.read_optional("frontend_packet_rate", parse_packet_rate),
           .failure_timeout = reader.read_optional("failure_timeout", parse_duration),
           .batch_interval = reader.read_optional("batch_interval", parse_duration),
+          .node_batch_interval = reader.read_optional("node_batch_interval", parse_duration),
           .ledger_interval = reader.read_optional("ledger_interval", parse_duration),
           .uses_ledger_hedging = reader.read_optional("ledger_hedging", parse_boolean),
           .uses_vxlan_gro = reader.read_optional("vxlan_gro", parse_boolean),

@@ -67,6 +67,9 @@ void add_frontend_fields(const Manifest& manifest, const ProcessRecord& process,
 }
 
 void add_node_fields(const LocalClusterOptions& options, YAML::Node& config) {
+  if (const auto& interval = options.node_batch_interval) {
+    config["batch_interval"] = format_duration(*interval);
+  }
   if (const auto& interval = options.ledger_interval) {
     config["ledger_interval"] = format_duration(*interval);
   }
