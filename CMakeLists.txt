@@ -17,6 +17,7 @@ option(IPSECGW_FUZZERS "Build the libFuzzer targets; needs clang and coverage in
 
 enable_testing()
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS
