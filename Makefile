@@ -14,7 +14,10 @@ SIMULATOR := build/release/bin/ipsecgw-sim
 .PHONY: simulator simulation-test simulation-full simulation-mutants
 .PHONY: audit bench bench-build interop interop-build
 .PHONY: installable-files install package earlier-releases
+.PHONY: quick-lint clang-tidy quick-unit-test asan-simulator-test cpu-bound-steps end-to-end-build
+ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
+endif
 
 build:
 	scripts/install-packages.sh build
@@ -35,27 +38,45 @@ package: installable-files
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: lint unit-test simulation-test end-to-end-test
+# asan-simulator-test takes minutes on one core, in virtual time. No test that uses real time runs
+# beside another step.
+test: quick-lint quick-unit-test
+	$(MAKE) --jobs=2 ALLOW_PARALLEL=1 asan-simulator-test cpu-bound-steps
+	$(MAKE) --assume-old=end-to-end-build end-to-end-test
+
+cpu-bound-steps:
+	nice $(MAKE) ALLOW_PARALLEL= clang-tidy simulation-test end-to-end-build
 
 test-packages:
 	scripts/install-packages.sh build test
 
-lint: test-packages build
+lint: quick-lint clang-tidy
+
+quick-lint: test-packages
 	@clang-format --dry-run --Werror $(FORMATTED_FILES)
 	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/debian/p*
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	NODE_PATH=/usr/share/nodejs eslint src/dashboard/static
 	tsc --project src/dashboard
+
+clang-tidy: test-packages build
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
 	  || { grep -vE '^clang-tidy|warnings? generated' build/clang-tidy.log; exit 1; }
 
-unit-test: test-packages build
+unit-test: quick-unit-test asan-simulator-test
+
+quick-unit-test: test-packages build
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	cmake --preset asan
 	cmake --build --preset asan
-	ctest --preset asan --parallel $$(nproc)
+	ctest --preset asan --parallel $$(nproc) --exclude-regex simulator_test
+
+asan-simulator-test: test-packages
+	cmake --preset asan
+	cmake --build --preset asan --target simulator_test
+	ctest --preset asan --parallel $$(nproc) --tests-regex simulator_test
 
 simulator: test-packages build
 	cmake --build --preset release --target ipsecgw-sim
@@ -82,10 +103,12 @@ earlier-releases: build
 	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
 	scripts/build-commit.sh baseline $(BASELINE) ipsecgw
 
-# Some tests create network namespaces and TUN devices, which needs root.
-end-to-end-test: package earlier-releases bench-build interop-build
+end-to-end-build: package earlier-releases bench-build interop-build
 	cmake --preset tsan
 	cmake --build --preset tsan --target ipsecgw
+
+# Some tests create network namespaces and TUN devices, which needs root.
+end-to-end-test: end-to-end-build
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m exclusive
 	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive" --numprocesses $$(($$(nproc) / 6))
 
