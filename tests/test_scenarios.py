@@ -13,7 +13,7 @@ from xml.etree import ElementTree
 import pytest
 
 from harness.cluster import Cluster, Resource
-from harness.process import BINARY_DIRECTORY, wait_until
+from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, wait_until
 
 TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
@@ -45,7 +45,7 @@ class LoadTool:
         return path
 
     def start_process(self, *arguments: object) -> subprocess.Popen[str]:
-        command = [BINARY_DIRECTORY / "ipsecgw-load", *arguments,
+        command = [*IN_NEW_SESSION, BINARY_DIRECTORY / "ipsecgw-load", *arguments,
                    "--report", "report.json", "--log-dir", "logs"]
         return subprocess.Popen([str(argument) for argument in command], cwd=self.directory,
                                 env={**os.environ, "TMPDIR": str(self.temporary_directory)},

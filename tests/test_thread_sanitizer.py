@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness.cluster import manage_cluster
-from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
+from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, REPOSITORY_DIRECTORY, run_command
 
 SUPPRESSIONS_PATH = REPOSITORY_DIRECTORY / "tests/thread_sanitizer.supp"
 SCENARIO = """
@@ -24,7 +24,7 @@ def test_cluster_has_no_data_race(tmp_path: Path) -> None:
     with manage_cluster(tmp_path / "cluster", ["env", options],
                         REPOSITORY_DIRECTORY / "build/tsan/bin/ipsecgw") as cluster:
         cluster.run_json("cluster up", nodes=4, controllers=2, frontends=2, workers=2)
-        run_command([BINARY_DIRECTORY / "ipsecgw-load", "run", scenario_path,
+        run_command([*IN_NEW_SESSION, BINARY_DIRECTORY / "ipsecgw-load", "run", scenario_path,
                      "--state-dir", cluster.state_directory])
 
     reports = "".join(path.read_text() for path in tmp_path.glob("race.*"))

@@ -10,6 +10,9 @@ from typing import TypeVar
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = REPOSITORY_DIRECTORY / "build/release/bin"
 TIMEOUT_SECONDS = 30.0
+# A prefix for commands that must keep a rate. The kernel may divide the CPU between sessions first,
+# and pytest's session includes every xdist worker and its children.
+IN_NEW_SESSION = ["setsid"]
 
 Value = TypeVar("Value")
 

@@ -12,7 +12,7 @@ import yaml
 
 from harness.cluster import IPSECGW, Cluster, Resource
 from harness.loopback_site import LoopbackSite
-from harness.process import BINARY_DIRECTORY, run_in_background, wait_until
+from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer
 
 STORE_MEMBERS = ("store-1", "store-2", "store-3")
@@ -104,8 +104,9 @@ def run_attached_scenario(cluster: Cluster, scenario: str) -> Iterator[Resource]
     log_path, report_path = path.with_suffix(".log"), path.with_suffix(".json")
     path.write_text(scenario)
     report: Resource = {}
-    with run_in_background([BINARY_DIRECTORY / "ipsecgw-load", "run", path, "--report", report_path,
-                            "--state-dir", cluster.state_directory], log_path) as process:
+    command = [*IN_NEW_SESSION, BINARY_DIRECTORY / "ipsecgw-load", "run", path,
+               "--report", report_path, "--state-dir", cluster.state_directory]
+    with run_in_background(command, log_path) as process:
         wait_until(lambda: "tunnels are up" in log_path.read_text(), "the tunnels are up", 120)
         yield report
         process.wait(180)
