@@ -250,7 +250,7 @@ Expected<Change> AdminService::create_tunnel(const proto::CreateTunnelRequest& r
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, Rate{}));
   const auto assignment = planner_.admit_tunnel(tunnel, catalog_.get_frontend_group(tunnel.vni()));
-  if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));
+  if (!assignment) return make_unexpected(request_capacity(tunnel, assignment.error()));
   Change change = catalog_.create_tunnel(tunnel);
   remote_access_.add_session(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), *assignment);
@@ -267,7 +267,7 @@ Expected<Change> AdminService::update_tunnel(const proto::UpdateTunnelRequest& r
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
   RETURN_IF_ERROR(check_fixed_limits(tunnel, reservations_.find_tunnel(tunnel.index())->rate));
   const auto assignment = planner_.change_commitment(tunnel.index(), get_reserved_rate(tunnel));
-  if (!assignment) return make_unexpected(request_room(tunnel, assignment.error()));
+  if (!assignment) return make_unexpected(request_capacity(tunnel, assignment.error()));
   repair_loop_.handle_capacity_release();
   Change change = catalog_.update_tunnel(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), *assignment);
@@ -316,11 +316,11 @@ Expected<void> AdminService::check_fixed_limits(const proto::TunnelRecord& tunne
                                                 const Rate& previous_rate) const {
   const Rate rate = get_reserved_rate(tunnel);
   if (autoscaler_) RETURN_IF_ERROR(autoscaler_->check_backing(rate - previous_rate));
-  return reservations_.get_pool().get_frontend_groups().check_room(
+  return reservations_.get_pool().get_frontend_groups().check_capacity(
       catalog_.get_frontend_group(tunnel.vni()), previous_rate, rate);
 }
 
-Error AdminService::request_room(const proto::TunnelRecord& tunnel, Error refusal) {
+Error AdminService::request_capacity(const proto::TunnelRecord& tunnel, Error refusal) {
   if (autoscaler_ && reservations_.get_pool().fits_empty_worker(get_reserved_rate(tunnel)) &&
       autoscaler_->request_growth(1)) {
     refusal.code = ErrorCode::unavailable;

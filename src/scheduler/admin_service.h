@@ -44,7 +44,7 @@ class AdminService {
   void store_outcome(const RequestId& request_id, Expected<Change> outcome);
   void evaluate_pool();
 
-  // Stores the reassignments, if there is room for all, before it calls on_completion.
+  // Stores the reassignments, if there is capacity for all, before it calls on_completion.
   void plan_drain(const std::set<std::string>& names, CapacityCheck check,
                   std::function<void(Expected<void>)> on_completion);
 
@@ -65,8 +65,8 @@ class AdminService {
   // Checks the limits on a commitment that more running nodes would not lift.
   [[nodiscard]] Expected<void> check_fixed_limits(const proto::TunnelRecord& tunnel,
                                                   const Rate& previous_rate) const;
-  // Grows the pool if that would make room for tunnel, and then marks refusal as temporary.
-  [[nodiscard]] Error request_room(const proto::TunnelRecord& tunnel, Error refusal);
+  // Grows the pool if that would let it admit tunnel, and then marks refusal as temporary.
+  [[nodiscard]] Error request_capacity(const proto::TunnelRecord& tunnel, Error refusal);
   [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
 
   [[nodiscard]] Expected<std::set<std::string>> get_node_names(

@@ -89,7 +89,7 @@ Expected<Change> AssignmentPlanner::rebalance_tunnel(TunnelIndex index) {
   auto moved = place_tunnel(original, accepts_tunnels, CapacityCheck::enforce_with_load);
   if (moved && moved->worker != original.worker) return reassign_tunnel(index, std::move(*moved));
   reservations_.insert_tunnel(index, original);
-  return make_error(ErrorCode::resource_exhausted, "no other worker has room for the tunnel");
+  return make_error(ErrorCode::resource_exhausted, "no other worker has capacity for the tunnel");
 }
 
 std::vector<OwnerId> AssignmentPlanner::list_owners_to_repair() const {
@@ -125,7 +125,8 @@ Expected<TunnelReservation> AssignmentPlanner::place_tunnel(
     TunnelReservation tunnel, PlacementPolicy::NodeFilter is_candidate, CapacityCheck check) {
   ASSIGN_OR_RETURN(const WorkerId worker, policy_.select_worker(tunnel, is_candidate, check));
   set_worker(tunnel, worker);
-  // No backtracking is needed: a worker with room in another domain would also be a valid fallback.
+  // No backtracking is needed: a worker with capacity in another domain would also be a valid
+  // fallback.
   return replace_fallback(std::move(tunnel));
 }
 
@@ -148,7 +149,7 @@ Expected<TunnelReservation> AssignmentPlanner::keep_or_replace_fallback(TunnelRe
 Expected<TunnelReservation> AssignmentPlanner::admit_increase(TunnelReservation tunnel) {
   const PoolNode* node = pool_.find_node(tunnel.worker.owner);
   if (node != nullptr && accepts_tunnels(*node) &&
-      pool_.find_worker(tunnel.worker)->has_room(tunnel.rate)) {
+      pool_.find_worker(tunnel.worker)->has_capacity(tunnel.rate)) {
     return keep_or_replace_fallback(std::move(tunnel));
   }
   return place_tunnel(std::move(tunnel), accepts_tunnels);
@@ -194,7 +195,7 @@ void AssignmentPlanner::repair_fallback(TunnelReservation& tunnel) {
   if (const auto fallback = policy_.select_fallback(tunnel, CapacityCheck::enforce)) {
     tunnel.fallback = *fallback;
   } else if (!is_usable) {
-    // A fallback without room still keeps the tunnel up. Its deficit stops admission.
+    // A fallback without capacity still keeps the tunnel up. Its deficit stops admission.
     tunnel.fallback = policy_.select_fallback(tunnel, CapacityCheck::skip).value_or(WorkerId{});
   }
 }

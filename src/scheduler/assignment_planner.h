@@ -16,7 +16,7 @@ class AssignmentPlanner {
   [[nodiscard]] Expected<proto::AssignmentRecord> admit_tunnel(const proto::TunnelRecord& record,
                                                                const std::string& frontend_group);
 
-  // Keeps the tunnel's worker and fallback where they have room. A decrease always succeeds.
+  // Keeps the tunnel's worker and fallback where they have capacity. A decrease always succeeds.
   [[nodiscard]] Expected<proto::AssignmentRecord> change_commitment(TunnelIndex index,
                                                                     const Rate& rate);
 
@@ -26,14 +26,15 @@ class AssignmentPlanner {
   // Selects a new fallback, and first a new worker if the present one is draining.
   [[nodiscard]] Expected<Change> evacuate_tunnel(TunnelIndex index, CapacityCheck check);
 
-  // Moves a tunnel of a hot worker to one that has room for its load, possibly on the same node.
+  // Moves a tunnel of a hot worker to one that has capacity for its load, possibly on the same
+  // node.
   [[nodiscard]] Expected<Change> rebalance_tunnel(TunnelIndex index);
 
   // Returns the owners whose tunnels repair_tunnel() may be able to improve.
   [[nodiscard]] std::vector<OwnerId> list_owners_to_repair() const;
 
   // Follows a failover, and replaces a worker or fallback that has failed, is draining or has no
-  // room. Returns nullopt if nothing needs or allows a change.
+  // capacity. Returns nullopt if nothing needs or allows a change.
   [[nodiscard]] std::optional<Change> repair_tunnel(TunnelIndex index);
 
  private:

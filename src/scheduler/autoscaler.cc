@@ -61,13 +61,13 @@ Expected<void> Autoscaler::check_backing(const Rate& added_rate) const {
   const PoolNode& node = pool_.get_nodes().front();  // Stopped machines are assumed to be like it.
   const double free_node_count =
       options_.max_node_count - static_cast<double>(summary.reserve_node_count) - summary.committed;
-  const auto has_room = [&](const Rate& rate) {
+  const auto has_capacity = [&](const Rate& rate) {
     return rate.fits_within(node.total.get_capacity(),
                             free_node_count * static_cast<double>(node.workers.size()));
   };
-  if (has_room(added_rate)) return {};
+  if (has_capacity(added_rate)) return {};
   return explain_shortage(added_rate, "the uncommitted capacity of the pool at max_nodes",
-                          has_room);
+                          has_capacity);
 }
 
 }  // namespace ipsecgw

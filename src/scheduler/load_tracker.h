@@ -8,7 +8,7 @@
 namespace ipsecgw {
 
 // The load is kept in the tunnel's reservation, so it follows a reassignment at once, and no later
-// decision counts on room that an unfinished move has taken. Nothing is stored.
+// decision counts on capacity that an unfinished move has taken. Nothing is stored.
 class LoadTracker {
  public:
   explicit LoadTracker(ReservationTable& reservations) : reservations_(reservations) {}

@@ -32,26 +32,26 @@ void FrontendGroups::remove_frontend(const proto::FrontendRecord& record) {
 }
 
 // Routers give each front end an equal share of the flows, and all of a tunnel's ESP is one flow.
-Expected<void> FrontendGroups::check_room(const std::string& group, const Rate& previous_rate,
-                                          const Rate& rate) const {
+Expected<void> FrontendGroups::check_capacity(const std::string& group, const Rate& previous_rate,
+                                              const Rate& rate) const {
   if (!members_.contains(group) || rate.fits_within(previous_rate)) return {};
   const Members& members = members_.at(group);
   const Rate others =
       commitments_.contains(group) ? commitments_.at(group) - previous_rate : Rate{};
   const auto survivor_count = static_cast<double>(count_survivors(members));
-  const auto has_room = [&](const Rate& added) {
+  const auto has_capacity = [&](const Rate& added) {
     return std::all_of(members.begin(), members.end(), [&](const auto& entry) {
       const CapacityModel& capacity = entry.second.capacity;
       return added.fits_within(capacity, 1) &&
              (others + added).fits_within(capacity, survivor_count);
     });
   };
-  if (has_room(rate)) return {};
+  if (has_capacity(rate)) return {};
   return explain_shortage(
       rate,
       fmt::format("the capacity that front-end group '{}' has free beside its failure reserve",
                   group),
-      has_room);
+      has_capacity);
 }
 
 // Rendezvous hashing with a bound on each group's nodes.

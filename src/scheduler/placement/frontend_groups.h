@@ -24,8 +24,8 @@ class FrontendGroups {
 
   // Checks that one tunnel's commitment can change from previous_rate to rate, also after the loss
   // of any one failure domain. A group without front ends has no known limit.
-  [[nodiscard]] Expected<void> check_room(const std::string& group, const Rate& previous_rate,
-                                          const Rate& rate) const;
+  [[nodiscard]] Expected<void> check_capacity(const std::string& group, const Rate& previous_rate,
+                                              const Rate& rate) const;
 
   // Returns the group that prefers each node. The groups share the nodes in proportion to their
   // front ends, and a change of either reassigns few nodes. Every name is empty if there is only

@@ -36,7 +36,7 @@ struct Search {
   PlacementPolicy::NodeFilter is_candidate;
   absl::FunctionRef<NodeCost(const PoolNode&)> get_cost;
   absl::FunctionRef<double(const WorkerReservation&)> get_utilization;
-  absl::FunctionRef<bool(const WorkerReservation&, const Rate&)> has_room;
+  absl::FunctionRef<bool(const WorkerReservation&, const Rate&)> has_capacity;
 };
 
 std::optional<WorkerId> find_best_worker(const PoolNode& node, std::uint32_t start_index,
@@ -48,7 +48,7 @@ std::optional<WorkerId> find_best_worker(const PoolNode& node, std::uint32_t sta
     const WorkerReservation& worker = node.workers[index];
     const double utilization = search.get_utilization(worker);
     if (best_worker && utilization >= best_utilization) continue;
-    if (!search.has_room(worker, search.rate)) continue;
+    if (!search.has_capacity(worker, search.rate)) continue;
     best_worker = {node.owner, index};
     best_utilization = utilization;
     if (utilization == 0) break;
@@ -67,12 +67,12 @@ tl::unexpected<Error> explain_refusal(const std::vector<PoolNode>& nodes, const 
   }
   return explain_shortage(search.rate, search.subject, [&](const Rate& rate) {
     return std::any_of(workers.begin(), workers.end(),
-                       [&](const auto* worker) { return search.has_room(*worker, rate); });
+                       [&](const auto* worker) { return search.has_capacity(*worker, rate); });
   });
 }
 
 // The start indexes choose the sample and break ties. Full and foreign nodes do not count toward
-// its size, so they are chosen only if no other node has room.
+// its size, so they are chosen only if no other node has capacity.
 Expected<WorkerId> run_search(const std::vector<PoolNode>& nodes, std::mt19937_64& engine,
                               const Search& search) {
   std::optional<WorkerId> best_worker;
@@ -122,7 +122,7 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
     if (uses_load && std::all_of(node.workers.begin(), node.workers.end(), is_full)) {
       return NodeCost{.is_full = true, .utilization = utilization};
     }
-    // Affinity ends at the fill limit, so that the node keeps room for fallbacks.
+    // Affinity ends at the fill limit, so that the node keeps capacity for fallbacks.
     const bool is_preferred =
         node.frontend_group.empty() ||
         (node.frontend_group == tunnel.frontend_group && utilization < fill_limit);
@@ -131,11 +131,11 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
         .tenant_tunnel_count = count_tunnels_per_node(pool_, tunnel_counts, node.domain),
         .utilization = utilization};
   };
-  const auto has_room = [&](const WorkerReservation& worker, const Rate& rate) {
+  const auto has_capacity = [&](const WorkerReservation& worker, const Rate& rate) {
     if (check == CapacityCheck::skip) return true;
     const bool checks_load = uses_load && check == CapacityCheck::enforce_with_load;
     return !(checks_load && worker.get_load_utilization(tunnel.load) > fill_limit) &&
-           worker.has_room(rate);
+           worker.has_capacity(rate);
   };
   const PoolNode* source = pool_.find_node(tunnel.worker.owner);
   const bool is_packed =
@@ -145,7 +145,7 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
       {"the capacity that any one worker has free beside its failure reserve", tunnel.rate,
        static_cast<std::uint32_t>(is_packed ? source->owner.low : engine_()),
        is_packed ? drain_target_count : sampled_node_count, is_candidate, get_cost, get_utilization,
-       has_room});
+       has_capacity});
 }
 
 Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tunnel,
@@ -162,14 +162,14 @@ Expected<WorkerId> PlacementPolicy::select_fallback(const TunnelReservation& tun
     return NodeCost{.is_full = utilization > max_preferred_standby_utilization,
                     .utilization = utilization};
   };
-  const auto has_room = [&](const WorkerReservation& worker, const Rate& rate) {
+  const auto has_capacity = [&](const WorkerReservation& worker, const Rate& rate) {
     return check == CapacityCheck::skip || worker.has_standby_capacity(tunnel.domain, rate);
   };
   return run_search(
       pool_.get_nodes(), engine_,
       {"the capacity that any one worker in another failure domain has for a fallback", tunnel.rate,
        static_cast<std::uint32_t>(tunnel.worker.owner.low), fallback_node_count, is_candidate,
-       get_cost, get_utilization, has_room});
+       get_cost, get_utilization, has_capacity});
 }
 
 }  // namespace ipsecgw

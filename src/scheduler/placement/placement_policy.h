@@ -26,10 +26,10 @@ class PlacementPolicy {
 
   PlacementPolicy(const NodePool& pool, std::uint64_t seed) : pool_(pool), engine_(seed) {}
 
-  // Prefers, in this order: a node with room for the tunnel's load, a node of its front-end group,
-  // the failure domain with the fewest of the tenant's tunnels per node, the least utilized node,
-  // and on it the least utilized worker. In a large pool, all tunnels of a draining node have the
-  // same small sample.
+  // Prefers, in this order: a node with capacity for the tunnel's load, a node of its front-end
+  // group, the failure domain with the fewest of the tenant's tunnels per node, the least utilized
+  // node, and on it the least utilized worker. In a large pool, all tunnels of a draining node have
+  // the same small sample.
   [[nodiscard]] Expected<WorkerId> select_worker(const TunnelReservation& tunnel,
                                                  NodeFilter is_candidate, CapacityCheck check);
 

@@ -76,7 +76,7 @@ class WorkerReservation {
   [[nodiscard]] Rate get_standby(FailureDomainIndex domain) const;
 
   // Whether add_assigned() and add_standby(), respectively, would keep the invariant.
-  [[nodiscard]] bool has_room(const Rate& rate) const {
+  [[nodiscard]] bool has_capacity(const Rate& rate) const {
     return has_capacity_beside(failure_reserve_, rate);
   }
   [[nodiscard]] bool has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {

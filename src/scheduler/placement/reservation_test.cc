@@ -17,12 +17,12 @@ WorkerReservation make_worker(double overcommit_ratio = 1) {
 }
 
 template <typename Predicate>
-bool is_largest_rate(const Rate& rate, Predicate has_room) {
-  return has_room(rate) && !has_room(rate + Rate{1, 0}) && !has_room(rate + Rate{0, 1});
+bool is_largest_rate(const Rate& rate, Predicate has_capacity) {
+  return has_capacity(rate) && !has_capacity(rate + Rate{1, 0}) && !has_capacity(rate + Rate{0, 1});
 }
 
 bool is_headroom(const WorkerReservation& worker, const Rate& headroom) {
-  return is_largest_rate(headroom, [&](const Rate& rate) { return worker.has_room(rate); });
+  return is_largest_rate(headroom, [&](const Rate& rate) { return worker.has_capacity(rate); });
 }
 
 bool is_standby_headroom(const WorkerReservation& worker, FailureDomainIndex domain,
@@ -50,7 +50,7 @@ TEST(WorkerReservationTest, DepartingTunnelsUseHeadroomButAreNoDeficit) {
   worker.add_departing({80, 1});
   worker.add_standby(1, {80, 1});
 
-  EXPECT_FALSE(worker.has_room({1, 1}));
+  EXPECT_FALSE(worker.has_capacity({1, 1}));
   EXPECT_EQ(worker.get_deficit(), Rate{});
 
   worker.add_assigned({30, 1});
@@ -93,9 +93,9 @@ TEST(WorkerReservationTest, PacketsAndBytesShareACalibratedWorker) {
   const Rate bits{300'000'000, 0};  // Each takes 0.6 of the core, in two directions.
   const Rate packets{0, 300'000};
 
-  EXPECT_TRUE(worker.has_room(bits));
-  EXPECT_TRUE(worker.has_room(packets));
-  EXPECT_FALSE(worker.has_room(bits + packets));
+  EXPECT_TRUE(worker.has_capacity(bits));
+  EXPECT_TRUE(worker.has_capacity(packets));
+  EXPECT_FALSE(worker.has_capacity(bits + packets));
 }
 
 TEST(WorkerReservationTest, OvercommitRaisesTheTotalButNotTheLargestTunnel) {

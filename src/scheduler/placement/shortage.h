@@ -8,8 +8,8 @@
 namespace ipsecgw {
 
 // Returns the refusal of rate, with the dimension that is short and the most of it that would fit.
-// has_room is monotonic, and false for rate. subject names the capacity that it tests.
-[[nodiscard]] tl::unexpected<Error> explain_shortage(const Rate& rate, std::string_view subject,
-                                                     absl::FunctionRef<bool(const Rate&)> has_room);
+// has_capacity is monotonic, and false for rate. subject names the capacity that it tests.
+[[nodiscard]] tl::unexpected<Error> explain_shortage(
+    const Rate& rate, std::string_view subject, absl::FunctionRef<bool(const Rate&)> has_capacity);
 
 }  // namespace ipsecgw
