@@ -219,6 +219,7 @@ class EtcdStore final : public Store {
       if (!response) return fail_attempt(read_->attempts, response.error());
       if (contradicts_watch(*response, known_revision)) return on_history_lost_();
       standby_reason_.clear();
+      watcher_->record_store_revision(response->header().revision());
       const auto accept_revision = [this, revision = response->header().revision()] {
         if (!read_->revision) read_->revision = revision;
         settle_read();

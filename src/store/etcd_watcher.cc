@@ -5,7 +5,9 @@ namespace {
 
 namespace etcd = proto::etcd;
 
-constexpr int min_page_size = 16;  // At most 16 MB.
+// Two of five members may be down, which must not lengthen the timeout.
+constexpr int max_failed_member_count = 2;
+constexpr int max_timeout_exponent = 7;
 constexpr Duration retry_delay = 20ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
@@ -31,7 +33,10 @@ EtcdWatcher::EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_
 }
 
 void EtcdWatcher::replace_silent_member(Duration timeout) {
+  timeout *=
+      1 << std::clamp(stalled_stream_count_ - max_failed_member_count, 0, max_timeout_exponent);
   if (partial_snapshot_ || loop_.get_time() - last_progress_time_ < timeout) return;
+  if (std::exchange(is_store_ahead_, false)) ++stalled_stream_count_;
   ++member_index_;
   start_stream();
 }
@@ -41,7 +46,7 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
   etcd::RangeRequest request;
   request.set_key(first_key);
   request.set_range_end(zero_key);
-  request.set_limit(page_size_);
+  request.set_limit(page_size_.get_key_count());
   request.set_revision(partial_snapshot_->revision);
   connection_.call_range(member_index_, request,
                          [this, first_key](Expected<etcd::RangeResponse> response) {
@@ -50,15 +55,13 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
                          });
 }
 
-// etcd limits a page by its keys only, so one with large records may never arrive within the call's
-// timeout. If even the smallest page fails, the snapshot's revision may have been compacted.
+// If even the smallest page fails, the snapshot's revision may have been compacted.
 void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
   ++member_index_;
   retry_timer_.start_once(retry_delay,
-                          [this, key = page_size_ == min_page_size ? zero_key : first_key] {
+                          [this, key = page_size_.record_failure() ? first_key : zero_key] {
                             request_snapshot_page(key);
                           });
-  page_size_ = std::max(page_size_ / 8, min_page_size);
 }
 
 void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
@@ -67,7 +70,7 @@ void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
   for (etcd::KeyValue& entry : *response.mutable_kvs()) {
     snapshot.events.push_back(to_store_event(entry, /*is_deleted=*/false));
   }
-  page_size_ = std::min(2 * page_size_, max_page_size);
+  page_size_.record_success();
   if (response.more()) return request_snapshot_page(snapshot.events.back().key + '\0');
 
   const StoreUpdate update = compute_difference(std::move(snapshot));
@@ -128,6 +131,7 @@ void EtcdWatcher::deliver_update(const StoreUpdate& update, bool is_snapshot) {
     }
   }
   revision_ = update.revision;
+  stalled_stream_count_ = 0;
   handler_(update, is_snapshot);
   last_progress_time_ = loop_.get_time();
 }

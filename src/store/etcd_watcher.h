@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include "store/etcd_connection.h"
+#include "store/range_page_size.h"
 
 namespace ipsecgw {
 
@@ -21,12 +22,13 @@ class EtcdWatcher {
   [[nodiscard]] std::size_t get_member_index() const { return member_index_; }
 
   // Moves to the next member if the current one has delivered nothing for timeout. Call it while an
-  // update is overdue.
+  // update is overdue. etcd sends up to 1,000 revisions as one response of any size, so the timeout
+  // doubles while streams stay silent although the store is known to be ahead.
   void replace_silent_member(Duration timeout);
+  // Takes the result of a linearizable read.
+  void record_store_revision(Revision revision) { is_store_ahead_ = revision > revision_; }
 
  private:
-  static constexpr int max_page_size = 5000;
-
   void request_snapshot_page(const std::string& first_key);
   void retry_snapshot_page(const std::string& first_key);
   void handle_snapshot_page(proto::etcd::RangeResponse& response);
@@ -42,7 +44,9 @@ class EtcdWatcher {
   Revision revision_ = 0;
   absl::btree_map<std::string, Revision> mod_revisions_;  // Of every key that exists at revision_.
   std::optional<StoreUpdate> partial_snapshot_;
-  int page_size_ = max_page_size;
+  RangePageSize page_size_;
+  bool is_store_ahead_ = false;   // By a read since the stream started.
+  int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.
   TimePoint last_progress_time_;
   Timer retry_timer_;
 };

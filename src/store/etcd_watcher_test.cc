@@ -66,6 +66,26 @@ TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
   EXPECT_EQ(watcher.get_revision(), 9);
 }
 
+TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {
+  for (const Revision store_revision : {5, 6}) {
+    VirtualEventLoop loop;
+    FakeConnection connection;
+    EtcdWatcher watcher(loop, connection, 0, [](const auto&...) {});
+    connection.answer_range(5, {});
+    std::map<std::size_t, Duration> stream_durations;
+
+    for (Duration elapsed{}; elapsed < 20s; elapsed += 50ms) {
+      loop.run_for(50ms);
+      stream_durations[watcher.get_member_index()] += 50ms;
+      watcher.record_store_revision(store_revision);
+      watcher.replace_silent_member(250ms);
+    }
+
+    EXPECT_EQ(stream_durations[2], 250ms);
+    EXPECT_EQ(stream_durations[7], store_revision == 5 ? 250ms : 8000ms);
+  }
+}
+
 TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
   constexpr std::int64_t max_timely_key_count = 100;
   std::set<std::string> keys;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/range_page_size.h"
+
 namespace ipsecgw {
 
 namespace etcd = proto::etcd;
@@ -14,18 +16,29 @@ KeyRange get_prefix_range(std::string_view prefix) {
 
 Expected<std::vector<etcd::KeyValue>> read_key_range(StoreClient& client, const Endpoint& endpoint,
                                                      const KeyRange& range, Revision revision) {
-  constexpr int page_size = 5000;
+  const auto read_page = [&](const etcd::RangeRequest& request) {
+    return client.call_method(endpoint, etcd_methods::range, request);
+  };
+  return read_key_pages(read_page, range, revision);
+}
+
+Expected<std::vector<etcd::KeyValue>> read_key_pages(const PageReader& read_page,
+                                                     const KeyRange& range, Revision revision) {
+  RangePageSize page_size;
   etcd::RangeRequest request;
   request.set_key(range.first_key);
   request.set_range_end(range.end_key);
-  request.set_limit(page_size);
   request.set_revision(revision);
   std::vector<etcd::KeyValue> entries;
   while (true) {
-    ASSIGN_OR_RETURN(auto page, client.call_method(endpoint, etcd_methods::range, request));
-    std::ranges::move(*page.mutable_kvs(), std::back_inserter(entries));
-    if (!page.more()) return entries;
-    if (request.revision() == 0) request.set_revision(page.header().revision());
+    request.set_limit(page_size.get_key_count());
+    Expected<etcd::RangeResponse> page = read_page(request);
+    if (!page && page_size.record_failure()) continue;
+    if (!page) return make_unexpected(page.error());
+    page_size.record_success();
+    std::ranges::move(*page->mutable_kvs(), std::back_inserter(entries));
+    if (!page->more()) return entries;
+    if (request.revision() == 0) request.set_revision(page->header().revision());
     request.set_key(entries.back().key() + '\0');
   }
 }

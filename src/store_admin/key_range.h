@@ -1,6 +1,8 @@
 // Reads and writes of raw store keys, for commands that have no Store.
 #pragma once
 
+#include <functional>
+
 #include "common/identifiers.h"
 #include "store_admin/store_client.h"
 
@@ -20,6 +22,12 @@ struct KeyRange {
                                                                           const Endpoint& endpoint,
                                                                           const KeyRange& range,
                                                                           Revision revision = 0);
+
+using PageReader =
+    std::function<Expected<proto::etcd::RangeResponse>(const proto::etcd::RangeRequest&)>;
+// As read_key_range(). A page that fails is requested again with fewer keys.
+[[nodiscard]] Expected<std::vector<proto::etcd::KeyValue>> read_key_pages(
+    const PageReader& read_page, const KeyRange& range, Revision revision);
 
 void add_put_operation(proto::etcd::TxnRequest& request, std::string_view key,
                        const std::string& value);
