@@ -1,6 +1,7 @@
 // The commands that act on etcd directly, so that they work while no controller does.
 #include "cli/connection.h"
 #include "cli/text_output.h"
+#include "common/text.h"
 #include "controller/controller_process.h"
 #include "local_cluster/local_cluster.h"
 #include "store/cluster_record.h"
@@ -8,6 +9,7 @@
 #include "store_admin/backup_file.h"
 #include "store_admin/key_rotation.h"
 #include "store_admin/maintenance.h"
+#include "store_admin/record_rewrite.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -137,6 +139,15 @@ Expected<Output> rotate_key(StoreAccess& store, FieldReader& /*arguments*/) {
   return Output{{{"rewritten_record_count", count}}, fmt::format("Rewrote {} records.\n", count)};
 }
 
+Expected<Output> discard_damaged(StoreAccess& store, FieldReader& /*arguments*/) {
+  ASSIGN_OR_RETURN(const auto member,
+                   store.client.find_quorum_member(store.config.store_endpoints));
+  ASSIGN_OR_RETURN(const auto keys, discard_damaged_records(store.client, member));
+  std::string text = keys.empty() ? "No record is damaged.\n" : "";
+  for (const std::string& key : keys) text += fmt::format("Discarded {}.\n", quote_text(key));
+  return Output{{{"discarded_keys", keys}}, text};
+}
+
 Handler bind_store(Expected<Output> (*handler)(StoreAccess&, FieldReader&)) {
   return [handler](FieldReader& arguments) -> Expected<Output> {
     ASSIGN_OR_RETURN(StoreAccess store, open_store(arguments));
@@ -170,6 +181,10 @@ CommandGroup make_store_commands() {
             {config},
             bind_store(rotate_key),
             "--config /etc/ipsecgw/config/controller.yaml"},
+           {"discard-damaged",
+            "Discard the records that the controllers cannot read",
+            {config},
+            bind_store(discard_damaged)},
            {"remove-member",
             "Remove a stopped member for good",
             {{"MEMBER", "", "Its name", Arity::required}, config},

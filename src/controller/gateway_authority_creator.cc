@@ -19,10 +19,15 @@ GatewayAuthority generate_authority(std::uint32_t name_suffix, WallTime wall_tim
           crypto::PrivateKey::generate(crypto::KeyType::rsa)};
 }
 
+// A damaged authority is not replaced, because devices trust it and a backup has it.
+bool has_authority(const ClusterState& state) {
+  return state.gateway_authority.get_condition("").mod_revision != 0;
+}
+
 }  // namespace
 
 GatewayAuthorityCreator::GatewayAuthorityCreator(ControllerContext& context) : context_(context) {
-  if (context.state.gateway_authority.find_record("") != nullptr) return;
+  if (has_authority(context.state)) return;
   const auto authority = std::make_shared<std::optional<GatewayAuthority>>();
   context.loop.post_background_task(
       [authority, name_suffix = context.random.generate_integer<std::uint32_t>(),
@@ -35,7 +40,7 @@ GatewayAuthorityCreator::GatewayAuthorityCreator(ControllerContext& context) : c
 }
 
 void GatewayAuthorityCreator::store_record(const proto::GatewayAuthorityRecord& record) {
-  if (context_.state.gateway_authority.find_record("") != nullptr) return;
+  if (has_authority(context_.state)) return;
   Transaction transaction;
   context_.state.gateway_authority.add_put(transaction, "", record);
   // A restore changes the cluster record first, and brings its own authority.

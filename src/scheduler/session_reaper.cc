@@ -17,7 +17,11 @@ void SessionReaper::update_deadline(TunnelIndex index) {
   const proto::TunnelRecord* tunnel = state_.tunnels.find_record(index);
   if (tunnel == nullptr || !tunnel->has_remote_session() || tunnel->is_deleted()) return;
   const proto::SessionRecord* session = state_.sessions.find_record(index);
-  if (session != nullptr && session->has_peer()) return;
+  // Each is absent only if its record is damaged.
+  const bool is_authorized =
+      state_.endpoints.find_entry(tunnel->vni()) != nullptr &&
+      state_.users.find_entry({tunnel->tenant(), tunnel->remote_session().user()}) != nullptr;
+  if (session != nullptr && session->has_peer() && is_authorized) return;
   deadlines_[index] =
       loop_.get_time() + (session == nullptr ? handshake_timeout : disconnection_delay);
   if (!timer_.is_pending()) {

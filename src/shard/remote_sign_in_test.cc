@@ -27,7 +27,9 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
                encrypt_gateway_authority(observer.master_key, observer.random,
                                          {ike::TestAuthority(loop.get_wall_time()).root,
                                           ike::get_test_key(crypto::KeyType::rsa)}));
-    put_record(state.networks, other_vni, *state.networks.find_record(vni));
+    proto::NetworkRecord other_network = *state.networks.find_record(vni);
+    other_network.set_vni(other_vni);
+    put_record(state.networks, other_vni, other_network);
     add_tenant("acme", vni);
     add_tenant("globex", other_vni);
     create_tunnel(1);

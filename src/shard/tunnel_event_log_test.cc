@@ -62,6 +62,20 @@ TEST_F(TunnelEventLogTest, SharedPeerIdAloneNamesNoTunnel) {
   EXPECT_EQ(get_metric("ipsecgw_ike_refused_messages_total", "authentication_failed"), 1);
 }
 
+TEST_F(TunnelEventLogTest, OtherTenantsWithThePeerIdNeitherSuppressNorDelayAnEvent) {
+  create_tunnel(1, {.peer_id = "192.168.1.1", .tenant = "acme"});
+  for (const TunnelIndex index : {2, 3})
+    create_tunnel(index, {.peer_id = "192.168.1.1", .tenant = "globex"});
+  create_tunnel(4, {.peer_id = "192.168.1.1", .tenant = "initech"});
+
+  connect_with_wrong_key(4, /*sends_gateway_id=*/false);
+  loop.run_for(TunnelEventLog::write_interval * 3 / 2);
+
+  EXPECT_EQ(state.tunnel_events.get_entries().size(), 2);
+  for (const TunnelIndex index : {1, 4})
+    EXPECT_THAT(list_events(index), ElementsAre(HasSubstr("wrong_key")));
+}
+
 TEST_F(TunnelEventLogTest, FloodIsBoundedAndKeepsAuthenticatedEvents) {
   connect_tunnel(1);
   const proto::TunnelRecord tunnel = *state.tunnels.find_record(1);

@@ -188,6 +188,25 @@ TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilTheActivationIsSt
   EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_RELEASED);
 }
 
+TEST_F(TunnelPlacementTest, ReportOfANewPeerAddressIsNotAnsweredWhileTheStoreIsFull) {
+  create_tunnels(1);
+  loop.run_for(1s);
+  proto::ControlMessage message;
+  proto::TunnelStatus& status = *message.mutable_tunnel_statuses()->add_statuses();
+  status.set_tunnel_index(1);
+  status.set_epoch(state.placements.find_record(1)->epoch());
+  *status.mutable_worker() = to_proto(get_worker(0));
+  *status.mutable_observed_peer() = to_proto(Endpoint::parse("203.0.113.9:4500").value());
+
+  for (const bool is_full : {true, false}) {
+    controllers[0]->store.set_diagnosis({.is_full = is_full});
+    nodes[0].received_messages.clear();
+    controllers[0]->host->handle_message({}, message);
+    loop.run_for(1s);
+    EXPECT_EQ(nodes[0].received_messages.empty(), is_full);
+  }
+}
+
 TEST_F(TunnelPlacementTest, ControllerThatLostItsLeaseWritesNothing) {
   create_tunnels(1);
   controllers[0]->lease_subscription.reset();

@@ -8,7 +8,7 @@ namespace ipsecgw {
 std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, TunnelIndex index) {
   static const Stored<proto::NetworkRecord> empty_network{};
   const auto* tunnel = state.tunnels.find_entry(index);
-  if (tunnel == nullptr) return std::nullopt;
+  if (tunnel == nullptr || tunnel->is_damaged) return std::nullopt;
   const auto* network = state.networks.find_entry(tunnel->record.vni());
   const auto* session = state.sessions.find_record(index);
   return TunnelRecords{
@@ -90,8 +90,13 @@ std::vector<SaId> TunnelRecords::list_lost_sa_ids() const {
 }
 
 proto::OwnerState get_owner_state(const ClusterState& state, const proto::WorkerId& worker) {
-  const proto::NodeRecord* node = state.nodes.find_record(to_owner_id(worker.owner()));
-  return node != nullptr ? node->state() : proto::OWNER_STATE_LOST;
+  const OwnerId owner = to_owner_id(worker.owner());
+  const proto::NodeRecord* node = state.nodes.find_record(owner);
+  if (node == nullptr) return proto::OWNER_STATE_LOST;
+  for (std::uint32_t index = 0; index < node->sealed_chunk_count(); ++index) {
+    if (state.sealed_ledgers.find_entry({owner, index}) == nullptr) return proto::OWNER_STATE_LOST;
+  }
+  return node->state();
 }
 
 }  // namespace ipsecgw

@@ -43,7 +43,7 @@ struct TunnelRecords {
   const proto::PlacementRecord* placement;
 };
 
-// Returns LOST for an owner without a record, because nothing is known of its counters.
+// Returns LOST if the record of the owner or a chunk of its sealed ledger is absent or damaged.
 [[nodiscard]] proto::OwnerState get_owner_state(const ClusterState& state,
                                                 const proto::WorkerId& worker);
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "proto/ike.pb.h"
+#include "shard/large_write_limiter.h"
 #include "shard/testing/shard_cluster.h"
 #include "store/tunnel_secrets.h"
 
@@ -58,6 +59,18 @@ TEST_F(UnusableSessionTest, RecordDoesNotParse) {
   record = *mirror.sessions.find_record(1);
   store_record_and_move_shards();
   expect_reconnection();
+}
+
+TEST(LargeWriteLimiterTest, DelaysOnlyLargeWritesOfTheSameTenant) {
+  constexpr std::size_t exempt_size = LargeWriteLimiter::max_exempt_byte_count;
+  constexpr TimePoint time{1h};
+  LargeWriteLimiter limiter;
+
+  EXPECT_EQ(limiter.charge_write("acme", exempt_size + 500'000, time), time + 500ms);
+  EXPECT_EQ(limiter.charge_write("acme", exempt_size + 500'000, time), time + 1s);
+  EXPECT_EQ(limiter.charge_write("acme", exempt_size, time), time);
+  EXPECT_EQ(limiter.charge_write("globex", exempt_size + 1000, time), time + 1ms);
+  EXPECT_EQ(limiter.charge_write("acme", exempt_size + 1000, time + 2s), time + 2001ms);
 }
 
 TEST_F(UnusableSessionTest, NextRecordExceedsTheTransactionLimit) {

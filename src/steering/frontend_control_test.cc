@@ -71,6 +71,7 @@ class FrontendControlTest : public testing::Test {
   void put_tunnel(TunnelIndex index, WorkerIndex worker_index, Vni vni = 100) {
     proto::TunnelRecord tunnel;
     tunnel.set_name(fmt::format("tunnel-{}", index));
+    tunnel.set_index(index);
     tunnel.set_uid(1);
     tunnel.set_vni(vni);
     put_record(tables_.tunnels, index, tunnel);

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+#include "common/text.h"
+#include "store/damaged_records.h"
+
 namespace ipsecgw {
 namespace {
 
-bool is_named(const proto::NetworkRecord& /*network*/) { return true; }
+bool is_named(const proto::NetworkRecord& network) { return !network.tenant().empty(); }
 bool is_named(const proto::RemoteEndpointRecord& /*endpoint*/) { return true; }
 bool is_named(const proto::TunnelRecord& tunnel) { return !tunnel.is_deleted(); }
 
@@ -22,16 +26,6 @@ auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
   };
 }
 
-// Returns a record that is due at once and does not decrypt, so that its shard replaces it.
-StoreEvent substitute_session_record(StoreEvent event) {
-  proto::SessionRecord record;
-  record.set_encrypted_state("malformed");
-  record.set_deadline_unix_milliseconds(1);
-  record.set_sa_set_version(event.mod_revision);  // Each earlier version took one revision.
-  event.value = record_format_version + record.SerializeAsString();
-  return event;
-}
-
 }  // namespace
 
 std::string format_key(const QualifiedName& key) { return key.tenant + '/' + key.name; }
@@ -46,6 +40,67 @@ bool parse_key(std::string_view text, QualifiedName& key) {
 template <typename Key, typename Record>
 Table<Key, Record>::Table(std::string_view name, Listener indexer)
     : prefix_(get_table_prefix(name)), indexer_(std::move(indexer)) {}
+
+template <typename Key, typename Record>
+auto Table<Key, Record>::read_entry(const Key& key, const StoreEvent& event)
+    -> Expected<std::optional<Entry>> {
+  damaged_keys_.erase(key);
+  if (!event.value) return std::nullopt;
+  const std::string& value = *event.value;
+  Entry entry{Record(), event.create_revision, event.mod_revision};
+  if (value[0] == record_format_version &&
+      entry.record.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1)) &&
+      is_usable_record(key, entry.record)) {
+    return entry;
+  }
+  if (value[0] == record_format_version + 1) {
+    return make_error(ErrorCode::internal, "record '{}' has format version {:d}, expected {:d}",
+                      event.key, value[0], record_format_version);
+  }
+  if (event.key == cluster_record_key) {
+    return make_error(ErrorCode::internal, "record '{}' is damaged; run `ipsecgw store restore`",
+                      event.key);
+  }
+  log_error("store record {key} of revision {revision} is damaged, and is not used",
+            quote_text(event.key), event.mod_revision);
+  damaged_keys_[key] = event.mod_revision;
+  entry.record.Clear();
+  entry.is_damaged = true;
+  if (fill_substitute(key, event.mod_revision, entry.record)) return entry;
+  return std::nullopt;
+}
+
+template <typename Key, typename Record>
+Expected<void> Table<Key, Record>::apply_event(const StoreEvent& event) {
+  Key key{};
+  if (!parse_key(std::string_view(event.key).substr(prefix_.size()), key)) {
+    log_warning("ignoring the malformed store key {key}", quote_text(event.key));
+    return {};
+  }
+  ASSIGN_OR_RETURN(std::optional<Entry> current, read_entry(key, event));
+  auto previous = entries_.extract(key);
+  if (!current && previous.empty()) return {};
+  const Change& change = changes_.emplace_back(Change{key, std::move(previous)});
+  if (current) {
+    const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
+    if constexpr (has_hash_index) hash_index_[key] = &entry;
+  } else if constexpr (has_hash_index) {
+    hash_index_.erase(key);
+  }
+  if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
+  return {};
+}
+
+template <typename Key, typename Record>
+void Table<Key, Record>::plan_damage_removal(std::vector<Transaction>& transactions) const {
+  for (const auto& [key, revision] : damaged_keys_) {
+    if (const Record* substitute = find_record(key)) {
+      add_put(transactions.emplace_back(), key, *substitute);
+    } else {
+      add_delete(transactions.emplace_back(), key);
+    }
+  }
+}
 
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
@@ -87,17 +142,19 @@ Revision ClusterState::find_revision(std::string_view store_key) const {
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
   for (const StoreEvent& event : update.events) {
     for (TableUpdater* table : tables_) {
-      if (!event.key.starts_with(table->get_prefix())) continue;
-      Expected<void> result = table->apply_event(event);
-      if (!result && table == &sessions)
-        result = table->apply_event(substitute_session_record(event));
-      if (!result) return result;
+      if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
     }
   }
   if (update.revision != revision_ + 1) snapshot_revision_ = update.revision;
   revision_ = update.revision;
   for (TableUpdater* table : tables_) table->notify_listeners();
   return {};
+}
+
+std::vector<Transaction> ClusterState::plan_damage_removal() const {
+  std::vector<Transaction> transactions;
+  for (const TableUpdater* table : tables_) table->plan_damage_removal(transactions);
+  return transactions;
 }
 
 bool ClusterState::is_owner_active(const OwnerId& owner) const {

@@ -45,8 +45,12 @@ class ClusterState {
   ClusterState& operator=(const ClusterState&) = delete;
 
   // Applies every event and then calls the listeners. Ignores keys of unknown tables, which a later
-  // release may add. After an error the state is unusable.
+  // release may add. It fails, and the state is then unusable, only if the cluster record is
+  // damaged or a record has the next format version.
   [[nodiscard]] Expected<void> apply_update(const StoreUpdate& update);
+
+  // Returns one transaction for each damaged record, which deletes it or stores its substitute.
+  [[nodiscard]] std::vector<Transaction> plan_damage_removal() const;
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }

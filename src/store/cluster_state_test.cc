@@ -7,6 +7,7 @@ namespace {
 
 StoreEvent make_tunnel_event(TunnelIndex index, const std::string& name) {
   proto::TunnelRecord tunnel;
+  tunnel.set_index(index);
   tunnel.set_tenant("acme");
   tunnel.set_name(name);
   return {fmt::format("ipsecgw/tunnels/{}", index), '\1' + tunnel.SerializeAsString()};
@@ -35,6 +36,29 @@ TEST(ClusterStateTest, NameMovesToAnotherIndexWithinOneUpdate) {
   ASSERT_TRUE(state.apply_update({9, {make_tunnel_event(2, "office"), {"ipsecgw/tunnels/1"}}}));
 
   EXPECT_EQ(state.get_tunnels_by_name().at({"acme", "office"}), 2U);
+}
+
+TEST(ClusterStateTest, DamagedRecordIsAbsentButCanBeOverwritten) {
+  ClusterState state;
+  ASSERT_TRUE(state.apply_update({7,
+                                  {{"ipsecgw/users/acme/ada", "", 2, 7},
+                                   {"ipsecgw/tunnels/x", "\1"},
+                                   make_tunnel_event(1, "office")}}));
+
+  EXPECT_EQ(state.get_tunnels_by_name().size(), 1);
+  EXPECT_TRUE(state.users.get_entries().empty());
+  EXPECT_EQ(state.users.get_condition({"acme", "ada"}).mod_revision, 7);
+  EXPECT_EQ(state.plan_damage_removal().at(0).writes.at(0).value, std::nullopt);
+  ASSERT_TRUE(state.apply_update({8, {{"ipsecgw/users/acme/ada"}}}));
+  EXPECT_TRUE(state.plan_damage_removal().empty());
+}
+
+TEST(ClusterStateTest, DamagedLeaseIsVacantAboveEveryEarlierEpoch) {
+  ClusterState state;
+  ASSERT_TRUE(state.apply_update({7, {{"ipsecgw/leases/3", "\1\xff", 2, 7}}}));
+
+  EXPECT_FALSE(state.leases.find_record(3)->has_holder());
+  EXPECT_EQ(state.leases.find_record(3)->epoch(), 7);
 }
 
 TEST(ClusterStateTest, IgnoresUnknownTableButRefusesUnknownFormat) {

@@ -1,5 +1,6 @@
 #include "store/reencryption.h"
 
+#include "common/log.h"
 #include "store/certificate_secrets.h"
 #include "store/remote_users.h"
 #include "store/tunnel_secrets.h"
@@ -23,30 +24,29 @@ class ReencryptionPlan {
 
   // list_secrets(key, record) returns the SecretFields of a mutable record.
   template <typename Key, typename Record, typename Lister>
-  Expected<void> add_table(const Table<Key, Record>& table, Lister list_secrets) {
+  void add_table(const Table<Key, Record>& table, Lister list_secrets) {
     for (const auto& [key, entry] : table.get_entries()) {
       Record record = entry.record;
-      const Expected<bool> is_changed = reencrypt_fields(list_secrets(key, record));
-      if (!is_changed) {
-        return make_error(ErrorCode::internal, "record '{}': {}", table.get_condition(key).key,
-                          is_changed.error().message);
+      if (reencrypt_fields(table.get_condition(key).key, list_secrets(key, record))) {
+        table.add_put(transactions_.emplace_back(), key, record);
       }
-      if (*is_changed) table.add_put(transactions_.emplace_back(), key, record);
     }
-    return {};
   }
 
   std::vector<Transaction> take_transactions() { return std::move(transactions_); }
 
  private:
-  Expected<bool> reencrypt_fields(const SecretFields& fields) {
+  bool reencrypt_fields(const std::string& store_key, const SecretFields& fields) {
     bool is_changed = false;
     for (const SecretField& field : fields) {
       if (field.encrypted->empty() || new_key_.decrypt_secret(field.context, *field.encrypted))
         continue;
-      ASSIGN_OR_RETURN(const auto secret,
-                       all_keys_.decrypt_secret(field.context, *field.encrypted));
-      *field.encrypted = new_key_.encrypt_secret(field.context, secret, random_);
+      const auto secret = all_keys_.decrypt_secret(field.context, *field.encrypted);
+      if (!secret) {
+        log_warning("skipping a secret of store record {key}, which no key decrypts", store_key);
+        continue;
+      }
+      *field.encrypted = new_key_.encrypt_secret(field.context, *secret, random_);
       is_changed = true;
     }
     return is_changed;
@@ -60,14 +60,13 @@ class ReencryptionPlan {
 
 }  // namespace
 
-Expected<std::vector<Transaction>> plan_reencryption(const ClusterState& state,
-                                                     const MasterKey& master_key,
-                                                     RandomSource& random) {
+std::vector<Transaction> plan_reencryption(const ClusterState& state, const MasterKey& master_key,
+                                           RandomSource& random) {
   ReencryptionPlan plan(master_key, random);
-  RETURN_IF_ERROR(plan.add_table(state.tunnels, [](TunnelIndex /*index*/, auto& tunnel) {
+  plan.add_table(state.tunnels, [](TunnelIndex /*index*/, auto& tunnel) {
     return SecretFields{{get_secret_context(psk_label, tunnel), tunnel.mutable_encrypted_psk()}};
-  }));
-  RETURN_IF_ERROR(plan.add_table(state.sessions, [&](TunnelIndex index, auto& session) {
+  });
+  plan.add_table(state.sessions, [&](TunnelIndex index, auto& session) {
     const proto::TunnelRecord& tunnel = state.tunnels.get_entries().at(index).record;
     if (session.handshake_revision() == 0) {
       session.set_handshake_revision(state.sessions.get_condition(index).mod_revision);
@@ -75,20 +74,20 @@ Expected<std::vector<Transaction>> plan_reencryption(const ClusterState& state,
     return SecretFields{
         {get_secret_context(session_state_label, tunnel), session.mutable_encrypted_state()},
         {get_secret_context(sa_set_label, tunnel), session.mutable_encrypted_sa_set()}};
-  }));
-  RETURN_IF_ERROR(plan.add_table(state.users, [](const QualifiedName& /*name*/, auto& user) {
+  });
+  plan.add_table(state.users, [](const QualifiedName& /*name*/, auto& user) {
     return SecretFields{{get_password_context(user), user.mutable_encrypted_password_hash()}};
-  }));
-  RETURN_IF_ERROR(plan.add_table(state.tenants, [](const std::string& /*name*/, auto& tenant) {
+  });
+  plan.add_table(state.tenants, [](const std::string& /*name*/, auto& tenant) {
     if (!tenant.has_gateway_certificate()) return SecretFields{};
     return SecretFields{{get_uploaded_key_context(tenant),
                          tenant.mutable_gateway_certificate()->mutable_encrypted_private_key()}};
-  }));
-  RETURN_IF_ERROR(plan.add_table(state.gateway_authority, [](const auto& /*key*/, auto& authority) {
+  });
+  plan.add_table(state.gateway_authority, [](const auto& /*key*/, auto& authority) {
     return SecretFields{
         {std::string(authority_key_context), authority.mutable_encrypted_authority_key()},
         {std::string(gateway_key_context), authority.mutable_encrypted_gateway_key()}};
-  }));
+  });
   return plan.take_transactions();
 }
 

@@ -39,6 +39,7 @@ class ReencryptionTest : public testing::Test {
 
   void store_every_kind_of_secret() {
     proto::TunnelRecord tunnel;
+    tunnel.set_index(1);
     tunnel.set_encrypted_psk(encrypt_context(get_secret_context(psk_label, tunnel)));
     proto::SessionRecord session;
     session.set_encrypted_state(encrypt_context(get_secret_context(session_state_label, tunnel)));
@@ -69,17 +70,31 @@ class ReencryptionTest : public testing::Test {
 TEST_F(ReencryptionTest, LeavesEverySecretReadableWithTheNewKeyAlone) {
   store_every_kind_of_secret();
   const MasterKey new_key(make_versions({2}));
-  EXPECT_FALSE(plan_reencryption(state_, new_key, random_));
 
   const auto transactions = plan_reencryption(state_, MasterKey(make_versions({1, 2})), random_);
-  ASSERT_EQ(transactions.value().size(), 5);
-  for (const Transaction& transaction : *transactions) apply_transaction(transaction);
+  ASSERT_EQ(transactions.size(), 5);
+  for (const Transaction& transaction : transactions) apply_transaction(transaction);
 
-  EXPECT_TRUE(plan_reencryption(state_, new_key, random_).value().empty());
+  EXPECT_TRUE(plan_reencryption(state_, MasterKey(make_versions({1, 2})), random_).empty());
+  EXPECT_EQ(plan_reencryption(state_, MasterKey(make_versions({2, 3})), random_).size(), 5);
   const proto::TunnelRecord& tunnel = *state_.tunnels.find_record(1);
   EXPECT_EQ(as_string_view(decrypt_psk(new_key, tunnel).value()),
             get_secret_context(psk_label, tunnel));
   EXPECT_EQ(state_.sessions.find_record(1)->handshake_revision(), 1);
+}
+
+TEST_F(ReencryptionTest, SkipsOnlyUnreadableRecords) {
+  store_every_kind_of_secret();
+  apply_transaction({.writes = {{"ipsecgw/sessions/1", "\1\xff"}, {"ipsecgw/users/acme/ada", ""}}});
+
+  std::vector<std::string> keys;
+  for (const auto& transaction :
+       plan_reencryption(state_, MasterKey(make_versions({1, 2})), random_)) {
+    keys.push_back(transaction.writes.front().key);
+  }
+
+  EXPECT_THAT(keys, testing::ElementsAre("ipsecgw/tunnels/1", "ipsecgw/tenants/acme",
+                                         "ipsecgw/gateway_authority/"));
 }
 
 // A new field needs an entry in plan_reencryption() and in store_every_kind_of_secret().

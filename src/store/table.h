@@ -23,6 +23,7 @@ struct Stored {
   Record record;
   Revision create_revision = 0;
   Revision mod_revision = 0;
+  bool is_damaged = false;  // The stored value is unreadable, and record is a substitute.
 };
 
 // Keeps a listener registered until it is destroyed.
@@ -35,6 +36,8 @@ class TableUpdater {
   [[nodiscard]] virtual const std::string& get_prefix() const = 0;
   [[nodiscard]] virtual Expected<void> apply_event(const StoreEvent& event) = 0;
   virtual void notify_listeners() = 0;
+  // Appends, for each damaged record, a transaction that stores what this table has instead.
+  virtual void plan_damage_removal(std::vector<Transaction>& transactions) const = 0;
   // store_key starts with get_prefix(). Returns zero if it is absent.
   [[nodiscard]] virtual Revision find_revision(std::string_view store_key) const = 0;
 };
@@ -66,6 +69,10 @@ class Table final : public TableUpdater {
   }
   [[nodiscard]] const std::map<Key, Entry>& get_entries() const { return entries_; }
 
+  // The mod_revision of each unreadable record. Each is absent from the entries or has a
+  // substitute there (damaged_records.h).
+  [[nodiscard]] const std::map<Key, Revision>& get_damaged_keys() const { return damaged_keys_; }
+
   // Calls listener for each later change, after every table has applied the whole update.
   // A listener must not call this method, because its scan would count the pending changes twice.
   [[nodiscard]] Subscription add_listener(Listener listener) const {
@@ -82,8 +89,13 @@ class Table final : public TableUpdater {
 
   // Returns the condition that key is as this table has it now, or is still absent.
   [[nodiscard]] StoreCondition get_condition(const Key& key) const {
-    const Entry* entry = find_entry(key);
-    return {prefix_ + format_key(key), entry == nullptr ? 0 : entry->mod_revision};
+    StoreCondition condition{prefix_ + format_key(key)};
+    if (const Entry* entry = find_entry(key)) {
+      condition.mod_revision = entry->mod_revision;
+    } else if (const auto damaged = damaged_keys_.find(key); damaged != damaged_keys_.end()) {
+      condition.mod_revision = damaged->second;
+    }
+    return condition;
   }
 
   // Each adds the write and get_condition(key) to transaction.
@@ -101,25 +113,8 @@ class Table final : public TableUpdater {
     return parse_key(store_key.substr(prefix_.size()), key) ? get_condition(key).mod_revision : 0;
   }
 
-  [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override {
-    Key key{};
-    if (!parse_key(std::string_view(event.key).substr(prefix_.size()), key)) {
-      return make_error(ErrorCode::internal, "store key '{}' is malformed", event.key);
-    }
-    std::optional<Entry> current;
-    if (event.value) {
-      ASSIGN_OR_RETURN(current, parse_entry(event));
-    }
-    const Change& change = changes_.emplace_back(Change{key, entries_.extract(key)});
-    if (current) {
-      const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
-      if constexpr (has_hash_index) hash_index_[key] = &entry;
-    } else if constexpr (has_hash_index) {
-      hash_index_.erase(key);
-    }
-    if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
-    return {};
-  }
+  [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override;
+  void plan_damage_removal(std::vector<Transaction>& transactions) const override;
 
   void notify_listeners() override {
     if (changes_.empty()) return;
@@ -153,23 +148,14 @@ class Table final : public TableUpdater {
     transaction.writes.push_back({transaction.conditions.back().key, std::move(value)});
   }
 
-  static Expected<Entry> parse_entry(const StoreEvent& event) {
-    const std::string& value = *event.value;
-    if (value[0] != record_format_version) {
-      return make_error(ErrorCode::internal, "record '{}' has format version {:d}, expected {:d}",
-                        event.key, value[0], record_format_version);
-    }
-    Entry entry{Record(), event.create_revision, event.mod_revision};
-    if (!entry.record.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
-      return make_error(ErrorCode::internal, "record '{}' is malformed", event.key);
-    }
-    return entry;
-  }
+  // Returns nullopt for a deletion, and for a damaged record that has no substitute.
+  [[nodiscard]] Expected<std::optional<Entry>> read_entry(const Key& key, const StoreEvent& event);
 
   std::string prefix_;
   Listener indexer_;
   std::map<Key, Entry> entries_;
   std::conditional_t<has_hash_index, HashIndex, std::monostate> hash_index_;
+  std::map<Key, Revision> damaged_keys_;
   std::vector<Change> changes_;
   mutable std::vector<std::weak_ptr<Listener>> listeners_;
 };

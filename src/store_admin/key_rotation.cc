@@ -5,34 +5,12 @@
 #include "common/proto_conversion.h"
 #include "store/cluster_record.h"
 #include "store/reencryption.h"
-#include "store_admin/key_range.h"
+#include "store_admin/record_rewrite.h"
 
 namespace ipsecgw {
 namespace {
 
-// A rekey of any one tunnel fails its whole batch, which then waits for the next pass.
-constexpr int max_batch_count = 32;
-constexpr std::size_t max_batch_size = 256'000;
 constexpr int max_pass_count = 20;
-
-// Fills state, and returns every key.
-Expected<StoreUpdate> load_state(StoreClient& client, const Endpoint& endpoint,
-                                 ClusterState& state) {
-  ASSIGN_OR_RETURN(const auto entries,
-                   read_key_range(client, endpoint, get_prefix_range(store_key_prefix)));
-  StoreUpdate snapshot;
-  for (const proto::etcd::KeyValue& entry : entries) {
-    snapshot.revision = std::max(snapshot.revision, entry.mod_revision());
-    snapshot.events.push_back(
-        {entry.key(), entry.value(), entry.create_revision(), entry.mod_revision()});
-  }
-  RETURN_IF_ERROR(state.apply_update(snapshot));
-  const proto::ClusterRecord* cluster = state.cluster.find_record("");
-  if (cluster == nullptr || cluster->is_restoring()) {
-    return make_error(ErrorCode::failed_precondition, "the store is empty or is being restored");
-  }
-  return snapshot;
-}
 
 Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
                                           const MasterKey& master_key) {
@@ -50,32 +28,6 @@ Expected<void> check_controllers_have_key(const ClusterState& state, const Store
       ErrorCode::failed_precondition, "master_key_file",
       "{} of {} running controllers lack its last key; give them the file and restart them",
       missing_count, holders.size());
-}
-
-// Returns the number of writes that were applied. Each is conditional on the cluster record, so
-// none follows a restore or another rotation.
-Expected<std::size_t> commit_in_batches(StoreClient& client, const Endpoint& endpoint,
-                                        const ClusterState& state,
-                                        const std::vector<Transaction>& transactions) {
-  std::size_t write_count = 0;
-  for (auto transaction = transactions.begin(); transaction != transactions.end();) {
-    proto::etcd::TxnRequest request;
-    add_revision_comparison(request, cluster_record_key,
-                            state.cluster.get_condition("").mod_revision);
-    for (; transaction != transactions.end() && request.success_size() < max_batch_count &&
-           request.ByteSizeLong() < max_batch_size;
-         ++transaction) {
-      for (const StoreCondition& condition : transaction->conditions) {
-        add_revision_comparison(request, condition.key, condition.mod_revision);
-      }
-      for (const StoreWrite& write : transaction->writes) {
-        add_put_operation(request, write.key, write.value.value());
-      }
-    }
-    ASSIGN_OR_RETURN(const auto response, client.call_method(endpoint, etcd_methods::txn, request));
-    if (response.succeeded()) write_count += request.success_size();
-  }
-  return write_count;
 }
 
 // Returns the write of the cluster record if that is still to do, and otherwise those of secrets.

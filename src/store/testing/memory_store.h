@@ -47,6 +47,7 @@ class MemoryStoreClient final : public Store {
 
   void set_call_policy(std::function<CallBehavior()> policy) { policy_ = std::move(policy); }
   void set_watch_delay(Duration delay) { watch_delay_ = delay; }
+  void set_diagnosis(StoreDiagnosis diagnosis) { diagnosis_ = std::move(diagnosis); }
   // A stalled watch delivers only the updates that the answer to a call implies.
   void set_watch_stalled(bool is_stalled);
   // Whether updates that are delivered together become one, with only each key's last event.
@@ -59,6 +60,7 @@ class MemoryStoreClient final : public Store {
   void start_watch(WatchHandler handler) override;
   void commit_transaction(Transaction transaction, CommitCallback callback) override;
   void synchronize_watch(SynchronizeCallback callback) override;
+  [[nodiscard]] StoreDiagnosis get_diagnosis() const override { return diagnosis_; }
 
  private:
   friend class MemoryStore;
@@ -75,6 +77,7 @@ class MemoryStoreClient final : public Store {
   Duration watch_delay_ = 1ms;
   bool is_watch_stalled_ = false;
   bool is_watch_coalescing_ = false;
+  StoreDiagnosis diagnosis_;
   WatchHandler handler_;
   std::deque<StoreUpdate> pending_updates_;
   CallbackScope scope_;
