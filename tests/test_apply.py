@@ -144,6 +144,24 @@ def test_invalid_file_changes_nothing(cluster: Cluster, tmp_path: Path, original
     assert "does not exist" in cluster.run_expecting_error("tenant show invalid")
 
 
+def test_dry_run_finds_a_conflict_between_batches(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_example(tmp_path, "planned", 9007)
+    document = yaml.safe_load(path.read_text())
+    document["tenants"] = [{"name": "planned"}]
+    document["tunnels"] = [
+        document["tunnels"][0] | {"name": f"office-{index}", "committed_rate": "10kbit",
+                                  "remote_prefixes": [f"10.1.{index % 200}.0/24"]}
+        for index in range(201)]
+    document["tunnels"][1]["committed_rate"] = "900gbit"
+    path.write_text(json.dumps(document))
+
+    error = cluster.run_expecting_error(f"apply -f {path} --dry-run")
+
+    assert "2 of 203 resources" in error and "(tunnel planned/office-1): committed" in error
+    assert "(tunnel planned/office-200): remote_prefixes: 10.1.0.0/24 overlaps" in error
+    assert "does not exist" in cluster.run_expecting_error("tenant show planned")
+
+
 def test_refusal_by_admission_leaves_the_other_changes(cluster: Cluster, tmp_path: Path) -> None:
     path = write_example(tmp_path, "limited", 9005)
     valid_text = path.read_text()

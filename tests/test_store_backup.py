@@ -48,6 +48,23 @@ def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) 
         reconnect_in_new_generation(new_cluster, site)
 
 
+def test_damaged_records_leave_other_tunnels_running(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up")
+    keys = [f"ipsecgw/{key}" for key in ("tenants/b", "tunnels/999999", "users/b/ada")]
+    with LoopbackSite(new_cluster) as site:
+        site.peer.ike.check_liveness()
+        for key in (*keys, "ipsecgw/leases/256"):
+            run_command([*make_etcdctl_command(new_cluster), "put", key, "damaged"])
+        kill_processes(new_cluster, "controller-1")
+        new_cluster.run_json("cluster up")
+
+        new_cluster.run_json(f"tunnel move {site.tunnel_name}")
+        site.peer.ike.check_liveness()
+        assert f'"{keys[1]}" of revision' in read_log(new_cluster, "controller-1")
+        assert new_cluster.run_json("store discard-damaged")["discarded_keys"] == keys
+        assert new_cluster.run_text("store discard-damaged") == "No record is damaged.\n"
+
+
 def test_controllers_wait_for_interrupted_restore(new_cluster: Cluster, tmp_path: Path) -> None:
     new_cluster.run_json("cluster up")
     with LoopbackSite(new_cluster) as site:

@@ -34,7 +34,8 @@ def operator(cluster: Cluster) -> CheckedConnection:
 @pytest.fixture(scope="module")
 def acme(cluster: Cluster, operator: CheckedConnection) -> CheckedConnection:
     connection = create_tenant(cluster, "acme")
-    operator.call_api("PATCH", "/v1/tenants/acme", {"max_tunnels": 2})
+    operator.call_api("PATCH", "/v1/tenants/acme", {
+        "max_tunnels": 2, "max_committed_rate": "9999G", "max_committed_packet_rate": "9G"})
     operator.call_api("POST", "/v1/tenants/acme/networks",
                       {"name": "prod", "vni": 100, "routes": [{**ROUTE, "vtep": "127.0.0.3"}]})
     connection.call_api("POST", TUNNELS_PATH, make_tunnel("office"))
@@ -138,6 +139,11 @@ def test_refusal_shows_own_quota_but_not_spare_capacity(operator: CheckedConnect
     problem = acme.send_request("POST", TUNNELS_PATH, large_tunnel).body
     assert problem["code"] == "resource_exhausted"
     assert not any(character.isdigit() for character in problem["detail"])
+    tunnels = [tunnel | {"tenant": "acme"} for tunnel in (
+        make_tunnel("overlapping"), large_tunnel, make_tunnel("third", "10.6.0.0/24"))]
+    results = acme.call_api("POST", "/v1/apply?dry_run=true", {"tunnels": tunnels})["results"]
+    assert (results[0]["error"]["field"], results[1]["action"]) == ("remote_prefixes", "create")
+    assert "max_tunnels is 2" in results[2]["error"]["detail"]
 
     acme.call_api("POST", TUNNELS_PATH, make_tunnel("second", "10.5.0.0/24"))
     problem = acme.send_request("POST", TUNNELS_PATH, large_tunnel).body

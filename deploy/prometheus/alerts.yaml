@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A witness of the node is slow, or the internal network loses packets.
+      - alert: IpsecgwDamagedRecords
+        expr: ipsecgw_controller_damaged_records > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The controller cannot read some stored records. Its log names them.
       - alert: IpsecgwStoreNearQuota
         expr: >
           etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.8 * etcd_server_quota_backend_bytes

@@ -48,6 +48,7 @@ Expected<void> ApiCall::send_resource() {
   result.update(creation_results);
   HttpResponse response = make_json_response(operation->success_status, result);
   response.entity_tag = make_entity_tag(backend.entity_tag_key, *record, response.body);
+  if (request.method == "PATCH") response.rewritten_byte_count = record->ByteSizeLong();
   if (request.method == "GET" && matches_entity_tag(request.if_none_match, response.entity_tag)) {
     response.status = HttpStatus::not_modified;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/cluster_reporter.h"
+#include "api/dry_run_cache.h"
 #include "api/move_waiter.h"
 #include "api/pool_history.h"
 #include "api/resource_type.h"
@@ -28,6 +29,7 @@ struct ApiBackend {
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};
   TransferLog transfer_log{context};
+  DryRunCache dry_runs{context.loop};
   MoveWaiter move_waiter;
   LowPriorityQueue work_queue;
   CallbackScope scope;

@@ -98,7 +98,8 @@ class HttpsApiServer final : public ApiServer {
       return send_response(make_rate_limit_response(limiter, delay));
     }
     const auto charge_and_send = [&limiter, client, send_response](HttpResponse response) {
-      limiter.finish_request(client, response.body.size(), response.change_count);
+      limiter.finish_request(client, response.body.size() + response.rewritten_byte_count,
+                             response.change_count);
       send_response(std::move(response));
     };
     service_.handle_request(std::move(request), charge_and_send, token_digest);

@@ -38,7 +38,8 @@ TEST_F(ApiServiceTest, TunnelHasDefaultsAndFollowsItsLifecycle) {
 
   proto::SessionRecord session;
   session.set_child_sa_count(1);
-  control_plane.put_record(&ClusterState::sessions, 1, session);
+  control_plane.put_record(&ClusterState::sessions,
+                           state.get_tunnels_by_name().at({"acme", "office"}), session);
   EXPECT_EQ(get_json(office_path)["state"], "up");
 
   control_plane.fail_node(to_owner_id(get_assignment({"acme", "office"}).worker().owner()));
@@ -311,7 +312,9 @@ TEST_F(ApiServiceTest, OnlyTheDeviceConfigContainsThePsk) {
   const auto has_no_psk = AllOf(Not(HasSubstr("s3cr")), Not(HasSubstr("73336372")));
   EXPECT_THAT(post_json(tunnels_path, make_tunnel(R"({"psk": "s3cr\"\n}"})")).dump(), has_no_psk);
   EXPECT_THAT(get_json("/v1/tunnels").dump(), AllOf(has_no_psk, HasSubstr("office")));
-  EXPECT_THAT(state.tunnels.find_record(1)->SerializeAsString(), has_no_psk);
+  EXPECT_THAT(state.tunnels.find_record(state.get_tunnels_by_name().at({"acme", "office"}))
+                  ->SerializeAsString(),
+              has_no_psk);
   EXPECT_EQ(get_json(config_path)["code"], "failed_precondition");
 
   add_frontend_group(500, 4500);

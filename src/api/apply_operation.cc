@@ -2,6 +2,7 @@
 #include "api/authorization.h"
 #include "api/resource_change.h"
 #include "api/resource_operations.h"
+#include "scheduler/dry_run.h"
 
 namespace ipsecgw {
 namespace {
@@ -40,10 +41,13 @@ Expected<std::vector<Declaration>> read_declarations(Json document) {
 
 class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
  public:
-  ApplyJob(ApiCall& call, std::vector<Declaration> declarations, bool is_dry_run)
+  // A dry run without dry_run checks only each resource's fields.
+  ApplyJob(ApiCall& call, std::vector<Declaration> declarations, bool is_dry_run,
+           std::shared_ptr<DryRun> dry_run)
       : call_(call.shared_from_this()),
         declarations_(std::move(declarations)),
         is_dry_run_(is_dry_run),
+        dry_run_(std::move(dry_run)),
         results_(declarations_.size()) {}
 
   void resume_job() {
@@ -54,6 +58,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   // Changes may reach the scheduler in any order, so those of one type complete before the next
   // type's start.
   bool run_step() {
+    if (dry_run_ && dry_run_->load_next_record()) return true;
     const bool is_at_end = next_index_ == declarations_.size();
     if (pending_count_ > 0 &&
         (is_at_end || declarations_[next_index_].type != declarations_[next_index_ - 1].type)) {
@@ -61,15 +66,25 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
       return false;
     }
     if (is_at_end) {
-      HttpResponse response =
-          make_json_response(HttpStatus::ok, {{"results", std::move(results_)}});
-      response.change_count = change_count_;
-      call_->send_response(std::move(response));
+      send_results();
       return false;
     }
     const std::size_t index = next_index_++;
     record_outcome(index, apply_declaration(index));
     return true;
+  }
+
+  void send_results() {
+    Json body{{"results", std::move(results_)}};
+    if (dry_run_) {
+      const std::string token = RequestId::generate(call_->backend.context.random).to_string();
+      call_->backend.dry_runs.add_dry_run(call_->principal.tenant, token, std::move(dry_run_));
+      body["dry_run_token"] = token;
+    }
+    HttpResponse response = make_json_response(HttpStatus::ok, body);
+    response.change_count = change_count_;
+    response.rewritten_byte_count = rewritten_byte_count_;
+    call_->send_response(std::move(response));
   }
 
   Expected<void> apply_declaration(std::size_t index) {
@@ -98,7 +113,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
     ASSIGN_OR_RETURN(ResourceChange change, prepare_creation(target));
     Json& result = results_[target.change_index];
     result["action"] = "create";
-    if (is_dry_run_) result["missing_references"] = list_missing_references(target);
+    if (is_dry_run_ && !dry_run_) result["missing_references"] = list_missing_references(target);
     submit_change(target.change_index, std::move(change.request));
     return {};
   }
@@ -109,6 +124,7 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
     result["action"] = change.changed_fields.empty() ? "none" : "update";
     if (change.changed_fields.empty()) return {};
     result["changed_fields"] = change.changed_fields;
+    if (!is_dry_run_) rewritten_byte_count_ += record.ByteSizeLong();
     submit_change(target.change_index, std::move(change.request));
     return {};
   }
@@ -127,6 +143,10 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   }
 
   void submit_change(std::size_t index, proto::AdminRequest request) {
+    if (dry_run_) {
+      record_outcome(index, dry_run_->check_request(request).map_error(
+                                std::bind_front(redact_error, call_->principal)));
+    }
     if (is_dry_run_) return;
     ++pending_count_;
     ++change_count_;
@@ -149,20 +169,38 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   std::shared_ptr<ApiCall> call_;
   std::vector<Declaration> declarations_;
   bool is_dry_run_;
+  std::shared_ptr<DryRun> dry_run_;
   Json::array_t results_;
   std::set<std::pair<std::string, QualifiedName>> declared_names_;
   std::size_t next_index_ = 0;
   std::size_t change_count_ = 0;
+  std::size_t rewritten_byte_count_ = 0;
   std::size_t pending_count_ = 0;
   bool is_suspended_ = false;
 };
 
 Expected<void> apply_declarations(ApiCall& call) {
   const bool is_dry_run = call.query.read_optional("dry_run", parse_boolean).value_or(false);
+  const bool is_fields_only =
+      call.query.read_optional("fields_only", parse_boolean).value_or(false);
+  const auto token = call.query.read_optional("dry_run_token", parse_string);
+  if (is_fields_only && !is_dry_run) call.query.reject_field("fields_only", "requires dry_run");
+  if (token && (!is_dry_run || is_fields_only)) {
+    call.query.reject_field("dry_run_token", "requires dry_run without fields_only");
+  }
   RETURN_IF_ERROR(call.finish_reading());
   ASSIGN_OR_RETURN(auto declarations, read_declarations(std::move(call.raw_body)));
   RETURN_IF_ERROR(call.check_store_available());
-  std::make_shared<ApplyJob>(call, std::move(declarations), is_dry_run)->resume_job();
+  ApiBackend& backend = call.backend;
+  std::shared_ptr<DryRun> dry_run;
+  if (token) {
+    ASSIGN_OR_RETURN(dry_run, backend.dry_runs.take_dry_run(call.principal.tenant, *token));
+  } else if (is_dry_run && !is_fields_only) {
+    dry_run = std::make_shared<DryRun>(backend.context, backend.admin_client.get_pool_options(),
+                                       call.principal.tenant);
+  }
+  std::make_shared<ApplyJob>(call, std::move(declarations), is_dry_run, std::move(dry_run))
+      ->resume_job();
   return {};
 }
 
@@ -184,21 +222,27 @@ ApiOperation make_apply_operation() {
       {"action", FieldType::text, "create, update, none or fail"},
       {"changed_fields", FieldType::text, "What an update changes", list | omittable},
       {"missing_references", FieldType::text,
-       "In a dry run, the resources that must be created before this one", list | omittable},
+       "With fields_only, the resources that must be created before this one", list | omittable},
       error};
-  return {.id = "apply",
-          .method = "POST",
-          .path = "/v1/apply",
-          .summary = "Create or update up to 1,000 resources, each independently of the others",
-          .access = OperationAccess::tenant,
-          .handler = apply_declarations,
-          .query = {{"dry_run", FieldType::boolean, "Change nothing", none, "", false}},
-          .body = std::move(body),
-          .result = make_schema_spec(
-              "ApplyResults",
-              {make_object_spec("results", "One for each resource, in the order of application",
-                                list, result)}),
-          .has_raw_body = true};
+  return {
+      .id = "apply",
+      .method = "POST",
+      .path = "/v1/apply",
+      .summary = "Create or update up to 1,000 resources, each independently of the others",
+      .access = OperationAccess::tenant,
+      .handler = apply_declarations,
+      .query = {{"dry_run", FieldType::boolean, "Change nothing", none, "", false},
+                {"dry_run_token", FieldType::text, "Continue the dry run that returned this token"},
+                {"fields_only", FieldType::boolean,
+                 "In a dry run, check no conflicts, quotas or capacity", none, "", false}},
+      .body = std::move(body),
+      .result = make_schema_spec(
+          "ApplyResults",
+          {make_object_spec("results", "One for each resource, in the order of application", list,
+                            result),
+           {"dry_run_token", FieldType::text, "Valid for one request to the same controller",
+            omittable}}),
+      .has_raw_body = true};
 }
 
 }  // namespace ipsecgw

@@ -15,7 +15,8 @@ void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldT
   const auto* field = Tenant::descriptor()->FindFieldByName(name);
   const auto* reflection = Tenant::GetReflection();
   fields.add_setting(
-      {name, type, fmt::format("Quota on {}, or unlimited", subject),
+      {name, type,
+       fmt::format("Quota on {}, or unlimited (a default if a token can write)", subject),
        FieldFlag::nullable | FieldFlag::operator_write},
       name, parse_limit<ParseLimit>,
       [=](Tenant& tenant, std::optional<std::uint64_t> limit) {

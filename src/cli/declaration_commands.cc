@@ -38,14 +38,17 @@ std::vector<Resources> divide_into_batches(Resources resources) {
   return batches;
 }
 
-// Sends resources to POST /v1/apply over several connections.
+enum class ApplyMode { field_check, dry_run, change };
+
+// Sends resources to POST /v1/apply over several connections. A dry run uses only one, because its
+// batches depend on each other.
 class BatchSender {
  public:
   BatchSender(std::span<const std::unique_ptr<ApiClient>> clients, Resources resources,
-              bool is_dry_run)
-      : clients_(clients),
+              ApplyMode mode)
+      : clients_(mode == ApplyMode::dry_run ? clients.first(1) : clients),
         resources_(resources),
-        is_dry_run_(is_dry_run),
+        mode_(mode),
         results_(resources.size()) {}
 
   // Returns the result for each resource.
@@ -76,18 +79,24 @@ class BatchSender {
       completed_count_ += batch.size();
       if (resources_.size() <= max_batch_resource_count) continue;
       progress_.report_progress(fmt::format("{} {} of {} resources",
-                                            is_dry_run_ ? "Checked" : "Applied", completed_count_,
-                                            resources_.size()));
+                                            mode_ == ApplyMode::change ? "Applied" : "Checked",
+                                            completed_count_, resources_.size()));
     }
+  }
+
+  [[nodiscard]] std::string get_path() const {
+    if (mode_ == ApplyMode::change) return "/v1/apply";
+    if (mode_ == ApplyMode::field_check) return "/v1/apply?dry_run=true&fields_only=true";
+    return "/v1/apply?dry_run=true" +
+           (dry_run_token_.empty() ? "" : "&dry_run_token=" + encode_url_component(dry_run_token_));
   }
 
   Expected<void> send_batch(ApiClient& client, Resources batch) {
     Json body;
     Json& items = body[batch.front().type->get_collection_name()];
     for (const DeclaredResource& resource : batch) items.push_back(resource.body);
-    ASSIGN_OR_RETURN(
-        Json response,
-        client.post_resource(is_dry_run_ ? "/v1/apply?dry_run=true" : "/v1/apply", body));
+    ASSIGN_OR_RETURN(Json response, client.post_resource(get_path(), body));
+    if (mode_ == ApplyMode::dry_run) dry_run_token_ = response.value("dry_run_token", "");
     Json& results = response["results"];
     if (results.size() != batch.size()) {
       return make_error(ErrorCode::internal, "the API returned {} results for {} resources",
@@ -100,7 +109,8 @@ class BatchSender {
 
   std::span<const std::unique_ptr<ApiClient>> clients_;
   Resources resources_;
-  bool is_dry_run_;
+  ApplyMode mode_;
+  std::string dry_run_token_;
   std::vector<Json> results_;
   std::mutex mutex_;  // Guards the members below.
   std::vector<Resources> batches_;
@@ -170,6 +180,15 @@ Output describe_changes(Resources resources, const std::vector<Json>& results,
   return output;
 }
 
+Expected<void> check_plan(Resources resources, const std::vector<Json>& results,
+                          std::size_t declared_count) {
+  const std::vector<std::string> failures = list_failures(resources, results);
+  if (failures.empty()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "nothing was changed, because {} of {} resources cannot be applied:\n  {}",
+                    failures.size(), declared_count, trim_whitespace(join_first_lines(failures)));
+}
+
 Expected<Output> apply_file(FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
   std::vector<std::unique_ptr<ApiClient>> clients(connection_count);
@@ -182,29 +201,25 @@ Expected<Output> apply_file(FieldReader& arguments) {
   const std::size_t declared_count = resources.size();
 
   ASSIGN_OR_RETURN(const auto plan,
-                   BatchSender(clients, resources, /*is_dry_run=*/true).send_resources());
-  if (const auto failures = list_failures(resources, plan); !failures.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "nothing was changed, because {} of {} resources cannot be applied:\n  {}",
-                      failures.size(), declared_count, trim_whitespace(join_first_lines(failures)));
-  }
-  if (arguments.has_field("dry_run")) {
-    return describe_changes(resources, plan, declared_count, /*is_dry_run=*/true);
-  }
+                   BatchSender(clients, resources, ApplyMode::field_check).send_resources());
+  RETURN_IF_ERROR(check_plan(resources, plan, declared_count));
 
   std::vector<DeclaredResource> changed_resources;
   for (std::size_t index = 0; index < declared_count; ++index) {
     if (plan[index].at("action") != "none")
       changed_resources.push_back(std::move(resources[index]));
   }
+  const bool is_dry_run = arguments.has_field("dry_run");
+  const ApplyMode mode = is_dry_run ? ApplyMode::dry_run : ApplyMode::change;
   ASSIGN_OR_RETURN(const auto results,
-                   BatchSender(clients, changed_resources, /*is_dry_run=*/false).send_resources());
+                   BatchSender(clients, changed_resources, mode).send_resources());
+  if (is_dry_run) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
   if (const auto failures = list_failures(changed_resources, results); !failures.empty()) {
     return make_error(ErrorCode::failed_precondition,
                       "{} of {} changes failed, and the others were applied:\n  {}",
                       failures.size(), results.size(), trim_whitespace(join_first_lines(failures)));
   }
-  return describe_changes(changed_resources, results, declared_count, /*is_dry_run=*/false);
+  return describe_changes(changed_resources, results, declared_count, is_dry_run);
 }
 
 Expected<Output> export_configuration(FieldReader& arguments) {

@@ -13,7 +13,7 @@ Controller::Controller(ControllerContext& context, const LeaseOptions& options,
       lease_manager_(context, options, *this),
       shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
       steering_publisher_(context),
-      admin_client_(context) {
+      admin_client_(context, pool_options) {
   context.transport.set_message_handler(
       scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
 }
@@ -35,6 +35,8 @@ std::vector<Metric> Controller::collect_metrics() const {
             scheduler_ ? scheduler_->get_reservation_count() : 0);
   add_gauge("ipsecgw_controller_store_revision", "Latest store revision that it has applied.",
             context_.state.get_revision());
+  add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
+            context_.state.plan_damage_removal().size());
   return metrics;
 }
 

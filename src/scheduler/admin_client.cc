@@ -9,8 +9,9 @@ constexpr Duration retry_interval = 100ms;
 
 }  // namespace
 
-AdminClient::AdminClient(ControllerContext& context)
+AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options)
     : context_(context),
+      pool_options_(pool_options),
       liveness_(context),
       responses_(context.state, [this](const proto::AdminResponse& response) {
         complete_request(to_request_id(response.request_id()), to_outcome(response));

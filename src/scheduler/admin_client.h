@@ -5,6 +5,7 @@
 #include <map>
 
 #include "scheduler/liveness_tracker.h"
+#include "scheduler/placement/pool_options.h"
 #include "scheduler/response_index.h"
 #include "store/controller_context.h"
 
@@ -17,7 +18,7 @@ class AdminClient {
   static constexpr Duration request_timeout = 5s;
 
   // Must not be called from a listener of context.state.
-  explicit AdminClient(ControllerContext& context);
+  explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {});
 
   // Pass it every message that the controller receives, heartbeats included: each shows that its
   // sender is live.
@@ -30,6 +31,8 @@ class AdminClient {
   void submit_request(proto::AdminRequest request, Callback callback);
 
   [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
+  // The options by which the scheduler admits commitments.
+  [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
 
  private:
   struct PendingRequest {
@@ -45,6 +48,7 @@ class AdminClient {
   void complete_request(const RequestId& request_id, const Expected<void>& outcome);
 
   ControllerContext& context_;
+  PoolOptions pool_options_;
   LivenessTracker liveness_;
   std::map<RequestId, PendingRequest> pending_requests_;
   CallbackScope scope_;

@@ -1,5 +1,7 @@
 #include "scheduler/admin_service.h"
 
+#include "scheduler/admission.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -8,10 +10,6 @@ constexpr std::size_t max_unstored_request_count = 4096;
 // How long a request waits for a new node. It must end before AdminClient::request_timeout.
 constexpr Duration growth_timeout = 3s;
 constexpr std::string_view growth_notice = "; the pool is growing, so retry later";
-
-QualifiedName to_qualified_name(const proto::ResourceName& name) {
-  return {name.tenant(), name.name()};
-}
 
 bool needs_capacity(const proto::AdminRequest& request) {
   return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
@@ -30,10 +28,11 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                  }),
       commits_(context, lease),
       audit_trimmer_(state_, commits_),
-      tokens_(state_),
-      catalog_(state_),
-      peer_address_filter_(state_, context.peer_address_rules),
-      remote_access_(state_, catalog_, std::bind_front(&AdminService::close_session, this)),
+      model_(context, options,
+             {.on_tunnel_load = std::bind_front(&AdminService::load_tunnel, this),
+              .reserve_capacity = std::bind_front(&AdminService::reserve_capacity, this),
+              .release_capacity = std::bind_front(&AdminService::release_capacity, this),
+              .on_session_closure = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
       session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
       reservations_(state_, options,
                     {.on_node_change = [this] { repair_loop_.handle_pool_change(); },
@@ -87,27 +86,17 @@ void AdminService::handle_load(const proto::NodeLoad& summary) {
 
 // Nobody else creates or changes these records, and this object writes none until it has them all.
 void AdminService::load_model() {
-  const auto load_token = [this](const auto& token) { tokens_.load_token(token); };
-  const auto load_tenant = [this](const auto& tenant) { catalog_.load_tenant(tenant); };
-  const auto load_network = [this](const auto& network) { catalog_.load_network(network); };
-  const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
-  const auto load_user = [this](const auto& user) { remote_access_.load_user(user); };
-  const auto load_tunnel = [this](const auto& tunnel) {
-    catalog_.load_tunnel(tunnel);
-    remote_access_.add_session(tunnel);
-    session_reaper_.update_deadline(tunnel.index());
-    if (!tunnel.is_deleted()) reservations_.load_tunnel(tunnel);
-  };
   repair_loop_.set_paused(true);
-  load_job_.start_phases(
-      {make_table_scan(state_.tokens, load_token), make_table_scan(state_.tenants, load_tenant),
-       make_table_scan(state_.networks, load_network),
-       make_table_scan(state_.endpoints, load_endpoint), make_table_scan(state_.users, load_user),
-       make_table_scan(state_.tunnels, load_tunnel)},
-      [this] {
-        is_loaded_ = true;
-        repair_loop_.set_paused(false);
-      });
+  load_job_.start_phases(model_.list_load_phases(/*tenant=*/""), [this] {
+    is_loaded_ = true;
+    restorer_subscriptions_ = restore_overwritten_records(state_, commits_);
+    repair_loop_.set_paused(false);
+  });
+}
+
+void AdminService::load_tunnel(const proto::TunnelRecord& tunnel) {
+  session_reaper_.update_deadline(tunnel.index());
+  if (!tunnel.is_deleted()) reservations_.load_tunnel(tunnel);
 }
 
 bool AdminService::can_execute(const proto::AdminRequest& request) const {
@@ -186,116 +175,35 @@ Expected<Change> AdminService::finish_drain(const std::set<std::string>& names,
 }
 
 Expected<Change> AdminService::execute_request(const proto::AdminRequest& request) {
-  switch (request.change_case()) {
-    case proto::AdminRequest::kCreateTenant:
-      return catalog_.create_tenant(request.create_tenant());
-    case proto::AdminRequest::kUpdateTenant:
-      return catalog_.update_tenant(request.update_tenant());
-    case proto::AdminRequest::kDeleteTenant:
-      RETURN_IF_ERROR(tokens_.check_has_no_tokens(request.delete_tenant()));
-      return catalog_.delete_tenant(request.delete_tenant());
-    case proto::AdminRequest::kCreateNetwork:
-      return catalog_.create_network(request.create_network());
-    case proto::AdminRequest::kUpdateNetwork:
-      RETURN_IF_ERROR(remote_access_.check_outside_pools(request.update_network().network()));
-      return catalog_.update_network(request.update_network());
-    case proto::AdminRequest::kDeleteNetwork:
-      RETURN_IF_ERROR(
-          remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
-      return catalog_.delete_network(to_qualified_name(request.delete_network()));
-    case proto::AdminRequest::kCreateTunnel:
-      return create_tunnel(request.create_tunnel());
-    case proto::AdminRequest::kUpdateTunnel:
-      return update_tunnel(request.update_tunnel());
-    case proto::AdminRequest::kDeleteTunnel:
-      return delete_tunnel(to_qualified_name(request.delete_tunnel()));
-    case proto::AdminRequest::kMoveTunnel:
-      return move_tunnel(request.move_tunnel());
-    case proto::AdminRequest::kSetDraining:
-      return undrain_nodes(request.set_draining());
-    case proto::AdminRequest::kCreateEndpoint:
-      return remote_access_.create_endpoint(request.create_endpoint());
-    case proto::AdminRequest::kUpdateEndpoint:
-      return remote_access_.update_endpoint(request.update_endpoint());
-    case proto::AdminRequest::kDeleteEndpoint:
-      return remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint()));
-    case proto::AdminRequest::kCreateUser:
-      return remote_access_.create_user(request.create_user());
-    case proto::AdminRequest::kUpdateUser:
-      return remote_access_.update_user(request.update_user());
-    case proto::AdminRequest::kDeleteUser:
-      return remote_access_.delete_user(to_qualified_name(request.delete_user()));
-    case proto::AdminRequest::kOpenSession:
-      return open_session(request.open_session());
-    case proto::AdminRequest::kCreateToken:
-      if (const std::string& tenant = request.create_token().tenant(); !tenant.empty()) {
-        RETURN_IF_ERROR(catalog_.check_tenant_exists(tenant));
-      }
-      return tokens_.create_token(request.create_token());
-    case proto::AdminRequest::kUpdateToken:
-      return tokens_.update_token(request.update_token());
-    case proto::AdminRequest::kDeleteToken:
-      return tokens_.delete_token(to_qualified_name(request.delete_token()));
-    case proto::AdminRequest::kRecordAuditEntry:
-      return Change{.kind = ChangeKind::creation};
-    default:
-      return make_error(ErrorCode::failed_precondition,
-                        "the scheduler runs a release that does not support this change");
-  }
+  if (request.has_move_tunnel()) return move_tunnel(request.move_tunnel());
+  if (request.has_set_draining()) return undrain_nodes(request.set_draining());
+  return model_.execute_request(request);
 }
 
-Expected<Change> AdminService::create_tunnel(const proto::CreateTunnelRequest& request) {
-  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
-  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
-  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
-  RETURN_IF_ERROR(check_fixed_limits(tunnel, Rate{}));
-  const auto assignment = planner_.admit_tunnel(tunnel, catalog_.get_frontend_group(tunnel.vni()));
-  if (!assignment) return make_unexpected(request_capacity(tunnel, assignment.error()));
-  Change change = catalog_.create_tunnel(tunnel);
-  remote_access_.add_session(tunnel);
-  state_.assignments.add_put(change.transaction, tunnel.index(), *assignment);
-  return change;
+Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
+    const proto::TunnelRecord& tunnel, const std::string& frontend_group) {
+  const bool is_update = reservations_.find_tunnel(tunnel.index()) != nullptr;
+  auto assignment =
+      admit_commitment(reservations_, planner_, tunnel, frontend_group,
+                       [&](Error refusal) { return request_capacity(tunnel, std::move(refusal)); });
+  if (assignment && is_update) repair_loop_.handle_capacity_release();
+  return assignment;
 }
 
-Expected<Change> AdminService::update_tunnel(const proto::UpdateTunnelRequest& request) {
-  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_update(request));
-  if (tunnel.has_remote_session()) {
-    return make_error(ErrorCode::failed_precondition, "session '{}' cannot be changed",
-                      tunnel.name());
-  }
-  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
-  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
-  RETURN_IF_ERROR(check_fixed_limits(tunnel, reservations_.find_tunnel(tunnel.index())->rate));
-  const auto assignment = planner_.change_commitment(tunnel.index(), get_reserved_rate(tunnel));
-  if (!assignment) return make_unexpected(request_capacity(tunnel, assignment.error()));
-  repair_loop_.handle_capacity_release();
-  Change change = catalog_.update_tunnel(tunnel);
-  state_.assignments.add_put(change.transaction, tunnel.index(), *assignment);
-  return change;
-}
-
-Expected<Change> AdminService::delete_tunnel(const QualifiedName& name) {
-  ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
+void AdminService::release_capacity(TunnelIndex index) {
   reservations_.extract_tunnel(index);
   repair_loop_.handle_capacity_release();
-  remote_access_.remove_session(catalog_.get_tunnel(name));
-  return catalog_.delete_tunnel(name);
-}
-
-Expected<Change> AdminService::open_session(const proto::OpenSessionRequest& request) {
-  ASSIGN_OR_RETURN(const auto creation, remote_access_.prepare_session(request));
-  return create_tunnel(creation);
 }
 
 void AdminService::close_session(const QualifiedName& name) {
   // No request runs in these states, and the reaper repeats its call.
   if (!is_loaded_ || drain_planner_) return;
-  if (auto deletion = delete_tunnel(name)) commits_.enqueue_change(std::move(*deletion));
+  model_.close_session(name);
 }
 
 Expected<Change> AdminService::move_tunnel(const proto::MoveTunnelRequest& request) {
   ASSIGN_OR_RETURN(const TunnelIndex index,
-                   catalog_.find_tunnel_index(to_qualified_name(request.tunnel())));
+                   model_.get_catalog().find_tunnel_index(to_qualified_name(request.tunnel())));
   if (!request.node().empty()) RETURN_IF_ERROR(check_node_exists("to", request.node()));
   return planner_.move_tunnel(index, request.node());
 }
@@ -310,14 +218,6 @@ Expected<Change> AdminService::undrain_nodes(const proto::SetDrainingRequest& re
   }
   repair_loop_.handle_pool_change();
   return change;
-}
-
-Expected<void> AdminService::check_fixed_limits(const proto::TunnelRecord& tunnel,
-                                                const Rate& previous_rate) const {
-  const Rate rate = get_reserved_rate(tunnel);
-  if (autoscaler_) RETURN_IF_ERROR(autoscaler_->check_backing(rate - previous_rate));
-  return reservations_.get_pool().get_frontend_groups().check_capacity(
-      catalog_.get_frontend_group(tunnel.vni()), previous_rate, rate);
 }
 
 Error AdminService::request_capacity(const proto::TunnelRecord& tunnel, Error refusal) {

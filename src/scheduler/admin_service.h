@@ -5,16 +5,14 @@
 
 #include "scheduler/audit_trimmer.h"
 #include "scheduler/autoscaler.h"
-#include "scheduler/catalog.h"
 #include "scheduler/drain_planner.h"
 #include "scheduler/load_tracker.h"
 #include "scheduler/rebalancer.h"
-#include "scheduler/remote_access_catalog.h"
+#include "scheduler/record_restorer.h"
 #include "scheduler/repair_loop.h"
+#include "scheduler/resource_model.h"
 #include "scheduler/response_index.h"
 #include "scheduler/session_reaper.h"
-#include "scheduler/token_catalog.h"
-#include "store/peer_address_filter.h"
 
 namespace ipsecgw {
 
@@ -40,6 +38,7 @@ class AdminService {
 
  private:
   void load_model();
+  void load_tunnel(const proto::TunnelRecord& tunnel);
   [[nodiscard]] bool can_execute(const proto::AdminRequest& request) const;
   void store_outcome(const RequestId& request_id, Expected<Change> outcome);
   void evaluate_pool();
@@ -51,10 +50,9 @@ class AdminService {
   // A drain completes in a later task, and every other request at once.
   void start_drain(const RequestId& request_id, const proto::SetDrainingRequest& request);
   [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
-  [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
-  [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
-  [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
-  [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
+  [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
+      const proto::TunnelRecord& tunnel, const std::string& frontend_group);
+  void release_capacity(TunnelIndex index);
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
   [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
@@ -62,10 +60,7 @@ class AdminService {
   [[nodiscard]] Expected<Change> finish_drain(const std::set<std::string>& names,
                                               const Expected<void>& plan);
 
-  // Checks the limits on a commitment that more running nodes would not lift.
-  [[nodiscard]] Expected<void> check_fixed_limits(const proto::TunnelRecord& tunnel,
-                                                  const Rate& previous_rate) const;
-  // Grows the pool if that would let it admit tunnel, and then marks refusal as temporary.
+  // Grows the pool if that would make room for tunnel, and then marks refusal as temporary.
   [[nodiscard]] Error request_capacity(const proto::TunnelRecord& tunnel, Error refusal);
   [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
 
@@ -80,10 +75,8 @@ class AdminService {
   ResponseIndex responses_;
   CommitQueue commits_;
   AuditTrimmer audit_trimmer_;
-  TokenCatalog tokens_;
-  Catalog catalog_;
-  PeerAddressFilter peer_address_filter_;
-  RemoteAccessCatalog remote_access_;
+  ResourceModel model_;
+  std::vector<Subscription> restorer_subscriptions_;
   SessionReaper session_reaper_;
   ReservationTable reservations_;
   AssignmentPlanner planner_;

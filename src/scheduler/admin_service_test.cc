@@ -73,15 +73,32 @@ TEST_F(AdminServiceTest, DeletesOnlyWhatIsUnused) {
 TEST_F(AdminServiceTest, ReusesAnIndexOnlyAfterTheShardHasRemovedItsTunnel) {
   control_plane.set_shards_paused(true);
   ASSERT_EQ(get_outcome(make_create_tunnel({})), "ok");
+  const TunnelIndex deleted_index = get_index(0);
   ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "t0"})), "ok");
   control_plane.elect_scheduler(1);
   ASSERT_EQ(get_outcome(make_create_tunnel({})), "ok");
-  EXPECT_EQ(state.get_tunnels_by_name().at({"acme", "t0"}), 2U);
+  EXPECT_NE(get_index(0), deleted_index);
 
   control_plane.set_shards_paused(false);
   loop.run_for(1s);
   ASSERT_EQ(get_outcome(make_create_tunnel({.number = 1})), "ok");
-  EXPECT_EQ(state.get_tunnels_by_name().at({"acme", "t1"}), 1U);
+  EXPECT_EQ(get_index(1), deleted_index);
+}
+
+TEST_F(AdminServiceTest, TenantWithAWritableTokenHasDefaultQuotas) {
+  const TestTunnelOptions options{.rate = {100'000'000, 1}};
+  const auto has_quota_error = testing::HasSubstr("max_committed_rate is 1000000000 (the default");
+  proto::AdminRequest token_creation;
+  token_creation.mutable_create_token()->set_tenant("acme");
+  token_creation.mutable_create_token()->set_name("admin");
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(11, options), 11);
+  EXPECT_THAT(get_outcome(token_creation), has_quota_error);
+
+  ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "t0"})), "ok");
+  ASSERT_EQ(get_outcome(token_creation), "ok");
+
+  EXPECT_THAT(get_outcome(make_create_tunnel(options)), has_quota_error);
 }
 
 TEST_F(AdminServiceTest, OneOfConcurrentConflictingRequestsSucceeds) {

@@ -1,7 +1,5 @@
 #include "scheduler/autoscaler.h"
 
-#include "scheduler/placement/shortage.h"
-
 namespace ipsecgw {
 
 Autoscaler::Autoscaler(ControllerContext& context, ReservationTable& reservations,
@@ -52,22 +50,6 @@ bool Autoscaler::request_growth(std::size_t node_count) {
   requested_node_count_ = std::clamp<std::size_t>(active_count + node_count, requested_node_count_,
                                                   options_.max_node_count);
   return true;
-}
-
-Expected<void> Autoscaler::check_backing(const Rate& added_rate) const {
-  if (options_.overcommit_ratio == 1 || added_rate == Rate{} || pool_.get_nodes().empty())
-    return {};
-  const PoolSummary summary = summarize_pool(pool_);
-  const PoolNode& node = pool_.get_nodes().front();  // Stopped machines are assumed to be like it.
-  const double free_node_count =
-      options_.max_node_count - static_cast<double>(summary.reserve_node_count) - summary.committed;
-  const auto has_capacity = [&](const Rate& rate) {
-    return rate.fits_within(node.total.get_capacity(),
-                            free_node_count * static_cast<double>(node.workers.size()));
-  };
-  if (has_capacity(added_rate)) return {};
-  return explain_shortage(added_rate, "the uncommitted capacity of the pool at max_nodes",
-                          has_capacity);
 }
 
 }  // namespace ipsecgw

@@ -20,9 +20,6 @@ class Autoscaler {
   // too fragmented to use. Requests do not add up. Returns false if the pool is at its maximum.
   bool request_growth(std::size_t node_count);
 
-  // With overcommit, checks that the pool at its maximum size could honor added_rate too.
-  [[nodiscard]] Expected<void> check_backing(const Rate& added_rate) const;
-
   [[nodiscard]] NodeLifecycle& get_lifecycle() { return lifecycle_; }
 
  private:

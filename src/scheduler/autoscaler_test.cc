@@ -68,7 +68,7 @@ TEST_F(AutoscalerTest, FluctuatingLoadStartsEachNodeOnce) {
 }
 
 TEST_F(AutoscalerTest, KeepsTheNodesThatIndivisibleLoadsNeed) {
-  for (TunnelIndex index = 1; index <= 12; ++index) utilizations[index] = 0.5;
+  for (std::uint32_t number = 0; number < 12; ++number) utilizations[get_index(number)] = 0.5;
   run_traffic(1min);
   expect_stable_pool(12);
   const std::size_t initial_move_count = move_count;
@@ -211,7 +211,9 @@ TEST_F(OvercommitTest, StoppedMachinesBackIdleCommitments) {
   run_traffic(1min);
   EXPECT_EQ(fleet.get_machine_count(), 4);
 
-  for (TunnelIndex index = 201; index <= 308; ++index) utilizations[index] = 0.09;
+  for (const auto& [index, entry] : state.tunnels.get_entries()) {
+    if (entry.record.uid() >= 200) utilizations[index] = 0.09;
+  }
   run_traffic(1min);
   EXPECT_EQ(fleet.get_machine_count(), 11);
   EXPECT_LE(max_utilization, 1);

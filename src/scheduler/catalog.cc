@@ -52,10 +52,14 @@ void preserve_packet_size(const proto::TunnelRecord& original, const proto::Tunn
   }
 }
 
-Catalog::Catalog(const ClusterState& state) : state_(state) {
+Catalog::Catalog(const ClusterState& state, const TokenCatalog& tokens,
+                 TunnelIndexAllocator indexes)
+    : state_(state), tokens_(tokens), indexes_(std::move(indexes)) {
   subscription_ = state.tunnels.add_listener(
-      [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
-        if (current == nullptr && deleted_indexes_.erase(index) > 0) free_indexes_.insert(index);
+      [this](TunnelIndex index, const auto* previous, const auto* current) {
+        if (current != nullptr || deleted_indexes_.erase(index) == 0) return;
+        const std::string& tenant = previous->record.tenant();
+        indexes_.release_index(index, tenants_.contains(tenant) ? tenant : "");
       });
 }
 
@@ -74,8 +78,7 @@ void Catalog::load_network(const proto::NetworkRecord& record) {
 }
 
 void Catalog::load_tunnel(const proto::TunnelRecord& record) {
-  while (first_unused_index_ < record.index()) free_indexes_.insert(first_unused_index_++);
-  first_unused_index_ = record.index() + 1;
+  indexes_.take_index(record.index());
   if (record.is_deleted()) {
     deleted_indexes_.insert(record.index());
   } else {
@@ -100,7 +103,7 @@ Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& reques
   Tenant& tenant = tenants_.at(name);
   ASSIGN_OR_RETURN(proto::TenantRecord record,
                    replace_fields(tenant.record, request.tenant(), request.paths()));
-  RETURN_IF_ERROR(check_quotas(record, tenant.usage));
+  RETURN_IF_ERROR(check_quotas(record, tenant.usage, tokens_.has_writable_token(name)));
   RETURN_IF_ERROR(check_gateway_name(record));
   tenant.record = std::move(record);
   Change change;
@@ -116,6 +119,7 @@ Expected<Change> Catalog::delete_tenant(const std::string& name) {
                       network->first.name);
   }
   tenants_.erase(name);
+  indexes_.remove_tenant(name);
   Change change;
   state_.tenants.add_delete(change.transaction, name);
   return change;
@@ -127,7 +131,7 @@ Expected<Change> Catalog::create_network(const proto::NetworkRecord& network) {
     return make_field_error(ErrorCode::already_exists, "name", "network '{}/{}' already exists",
                             network.tenant(), network.name());
   }
-  if (networks_.contains(network.vni())) {
+  if (!is_vni_available(network.vni(), network.tenant())) {
     return make_field_error(ErrorCode::already_exists, "vni", "another network has VNI {}",
                             network.vni());
   }
@@ -170,8 +174,7 @@ Expected<Change> Catalog::delete_network(const QualifiedName& name) {
   return change;
 }
 
-Expected<proto::TunnelRecord> Catalog::prepare_tunnel(
-    const proto::CreateTunnelRequest& request) const {
+Expected<proto::TunnelRecord> Catalog::prepare_tunnel(const proto::CreateTunnelRequest& request) {
   proto::TunnelRecord tunnel = request.tunnel();
   ASSIGN_OR_RETURN(const Vni vni, find_vni({tunnel.tenant(), request.network()}));
   if (tunnels_.contains({tunnel.tenant(), tunnel.name()})) {
@@ -180,19 +183,19 @@ Expected<proto::TunnelRecord> Catalog::prepare_tunnel(
   }
   tunnel.set_vni(vni);
   RETURN_IF_ERROR(check_tunnel(tunnel));
-  const TunnelIndex index = free_indexes_.empty() ? first_unused_index_ : *free_indexes_.begin();
-  if (index > max_tunnel_index) {
+  const std::optional<TunnelIndex> index = indexes_.select_index(tunnel.tenant());
+  if (!index) {
     return make_error(ErrorCode::resource_exhausted, "the cluster has its maximum of {} tunnels",
                       max_tunnel_index);
   }
-  tunnel.set_index(index);
+  tunnel.set_index(*index);
   // The index makes it unique among present tunnels, and the uid among deleted ones too.
-  tunnel.set_gateway_id(fmt::format("t{}-{:016x}.ipsecgw.internal", index, tunnel.uid()));
+  tunnel.set_gateway_id(fmt::format("t{}-{:016x}.ipsecgw.internal", *index, tunnel.uid()));
   return tunnel;
 }
 
 Change Catalog::create_tunnel(const proto::TunnelRecord& tunnel) {
-  if (free_indexes_.erase(tunnel.index()) == 0) ++first_unused_index_;
+  indexes_.take_index(tunnel.index());
   insert_tunnel(tunnel);
   Change change{.kind = ChangeKind::creation,
                 .parent_key = state_.networks.get_condition(tunnel.vni()).key};
@@ -296,6 +299,24 @@ Expected<void> Catalog::check_tenant_exists(const std::string& name) const {
   return {};
 }
 
+Expected<void> Catalog::check_token(const proto::TokenRecord& token) const {
+  if (token.tenant().empty()) return {};
+  RETURN_IF_ERROR(check_tenant_exists(token.tenant()));
+  if (token.is_read_only()) return {};
+  const Tenant& tenant = tenants_.at(token.tenant());
+  return check_quotas(tenant.record, tenant.usage, /*has_writable_token=*/true);
+}
+
+bool Catalog::is_vni_available(Vni vni, const std::string& tenant) const {
+  const auto network = networks_.find(vni);
+  if (network == networks_.end()) return true;
+  const auto& tunnels = network->second.tunnels_by_remote_prefix;
+  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(vni);
+  return network->second.record.tenant().empty() &&
+         (tunnels.empty() || tunnels.begin()->second->tenant() == tenant) &&
+         (endpoint == nullptr || endpoint->tenant() == tenant);
+}
+
 Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
   RETURN_IF_ERROR(check_tenant_exists(name.tenant));
   const auto iterator = vnis_.find(name);
@@ -311,7 +332,7 @@ Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
   const Tenant& tenant = tenants_.at(tunnel.tenant());
   QuotaUsage usage = tenant.usage;
   usage.add_tunnel(tunnel);
-  return check_quotas(tenant.record, usage);
+  return check_quotas(tenant.record, usage, tokens_.has_writable_token(tunnel.tenant()));
 }
 
 proto::TunnelRecord Catalog::extract_tunnel(const QualifiedName& name) {

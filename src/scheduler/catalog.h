@@ -6,7 +6,9 @@
 
 #include "common/address.h"
 #include "scheduler/commit_queue.h"
+#include "scheduler/index_allocator.h"
 #include "scheduler/placement/tenant_quota.h"
+#include "scheduler/token_catalog.h"
 
 namespace ipsecgw {
 
@@ -20,11 +22,11 @@ void preserve_packet_size(const proto::TunnelRecord& original, const proto::Tunn
 // the returned changes in order.
 class Catalog {
  public:
-  explicit Catalog(const ClusterState& state);
+  Catalog(const ClusterState& state, const TokenCatalog& tokens, TunnelIndexAllocator indexes);
   Catalog(const Catalog&) = delete;
   Catalog& operator=(const Catalog&) = delete;
 
-  // Pass every stored record to these first: networks before tunnels, and tunnels by index.
+  // Pass every stored record to these first: networks before tunnels.
   void load_tenant(const proto::TenantRecord& record);
   void load_network(const proto::NetworkRecord& record);
   void load_tunnel(const proto::TunnelRecord& record);
@@ -39,7 +41,7 @@ class Catalog {
   // Checks request and returns the complete record. Admission comes between this call and
   // create_tunnel(), and no other change may.
   [[nodiscard]] Expected<proto::TunnelRecord> prepare_tunnel(
-      const proto::CreateTunnelRequest& request) const;
+      const proto::CreateTunnelRequest& request);
   [[nodiscard]] Change create_tunnel(const proto::TunnelRecord& tunnel);
 
   // The same two steps for an update. Both kinds of request pass check_tunnel().
@@ -58,6 +60,8 @@ class Catalog {
     return tunnels_.at(name);
   }
   [[nodiscard]] Expected<void> check_tenant_exists(const std::string& name) const;
+  // Checks that the token's tenant exists, and is within the quotas that the token would imply.
+  [[nodiscard]] Expected<void> check_token(const proto::TokenRecord& token) const;
   [[nodiscard]] Expected<TunnelIndex> find_tunnel_index(const QualifiedName& name) const;
   // The tunnel must exist. Its index stays taken until its shard has removed the record.
   [[nodiscard]] Change delete_tunnel(const QualifiedName& name);
@@ -77,18 +81,20 @@ class Catalog {
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const proto::TunnelRecord& tunnel,
                                                           const IpPrefix& prefix);
+  // A damaged network may be created again, by the tenant of its tunnels and endpoint.
+  [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
   void insert_tunnel(const proto::TunnelRecord& record);
   proto::TunnelRecord extract_tunnel(const QualifiedName& name);
 
   const ClusterState& state_;
+  const TokenCatalog& tokens_;
   std::map<std::string, Tenant> tenants_;
   std::map<QualifiedName, Vni> vnis_;
   std::map<Vni, Network> networks_;
   std::map<QualifiedName, proto::TunnelRecord> tunnels_;
-  TunnelIndex first_unused_index_ = 1;
-  std::set<TunnelIndex> free_indexes_;     // Below first_unused_index_.
+  TunnelIndexAllocator indexes_;
   std::set<TunnelIndex> deleted_indexes_;  // Their records still exist.
   Subscription subscription_;
 };

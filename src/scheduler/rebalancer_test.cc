@@ -16,12 +16,13 @@ TEST_F(RebalancerTest, MovesTheSmallestTunnelThatSuffices) {
   add_nodes(1);
   ASSERT_EQ(create_tunnels(6), 6);
   add_nodes(2);
-  utilizations = {{1, 0.5}, {2, 0.3}, {3, 0.1}, {4, 0.1}, {5, 0.05}, {6, 0.05}};
+  utilizations = {{get_index(0), 0.5}, {get_index(1), 0.3},  {get_index(2), 0.1},
+                  {get_index(3), 0.1}, {get_index(4), 0.05}, {get_index(5), 0.05}};
 
   run_traffic(1min);
 
   EXPECT_EQ(move_count, 1);
-  EXPECT_NE(get_node_name(state.assignments.find_record(2)->worker()), "n0");
+  EXPECT_NE(get_node_name(state.assignments.find_record(get_index(1))->worker()), "n0");
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
@@ -42,12 +43,12 @@ TEST_F(RebalancerTest, LeavesATunnelThatFillsAWorkerAndMovesItsBusyNeighbors) {
   add_nodes(1);
   ASSERT_EQ(create_tunnels(10), 10);
   add_nodes(2);
-  utilizations = {{1, 3}, {2, 0.1}, {3, 0.1}};
+  utilizations = {{get_index(0), 3}, {get_index(1), 0.1}, {get_index(2), 0.1}};
 
   run_traffic(1min);
 
   EXPECT_EQ(move_count, 2);
-  EXPECT_EQ(get_node_name(state.assignments.find_record(1)->worker()), "n0");
+  EXPECT_EQ(get_node_name(state.assignments.find_record(get_index(0))->worker()), "n0");
 }
 
 TEST_F(RebalancerTest, MovesNothingForABurstOrIfEveryWorkerIsHot) {
@@ -57,11 +58,12 @@ TEST_F(RebalancerTest, MovesNothingForABurstOrIfEveryWorkerIsHot) {
   ASSERT_EQ(create_tunnels(2), 2);
   run_traffic(5s);
 
-  utilizations = {{1, 0.8}, {2, 0.8}};
+  utilizations = {{get_index(0), 0.8}, {get_index(1), 0.8}};
   run_traffic(report_interval);
   utilizations.clear();
   run_traffic(5s);
-  utilizations = {{1, 0.6}, {2, 0.6}, {3, 0.5}, {4, 0.5}};
+  utilizations = {
+      {get_index(0), 0.6}, {get_index(1), 0.6}, {get_index(2), 0.5}, {get_index(3), 0.5}};
   run_traffic(1min);
 
   EXPECT_EQ(move_count, 0);

@@ -87,7 +87,7 @@ Expected<Change> RemoteAccessCatalog::delete_endpoint(const QualifiedName& name)
 
 Expected<Change> RemoteAccessCatalog::create_user(const proto::UserRecord& user) {
   const UsersByName& users = get_users(user.tenant());
-  if (users.contains(user.name())) {
+  if (find_user({user.tenant(), user.name()})) {
     return make_field_error(ErrorCode::already_exists, "name", "user '{}/{}' already exists",
                             user.tenant(), user.name());
   }
@@ -103,7 +103,9 @@ Expected<Change> RemoteAccessCatalog::update_user(const proto::UpdateUserRequest
   ASSIGN_OR_RETURN(const User* user, find_user({values.tenant(), values.name()}));
   ASSIGN_OR_RETURN(const auto record, replace_fields(user->record, values, request.paths()));
   ASSIGN_OR_RETURN(Change change, store_user(record));
-  close_sessions(*user, [&](Vni vni) { return !check_user_access(record, endpoints_.at(vni)); });
+  close_sessions(*user, [&](Vni vni) {
+    return !endpoints_.contains(vni) || !check_user_access(record, endpoints_.at(vni));
+  });
   return change;
 }
 
@@ -210,7 +212,9 @@ Expected<const RemoteAccessCatalog::User*> RemoteAccessCatalog::find_user(
     const QualifiedName& name) const {
   const UsersByName& users = get_users(name.tenant);
   const auto user = users.find(name.name);
-  if (user == users.end()) return make_not_found_error("user", name);
+  // The sessions of a user whose record is damaged have an entry without a record.
+  if (user == users.end() || user->second.record.name().empty())
+    return make_not_found_error("user", name);
   return &user->second;
 }
 

@@ -9,6 +9,11 @@ void TokenCatalog::load_token(const proto::TokenRecord& token) {
   tokens_[{token.tenant(), token.name()}] = token;
 }
 
+bool TokenCatalog::has_writable_token(const std::string& tenant) const {
+  return std::any_of(tokens_.lower_bound({tenant, ""}), tokens_.lower_bound({tenant + '\0', ""}),
+                     [](const auto& entry) { return !entry.second.is_read_only(); });
+}
+
 Expected<Change> TokenCatalog::create_token(const proto::TokenRecord& token) {
   const std::string& tenant = token.tenant();
   if (tokens_.contains({tenant, token.name()})) {

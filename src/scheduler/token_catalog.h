@@ -15,6 +15,8 @@ class TokenCatalog {
   void load_token(const proto::TokenRecord& token);
 
   // The token's tenant, if it has one, must exist.
+  [[nodiscard]] bool has_writable_token(const std::string& tenant) const;
+
   [[nodiscard]] Expected<Change> create_token(const proto::TokenRecord& token);
   [[nodiscard]] Expected<Change> update_token(const proto::UpdateTokenRequest& request);
   [[nodiscard]] Expected<Change> delete_token(const QualifiedName& name);

@@ -1,5 +1,7 @@
 #include "replay/replay.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "replay/week_traffic.h"
@@ -82,9 +84,8 @@ class Replay {
       if (number >= traffic_.get_retail_tunnel_count()) tunnel.network = get_network(number);
       return make_create_tunnel(tunnel);
     });
-    numbers_.resize(options_.tunnel_count + 1);
     for (const auto& [index, entry] : harness_.state.tunnels.get_entries())
-      numbers_.at(index) = entry.record.uid();
+      numbers_[index] = entry.record.uid();
   }
 
   void run_requests(std::size_t count,
@@ -138,7 +139,7 @@ class Replay {
   WeekTraffic traffic_;
   PoolOptions pool_options_;
   LoadHarness harness_;
-  std::vector<std::size_t> numbers_;  // By TunnelIndex.
+  absl::flat_hash_map<TunnelIndex, std::size_t> numbers_;
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ ControllerProgram::ControllerProgram(Process& process, Network& network, Simulat
       bootstrap_(process, random, *store_, state_, master_key,
                  [this, options](const auto& generation) {
                    IPSECGW_CHECK(generation.has_value(), "{}", generation.error().to_string());
-                   controller_.emplace(context_, options);
+                   // Indexes are dense, so that tenants often reuse each other's.
+                   controller_.emplace(context_, options, PoolOptions{.tunnel_index_bits = 1});
                  }) {}
 
 }  // namespace ipsecgw::simulator

@@ -113,7 +113,7 @@ void Workload::create_tunnel() {
   cluster_.trace.print_event("workload: create t{}", id);
 }
 
-// The new tunnel gets the index of this or an earlier deleted one.
+// The new tunnel often gets the index of this or an earlier deleted one.
 void Workload::replace_tunnel() {
   if (const std::optional<TunnelId> id = draw_tunnel()) {
     cluster_.trace.print_event("workload: delete t{}", *id);

@@ -51,9 +51,10 @@ struct HttpResponse {
   std::string allowed_methods;  // Only with method_not_allowed.
   bool is_stale = false;  // The server could not confirm that its copy of the store is current.
   std::string entity_tag;
-  unsigned retry_after_seconds = 0;  // Only with too_many_requests.
-  std::size_t change_count = 0;      // Of a batch, for the rate limit. It is not sent.
-  std::string_view file_type;        // If set, body is a dashboard file of this media type.
+  unsigned retry_after_seconds = 0;      // Only with too_many_requests.
+  std::size_t change_count = 0;          // Of a batch, for the rate limit. It is not sent.
+  std::size_t rewritten_byte_count = 0;  // Of the records that updates stored. Likewise.
+  std::string_view file_type;            // If set, body is a dashboard file of this media type.
 
   [[nodiscard]] bool is_error() const { return status >= HttpStatus::bad_request; }
 };

@@ -51,6 +51,7 @@ PoolOptions read_pool_options(FieldReader& reader, PoolOptions options) {
   read_field("scale_in_delay", parse_duration, options.scale_in_delay);
   read_field("start_timeout", parse_duration, options.start_timeout);
   read_field("overcommit", parse_number, options.overcommit_ratio);
+  read_field("tunnel_index_bits", IntegerParser<std::uint32_t>{1, 20}, options.tunnel_index_bits);
   check_ranges(reader, options);
   return options;
 }
@@ -59,15 +60,21 @@ std::map<std::string, std::string> format_pool_options(const PoolOptions& option
   const auto format_exactly = [](Duration duration) {
     return fmt::format("{}ns", duration.count());
   };
-  return {{"placement",
-           std::string(parse_placement.names.at(static_cast<std::size_t>(options.placement)))},
-          {"target_utilization", fmt::format("{}", options.target_utilization)},
-          {"evaluation_interval", format_exactly(options.evaluation_interval)},
-          {"max_nodes", std::to_string(options.max_node_count)},
-          {"min_nodes", std::to_string(options.min_node_count)},
-          {"scale_in_delay", format_exactly(options.scale_in_delay)},
-          {"start_timeout", format_exactly(options.start_timeout)},
-          {"overcommit", fmt::format("{}", options.overcommit_ratio)}};
+  std::map<std::string, std::string> fields{
+      {"placement",
+       std::string(parse_placement.names.at(static_cast<std::size_t>(options.placement)))},
+      {"target_utilization", fmt::format("{}", options.target_utilization)},
+      {"evaluation_interval", format_exactly(options.evaluation_interval)},
+      {"max_nodes", std::to_string(options.max_node_count)},
+      {"min_nodes", std::to_string(options.min_node_count)},
+      {"scale_in_delay", format_exactly(options.scale_in_delay)},
+      {"start_timeout", format_exactly(options.start_timeout)},
+      {"overcommit", fmt::format("{}", options.overcommit_ratio)}};
+  // Release 0.1.0 refuses this field.
+  if (options.tunnel_index_bits != PoolOptions().tunnel_index_bits) {
+    fields["tunnel_index_bits"] = std::to_string(options.tunnel_index_bits);
+  }
+  return fields;
 }
 
 }  // namespace ipsecgw

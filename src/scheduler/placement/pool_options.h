@@ -34,6 +34,9 @@ struct PoolOptions {
   // committed traffic is lost if demand rises faster than machines start. Turn it on only if
   // commitments are sold as statistical. See journal/overcommit.md.
   double overcommit_ratio = 1;
+  // Tunnel indexes are random, with at least this many bits. Front ends have an array with an
+  // element for each index, and the store has a TrafficRecord for each 1,024.
+  std::uint32_t tunnel_index_bits = 17;
 
   bool operator==(const PoolOptions&) const = default;
 

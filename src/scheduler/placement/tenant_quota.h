@@ -16,7 +16,9 @@ struct QuotaUsage {
 };
 
 // Fails with ErrorCode::resource_exhausted, and names the quota, if usage exceeds one.
+// With has_writable_token, each absent quota has a default, because the tenant could otherwise
+// reserve all spare capacity, and so measure it.
 [[nodiscard]] Expected<void> check_quotas(const proto::TenantRecord& tenant,
-                                          const QuotaUsage& usage);
+                                          const QuotaUsage& usage, bool has_writable_token);
 
 }  // namespace ipsecgw

@@ -27,6 +27,9 @@ struct AdminHarness {
   int create_tunnels(int tunnel_count, TestTunnelOptions options = {});
 
   // These read only the stored records, and share no arithmetic with the scheduler.
+  [[nodiscard]] TunnelIndex get_index(std::uint32_t tunnel_number) const {
+    return state.get_tunnels_by_name().at({"acme", fmt::format("t{}", tunnel_number)});
+  }
   [[nodiscard]] std::string get_node_name(const proto::WorkerId& worker) const;
   [[nodiscard]] const proto::AssignmentRecord& get_assignment(const QualifiedName& tunnel) const;
   [[nodiscard]] CountsByNode count_tunnels_by_node() const;

@@ -108,7 +108,7 @@ void TestControlPlane::schedule_reconciliation() {
 void TestControlPlane::reconcile_tunnel(TunnelIndex index) {
   const ClusterState& state = get_state();
   const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
-  if (tunnel == nullptr) return;
+  if (tunnel == nullptr || state.tunnels.get_damaged_keys().contains(index)) return;
   Transaction transaction;
   if (tunnel->is_deleted()) {
     state.tunnels.add_delete(transaction, index);

@@ -57,6 +57,11 @@ class TestControlPlane {
     store_.apply_transaction({.writes = std::move(transaction.writes)});
   }
 
+  void put_raw_value(const std::string& key, const std::string& value) {
+    store_.apply_transaction({.writes = {{key, value}}});
+  }
+  [[nodiscard]] StoreUpdate get_snapshot() const { return store_.get_snapshot(); }
+
   // A mirror that belongs to no controller, so that injected faults do not affect it.
   [[nodiscard]] const ClusterState& get_state() const { return observer_.state; }
   [[nodiscard]] Controller& get_controller(std::size_t index) { return controllers_.at(index); }
