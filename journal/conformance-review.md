@@ -5,18 +5,19 @@ settings is a fault. Every finding came from reading. The new tests were not run
 
 ## What was compared
 
-Only the listed sections were opened. The rest of RFC 7296 (rekey collisions, payloads, NAT detection), and etcd's and the
-kernel's behavior, were compared from memory.
+Only the listed sections were opened. A first pass compared most of RFC 7296 and 4301 from memory, and missed most of what
+their text [then showed](rfc-conformance.md). [Store limits](store-limits.md) has the comparison with etcd's and Linux's sources.
 
 | Source | Sections | Result |
 |---|---|---|
-| RFC 7296 | 2.4, 2.5 | Agrees, except that INVALID_MAJOR_VERSION (a SHOULD) is not sent |
-| RFC 4301 | 4.4.2.1 | Certificate expiry: fixed. Byte lifetimes and `nextUpdate`: left |
-| RFC 4303, 4106, 3948, 6040 | 3.4; 3 to 8; 2 to 4; 4.2 | Agree |
-| RFC 7348 | 5 | A zero UDP checksum over IPv6: fixed |
-| RFC 7383 | 2.5.1 to 2.6.1 | Agrees, except for the reassembly timeout |
+| RFC 7296 | 1 to 4 | [Mismatches](rfc-conformance.md): fixed, or listed as deviations |
+| RFC 4301 | 4.1 to 8.2, and 8.2.1 up to its case 2 | The same |
+| RFC 4303 | 2.2.1 to 2.8; 3.3.2.1 to the overflow rule of 3.3.3; 3.4 | Agrees. The transform can make dummy packets, but no setting sends them |
+| RFC 4106, 3948, 6040 | 3 to 8; 2 to 4; 4.2 | Agree |
+| RFC 7348 | 4.3 to 6.1 | A zero UDP checksum over IPv6: fixed. Fragmentation: a deviation |
+| RFC 7383 | 2.5.1 to 2.6.1 | Reassembly timeout: fixed |
 | RFC 7427 | 3, 4 | Agrees. If the peer lists no SHA-2 hash, the gateway uses an older AUTH method |
-| RFC 4555 | 3.5, 3.7 to 3.12 | Return routability: fixed. NO_NATS_ALLOWED in IKE_AUTH: left |
+| RFC 4555 | 3.5, 3.7 to 3.12 | Return routability, and NO_NATS_ALLOWED in IKE_AUTH: fixed |
 | etcd | Compaction, 128 operations, 1.5 MiB requests, unknown outcomes | Agree. Record and page sizes: fixed |
 | Linux | Partial `sendmmsg`, 64 GSO segments, GSO above the MTU, buffer caps | Agree |
 
@@ -53,16 +54,7 @@ stored before it leaves. The 8 KiB are per child SA and owner, so each rekey ren
 
 ## Left
 
-- `nextUpdate` is ignored. The gateway fetches no list, so enforcing it would disconnect every device after a missed upload.
-- The CRL of an intermediate that is not in `ca_certificates` cannot be verified, and is accepted.
-- SAs have no byte lifetime, a MUST of RFC 4301. They are rekeyed by time and by sequence number.
-- Incomplete IKE fragments have no timeout, a MUST of RFC 7383. They are bounded by size and count.
-- NO_NATS_ALLOWED is verified only in INFORMATIONAL requests.
-- A malformed record of another table still stops the controllers, because a guessed placement could break P1. An unreadable
-  session also fails a key rotation, with an error that names it.
-- A watch response that takes over 250 ms while a request is overdue is restarted, until a compaction forces a snapshot.
-  Backups read pages of 5,000 keys with a timeout of 10 s. Neither was measured with large records.
-- No quota limits the bytes that a tenant's updates of large records add to etcd's history.
+[Compatibility](../docs/compatibility.md#deviations-from-the-rfcs) lists the remaining deviations from the RFCs.
 
 ## Fuzzers
 
