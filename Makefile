@@ -9,12 +9,13 @@ PREVIOUS_RELEASE := ad12805aa7307176f326ceccefec95f02a1a3e1e
 BASELINE := 3d2ef0176bc3
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
+LONG_UNIT_TESTS := '^(simulator|replay)_test'
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants
 .PHONY: audit bench bench-build interop interop-build
 .PHONY: installable-files install package earlier-releases
-.PHONY: quick-lint clang-tidy quick-unit-test asan-simulator-test cpu-bound-steps end-to-end-build
+.PHONY: quick-lint clang-tidy quick-unit-test long-unit-test cpu-bound-steps end-to-end-build
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
 endif
@@ -38,10 +39,10 @@ package: installable-files
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-# asan-simulator-test takes minutes on one core, in virtual time. No test that uses real time runs
+# long-unit-test takes minutes on one core, in virtual time. No test that uses real time runs
 # beside another step.
 test: quick-lint quick-unit-test
-	$(MAKE) --jobs=2 ALLOW_PARALLEL=1 asan-simulator-test cpu-bound-steps
+	$(MAKE) --jobs=2 ALLOW_PARALLEL=1 long-unit-test cpu-bound-steps
 	$(MAKE) --assume-old=end-to-end-build end-to-end-test
 
 cpu-bound-steps:
@@ -64,19 +65,19 @@ clang-tidy: test-packages build
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
 	  || { grep -vE '^clang-tidy|warnings? generated' build/clang-tidy.log; exit 1; }
 
-unit-test: quick-unit-test asan-simulator-test
+unit-test: quick-unit-test long-unit-test
 
 quick-unit-test: test-packages build
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	cmake --preset asan
 	cmake --build --preset asan
-	ctest --preset asan --parallel $$(nproc) --exclude-regex simulator_test
+	ctest --preset asan --parallel $$(nproc) --exclude-regex $(LONG_UNIT_TESTS)
 
-asan-simulator-test: test-packages
+long-unit-test: test-packages
 	cmake --preset asan
-	cmake --build --preset asan --target simulator_test
-	ctest --preset asan --parallel $$(nproc) --tests-regex simulator_test
+	cmake --build --preset asan
+	ctest --preset asan --parallel $$(nproc) --tests-regex $(LONG_UNIT_TESTS)
 
 simulator: test-packages build
 	cmake --build --preset release --target ipsecgw-sim

@@ -1,1 +1,1 @@
-ipsecgw_add_module(ike SUBDIRECTORIES encoding DEPENDS ipsecgw_common ipsecgw_crypto)
+ipsecgw_add_module(ike SUBDIRECTORIES encoding DEPENDS ipsecgw_common ipsecgw_crypto TEST_SHARDS 6)
