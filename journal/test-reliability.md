@@ -1,0 +1,57 @@
+# Tests that pass on every run and on two cores
+
+## The store's size
+
+One run of `make test` failed because the median of six samples of the store's records had grown by 5.2%, against a limit
+of 5%. A watch of every write for 70 s showed no growth. Each session record swings between 1.6 and 3.2 kB in every rekey,
+and its minimum stays between 1,607 and 1,625 bytes. The 200 tunnels rekey in step every 2 s, so samples a second apart
+alternated between 760 and 866 kB, and their median depended on the phase.
+
+| Statistic | Without a leak, late over early | With a leak of 16 bytes per rekey |
+|---|---|---|
+| Sum of each record's minimum in a window | 0.93 to 0.99 in 11 runs | Not detected in 2 runs |
+| Median of the sessions' minima | 1.00 or less in 6 runs | 1.04 and 1.05, so detected in both |
+
+The first guess was that the sum would do. It is noisy because a rekey collision hides one minimum. The test now limits
+the median to 2%, and the sum to 5% for the other tables. The old limit corresponded to about 29 bytes per rekey.
+
+The other assertions compared samples by index, which a slow sampler bunches, and needed a sample at the peak of the pages in
+use. They now pair samples by etcd's compaction count, and bound the file by the records and the history that it must hold.
+
+## The demo on two cores
+
+The demo violated P4 in 4 of 10 runs on two cores, without loss. The cluster used 1.2 of them before the generator, and in
+the burst of 20 moves with rekeys a packet of the busiest tunnel waited up to 56 ms for a core. These runs used eight pairs of cores
+at once, while the machine's other 16 cores compiled.
+
+| Variant | Failed runs | Worst 100 ms bin |
+|---|---|---|
+| 5 nodes, 3 controllers, 2 front ends | 4 of 10 | 66% |
+| The burst spread over 2 s | 2 of 10 | 87% |
+| The same, with a fifth of the offices' packets | 1 of 10 | 79% |
+| One controller and a fifth of those packets | 0 of 10 | 90.4% |
+| The burst after the busiest tunnel's moves, and a core for the data plane | 2 of 12 | 82% |
+| That order, 4 nodes, 1 controller, 1 front end, a quarter of the packets (chosen) | 0 of 42 | 92% |
+| The same, and a core for the data plane | 0 of 12 | 94% |
+
+A core for the data plane gained too little to restrict every small local cluster. With 8 or more cores the demo is unchanged.
+
+## A starved generator
+
+At a load average above 100, five runs were invalid because the generator sent 52 to 89% of its packets, while every
+promise held. With autogroup scheduling each process of a local cluster has the weight of a whole session, and the generator
+shared one with pytest and all of its children. It now has a session of its own. On two cores, the fault `starve` also starved the
+generator in one of two runs, and in none of six since the generator leaves that core.
+
+## Duration
+
+`make test` took 33 minutes on 32 cores, of which clang-tidy took 7, the ASan build 4, its tests up to 9 and the end-to-end tests 8.
+
+| Change | Gain by itself |
+|---|---|
+| Precompiled library headers in the sanitizer builds | The ASan build takes 33 core-minutes, where it had filled 32 cores for 4 minutes |
+| The ASan simulator and replay tests run beside clang-tidy and the other builds | One of them ran alone for most of the 9 minutes. A split would have shortened its 100 rounds |
+| Six shards each for the scheduler, shard and IKE tests | Each took 180 to 290 s under ASan on a busy machine, and their longest single test 77 s |
+
+clang-tidy has no dominant check: the costliest takes about a tenth of a file's time, and every check walks the library headers.
+More xdist workers were not tried, because they take CPU time from tests that measure outages.
