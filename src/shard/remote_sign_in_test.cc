@@ -251,5 +251,13 @@ TEST_F(RemoteSignInTest, AfterTakeoverOnlyAddressUpdateMovesEspAndIsStored) {
   EXPECT_EQ(get_installed_child().peer().port(), 4501U);
 }
 
+TEST_F(RemoteSignInTest, AnswersAMalformedEapRoundWithInvalidSyntax) {
+  PasswordClient client = make_client();
+  const auto request = client.handle_response(send_request(client.make_sa_init_request(path)));
+  ASSERT_TRUE(client.handle_response(send_request(request.value())));
+  std::ignore = client.handle_response(send_request(client.encrypt_request({.nonce = Bytes(1)})));
+  EXPECT_EQ(client.responses.at(1).notifies.at(0).type, NotifyType::invalid_syntax);
+}
+
 }  // namespace
 }  // namespace ipsecgw
