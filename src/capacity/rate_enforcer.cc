@@ -13,6 +13,18 @@ void RateEnforcer::start_batch(std::size_t packet_count, Duration oldest_delay,
   arrival_interval_ = batch_duration / std::max<Duration::rep>(packet_count, 1);
 }
 
+void RateEnforcer::handle_frontend_congestion(LinkMemberId frontend) {
+  is_frontend_congested_ = true;
+  congested_frontends_[frontend] = TimePoint::max();  // The end of the interval lowers it.
+}
+
+void RateEnforcer::set_packet_path(ClassMeters& meters, LinkMemberId ingress,
+                                   LinkMemberId egress) const {
+  meters.is_path_uncongested =
+      arrival_time_ >= local_congestion_end_time_ && !congested_frontends_.empty() &&
+      !congested_frontends_.contains(ingress) && !congested_frontends_.contains(egress);
+}
+
 Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& meters,
                                                               proto::TrafficClass traffic_class,
                                                               std::size_t size) {
@@ -29,7 +41,7 @@ Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& mete
     return drop_packet(DropReason::failure_budget_exhausted);
   }
   if (!direction.peak.has_credit(arrival_time_)) return drop_packet(DropReason::above_peak_rate);
-  if (direction.committed.has_credit(arrival_time_) ||
+  if (direction.committed.has_credit(arrival_time_) || class_meters.is_path_uncongested ||
       fair_share_.has_credit(*meters.tenant, arrival_time_)) {
     return {};
   }
@@ -42,6 +54,12 @@ void RateEnforcer::finish_iteration(TimePoint current_time) {
   std::optional<QueueState> state = detector_.record_iteration(
       std::exchange(queue_delay_, {}), std::exchange(work_, 0), current_time);
   if (!state) return;
+  if (state == QueueState::congested) local_congestion_end_time_ = current_time + overload_timeout;
+  for (auto& [frontend, end_time] : congested_frontends_) {
+    end_time = std::min(end_time, current_time + overload_timeout);
+  }
+  std::erase_if(congested_frontends_,
+                [&](const auto& entry) { return current_time >= entry.second; });
   if (std::exchange(is_frontend_congested_, false)) state = QueueState::congested;
   if (state == QueueState::congested) overload_end_time_ = current_time + overload_timeout;
   fair_share_.finish_interval(*state, detector_.get_last_interval(),

@@ -1,9 +1,12 @@
 // Decides, before any cryptography, which packets a worker processes (docs/rate-enforcement.md).
 #pragma once
 
+#include <map>
+
 #include "capacity/tunnel_meters.h"
 #include "common/error.h"
 #include "packet_io/drop_reason.h"
+#include "packet_io/link/link_record.h"
 
 namespace ipsecgw {
 
@@ -18,6 +21,10 @@ class RateEnforcer {
   // The packets are taken to have arrived evenly between the batch's oldest and newest datagram.
   void start_batch(std::size_t packet_count, Duration oldest_delay, Duration newest_delay,
                    TimePoint current_time);
+
+  // While is_overloaded(), call it before admit_packet() with the packet's two front ends. Dropping
+  // a packet that passes no congested thread would relieve none.
+  void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
 
   // Charges no bucket. Once an admitted packet is processed, call one of the next two methods.
   [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters,
@@ -40,7 +47,7 @@ class RateEnforcer {
     forwarded_work_ += work;
     if (direction.committed.has_credit(arrival_time_)) {
       direction.committed.charge_packet(arrival_time_, inner_size);
-    } else {
+    } else if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
       fair_share_.charge_work(*meters.tenant, work, arrival_time_);
     }
   }
@@ -56,7 +63,7 @@ class RateEnforcer {
   }
 
   // A front end that carries this worker's packets is congested.
-  void handle_frontend_congestion() { is_frontend_congested_ = true; }
+  void handle_frontend_congestion(LinkMemberId frontend);
   void finish_iteration(TimePoint current_time);
 
   [[nodiscard]] bool is_overloaded() const { return fair_share_.is_limited(); }
@@ -76,6 +83,9 @@ class RateEnforcer {
   CongestionDetector detector_;
   double forwarded_work_ = 0;  // In the current interval of detector_.
   bool is_frontend_congested_ = false;
+  // The values are the times until which each counts as congested.
+  std::map<LinkMemberId, TimePoint> congested_frontends_;
+  TimePoint local_congestion_end_time_;
   TimePoint overload_end_time_;
   std::vector<TunnelClass> newly_shed_classes_;
 };

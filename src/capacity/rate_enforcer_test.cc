@@ -21,6 +21,7 @@ class RateEnforcerTest : public testing::Test {
     double packets_per_second = 0;
     proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_FROM_PEER;
     bool is_forged = false;
+    LinkMemberId frontend{};
     double due_count = 0;
     double forwarded_count = 0;
     double dropped_count = 0;
@@ -96,6 +97,10 @@ class RateEnforcerTest : public testing::Test {
   }
 
   Duration process_packet(Source& source) {
+    if (enforcer_.is_overloaded()) {
+      enforcer_.set_packet_path(source.meters.classes[source.traffic_class], source.frontend,
+                                source.frontend);
+    }
     if (!enforcer_.admit_packet(source.meters, source.traffic_class, packet_size)) {
       ++source.dropped_count;
       return forwarding_cost_ / 50;
@@ -166,7 +171,7 @@ TEST_F(RateEnforcerTest, RecoversSoonAfterFrontendCongestion) {
   add_uneven_tenants(0.8 * worker_packet_rate);
   run_for(500ms);
   for (int count = 0; count < 6; ++count) {
-    enforcer_.handle_frontend_congestion();
+    enforcer_.handle_frontend_congestion(LinkMemberId{});
     run_for(CongestionDetector::interval);
   }
   run_for(200ms);
@@ -255,12 +260,15 @@ TEST_F(RateEnforcerTest, OverloadEndsAfterFlood) {
 TEST_F(RateEnforcerTest, ShedsAboveCommitmentForCongestedFrontend) {
   const Source& committed = add_source({add_tunnel("a", 1000), 1000});
   const Source& excess = add_source({add_tunnel("b", 1000), 20'000});
+  const Source& unaffected = add_source(
+      {.meters = add_tunnel("b", 1000), .packets_per_second = 40'000, .frontend = LinkMemberId{2}});
   for (int count = 0; count < 100; ++count) {
-    enforcer_.handle_frontend_congestion();
+    enforcer_.handle_frontend_congestion(LinkMemberId{});
     run_for(CongestionDetector::interval);
   }
   EXPECT_EQ(committed.dropped_count, 0);
   EXPECT_LT(excess.forwarded_count, 3000);
+  EXPECT_EQ(unaffected.dropped_count, 0);
 }
 
 }  // namespace

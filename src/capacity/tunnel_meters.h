@@ -20,8 +20,9 @@ struct DirectionMeters {
 // The part that a packet touches only if it fails authentication or the worker is overloaded.
 struct ClassMeters {
   RateMeter failure_budget;
-  TrafficCount shed;       // The part of DirectionMeters::offered that was not forwarded.
-  bool has_drops = false;  // Under overload, since the flag was last cleared.
+  TrafficCount shed;                 // The part of DirectionMeters::offered that was not forwarded.
+  bool has_drops = false;            // Under overload, since the flag was last cleared.
+  bool is_path_uncongested = false;  // Under overload, that of the latest packet.
 };
 
 // It is not transferred in a move, so a tunnel starts on its new worker with full buckets.

@@ -91,6 +91,10 @@ void PacketPath::classify_packet(const ReceivedRecord& record) {
 
 void PacketPath::process_packet(HostedTunnel& tunnel, const ReceivedRecord& record) {
   const proto::TrafficClass traffic_class = get_traffic_class(record, tunnel.get_peer_address());
+  if (enforcer_.is_overloaded()) [[unlikely]] {
+    enforcer_.set_packet_path(tunnel.meters.classes[traffic_class], record.sender,
+                              tunnel.egress.select_frontend().value_or(record.sender));
+  }
   const auto admission =
       enforcer_.admit_packet(tunnel.meters, traffic_class, record.payload.size());
   if (!admission) return count_drop(tunnel, admission.error());

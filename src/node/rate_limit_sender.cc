@@ -7,8 +7,10 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration refresh_interval = rate_limit_lifetime / 5;
-// A limit exceeds the forwarded rate by this factor, and grows by it at each refresh without drops.
+// A limit exceeds the forwarded rate by this factor.
 constexpr double limit_factor = 1.25;
+// At each refresh without drops. With less, the limit would lag behind the worker's rising shares.
+constexpr double growth_factor = 2;
 constexpr double max_forged_packet_size = 1500;
 
 // Returns what a front end must pass so that the worker can forward forwarded_rate, and at least
@@ -77,13 +79,15 @@ bool RateLimitSender::update_limit(Limit& limit, TunnelMeters& meters,
       count.packet_count < previous_count.packet_count) {
     return false;
   }
+  double factor = growth_factor;
   if (std::exchange(meters.classes[traffic_class].has_drops, false) || !limit.rate) {
+    factor = limit_factor;
     limit.drop_time = current_time;
     limit.rate = get_required_rate(
         meters, traffic_class, (count - previous_count).get_rate(current_time - *previous_time));
   }
-  limit.rate->bits_per_second *= limit_factor;
-  limit.rate->packets_per_second *= limit_factor;
+  limit.rate->bits_per_second *= factor;
+  limit.rate->packets_per_second *= factor;
   return true;
 }
 
