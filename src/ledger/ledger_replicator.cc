@@ -98,7 +98,7 @@ bool LedgerReplicator::needs_all_witnesses(TimePoint current_time) const {
 void LedgerReplicator::close_round(TimePoint current_time) {
   if (++closed_round_ == checkpoint_round_) entries_.mark_all_changed();
   entries_.close_round();
-  next_round_time_ = current_time + options_.min_round_interval;
+  next_round_time_ = current_time + round_interval_;
   counters_.rounds.increment();
 }
 

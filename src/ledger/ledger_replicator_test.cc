@@ -109,6 +109,22 @@ TEST_F(LedgerReplicatorTest, CapsRoundRateUnlessExpedited) {
   EXPECT_TRUE(wait_for_commit(100us));
 }
 
+TEST_F(LedgerReplicatorTest, SendsFewerRoundsWhileInputIsBacklogged) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t mark = 0;
+  const auto count_rounds = [&](Duration input_delay) {
+    owner.modify_replicator().set_input_delay(input_delay);
+    const std::uint64_t initial_count = owner.get_counters().rounds.get_value();
+    for (int count = 0; count < 200; ++count) {
+      raise_marks(++mark);
+      loop.run_for(100us);
+    }
+    return owner.get_counters().rounds.get_value() - initial_count;
+  };
+  EXPECT_THAT(count_rounds(1s), testing::AllOf(testing::Ge(10), testing::Le(11)));
+  EXPECT_GE(count_rounds(100us), 36);
+}
+
 TEST_F(LedgerReplicatorTest, HedgingSendsToQuorumAndKeepsThirdWitnessInformed) {
   owner.start_replicator(worker, {.uses_hedging = true});
   set_witnesses(make_set(1, {0, 1, 2}));

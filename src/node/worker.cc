@@ -39,6 +39,7 @@ void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
   if (!datagrams.empty()) {
     enforcer_.start_batch(records.size(), datagrams.front().queue_delay,
                           datagrams.back().queue_delay, current_time);
+    ledger_.set_input_delay(datagrams.back().queue_delay);
     transfers_.set_link_read_time(current_time - datagrams.back().queue_delay);
   }
   packets_.process_packets(records, current_time);
