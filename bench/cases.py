@@ -32,7 +32,6 @@ class Case:
     # For ipsecgw only.
     executable: str = str(IPSECGW)
     options: tuple[str, ...] = ()  # Further ones for `ipsecgw cluster up`.
-    env: str = ""
     frontends: int = 4
     nodes: int = 4
     workers: int = 1

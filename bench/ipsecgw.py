@@ -1,7 +1,6 @@
 """A whole cluster of this gateway: front ends, nodes, three controllers and three store members."""
 
 import json
-import os
 
 from bench.affinity import find_threads
 from bench.gateway import Gateway
@@ -15,9 +14,6 @@ class Ipsecgw(Gateway):
     def __init__(self, testbed: Testbed) -> None:
         super().__init__(testbed)
         case = testbed.case
-        for name in [name for name in os.environ if name.startswith("X_")]:
-            del os.environ[name]
-        os.environ.update(("X_" + item).split(":") for item in case.env.split("+") if item)
         self.cluster = testbed.resources.enter_context(
             manage_cluster(testbed.directory / "cluster", testbed.gateway_prefix, case.executable))
         options = dict(option.removeprefix("--").split("=", 1) for option in case.options)

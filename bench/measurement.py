@@ -66,8 +66,6 @@ def measure_cores(process_roles: dict[int, str], window: dict[str, int],
 def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
     testbed = gateway.testbed
     thread_count = min(32, max(1, len(testbed.generator_cores) * 5 // 7))
-    if count := int(os.environ.get("X_GROUPS", 0)):
-        thread_count -= thread_count % count
     scenario_path = testbed.directory / "scenario.json"
     scenario_path.write_text(json.dumps(testbed.case.make_scenario(thread_count)))
     options_path = testbed.directory / "options.json"
@@ -79,7 +77,7 @@ def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
     generator = testbed.resources.enter_context(subprocess.Popen(
         [*testbed.namespace.command_prefix, *make_affinity_prefix(testbed.generator_cores),
          BINARY_DIRECTORY / "ipsecgw-bench", scenario_path, options_path],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env={**os.environ, "X_POLL": "0"}))
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
     testbed.resources.callback(generator.kill)
     return generator
 
@@ -101,13 +99,6 @@ def pin_gateway(gateway: Gateway) -> list[int]:
 def pin_generator(testbed: Testbed, pid: int) -> None:
     thread_ids = find_threads([pid], "generator")
     pin_threads(thread_ids, testbed.generator_cores)
-    if count := int(os.environ.get("X_XPS", 0)):
-        script = "mount -t sysfs sysfs /sys" + "".join(
-            f"; echo {sum(1 << core for core in testbed.generator_cores[queue::count]):x} > "
-            f"/sys/class/net/{interface}/queues/tx-{queue}/xps_cpus"
-            for queue in range(count)
-            for interface in (testbed.generator_wan, testbed.generator_lan))
-        run_command([*testbed.namespace.command_prefix, "unshare", "--mount", "sh", "-ec", script])
     pin_threads((pid for interface in (testbed.generator_wan, testbed.generator_lan)
                  for pid in testbed.start_napi_threads(interface, GENERATOR_COALESCING_US,
                                                        GENERATOR_EMPTY_POLL_COUNT)),

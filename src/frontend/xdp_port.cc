@@ -9,10 +9,6 @@
 
 namespace ipsecgw {
 namespace {
-[[maybe_unused]] int read_setting(const char* name, int fallback = 0) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atoi(text) : fallback;
-}
 
 // At a front end's highest rate, these frames hold more than the delay that signals congestion.
 constexpr std::uint32_t total_receive_frame_count = 32'768;
@@ -38,7 +34,6 @@ XdpPort::XdpPort(XdpInterface& interface, const EdgeConfig& config, DropCounters
   const auto queue_count = static_cast<std::uint32_t>(unclaimed_queue_indices_.size());
   frames_per_queue_ =
       std::max(std::bit_floor(total_receive_frame_count / queue_count), min_frames_per_queue);
-  frames_per_queue_ = read_setting("X_UMEM", int(frames_per_queue_));
 }
 
 Expected<DatagramOutput*> XdpPort::add_endpoint(const Endpoint& endpoint,

@@ -32,9 +32,7 @@ void FrontendDirectory::set_frontends(const proto::NodeDirective& directive) {
     const IncarnationId incarnation = to_incarnation_id(record.incarnation());
     const LinkMemberId member = make_link_member_id(incarnation);
     frontends_.insert(previous_frontends.extract(member));
-    const bool is_other = std::getenv("X_EGRESS") != nullptr &&
-                          record.name().back() != directive.record().node().name().back();
-    frontends_.try_emplace(member, Frontend{incarnation, is_other ? "" : record.group().name()});
+    frontends_.try_emplace(member, Frontend{incarnation, record.group().name()});
     link_.add_member(member, to_endpoint(record.link_endpoint()));
   }
   for (const auto& [member, frontend] : previous_frontends) link_.remove_member(member);

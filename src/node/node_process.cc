@@ -15,10 +15,6 @@
 
 namespace ipsecgw {
 namespace {
-[[maybe_unused]] int read_setting(const char* name, int fallback = 0) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atoi(text) : fallback;
-}
 
 constexpr std::uint32_t max_worker_count = 256;
 // Each iteration costs a ledger round and a send per front end, so a backlog is read in few of
@@ -59,7 +55,7 @@ class DataPlane {
       ASSIGN_OR_RETURN(worker.ledger_socket,
                        UdpSocket::open(socket_options, worker.counters.drops));
       ASSIGN_OR_RETURN(worker.thread,
-                       PacketThread::create(1us * read_setting("X_W", int(config.batch_interval / 1us)), config.cpu_limit));
+                       PacketThread::create(config.batch_interval, config.cpu_limit));
       worker.host = std::make_unique<WorkerHost>(WorkerContext{
           index, options_, *worker.link_socket, *worker.ledger_socket, random_, worker.counters});
     }
@@ -78,10 +74,6 @@ class DataPlane {
       WorkerHost* host = worker.host.get();
       PacketThread* thread = worker.thread.get();  // worker.thread is null while the thread stops.
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
-      if (witness != nullptr && read_setting("X_WF") != 0) {
-        worker.thread->add_input(*witness_socket_,
-                                 std::bind_front(&WitnessHost::handle_datagrams, witness));
-      }
       worker.thread->add_input(*worker.link_socket,
                                std::bind_front(&WorkerHost::handle_link_datagrams, host));
       if (witness != nullptr) {

@@ -17,10 +17,6 @@
 
 namespace ipsecgw {
 namespace {
-[[maybe_unused]] int read_setting(const char* name, int fallback = 0) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atoi(text) : fallback;
-}
 
 // Covers the wake-ups that one request and its response cause on a thread.
 constexpr std::int64_t wake_up_burst_size = 8;
@@ -100,7 +96,6 @@ class PollingThread final : public PacketThread {
 
   void run_iterations(const IterationHandler& handler) {
     TimePoint deadline;
-    TimePoint poll_time;
     InputState input_state = InputState::empty;
     std::int64_t empty_iteration_count = 0;
     while (!is_stopping_) {
@@ -109,13 +104,7 @@ class PollingThread final : public PacketThread {
         std::this_thread::sleep_until(
             std::max(wake_up_limiter_.get_available_time(), deferred_wake_up_time_));
       }
-      static const Duration poll_interval = 1us * read_setting("X_POLL");
-      if (deadline == iteration_start_time_ && deadline < poll_time + poll_interval) {
-        descriptors_.front().revents = 0;
-      } else {
-        wait_for_events(deadline);
-        poll_time = Clock::now();
-      }
+      wait_for_events(deadline);
       const TimePoint start_time = Clock::now();
       wake_up_limiter_.take_tokens(start_time);
       if (descriptors_.front().revents != 0) run_tasks();

@@ -10,8 +10,8 @@ namespace {
 constexpr std::size_t buffer_size = 65'536 + 23 * 64;
 // A batch ends at about this size, as estimated from its first messages. A larger one would leave
 // the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
-const std::size_t max_batch_byte_count = std::getenv("X_BATCH") != nullptr ? 192U << 10U : 512U << 10U;
-const std::size_t first_request_count = std::getenv("X_BATCH") != nullptr ? 4 : 24;
+constexpr std::size_t max_batch_byte_count = std::size_t{512} << 10U;
+constexpr std::size_t first_request_count = 24;
 
 template <typename Value>
 Value read_control_message(const cmsghdr* control) {

@@ -6,16 +6,11 @@
 #include <thread>
 
 #include "bench/address_plan.h"
-#include "load/concurrency.h"
 #include "load/process_metrics.h"
 #include "load/tunnel_lifecycle.h"
 
 namespace ipsecgw::bench {
 namespace {
-[[maybe_unused]] int read_setting(const char* name, int fallback = 0) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atoi(text) : fallback;
-}
 
 using peer::SimulatedTunnel;
 using peer::TunnelId;
@@ -95,13 +90,6 @@ class TrafficRun {
                         admitted_ids.size(), ids_.size());
     }
     RETURN_IF_ERROR(lifecycle.move_to_initial_nodes(ids_));
-    if (const int count = read_setting("X_GROUPS")) {
-      RETURN_IF_ERROR(load::run_in_parallel({}, ids_.size(), [&](std::size_t id) -> Expected<void> {
-        const std::size_t thread = generator_->get_thread_index(plan_.tunnels[id].network_index);
-        RETURN_IF_ERROR(api.move_tunnel(TunnelId(id), fmt::format("node-{}", thread % count + 1)));
-        return {};
-      }));
-    }
     ASSIGN_OR_RETURN(load::RunRecord record, measure_traffic());
     ASSIGN_OR_RETURN(record.gateway_drops, cluster.list_processes().map(load::fetch_drop_counts));
     return record;
