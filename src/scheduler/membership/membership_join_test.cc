@@ -129,6 +129,24 @@ TEST_F(MembershipJoinTest, DrainReplacesWitnessAndFreesLedgers) {
   EXPECT_THAT(get_sealed_marks(owner), testing::ElementsAre(1, 2, 3));
 }
 
+TEST_F(MembershipJoinTest, LargeDrainChangesFewWitnessSetsAtOnce) {
+  ASSERT_TRUE(start_pool(40, 40));
+  std::ptrdiff_t max_proposal_count = 0;
+  const Subscription subscription = state.nodes.add_listener([&](const auto&...) {
+    const auto is_changing = [](const auto& entry) { return has_proposal(entry.second.record); };
+    max_proposal_count =
+        std::max(max_proposal_count, std::ranges::count_if(state.nodes.get_entries(), is_changing));
+  });
+  for (int index = 0; index < 20; ++index) drain_node(fmt::format("node-{}", index));
+
+  loop.run_for(200ms);
+
+  EXPECT_EQ(max_proposal_count, 12);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_FALSE(is_in_any_witness_set(state, fmt::format("node-{}", index)));
+  }
+}
+
 TEST_F(MembershipJoinTest, StaleStatusesNeitherRestoreOwnerNorEvictItsSuccessor) {
   control_network.set_delivery_policy([](const auto&...) {
     return std::vector<Duration>{100us, 5s, 10s};
