@@ -75,7 +75,7 @@ void CommitQueue::send_ready_batches() {
     if (std::exchange(batch->is_sent, true)) continue;
     add_commit_record(*batch);
     // It is already a batch and one of few, so it need not wait behind the shards' handshakes.
-    batch->transaction.priority = CommitPriority::failover;
+    batch->transaction.priority = CommitPriority::placement;
     commit_batch(batch);
   }
 }

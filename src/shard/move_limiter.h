@@ -12,7 +12,7 @@ namespace ipsecgw {
 // packets of every tunnel that it is acquiring. Failovers and first placements are not limited.
 class MoveLimiter {
  public:
-  static constexpr std::size_t max_moves_per_worker = 16;
+  static constexpr std::size_t max_moves_per_worker = 64;
 
   // Counts as one move until it is destroyed. The limiter must outlive it.
   using Permit = std::shared_ptr<void>;

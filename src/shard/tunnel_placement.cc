@@ -99,8 +99,8 @@ TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
 
 void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerId& target) {
   Transaction transaction = context.create_transaction();
-  if (context.placement != nullptr && !context.state.is_owner_active(progress_.target.owner)) {
-    transaction.priority = CommitPriority::failover;
+  if (context.placement != nullptr) {
+    transaction.priority = move_permit_ ? CommitPriority::placement : CommitPriority::failover;
   }
   // The acquire precedes the target's failure in the store, so the scheduler sees it before it
   // decides whether any placement still needs the target's record.
@@ -170,12 +170,8 @@ void TunnelPlacement::commit_activation(const TunnelContext& context) {
   activation.set_is_active(true);
   activation.clear_predecessors();
   Transaction transaction = context.create_transaction();
-  const auto has_failed = [&](const proto::Predecessor& predecessor) {
-    return get_owner_state(context.state, predecessor.worker()) != proto::OWNER_STATE_ACTIVE;
-  };
-  if (absl::c_any_of(context.placement->predecessors(), has_failed)) {
-    transaction.priority = CommitPriority::failover;
-  }
+  // Packets flow already, so it yields to the remaining acquires of a failover.
+  if (!context.placement->predecessors().empty()) transaction.priority = CommitPriority::placement;
   context.state.placements.add_put(transaction, context.index, activation);
   writer_.commit_transaction(context, std::move(transaction));
 }

@@ -90,7 +90,7 @@ TEST_F(TunnelPlacementTest, MoveWaitsForThePreviousActivationUntilATimeout) {
 }
 
 TEST_F(TunnelPlacementTest, BoundsConcurrentMovesToOneWorker) {
-  constexpr TunnelIndex tunnel_count = 100;
+  constexpr TunnelIndex tunnel_count = 400;
   create_tunnels(tunnel_count);
   nodes[2].is_paused = true;
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) assign_tunnel(index, 2, 1);
@@ -99,7 +99,7 @@ TEST_F(TunnelPlacementTest, BoundsConcurrentMovesToOneWorker) {
             MoveLimiter::max_moves_per_worker);
 
   // The first tunnels that wait no longer need their permits.
-  const auto is_cancelled = [](TunnelIndex index) { return index > 16 && index <= 50; };
+  const auto is_cancelled = [](TunnelIndex index) { return index > 64 && index <= 200; };
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
     if (is_cancelled(index)) assign_tunnel(index, 0, 1);
   }

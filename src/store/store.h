@@ -22,7 +22,7 @@ struct StoreWrite {
 };
 
 // Decides which of one client's transactions are sent first while it has a backlog.
-enum class CommitPriority : std::uint8_t { normal, failover, membership };
+enum class CommitPriority : std::uint8_t { normal, placement, failover, membership };
 
 // Atomic, and applied at most once. It writes each key at most once.
 struct Transaction {
