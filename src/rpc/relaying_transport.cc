@@ -63,36 +63,43 @@ void RelayingTransport::send_copy(const IncarnationId& recipient, const Path& pa
   direct_->send_message(path.relay, std::move(copy));
 }
 
-bool RelayingTransport::may_be_reconnecting(const IncarnationId& member) const {
-  if (!isolation_end_time_ ||
-      clock_.get_observed_time() >= *isolation_end_time_ + max_reconnection_time) {
-    return false;
-  }
-  const auto contact = contacts_.find(member);
-  return contact == contacts_.end() || contact->second.message_time < isolation_end_time_;
+bool RelayingTransport::was_recently_isolated() const {
+  return isolation_end_time_ &&
+         clock_.get_observed_time() < *isolation_end_time_ + max_reconnection_time;
 }
 
-void RelayingTransport::record_contact(const Member& sender) {
-  const Duration current_time = clock_.get_observed_time();
-  const Duration interval = sender.role == Role::node
-                                ? get_node_status_interval(failure_timeout_)
-                                : get_frontend_status_interval(failure_timeout_);
-  contacts_[sender.incarnation] = {current_time + interval + failure_timeout_ / 2,
-                                   get_contact_expiry_time(), sender.role == Role::controller,
-                                   current_time};
-  if (sender.role == Role::controller ||
-      sender.failure_domain == get_local_member().failure_domain) {
-    return;
+bool RelayingTransport::may_be_reconnecting(const IncarnationId& member) const {
+  return was_recently_isolated() && !reconnected_members_.contains(member);
+}
+
+void RelayingTransport::record_status(const Member& origin) {
+  if (origin.failure_domain != get_local_member().failure_domain) {
+    const Duration current_time = clock_.get_observed_time();
+    const std::optional<Duration> previous_time = std::exchange(remote_status_time_, current_time);
+    if (!previous_time ||
+        current_time - *previous_time >= get_node_status_interval(failure_timeout_) * 3 / 2) {
+      isolation_end_time_ = current_time;
+      reconnected_members_.clear();
+    }
   }
-  const std::optional<Duration> previous_time = std::exchange(remote_message_time_, current_time);
-  if (!previous_time || current_time - *previous_time >= failure_timeout_ * 3 / 2) {
-    isolation_end_time_ = current_time;
-  }
+  if (was_recently_isolated()) reconnected_members_.insert(origin.incarnation);
+}
+
+void RelayingTransport::deliver_message(const Member& origin,
+                                        const proto::ControlMessage& message) {
+  if (message.has_node_status() || message.has_frontend_status()) record_status(origin);
+  handler_(origin, message);
 }
 
 void RelayingTransport::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  if (is_controller()) record_contact(sender);
-  if (!message.has_relayed_message()) return handler_(sender, message);
+  if (is_controller()) {
+    const Duration interval = sender.role == Role::node
+                                  ? get_node_status_interval(failure_timeout_)
+                                  : get_frontend_status_interval(failure_timeout_);
+    contacts_[sender.incarnation] = {clock_.get_observed_time() + interval + failure_timeout_ / 2,
+                                     get_contact_expiry_time(), sender.role == Role::controller};
+  }
+  if (!message.has_relayed_message()) return deliver_message(sender, message);
   const proto::RelayedMessage& relayed = message.relayed_message();
   if (to_incarnation_id(relayed.recipient()) != get_local_member().incarnation) {
     if (is_controller()) forward_message(sender, message);
@@ -119,7 +126,7 @@ void RelayingTransport::accept_message(const Member& relay, const proto::Relayed
                       static_cast<Role>(relayed.origin_role()), relayed.origin().name(),
                       relayed.origin().failure_domain()};
   if (!is_controller() && origin.role != Role::controller) return;
-  if (relayed.has_message()) return handler_(origin, relayed.message());
+  if (relayed.has_message()) return deliver_message(origin, relayed.message());
 
   const TimePoint current_time = loop_.get_time();
   std::erase_if(paths_,

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "common/event_loop.h"
 #include "common/observer_clock.h"
@@ -40,11 +41,12 @@ class RelayingTransport final : public Transport {
     Duration silence_time{};  // From then on, its next direct message is overdue.
     Duration expiry_time{};
     bool is_controller = false;
-    std::optional<Duration> message_time;  // Of its latest direct message.
   };
 
   void handle_message(const Member& sender, const proto::ControlMessage& message);
-  void record_contact(const Member& sender);
+  void deliver_message(const Member& origin, const proto::ControlMessage& message);
+  void record_status(const Member& origin);
+  [[nodiscard]] bool was_recently_isolated() const;
   void forward_message(const Member& sender, proto::ControlMessage message);
   void accept_message(const Member& relay, const proto::RelayedMessage& relayed);
   void send_copy(const IncarnationId& recipient, const Path& path,
@@ -59,10 +61,10 @@ class RelayingTransport final : public Transport {
   std::map<IncarnationId, Path> paths_;
   std::map<IncarnationId, Contact> contacts_;  // Kept by controllers only.
   ObserverClock clock_;
-  // On clock_: the latest message from a node or front end of another failure domain, and the
-  // latest one that ended a silence of them all.
-  std::optional<Duration> remote_message_time_;
+  // On clock_: the latest status from another failure domain, and the latest that ended a silence.
+  std::optional<Duration> remote_status_time_;
   std::optional<Duration> isolation_end_time_;
+  std::set<IncarnationId> reconnected_members_;  // Have sent a status since isolation_end_time_.
   Timer request_timer_;
   std::unique_ptr<Transport> direct_;
 };

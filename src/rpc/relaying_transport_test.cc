@@ -53,7 +53,8 @@ class RelayingTransportTest : public testing::Test {
     network_.set_delivery_policy(
         [this](const Member& sender, const Member& recipient, const auto& message) {
           if (message.has_relayed_message()) ++relayed_count_;
-          const bool is_lost = broken_link_ == std::set{sender.name, recipient.name};
+          const bool is_lost =
+              is_network_down_ || broken_link_ == std::set{sender.name, recipient.name};
           return std::vector<Duration>(is_lost ? 0 : 1, 100us);
         });
     loop_.run_for(1s);
@@ -62,6 +63,7 @@ class RelayingTransportTest : public testing::Test {
   VirtualEventLoop loop_;
   MemoryNetwork network_;
   std::set<std::string> broken_link_;
+  bool is_network_down_ = false;
   std::size_t relayed_count_ = 0;
   Process first_{loop_, network_, {{1, 1}, Role::controller, "first"}};
   Process second_{loop_, network_, {{2, 2}, Role::controller, "second"}};
@@ -88,11 +90,11 @@ TEST_F(RelayingTransportTest, MemberMayBeReconnectingOnlyAfterAStartOrAnIsolatio
     loop_.run_for(2s);
     EXPECT_FALSE(first_.transport.may_be_reconnecting(silent_member));
 
-    broken_link_ = {"first", "node"};
-    loop_.run_for(1s);
-    broken_link_.clear();
-    loop_.run_for(1s);
-    EXPECT_FALSE(second_.transport.may_be_reconnecting(silent_member));
+    broken_link_ = {"first", "node"};  // The isolation ends with a relayed status.
+    for (const bool is_network_down : {true, false}) {
+      is_network_down_ = is_network_down;
+      loop_.run_for(1s);
+    }
   }
 }
 
