@@ -33,7 +33,7 @@ class ForwarderThread {
     return link_socket_->get_local_endpoint();
   }
   [[nodiscard]] bool is_edge_open() const { return is_edge_open_; }
-  [[nodiscard]] const DropCounters& get_drops() const { return counters_.drops; }
+  [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
   [[nodiscard]] std::vector<Metric> collect_metrics() const;
 
   ~ForwarderThread();

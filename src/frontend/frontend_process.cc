@@ -8,6 +8,7 @@
 #include "frontend/forwarder_thread.h"
 #include "frontend/frontend_calibration.h"
 #include "frontend/health_checks.h"
+#include "frontend/ingress_monitor.h"
 #include "frontend/sibling_watchdog.h"
 #include "packet_io/socket_address.h"
 #include "rpc/grpc_transport.h"
@@ -18,6 +19,7 @@ namespace {
 
 // In units of failure_timeout. A kill cannot be undone, so the watchdog waits longer.
 constexpr int health_lifetime_factor = 2;
+constexpr int ingress_timeout_factor = 3;
 constexpr int watchdog_timeout_factor = 4;
 constexpr Duration address_handover_time = 3s;
 
@@ -59,7 +61,9 @@ bool is_local_address(const IpAddress& address) {
 class FrontendProcess {
  public:
   explicit FrontendProcess(const FrontendConfig& config)
-      : config_(config), health_(health_lifetime_factor * config.member.failure_timeout) {}
+      : config_(config),
+        health_(health_lifetime_factor * config.member.failure_timeout),
+        ingress_(ingress_timeout_factor * config.member.failure_timeout) {}
 
   Expected<void> run_until_signal() {
     SecureRandom random;
@@ -142,6 +146,7 @@ class FrontendProcess {
   void handle_status(const ForwarderEvents& events) {
     const HealthChecks::Status status{.is_edge_open = forwarder_->is_edge_open() && !is_stopping_,
                                       .has_controller = control_->has_responsive_controller(),
+                                      .has_current_table = control_->has_current_table(),
                                       .node_count = events.node_count,
                                       .responsive_node_count = events.responsive_node_count};
     health_.set_status(status, loop_.get_time());
@@ -151,12 +156,18 @@ class FrontendProcess {
     if (has_opened_edge_) watchdog_->kill_hung_siblings(loop_.get_time());
     // An open edge carries on with an old table, but a closed one would only take packets from
     // others.
-    const bool awaits_table =
-        has_opened_edge_ && !status.is_edge_open && !control_->has_current_table();
+    const bool awaits_table = has_opened_edge_ && !status.is_edge_open && !status.has_current_table;
     forwarder_->set_edge_withdrawn((!status.reaches_most_nodes() || awaits_table) &&
                                    watchdog_->has_healthy_sibling());
     if (config_.edge.has_virtual_addresses) {
       forwarder_->set_standby(!is_local_address(config_.edge.nat_t_endpoint.address));
+    } else if (config_.advertised_gateway_address) {
+      const PacketCounters& counters = forwarder_->get_counters();
+      ingress_.record_counts(
+          counters.received_from_peers.get_value() + counters.received_from_tenants.get_value(),
+          counters.sent_to_peers.get_value() + counters.sent_to_tenants.get_value(),
+          loop_.get_time());
+      forwarder_->set_standby(ingress_.has_lost_ingress(loop_.get_time()));
     }
   }
 
@@ -176,7 +187,8 @@ class FrontendProcess {
 
   std::vector<Metric> collect_metrics() const {
     std::vector<Metric> metrics = forwarder_->collect_metrics();
-    metrics.push_back(make_drop_metric(std::array{&forwarder_->get_drops(), &control_drops_}));
+    metrics.push_back(
+        make_drop_metric(std::array{&forwarder_->get_counters().drops, &control_drops_}));
     metrics.push_back(health_.make_metric(Clock::now()));
     return metrics;
   }
@@ -190,6 +202,7 @@ class FrontendProcess {
   bool is_stopping_ = false;
   std::vector<Task> next_status_tasks_;
   HealthChecks health_;
+  IngressMonitor ingress_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;
   std::unique_ptr<Transport> transport_;

@@ -4,6 +4,11 @@ namespace ipsecgw {
 
 void HealthChecks::set_status(const Status& status, TimePoint current_time) {
   const std::scoped_lock lock(mutex_);
+  const bool was_interrupted =
+      status_.is_edge_open && (current_time >= expiry_time_ || !status_.reaches_most_nodes());
+  const bool awaits_table =
+      current_time < recovery_time_ && status.has_controller && !status.has_current_table;
+  if (was_interrupted || awaits_table) recovery_time_ = current_time + status_lifetime_;
   status_ = status;
   expiry_time_ = current_time + status_lifetime_;
 }
@@ -14,12 +19,13 @@ Metric HealthChecks::make_metric(TimePoint current_time) const {
   const auto make_sample = [is_forwarding](const char* check, bool condition) {
     return MetricSample{{{"check", check}}, is_forwarding && condition ? 1.0 : 0.0};
   };
-  return {"ipsecgw_frontend_health",
-          "1 while the check passes.",
-          MetricType::gauge,
-          {make_sample("forwarding", true), make_sample("controller", status_.has_controller),
-           make_sample("most_nodes", status_.reaches_most_nodes()),
-           make_sample("all_nodes", status_.responsive_node_count == status_.node_count)}};
+  return {
+      "ipsecgw_frontend_health",
+      "1 while the check passes.",
+      MetricType::gauge,
+      {make_sample("forwarding", true), make_sample("controller", status_.has_controller),
+       make_sample("most_nodes", status_.reaches_most_nodes() && current_time >= recovery_time_),
+       make_sample("all_nodes", status_.responsive_node_count == status_.node_count)}};
 }
 
 }  // namespace ipsecgw

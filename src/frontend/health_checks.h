@@ -16,6 +16,7 @@ class HealthChecks {
   struct Status {
     bool is_edge_open = false;
     bool has_controller = false;
+    bool has_current_table = false;
     std::size_t node_count = 0;
     std::size_t responsive_node_count = 0;
 
@@ -23,6 +24,9 @@ class HealthChecks {
   };
 
   // Every check fails while the latest status is older than status_lifetime.
+  //
+  // A front end that was stalled or cut off may have been removed, and has an old table. So
+  // `most_nodes` passes again only after status_lifetime, and once it has a controller's table.
   explicit HealthChecks(Duration status_lifetime) : status_lifetime_(status_lifetime) {}
 
   void set_status(const Status& status, TimePoint current_time);
@@ -32,8 +36,9 @@ class HealthChecks {
  private:
   const Duration status_lifetime_;
   mutable std::mutex mutex_;
-  Status status_;          // Guarded by mutex_.
-  TimePoint expiry_time_;  // Guarded by mutex_.
+  Status status_;            // Guarded by mutex_.
+  TimePoint expiry_time_;    // Guarded by mutex_.
+  TimePoint recovery_time_;  // Guarded by mutex_. Until then, `most_nodes` fails.
 };
 
 }  // namespace ipsecgw
