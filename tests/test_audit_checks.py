@@ -170,6 +170,17 @@ def test_packet_on_redundant_tunnel(record: Record, vni: int, shared_prefix: str
     assert list(findings.violations) == expected_violations
 
 
+@pytest.mark.parametrize("vni, pool, expected_violations", [
+    (VNI, "10.9.0.0/29", []), (VNI + 1, "10.9.0.0/29", ["P6"]), (VNI, "10.9.0.8/29", ["P6"])])
+def test_packet_to_device_that_lost_its_ike_auth_response(record: Record, vni: int, pool: str,
+                                                          expected_violations: list[str]) -> None:
+    record.tunnels[0].shared_prefix = "10.9.0.1"
+    record.timed_out_handshakes = [TunnelRecord("b", vni, 1, False, 9, [SaRecord(SA, 0)], [], pool)]
+    add_outbound_packet(record, 1, 1, 1, port=1)
+    check_safety(record, findings := Findings())
+    assert list(findings.violations) == expected_violations
+
+
 # The first session is revoked from time 5 to 6.
 @pytest.mark.parametrize("last_use_time, next_lease_time, episodes, expected_violations", [
     (6.9, 7, [], []), (7.1, 8, [], ["revocation"]), (2, 4, [], ["lease"]),

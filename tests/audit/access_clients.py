@@ -13,7 +13,7 @@ from audit.record import (INBOUND, LABEL, OUTBOUND, Grant, Record, SaRecord, Tok
 from audit.sites import Site
 from audit.traffic import build_packet, build_vxlan_header
 from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, PEER_ID, Resource
-from harness.ike_initiator import InitiatorConfig
+from harness.ike_initiator import ChildSa, InitiatorConfig
 from harness.pki import Credential, create_authority, issue_credential
 
 ACCESS_TENANT = "access"
@@ -134,13 +134,13 @@ class AccessClient(ApiClient):
         grant = None
         try:
             sa = device.establish_child_sa()
-        except (PermissionError, TimeoutError):
+        except (PermissionError, TimeoutError) as error:
+            if isinstance(error, TimeoutError) and device.offered_sa:
+                self._record.timed_out_handshakes.append(self._make_tunnel_record(
+                    device, device.offered_sa, device.host or ADDRESS_POOL))
             device.socket.close()
         else:
-            tunnel = TunnelRecord(f"{ACCESS_TENANT}/{device.host}", self._tenant.network["vni"],
-                                  device.socket.getsockname()[1], False, float("inf"),
-                                  [SaRecord(sa, time.time())], shared_prefix=device.host)
-            grant = Grant(kind, tunnel)
+            grant = Grant(kind, self._make_tunnel_record(device, sa, device.host))
             with self._tenant.record_lock:
                 self._devices.append((len(self._record.list_all_tunnels()), device))
                 self._record.grants.append(grant)
@@ -149,6 +149,11 @@ class AccessClient(ApiClient):
         for _ in range(self._random.randint(1, 10)):
             self._probe_devices()
         return grant
+
+    def _make_tunnel_record(self, device: Device, sa: ChildSa, prefix: str) -> TunnelRecord:
+        return TunnelRecord(f"{ACCESS_TENANT}/{prefix}", self._tenant.network["vni"],
+                            device.socket.getsockname()[1], False, float("inf"),
+                            [SaRecord(sa, time.time())], shared_prefix=prefix)
 
     def _revoke_grant(self, grant: Grant, method: str, path: str, body: Resource | None) -> None:
         grant.revocation_start_time = time.time()

@@ -1,6 +1,7 @@
 """Decodes the captures, and checks the promises that hold under any faults: P1, P2 and P6."""
 
 import collections
+import ipaddress
 from dataclasses import dataclass
 
 from audit import esp
@@ -38,6 +39,8 @@ class _CaptureDecoder:
     def __init__(self, record: Record, findings: Findings) -> None:
         self.packets: dict[bytes, Packet] = {}
         self._tunnels = record.list_all_tunnels()
+        self._first_handshake_index = len(self._tunnels)
+        self._tunnels += record.timed_out_handshakes
         self._findings = findings
         # The gateway may use an SPI again after its SA was deleted.
         self._senders = collections.defaultdict(list)
@@ -112,6 +115,9 @@ class _CaptureDecoder:
         if tunnel_index is None:
             return expected.vni == vni
         actual = self._tunnels[tunnel_index]
+        if tunnel_index >= self._first_handshake_index:
+            return actual.vni == expected.vni and (ipaddress.ip_address(expected.shared_prefix)
+                                                   in ipaddress.ip_network(actual.shared_prefix))
         return actual is expected or (actual.vni == expected.vni
                                       and actual.shared_prefix == expected.shared_prefix != "")
 

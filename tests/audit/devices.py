@@ -28,6 +28,7 @@ class Device(ike.IkeInitiator):
         super().__init__(config, self._exchange_message)
         self.socket = udp_socket
         self.host = host
+        self.offered_sa: ike.ChildSa | None = None  # Without the gateway's SPI.
         self._sequence_numbers = itertools.count(1)
 
     def establish_child_sa(self) -> ike.ChildSa:
@@ -38,6 +39,10 @@ class Device(ike.IkeInitiator):
     def send_packet(self, packet: bytes) -> None:
         number = next(self._sequence_numbers)
         self.socket.send(self._cipher.encrypt_packet(packet, number, iv=number))
+
+    def _list_auth_payloads(self, inbound_spi: bytes) -> ike.Payloads:
+        self.offered_sa = self._derive_first_child(bytes(4), inbound_spi)
+        return super()._list_auth_payloads(inbound_spi)
 
     def _exchange_message(self, request: bytes) -> bytes:
         self.socket.settimeout(RETRANSMISSION_SECONDS)

@@ -112,6 +112,8 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     grants: list[Grant] = field(default_factory=list)
     token_uses: list[TokenUse] = field(default_factory=list)
+    # The gateway may have completed each of these. Its shared_prefix is the pool of its address.
+    timed_out_handshakes: list[TunnelRecord] = field(default_factory=list)
     error: str = ""  # The exception that ended the run early.
 
     def list_all_tunnels(self) -> list[TunnelRecord]:

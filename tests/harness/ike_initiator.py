@@ -148,6 +148,9 @@ class IkeInitiator:
         yield from self._exchange_sa_init()
         inbound_spi = b"\xc0" + os.urandom(3)
         outbound_spi = (yield from self._exchange_auth(inbound_spi))[PayloadType.SA][8:12]
+        return self._derive_first_child(outbound_spi, inbound_spi)
+
+    def _derive_first_child(self, outbound_spi: bytes, inbound_spi: bytes) -> ChildSa:
         key_size = self._config.esp_key_bits // 8 + SALT_SIZE
         keys = derive_keys(self._sk_d, self._nonce_i + self._nonce_r, [key_size, key_size])
         return ChildSa(int.from_bytes(outbound_spi, "big"), keys[0],
