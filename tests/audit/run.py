@@ -58,8 +58,9 @@ class AuditRun:
                 time.sleep(FAULT_FREE_SECONDS)
             self._traffic.request_probes()
             time.sleep(1)
-        self._site.call_function(self._read_all_resources)
+        time.sleep(1)  # The last packets arrive.
         self._traffic.read_captures()
+        self._site.call_function(self._read_all_resources)
 
     @contextlib.contextmanager
     def _run_threads(self, *functions: Callable[[threading.Event], None]) -> Iterator[None]:
