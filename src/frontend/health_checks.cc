@@ -4,8 +4,9 @@ namespace ipsecgw {
 
 void HealthChecks::set_status(const Status& status, TimePoint current_time) {
   const std::scoped_lock lock(mutex_);
+  const bool was_cut_off = !status_.reaches_most_nodes() && !status_.has_current_table;
   const bool was_interrupted =
-      status_.is_edge_open && (current_time >= expiry_time_ || !status_.reaches_most_nodes());
+      status_.is_edge_open && (current_time >= expiry_time_ || was_cut_off);
   const bool awaits_table =
       current_time < recovery_time_ && status.has_controller && !status.has_current_table;
   if (was_interrupted || awaits_table) recovery_time_ = current_time + status_lifetime_;

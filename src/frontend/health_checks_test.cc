@@ -53,6 +53,9 @@ TEST(HealthChecksTest, MostNodesPassesAfterAnInterruptionOnlyWithACurrentTable) 
     }
     return std::ranges::count(list_passing_checks(checks, time), "most_nodes") == 1;
   };
+  status.responsive_node_count = 1;  // The others have only just joined.
+  EXPECT_FALSE(passes_after(100ms));
+  status.responsive_node_count = 4;
   EXPECT_TRUE(passes_after(100ms));
   time += 1s;  // The process is stalled.
   EXPECT_FALSE(passes_after(900ms));
