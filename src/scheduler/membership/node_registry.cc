@@ -10,9 +10,10 @@ namespace {
 constexpr Duration rebalance_interval = 3s;
 // A replaced witness has few ledgers, so rebalancing would otherwise choose it again at once.
 constexpr Duration suspicion_duration = 5min;
-// A drain of many nodes changes the witnesses of three times as many. Each change copies a ledger
-// and wakes five nodes, so those of a drain start only while fewer than this are in progress.
-constexpr std::ptrdiff_t max_drain_change_count = 12;
+// Draining or adding many nodes changes the witnesses of three times as many. Each change copies a
+// ledger and wakes five nodes, so one that no failure requires waits while this many are in
+// progress.
+constexpr std::ptrdiff_t max_planned_change_count = 12;
 
 bool has_healthy_witnesses(const proto::NodeRecord& record, const proto::NodeStatus& status,
                            const OwnersByName& live_owners) {
@@ -22,13 +23,6 @@ bool has_healthy_witnesses(const proto::NodeRecord& record, const proto::NodeSta
   const auto& witnesses = record.witness_set().witnesses();
   return record.state() == proto::OWNER_STATE_ACTIVE && status.silent_witnesses().empty() &&
          std::all_of(witnesses.begin(), witnesses.end(), is_live_witness);
-}
-
-bool has_draining_witness(const ClusterState& state, const proto::NodeRecord& record) {
-  const auto& witnesses = record.witness_set().witnesses();
-  return std::any_of(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
-    return state.is_node_draining(witness.name());
-  });
 }
 
 proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
@@ -197,9 +191,9 @@ void NodeRegistry::change_witness_sets(const OwnersByName& live_owners) {
       continue;
     }
     const bool is_new_change = !has_proposal(*record);
-    if (is_new_change && change_count >= max_drain_change_count &&
-        has_healthy_witnesses(*record, report.status, live_owners) &&
-        has_draining_witness(state_, *record)) {
+    if (is_new_change && change_count >= max_planned_change_count &&
+        has_healthy_witnesses(*record, report.status, live_owners)) {
+      if (may_rebalance) rebalance_time_ = {};  // The next pass continues.
       continue;
     }
     const std::uint64_t ready_generation = report.status.ready_witness_generation();
