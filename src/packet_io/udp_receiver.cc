@@ -8,10 +8,10 @@ namespace {
 // Holds any datagram or GRO message. It is an odd number of cache lines, so that the starts of the
 // buffers, which small datagrams use, do not compete for the same cache sets.
 constexpr std::size_t buffer_size = 65'536 + 23 * 64;
-// A batch ends at about this size, as estimated from its first messages. A larger one would leave
+// A batch ends at about this size, as estimated from the latest messages. A larger one would leave
 // the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
-constexpr std::size_t max_batch_byte_count = std::size_t{512} << 10U;
-constexpr std::size_t first_request_count = 24;
+constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
+constexpr std::size_t max_first_request_count = 24;
 
 template <typename Value>
 Value read_control_message(const cmsghdr* control) {
@@ -44,7 +44,7 @@ ReceivedBatch UdpReceiver::receive_batch() {
   datagrams_.clear();
   std::size_t message_count = 0;
   std::size_t byte_count = 0;
-  std::size_t request_count = std::min(first_request_count, headers_.size());
+  std::size_t request_count = std::min({max_first_request_count, fitting_count_, headers_.size()});
   while (request_count > 0) {
     // An unconnected socket without IP_RECVERR reports no network errors, so -1 means no datagram.
     const std::size_t read_count =
@@ -54,9 +54,9 @@ ReceivedBatch UdpReceiver::receive_batch() {
       byte_count += header.msg_len;
     }
     message_count += read_count;
+    if (read_count > 0) fitting_count_ = message_count * max_batch_byte_count / (byte_count + 1);
     if (read_count < request_count) break;
-    const std::size_t fitting_count = message_count * max_batch_byte_count / (byte_count + 1);
-    request_count = std::clamp(fitting_count, message_count, headers_.size()) - message_count;
+    request_count = std::clamp(fitting_count_, message_count, headers_.size()) - message_count;
   }
   const WallTime read_time = std::chrono::system_clock::now();
   for (std::size_t index = 0; index < message_count; ++index) {

@@ -37,6 +37,7 @@ class UdpReceiver {
   Endpoint local_endpoint_;
   DropCounters& drops_;
   std::uint32_t kernel_drop_count_ = 0;
+  std::size_t fitting_count_ = SIZE_MAX;  // How many messages of the latest mean size fill a batch.
   std::unique_ptr<std::uint8_t[]> buffers_;  // Uninitialized, so only used pages are resident.
   std::vector<mmsghdr> headers_;
   std::vector<Message> messages_;
