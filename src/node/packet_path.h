@@ -30,7 +30,7 @@ namespace ipsecgw {
 // No acquire has this epoch.
 inline constexpr Epoch egress_switch_epoch = 0;
 
-// The limits on waiting packets. Until a tunnel holds 500 ms of its commitment, only the first
+// The limits on waiting packets. While a tunnel holds what its commitment explains, only the first
 // applies, which is for the whole worker.
 inline constexpr std::size_t max_committed_buffer_size = std::size_t{512} << 20U;
 inline constexpr std::size_t max_tunnel_buffer_size = std::size_t{16} << 20U;

@@ -4,12 +4,15 @@
 namespace ipsecgw {
 namespace {
 
-// Holds 500 ms of the commitment in both directions.
+// Keys may be 500 ms late. A move takes that long only if its source is overloaded, and the target
+// would then pass an ever larger backlog on to the next move.
 std::size_t get_committed_buffer_size(const HostedTunnel& tunnel) {
   constexpr double overhead_per_packet = 128;  // ESP and the queue's entry.
+  const Duration wait_time = tunnel.is_acquiring() ? 100ms : 500ms;
   const TrafficRate& rate = tunnel.meters.commitment;
-  return static_cast<std::size_t>(rate.bits_per_second / 8 +
-                                  rate.packets_per_second * overhead_per_packet);
+  const double bytes_per_direction =
+      rate.bits_per_second / 8 + rate.packets_per_second * overhead_per_packet;
+  return static_cast<std::size_t>(2 * bytes_per_direction * to_seconds(wait_time));
 }
 
 }  // namespace
@@ -24,7 +27,9 @@ PacketPath::Result PacketPath::buffer_packet(HostedTunnel& tunnel, const Receive
 
 PacketPath::Result PacketPath::enqueue_packet(const HostedTunnel& tunnel, PacketQueue& queue,
                                               const ReceivedRecord& record) {
-  const bool is_full = queue.get_byte_count() < get_committed_buffer_size(tunnel)
+  // A backlog shrinks in each iteration by at least what joins it.
+  const bool is_backlog = &queue != &tunnel.waiting_packets;
+  const bool is_full = is_backlog || queue.get_byte_count() < get_committed_buffer_size(tunnel)
                            ? waiting_byte_count_ >= max_committed_buffer_size
                            : queue.get_byte_count() >= max_tunnel_buffer_size ||
                                  waiting_byte_count_ >= max_worker_buffer_size;
