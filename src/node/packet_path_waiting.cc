@@ -77,14 +77,13 @@ TimePoint PacketPath::get_backlog_deadline() const {
 }
 
 void PacketPath::process_slice(HostedTunnel& tunnel, PacketQueue& queue) {
-  dequeue_slice(queue).visit_records(
-      [&](LinkMemberId sender, const LinkRecord& record, MutableByteSpan payload) {
-        // It was admitted when it arrived. Charging the whole backlog now would make it a burst.
-        const Result result = dispatch_packet(tunnel, {record, sender, payload});
-        if (!result) count_drop(tunnel, result.error());
-        if (unverified_count_ == max_unverified_count)
-          finish_cbc_packets(/*charges_tunnels=*/false);
-      });
+  PacketBuffer slice = dequeue_slice(queue);  // Pending CBC jobs point into it.
+  slice.visit_records([&](LinkMemberId sender, const LinkRecord& record, MutableByteSpan payload) {
+    // It was admitted when it arrived. Charging the whole backlog now would make it a burst.
+    const Result result = dispatch_packet(tunnel, {record, sender, payload});
+    if (!result) count_drop(tunnel, result.error());
+    if (unverified_count_ == max_unverified_count) finish_cbc_packets(/*charges_tunnels=*/false);
+  });
   finish_cbc_packets(/*charges_tunnels=*/false);
   delivery_queue_.close_batch(ledger_.get_required_round());
 }
