@@ -80,7 +80,7 @@ class AuditRun:
         return ApiClient(self._site.api, self._record, self._random.random())
 
     def _read_all_resources(self) -> None:
-        with ThreadPoolExecutor(8) as executor:
+        with ThreadPoolExecutor(32) as executor:
             list(executor.map(self._client.read_resource,
                               {call.resource for call in self._record.calls}))
 
