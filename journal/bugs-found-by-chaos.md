@@ -60,5 +60,6 @@ the kernel's scheduler.
 One observation is unexplained. The 20-minute run, at a load average of up to 150, charged 4.1 s to an isolated kill of a
 front end (seed 2495654545, at 111.6 s). Its last lost packet was sent 0.3 s after the restarted front end opened its
 ports, and 306 ms before the next fault paused a node. The generator lagged by up to 487 ms in that run, so the packet may
-belong to the next fault, or a joining front end may lose one. None of the valid runs showed it.
+belong to the next fault, or a joining front end may lose one. None of the valid runs showed it. The
+[audit](promise-audit.md#two-old-outages) later found how a joining front end could.
 It was not reproduced. `full-scale.md` explains why an overloaded machine yields outages of just over 4 s.

@@ -68,7 +68,7 @@ traffic of runs 4 and 7, so they are not repetitions of those. The 400-node runs
     40 s, and then 17,000. Its process, sockets and interface counted 7 drops of the 91,000, so the link lost them. Its `capacity`
     of 16,000 packets/s each way came from run 14, where a pair carried 80,000 for 5 s. A short run overstates these links.
 16. **The same with 8 × 3 front ends** of 8,000 each. **Passed,** over 22 million packets. The front end's loss cost 1.6 s, against
-    0.6 s in run 15. The cause of the difference was not found.
+    0.6 s in run 15. The [audit](promise-audit.md#two-old-outages) later found a probable cause.
 
 In runs 15 and 16 the partitioned node's output was cut just before the partition, which gives the fault one instant. Run 10 shows
 what the checker makes of a partition that reaches the machines one by one.
