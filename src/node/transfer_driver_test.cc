@@ -91,6 +91,29 @@ TEST_F(TransferTest, MovesBetweenNodesAndWorkersWithoutLossOrReordering) {
   EXPECT_EQ(get_counters(source).ledger_entry_count, 0);
 }
 
+TEST_F(TransferTest, DeliversBufferedCbcPackets) {
+  add_sa(2);
+  proto::ChildSa& sa = *command.mutable_sa_set()->mutable_child_sas(1);
+  sa.mutable_parameters()->set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
+  sa.mutable_parameters()->set_inbound_key(std::string(64, 'i'));
+  sa.mutable_parameters()->set_outbound_key(std::string(64, 'o'));
+  send_command();
+  loop.run_for(settle_time);
+  edge = {};
+  drop_datagrams(is_transfer_datagram);
+  start_acquire(target);
+  steer_tunnel();
+  for (const PacketId id : {1, 2, 3}) {
+    frontends[0].steer_packet(make_esp_record(), make_esp_packet(sa, id, make_inbound_packet(id)));
+  }
+  ASSERT_THAT(collect_delivered_ids(), IsEmpty());
+
+  heal_network();
+  wait_for_phase(active);
+
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1, 2, 3));
+}
+
 TEST_F(TransferTest, KeepsOrderIfTheOldPathIsSlower) {
   network.set_delivery_policy([](const ReceivedDatagram& datagram) {
     const bool is_old_path =
