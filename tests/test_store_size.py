@@ -25,7 +25,6 @@ class Sample(NamedTuple):
     compaction_count: float
     compacted_revision: float
     revision: float
-    key_count: float
     written_size: float
     file_size: float
 
@@ -41,7 +40,6 @@ def read_sample(member: Resource) -> Sample:
     return Sample(metrics["etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"],
                   metrics["etcd_debugging_mvcc_compact_revision"],
                   metrics["etcd_debugging_mvcc_current_revision"],
-                  metrics["etcd_debugging_mvcc_keys_total"],
                   metrics["etcd_debugging_mvcc_total_put_size_in_bytes"],
                   metrics["etcd_mvcc_db_total_size_in_bytes"])
 
@@ -93,9 +91,9 @@ def check_record_sizes(writes: list[Write], first_revision: float) -> None:
 def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster, tmp_path: Path) -> None:
     samples: list[Sample] = []
 
-    def has_deleted_tunnels() -> bool:
+    def has_scenario_ended() -> bool:
         samples.append(read_sample(member))
-        return samples[-1].key_count < samples[0].key_count / 2
+        return "Removing the run's tenants" in (tmp_path / "scenario.log").read_text()
 
     new_cluster.run_json("cluster up")
     member = new_cluster.list_processes()["store-1"]
@@ -105,11 +103,15 @@ def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster, tmp_path: Pat
         wait_for_voters(new_cluster)
         with (run_in_background(watch_command, tmp_path / "watch.log") as watch,
               run_attached_scenario(new_cluster, SCENARIO) as report):
-            wait_until(has_deleted_tunnels, "the scenario has deleted its tunnels", timeout=120)
+            wait_until(has_scenario_ended, "the scenario has ended", timeout=120)
             assert watch.poll() is None
     assert report["rekey_count"] >= 1000
     writes = list(read_writes(tmp_path / "watch.log"))
     check_record_sizes(writes, samples[0].revision)
+    # Nor does the rate of writes, which is about 3.7 for each rekey. Each batch adds a client record.
+    write_count = sum(write.revision > samples[0].revision for write in writes
+                      if not write.key.startswith(b"ipsecgw/clients/"))
+    assert write_count < 4.5 * report["rekey_count"]
 
     assert samples[-1].compaction_count - samples[0].compaction_count >= 15
     max_history_size = 0.0  # The most that was written in four compaction periods.
