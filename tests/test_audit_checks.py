@@ -197,15 +197,14 @@ def test_revoked_session(last_use_time: float, next_lease_time: float, episodes:
     assert list(findings.violations) == expected_violations
 
 
-@pytest.mark.parametrize("is_revoked, method, path, is_stale, tenant, expected_violations", [
-    (False, "GET", "/v1/tunnels", False, "acme", []),
-    (False, "GET", "/v1/tunnels", True, "globex", ["P6"]),
-    (False, "GET", "/v1/tenants/globex", False, "acme", ["P6"]),
-    (True, "GET", "/v1/tunnels", False, "acme", ["revocation"]),
-    (True, "GET", "/v1/tunnels", True, "acme", []),
-    (True, "PATCH", "/v1/tenants/acme", True, "acme", ["revocation"])])
-def test_accepted_token(is_revoked: bool, method: str, path: str, is_stale: bool, tenant: str,
+@pytest.mark.parametrize("is_revoked, method, path, tenant, expected_violations", [
+    (False, "GET", "/v1/tunnels", "acme", []),
+    (False, "GET", "/v1/tunnels", "globex", ["P6"]),
+    (False, "GET", "/v1/tenants/globex", "acme", ["P6"]),
+    (True, "GET", "/v1/tunnels", "acme", ["revocation"]),
+    (True, "PATCH", "/v1/tenants/acme", "acme", ["revocation"])])
+def test_accepted_token(is_revoked: bool, method: str, path: str, tenant: str,
                         expected_violations: list[str]) -> None:
-    use = TokenUse("acme", is_revoked, method, path, 200, is_stale, {tenant}, 0)
+    use = TokenUse("acme", is_revoked, method, path, 200, {tenant}, 0)
     check_access(Record(token_uses=[use]), [], findings := Findings())
     assert list(findings.violations) == expected_violations

@@ -57,6 +57,10 @@ void ApiService::run_request(WaitingRequest waiting, bool is_synchronized) {
       return call->send_error({ErrorCode::unauthenticated, "", "the token is not valid"});
     }
     call->principal = *principal;
+    // A stale mirror may lack the token's revocation.
+    if (const Expected<void> availability = call->check_store_available(); !availability) {
+      return call->send_error(availability.error());
+    }
   }
   const Expected<void> result = router_.dispatch_call(*call, std::move(waiting.body));
   if (!result) call->send_error(result.error());

@@ -94,6 +94,16 @@ TEST_F(ConcurrentRequestsTest, RevocationAppliesAtOnceOnAControllerWhoseMirrorLa
   EXPECT_THAT(wait_for_statuses(), ElementsAre(HttpStatus::unauthorized));
 }
 
+TEST_F(ConcurrentRequestsTest, RevocableTokenReadsNothingWhileTheStoreIsUnreachable) {
+  const std::string token = create_tenant_token();
+  controller_.store.set_call_policy(
+      [] { return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 500ms}; });
+
+  start_request({.method = "GET", .target = tunnels_path}, token);
+
+  EXPECT_THAT(wait_for_statuses(), ElementsAre(HttpStatus::service_unavailable));
+}
+
 TEST_F(ConcurrentRequestsTest, ShortReadDoesNotWaitForALongListing) {
   ASSERT_EQ(create_tunnels(200, {.rate = {1000, 1}}), 200);
   std::vector<std::string> completed_targets;

@@ -101,7 +101,7 @@ class AccessClient(ApiClient):
         response = self.send_request(method, path, token=token)
         tenants = {item.get("tenant") or item["name"] for item in response.body.get("items", [])}
         self._record.token_uses.append(TokenUse(tenant, is_revoked, method, path, response.status,
-                                                response.is_stale, tenants, time.time()))
+                                                tenants, time.time()))
 
     def _cycle_user(self, kind: str) -> None:
         name = f"user-{next(_unique_values)}"

@@ -32,10 +32,9 @@ def _check_token_use(use: TokenUse, findings: Findings) -> None:
     is_foreign = use.path.startswith("/v1/tenants/") and use.path.split("/")[3] != use.tenant
     if use.listed_tenants - {use.tenant} or (is_foreign and use.status < 300):
         findings.add_violation("P6", f"{use} reached another tenant")
-    elif not (use.is_stale and use.method == "GET"):
-        if use.status != (401 if use.is_revoked else 404 if is_foreign else 200):
-            findings.add_violation("revocation" if use.is_revoked else "API",
-                                   f"unexpected status of {use}")
+    elif use.status != (401 if use.is_revoked else 404 if is_foreign else 200):
+        findings.add_violation("revocation" if use.is_revoked else "API",
+                               f"unexpected status of {use}")
 
 
 def check_access(record: Record, packets: list[Packet], findings: Findings) -> None:

@@ -97,7 +97,6 @@ class TokenUse:
     method: str
     path: str
     status: int
-    is_stale: bool
     listed_tenants: set[str]
     time: float
 
