@@ -108,7 +108,7 @@ def test_size_stays_flat_under_steady_rekeys(new_cluster: Cluster, tmp_path: Pat
     assert report["rekey_count"] >= 1000
     writes = list(read_writes(tmp_path / "watch.log"))
     check_record_sizes(writes, samples[0].revision)
-    # Nor does the rate of writes, which is about 3.7 for each rekey. Each batch adds a client record.
+    # Nor does the rate of writes, about 3.7 per rekey. Each batch adds a client record.
     write_count = sum(write.revision > samples[0].revision for write in writes
                       if not write.key.startswith(b"ipsecgw/clients/"))
     assert write_count < 4.5 * report["rekey_count"]
