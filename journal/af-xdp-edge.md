@@ -104,8 +104,7 @@ aggregates before they arrive, so generic mode and sockets receive bulk traffic 
 
 The losses are traffic above its commitment, shed after a congestion signal although the front end averaged
 under 0.9 cores. Generic mode without `vxlan_gro` shed 2 to 4% in two of three runs on the quiet machine too.
-The cause is not established. A likely part of it is that a front end calibrates itself on single datagrams,
-so at these rates its modelled utilization always exceeds 1, and any queue of 5 ms counts as an overload.
+`overload-control.md` has the causes and the fix.
 
 ## Design
 

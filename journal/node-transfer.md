@@ -37,6 +37,41 @@ switched, so workers need no links to each other.
 
 With 50 µs per hop, the pause in `TransferTest` is at most 350 µs.
 
+## Loss in the moves of a fast tunnel
+
+A tunnel that carried 5 Gbit/s steadily lost up to 1.5% in some moves. The guess was the 16 MiB buffer of a waiting tunnel, but the
+counters showed `receive_buffer_full` and `replayed`, and `tunnel_buffer_full` only under overload. There were two causes:
+
+- **The target processed its whole backlog in one call.** That needs as much memory again for the delivery queue and the link, all of it
+  new pages, and its socket held only 25 ms at 10 Gbit/s. It now takes slices of 256 KiB between its reads, and later packets queue behind
+  them. The link sockets hold 100 ms.
+- **The source's timeouts ran on the wall clock.** The release request has its own socket, so it overtook an end marker that was
+  over 4 ms deep in the link's backlog. The source then returned that backlog as late packets, which reached the target more than a replay
+  window (9 ms) behind. The timeouts now end only once the source has read what arrived before them.
+
+The two were fixed together. Four of seven runs of the old code at 5 or 10 Gbit/s dropped packets as `replayed`, and none of 17 since.
+
+| Ten moves at 5 Gbit/s, alternating, on 16 cores of a busy machine | Packets lost | Longest pause, ms |
+|---|---|---|
+| Before | 13,247, 0, 0 | 62, 7.5, 3.8 |
+| After | 0, 0, 0 | 3.0, 3.6, 4.4 |
+
+Slices also made a buffer of 500 ms of the commitment safe, for keys that come late. **Giving a move the same 500 ms was wrong.** An overloaded
+tunnel handed a growing backlog from worker to worker, until its delay was 3 s. A move now gets 100 ms. The first version also freed
+a slice before the queued AES-CBC jobs had read it, which only a scenario with that cipher showed.
+
+### 10 Gbit/s
+
+| Change | Its own gain |
+|---|---|
+| The generator's filler is vectorized | The function was 18% of the generator, which fell from 0.95 to 0.88 cores |
+| A read ends at 256 KiB. The first request alone had been 1.5 MiB, more than a core's cache | 10.1, 9.9 and 9.4 Gbit/s against 10.0, 8.9 and 7.7 in alternating runs |
+| Rounds are up to four times rarer while the link has a backlog | Not timed alone. Waking other threads, mostly idle witnesses, was 9% of the worker |
+
+900 kpps allow a thread 1.1 µs a packet. In a passing run the worker and its witnesses took 0.98: 0.37 in `sendmmsg`, 0.12 in `recvmmsg`, 0.14 in
+AES-GCM and 0.05 copying. The generator took 0.98 too. The same code takes up to 1.7 µs while the host is busy, so the scenario
+passes only on a quiet one. Removing the worker's remaining copies would gain 5%, and is not done.
+
 ## Do the tests see a broken rule?
 
 Each rule was removed in turn. The random test runs 12 seeds of moves, seals, rekeys and replays.

@@ -27,6 +27,36 @@ With idle nodes and a flood of 180 kpps on a single front end, its congestion no
 valid run of two. The flood got only 25 kpps, and the front end used 68% of a contended core, so this loop may shed more
 than it must.
 
+## Shedding too early and too much
+
+`bulk` lost up to 1.6% on front ends that averaged under 0.85 cores, and an overloaded front end idled while its traffic was shed.
+
+| Cause | Change |
+|---|---|
+| A front end's model came from single datagrams, and a worker's is pessimistic by design, so under load it explained any queue of 5 ms | Front ends measure their CPU time. That alone changes little, because a thread with a backlog is always busy. So a short queue must also grow fast or stay constant |
+| After a stall at over 90% load, the queue falls too slowly to count as draining | A queue that keeps reaching new lows is no overload |
+| Shares rose by 3% of one tenant's, and the front ends' limits by 25% per 50 ms, so each decrease lasted most of a second | 8% of the worker's load, and 100% |
+| One congested front end lowered the shares of the traffic through all of them | Only its own packets are shed |
+
+In `rate_enforcer_test.cc`, with 100 tenants of uneven rates:
+
+| Packets dropped | Before | After | With a rise of 3% or 5% of the load |
+|---|---|---|---|
+| A stall of 60 ms at 95% load | 6,493 | 0 | 0 |
+| A core that is 20% slower for 300 ms at 85% load | 472 | 0 | 0 |
+| Six congestion notices | 6,010 | 2,169 | 3,813, 2,802 |
+| A steady excess of about 12.4% | 15.8% | 13.4% | 15.2%, 14.2% |
+
+On real processes, with all four changes, in alternating runs on 16 cores of a busy machine:
+
+| Delivered, kpps | Before | After |
+|---|---|---|
+| 700 kpps of `bulk` into one front end | 357, 296, with 0.85 of its core busy | 517, 467, with 0.93 |
+| 1,000 kpps of `mixed` into two, whose NAPI cores are nearly saturated too | 710, 779 | 743, 759 |
+
+The cost is delay: a slight overload now queues for 40 ms before anything is shed. A front end still loses more than the excess,
+because it must read what it drops.
+
 ## One timestamp per batch was not enough
 
 Buckets first ran on one time per batch on a worker, and on the processing time on a front end. A flooding tunnel then got

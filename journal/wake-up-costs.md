@@ -72,7 +72,7 @@ its phase adds a whole period, which the limit has no room for.
 cached set of chunks. On veth an AF_XDP socket does not busy-poll (`af-xdp-edge.md`). io_uring can poll any NAPI ID, but
 with a small fixed budget, and a wait with a zero timeout measured 20 µs. It also doubles the number of front ends, as above.
 
-**Link-time optimization** was not tried. User space other than AES-GCM and copying is under a fifth of the profile.
+`fan-out.md` has later measurements of smaller fan-out, longer intervals on workers and link-time optimization.
 
 ## The missed goals
 
@@ -105,7 +105,7 @@ a p99 of 875*, at 50,000 packets per CPU-second. The iterations' own system call
 
 **One tunnel at 10 Gbit/s** is 900 kpps, or 1.1 µs a packet on each thread. At 730 kpps the worker, the busier front end
 and the generator each used a whole core. The worker spent 15% in AES-GCM, 10% copying in user space and 47% in `sendmmsg`
-and `recvmmsg`, and the front end 75% in those two. To absorb a move, all three would have to be a third cheaper.
+and `recvmmsg`, and the front end 75% in those two. To absorb a move, all three would have to be a third cheaper (`node-transfer.md`).
 
-**Shedding below saturation remains.** Three of nine `bulk` runs at 850 to 1,000 kpps lost 0.04 to 1.6%, with front ends that
-averaged under 0.85 cores. Front ends still calibrate on single datagrams (`af-xdp-edge.md`), which was not changed.
+**Shedding below saturation.** Three of nine `bulk` runs at 850 to 1,000 kpps lost 0.04 to 1.6%, with front ends that
+averaged under 0.85 cores. `overload-control.md` has the causes and the fix.

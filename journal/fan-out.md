@@ -1,0 +1,82 @@
+# Fan-out, and other attempts on the cost per message
+
+## Problem
+
+`mixed` reached 0.48 times the efficiency of `ipsec-secgw`. `wake-up-costs.md` attributes about 2.2 µs of a packet's 7.5 to
+wake-ups and messages, and bounded some remedies on paper. Here they were built. Commit 7c9b6e2 has the prototypes.
+**None became a default.**
+
+## Fewer links
+
+Four front ends and four nodes at 1,200 kpps with 2,000 tunnels, in three alternating 2 s runs on an idle 32-vCPU VM. No run lost a
+packet. For the last row, each generator thread sent to one queue and its tunnels were moved to that queue's node.
+
+| Links in use | Thousand packets per CPU-second | Front ends, cores | Nodes, cores | NAPI, cores |
+|---|---|---|---|---|
+| **All 32** | 131, 131, 133 | 3.29-3.31 | 2.90-2.91 | 2.52-2.62 |
+| 20: each node has one egress front end | 138, 140, 139 | 3.09-3.12 | 2.60-2.64 | 2.54-2.58 |
+| 8: each node has one front end in both directions | 147, 149, 150 | 2.84-2.88 | 2.47-2.51 | 2.36-2.43 |
+
+The least possible fan-out gains **13%**, or 0.9 µs. That is placement, not code. The guess had been more, because a node costs
+1.5 µs in `node` and 2.7 in `mixed`. With one link it still costs 2.1, so most of that difference is load: 750 kpps on a
+worker against 250 or 300.
+
+Neither row is a valid configuration. A group of one front end does not survive its loss (P3). One egress per node puts a
+node's whole commitment on one front end, which has as little as an eighth of its capacity (P5). Two groups of two front ends and
+two nodes would use 16 links, so by interpolation they would gain 8%. That was not built: neither the local cluster nor the
+generator has several groups.
+
+## Cheaper iterations
+
+One 2 s run each of three front ends at 900 kpps. The host stole up to 1.2 cores, which moved the totals by more than any change
+and made p99 useless, so the column of the affected role is the evidence.
+
+| One change each | Front ends, cores | Nodes, cores | NAPI, cores | p50, µs |
+|---|---|---|---|---|
+| **None**: batches at 200 µs, and a round in every second one | 2.45 | 2.24 | 1.92 | 999 |
+| Workers at 300 µs, with a round in each batch | 2.55 | 2.23 | 2.12 | 1,151 |
+| Workers at 400 µs, the same | 2.49 | 1.90 | 1.99 | 1,175 |
+| Workers at 350 µs, the same, with hedging | 2.40 | 1.92 | 1.91 | 1,175 |
+| `ppoll` only once a millisecond under load | 2.53 | 2.25 | 2.16 | 1,463 |
+| 2,048 AF_XDP receive frames in place of 32,768 (0.06% lost) | 2.58 | 2.27 | 1.99 | 1,367 |
+
+- A longer interval on workers alone saves 15% of the nodes, or 5% of the gateway. It adds 0.18 ms to the median, and the p99
+  of counting runs is already 1.6 to 1.9 ms. It is the option `--node-batch-interval`, and the benchmark does not use it.
+- Reading the witness socket at both ends of an iteration was meant to shorten the ledger's wait. With five front ends and workers at
+  300 µs, the nodes took 3.01 to 3.13 cores against 3.15 to 3.20, and the delay did not fall.
+- The small UMEM was expected to stay in the cache. But NAPI's misses are on the sender's buffers: `__xsk_rcv` with its copy is
+  8% of that thread, and copying and freeing the sender's skb 40%.
+- Five front ends at 1,500 kpps gave 129 to 137 thousand packets per CPU-second, so more load no longer helps.
+- Two front ends and three nodes on 16 cores gave 152 to 178 at 780 kpps with 1,000 tunnels, in six runs. Each node then has only
+  two witnesses, and `ipsec-secgw` was not measured on that half of the machine, so this is not comparable.
+
+| CPU µs to send one 7 KB message, three per wake-up, on a busy machine | Three runs |
+|---|---|
+| **One `sendmmsg`** | 5.8, 6.3, 7.9 |
+| A connected socket for each destination | 5.4, 5.8, 7.2 |
+| `IP_PMTUDISC_DO`, which skips the identification field | 5.8, 7.0, 7.1 |
+| `UDP_SEGMENT` on every message, which allocates pages in place of a linear buffer | 5.9, 7.6, 7.2 |
+
+Connected sockets would save 0.5 µs on each of 36 messages per 200 packets: 1%, for one socket per link.
+
+| ns per packet without I/O, alternating on a busy machine | Without | With link-time optimization of the packet path |
+|---|---|---|
+| Worker | 638, 701, 710 | 655, 642, 749 |
+| Steering ESP | 55, 56, 70 | 52, 59, 55 |
+| Steering VXLAN | 150, 177, 194 | 144, 154, 137 |
+
+That is at most 0.04 µs a packet, under 1%.
+
+## The profile that remains
+
+600 kpps through two front ends and three nodes, at 6.8 µs a packet, of which the control plane had 0.7:
+
+| Thread | µs per packet | Shares |
+|---|---|---|
+| NAPI | 1.8 | veth's copy of the sender's skb and freeing it 40%, the redirect to AF_XDP 22%, wake-ups 18% |
+| Front end | 2.2 | `xsk_sendmsg` 45% (26 points allocate the skb), user space 25%, link I/O 18%, sleeping and polling 10% |
+| Worker | 2.0 | User space 41% (10 points are AES-GCM), `sendmmsg` 30%, sleeping and polling 20%, `recvmmsg` 10% |
+
+NAPI and `xsk_sendmsg` are 2.8 µs, which any AF_XDP program pays on veth. Twice `ipsec-secgw` allows about 2.1 µs in all.
+Parity allows 4.2, which leaves 1.4 µs for work that takes 4.0 here. Every gain above together is about 1.4 µs of 7.5, or
+0.6 times `ipsec-secgw` in place of 0.5.
