@@ -21,10 +21,7 @@ void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeL
   const OwnerId owner = to_owner_id(load.owner());
   if (!sources_.contains(owner)) erase_deleted_owners(sources_, context_.state);
   Source& source = sources_[owner];
-  if (context_.loop.get_time() < source.next_request_time ||
-      !request_limiter_.take_tokens(context_.loop.get_time())) {
-    return;
-  }
+  if (context_.loop.get_time() < source.next_request_time) return;
   source.next_request_time = context_.loop.get_time() + request_interval;
 
   const Serial first_unstored_serial = find_first_unstored_serial();

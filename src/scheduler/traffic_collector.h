@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 
-#include "packet_io/rate_limiter.h"
 #include "store/controller_context.h"
 
 namespace ipsecgw {
@@ -15,9 +14,6 @@ class TrafficCollector {
  public:
   // The least time between requests to a node. Each follows a load summary, so it is about 2 s.
   static constexpr Duration request_interval = 1750ms;
-  // A backlog of load summaries must not wake every node at once. The next summary repeats the
-  // need.
-  static constexpr std::int64_t max_request_burst_size = 16;
   static constexpr Duration min_write_interval = 250ms;
   static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{128} << 10U;
 
@@ -61,7 +57,6 @@ class TrafficCollector {
   Lease lease_;
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;
-  RateLimiter request_limiter_{1ms, max_request_burst_size};
   Serial serial_ = 0;
   bool is_writing_ = false;  // A commit or the pause after it is in progress.
   Timer write_timer_;
