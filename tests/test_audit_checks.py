@@ -100,15 +100,16 @@ def test_gap_in_traffic(record: Record, events: list[Episode | Move], gap_second
     assert list(findings.violations) == expected_violations
 
 
-@pytest.mark.parametrize("next_send_time, direction, expected_violations", [
-    (7.9, INBOUND, []), (8.1, INBOUND, ["P3"]), (6, OUTBOUND, ["P3"])])
+@pytest.mark.parametrize("next_send_time, direction, expected_resumption", [
+    (7.9, INBOUND, 2.9), (6, OUTBOUND, 7)])
 def test_packet_that_a_paused_process_held(record: Record, next_send_time: float, direction: int,
-                                           expected_violations: list[str]) -> None:
+                                           expected_resumption: float) -> None:
     record.episodes = [Episode("pause", True, 5, 12, 15)]
     packets = [Packet(0, INBOUND, b"x", 5.1, 12),
                Packet(0, direction, b"x", next_send_time, next_send_time)]
     check_service(record, packets, findings := Findings())
-    assert list(findings.violations) == expected_violations
+    assert list(findings.violations) == ["P3"]
+    assert findings.figures["resumption_seconds (pause)"] == expected_resumption
 
 
 def test_fault_file_is_sorted(tmp_path: Path) -> None:

@@ -34,8 +34,8 @@ def _describe_losses(tunnel: TunnelRecord, packets: list[Packet]) -> str:
     return f"{tunnel.name} lost {len(lost)} of {len(packets)} packets, sent at {examples}"
 
 
-def _find_outage_end(packets: list[Packet]) -> float:
-    """A late packet interrupts its flow until it or a later packet of that flow arrives."""
+def _find_resumption_time(packets: list[Packet]) -> float:
+    """Unlike the end of an outage, ignore a late packet once a later one of its flow arrives."""
     end_time = 0.0
     next_arrival_times: dict[tuple[int, int], float] = {}
     for packet in reversed(packets):
@@ -55,7 +55,10 @@ def _check_outage(episode: Episode, packets: list[Packet], findings: Findings) -
         return episode.recovery_time
     observed = _select_packets(packets, episode.start_time - MAX_TRANSIT_SECONDS,
                                episode.repair_time)
-    end_time = max(episode.start_time, _find_outage_end(observed))
+    end_time = max([episode.start_time, *(packet.arrival_time or packet.send_time
+                                          for packet in observed if _is_lost_or_late(packet))])
+    findings.figures[f"resumption_seconds ({episode.description})"] = round(
+        max(0, _find_resumption_time(observed) - episode.start_time), 3)
     outage = end_time - episode.start_time
     findings.figures[f"outage_seconds ({episode.description})"] = round(outage, 3)
     if outage >= OUTAGE_LIMIT_SECONDS:
