@@ -4,7 +4,16 @@ namespace ipsecgw {
 
 void HealthChecks::set_status(const Status& status, TimePoint current_time) {
   const std::scoped_lock lock(mutex_);
-  const bool was_cut_off = !status_.reaches_most_nodes() && !status_.has_current_table;
+  // Nodes that have just joined answer sooner. A table seems current if its publisher is cut off
+  // too.
+  const bool was_cut_off =
+      minority_start_time_ &&
+      (!status_.has_current_table || current_time >= *minority_start_time_ + status_lifetime_);
+  if (status.node_count == 0 || status.reaches_most_nodes() || !status.is_edge_open) {
+    minority_start_time_.reset();
+  } else if (!minority_start_time_) {
+    minority_start_time_ = current_time;
+  }
   const bool was_interrupted =
       status_.is_edge_open && (current_time >= expiry_time_ || was_cut_off);
   const bool awaits_table =

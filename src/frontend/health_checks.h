@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 
 #include "common/metrics.h"
 #include "common/time.h"
@@ -36,8 +37,9 @@ class HealthChecks {
  private:
   const Duration status_lifetime_;
   mutable std::mutex mutex_;
-  Status status_;            // Guarded by mutex_.
-  TimePoint expiry_time_;    // Guarded by mutex_.
+  Status status_;                                 // Guarded by mutex_.
+  TimePoint expiry_time_;                         // Guarded by mutex_.
+  std::optional<TimePoint> minority_start_time_;  // Guarded by mutex_.
   TimePoint recovery_time_;  // Guarded by mutex_. Until then, `most_nodes` fails.
 };
 

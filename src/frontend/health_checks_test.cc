@@ -69,6 +69,12 @@ TEST(HealthChecksTest, MostNodesPassesAfterAnInterruptionOnlyWithACurrentTable) 
   EXPECT_FALSE(passes_after(5s));
   status.has_current_table = true;
   EXPECT_TRUE(passes_after(1s));
+
+  status.responsive_node_count = 1;  // It is cut off together with its publisher and one node.
+  EXPECT_FALSE(passes_after(2s));
+  status.responsive_node_count = 4;
+  EXPECT_FALSE(passes_after(900ms));
+  EXPECT_TRUE(passes_after(100ms));
 }
 
 }  // namespace
