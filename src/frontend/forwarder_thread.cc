@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration edge_maintenance_interval = 200ms;
 constexpr Duration output_retry_interval = 100us;
+// By then, other front ends have delivered later packets of the same flows.
+constexpr Duration stall_timeout = 2s;
 
 Expected<std::unique_ptr<Edge>> create_edge(const EdgeConfig& config,
                                             const XdpInterfaces& xdp_interfaces,
@@ -65,6 +67,7 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
     forwarder_->get_packet_router().handle_link_segments(datagrams);
   });
+  thread_->discard_input_after_stall(stall_timeout, counters_.drops);
   thread_->start("forwarder",
                  [this](TimePoint current_time) { return finish_iteration(current_time); });
   if (config.forwarder_core) return thread_->pin_to_core(*config.forwarder_core, "forwarder_core");

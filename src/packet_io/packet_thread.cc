@@ -28,6 +28,8 @@ constexpr Duration active_input_timeout = 2ms;
 // Under load, the thread keeps to its timer until this many iterations in a row have read nothing.
 // A wake-up by a sender costs twice as much as one by a timer.
 constexpr std::int64_t max_empty_iteration_count = 2;
+// An input under a flood is never drained.
+constexpr Duration max_discard_duration = 250ms;
 
 class PollingThread final : public PacketThread {
  public:
@@ -79,6 +81,12 @@ class PollingThread final : public PacketThread {
     deferred_wake_up_time_ = iteration_start_time_ + delay;
   }
 
+  void discard_input_after_stall(Duration stall_timeout, DropCounters& drops) override {
+    stall_timeout_ = stall_timeout;
+    stall_drops_ = &drops;
+    progress_time_ = Clock::now();
+  }
+
   void stop() override {
     if (!thread_.joinable()) return;
     post_task([this] { is_stopping_ = true; });
@@ -91,7 +99,8 @@ class PollingThread final : public PacketThread {
   struct Input {
     DatagramInput* source;
     BatchHandler handler;
-    TimePoint receive_time;  // Of its last datagrams.
+    TimePoint receive_time;      // Of its last datagrams.
+    TimePoint discard_deadline;  // Reset once it is drained.
   };
 
   void run_iterations(const IterationHandler& handler) {
@@ -139,16 +148,28 @@ class PollingThread final : public PacketThread {
     for (const Task& task : tasks) task();
   }
 
+  void detect_stall(TimePoint current_time) {
+    if (current_time - std::exchange(progress_time_, current_time) < stall_timeout_) return;
+    for (Input& input : inputs_) input.discard_deadline = current_time + max_discard_duration;
+  }
+
   InputState read_inputs(TimePoint start_time) {
     InputState state = InputState::empty;
     TimePoint current_time = start_time;
     for (std::size_t index = 0; index < inputs_.size(); ++index) {
+      detect_stall(current_time);
       Input& input = inputs_[index];
+      const bool is_stale = current_time < input.discard_deadline;
       const bool is_probably_readable = current_time - start_time > max_readiness_age &&
                                         current_time - input.receive_time < active_input_timeout;
-      if (descriptors_[index + 1].revents == 0 && !is_probably_readable) continue;
+      if (descriptors_[index + 1].revents == 0 && !is_probably_readable && !is_stale) continue;
       const ReceivedBatch batch = input.source->receive_batch();
       if (batch.is_full) state = InputState::backlogged;
+      if (is_stale) [[unlikely]] {
+        stall_drops_->count_drop(DropReason::thread_stalled, batch.datagrams.size());
+        if (!batch.is_full) input.discard_deadline = {};
+        continue;
+      }
       if (batch.datagrams.empty()) continue;
       state = std::max(state, InputState::drained);
       input.receive_time = current_time;
@@ -167,6 +188,9 @@ class PollingThread final : public PacketThread {
   RateLimiter wake_up_limiter_;
   TimePoint iteration_start_time_;
   TimePoint deferred_wake_up_time_;
+  Duration stall_timeout_ = Duration::max();
+  DropCounters* stall_drops_ = nullptr;
+  TimePoint progress_time_;
   std::optional<CpuThrottle> throttle_;
   std::vector<Input> inputs_;
   std::vector<pollfd> descriptors_;  // task_event_, then one per element of inputs_.

@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "common/event_loop.h"
 #include "packet_io/datagram.h"
+#include "packet_io/drop_reason.h"
 
 namespace ipsecgw {
 
@@ -57,6 +58,11 @@ class PacketThread {
   // one, so that one wake-up reads all the replies to a request. Call it from the iteration
   // handler.
   virtual void defer_next_iteration(Duration delay) = 0;
+
+  // After making no progress for stall_timeout, the thread discards what its inputs have queued.
+  // Call it before start(). Deadlines must be nearer than stall_timeout, and drops must outlive
+  // the thread.
+  virtual void discard_input_after_stall(Duration stall_timeout, DropCounters& drops) = 0;
 
   // Runs task on the thread, after the tasks already posted. Thread-safe.
   virtual void post_task(Task task) = 0;
