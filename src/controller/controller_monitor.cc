@@ -15,10 +15,12 @@ constexpr Duration peer_retention = 1h;
 
 }  // namespace
 
-ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout)
+ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout,
+                                     HeartbeatExtender extend_heartbeat)
     : context_(context),
       incarnation_(context.transport.get_local_member().incarnation),
       failure_timeout_(failure_timeout),
+      extend_heartbeat_(std::move(extend_heartbeat)),
       clock_(context.loop.get_time(), tick_interval * 3 / 2),
       store_check_timer_(context.loop) {
   check_store();
@@ -107,6 +109,7 @@ void ControllerMonitor::send_heartbeat() {
       *heartbeat.add_connected_controllers() = to_proto(incarnation);
     }
   }
+  extend_heartbeat_(heartbeat);
   context_.transport.send_to_controllers(message);
 }
 

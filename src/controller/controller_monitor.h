@@ -1,6 +1,7 @@
 // Failure detection between controllers.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -17,7 +18,11 @@ class ControllerMonitor {
  public:
   static constexpr Duration tick_interval = 50ms;
 
-  ControllerMonitor(ControllerContext& context, Duration failure_timeout);
+  // Sets the fields that do not serve failure detection.
+  using HeartbeatExtender = std::function<void(proto::ControllerHeartbeat&)>;
+
+  ControllerMonitor(ControllerContext& context, Duration failure_timeout,
+                    HeartbeatExtender extend_heartbeat);
 
   // Call every tick_interval.
   void handle_tick();
@@ -46,6 +51,7 @@ class ControllerMonitor {
   ControllerContext& context_;
   IncarnationId incarnation_;
   Duration failure_timeout_;
+  HeartbeatExtender extend_heartbeat_;
   ObserverClock clock_;
   Duration observation_start_time_{};
   std::map<IncarnationId, Peer> peers_;

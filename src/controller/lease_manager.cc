@@ -19,7 +19,8 @@ LeaseManager::LeaseManager(ControllerContext& context, const LeaseOptions& optio
       incarnation_(context.transport.get_local_member().incarnation),
       options_(options),
       listener_(listener),
-      monitor_(context, options.failure_timeout),
+      monitor_(context, options.failure_timeout,
+               std::bind_front(&Listener::extend_heartbeat, &listener)),
       tick_timer_(context.loop),
       start_timer_(context.loop) {
   subscription_ = context.state.leases.add_listener(

@@ -16,5 +16,20 @@ TEST(LifetimeClockTest, FollowsAStepGraduallyAndThenExactly) {
   }
 }
 
+TEST(LifetimeClockTest, AdoptsAPeersTimeOnlyBeforeItIsInUse) {
+  const TimePoint time;
+  const WallTime wall_time(1000h);
+  for (const Duration difference : {Duration(2h), Duration(-2h)}) {
+    LifetimeClock clock(time, wall_time);
+    clock.adopt_time(time, wall_time - 100ms);
+    EXPECT_EQ(clock.advance_time(time, wall_time), wall_time);
+
+    clock.adopt_time(time, wall_time + difference);
+    clock.mark_in_use();
+    clock.adopt_time(time, wall_time);
+    EXPECT_EQ(clock.advance_time(time, wall_time), wall_time + difference);
+  }
+}
+
 }  // namespace
 }  // namespace ipsecgw
