@@ -95,3 +95,6 @@ load until a run counts, and reports the rejected runs too.
 In 5 s runs of `node`, node time was 2.7 to 2.9 µs a packet, against 1.8 to 1.9 in 2 s runs. The likely cause is the rebalancer
 spreading the tunnels. The case now sets a capacity that it cannot reach, and does not count unless they all stayed.
 It then took 1.5 µs. The 282 above did not repeat: three later runs gave 218 to 241.
+
+Lowering the load does not help once the host steals 4 cores or more. In one `make bench` it did so for two of the three rounds, all
+eight of their `mixed` runs failed, and the median ratio was zero. The third round counted at the highest load.
