@@ -43,6 +43,15 @@ promise held. With autogroup scheduling each process of a local cluster has the 
 shared one with pytest and all of its children. It now has a session of its own. On two cores, the fault `starve` also starved the
 generator in one of two runs, and in none of six since the generator leaves that core.
 
+## A contended host
+
+The packaged demo once failed P4 on an otherwise idle machine, with no loss, a worst bin of 69% and a median delay of 8.5 ms. Minutes later the
+hypervisor was stealing 60 to 80% of the CPU time, and two more runs passed with 94%. The stall monitor subtracts only stalls of 2 ms
+or more on one CPU, and a packet needs several.
+
+Repeating such a run, or excusing more delay, would make the verdict easier. Each module instead waits for low steal time before it starts,
+which does not depend on any outcome. Contention that begins during a test can still fail it.
+
 ## Duration
 
 `make test` took 33 minutes on 32 cores, of which clang-tidy took 7, the ASan build 4, its tests up to 9 and the end-to-end tests 8.
