@@ -80,3 +80,41 @@ That is at most 0.04 µs a packet, under 1%.
 NAPI and `xsk_sendmsg` are 2.8 µs, which any AF_XDP program pays on veth. Twice `ipsec-secgw` allows about 2.1 µs in all.
 Parity allows 4.2, which leaves 1.4 µs for work that takes 4.0 here. Every gain above together is about 1.4 µs of 7.5, or
 0.6 times `ipsec-secgw` in place of 0.5.
+
+## Two runs of make bench
+
+In the first, the host stole 4 to 10 cores during about half of the runs. Its one `mixed` run that counted reached 135,000
+packets per CPU-second.
+
+| Case | Delivered, kpps | Thousand packets per CPU-second | Loss | p99 delay, ms | Runs that count, of those tried |
+|---|---|---|---|---|---|
+| `mixed`: AF_XDP, 8,000 tunnels on 4 nodes | 765-1,050 | 122 (112-135) | 0 | 1.9-24 | 1 of 9 |
+| `mixed_dpdk`: DPDK 22.11 `ipsec-secgw` | 374-546 | 236 (209-273) | 0-32% | 2.5-38 | |
+| `mixed_strongswan`: 5.9.8, `kernel-libipsec` | 4 | 2.1 (2.0-2.4) | 0 | 38-133 | |
+| `bulk`: sockets with GSO and `vxlan_gro` | 900-1,000 | 170 (154-184) | 0 | 1.5-1.9 | 3 of 5 |
+| `bulk_dpdk` | 453-519 | 273 (260-274) | 1-35% | 5.5-43 | |
+| `node`: CPU time of only one worker with 2,000 tunnels, and its witnesses | 547-750 | 694 (531-708) | 0 | 1.8-5.3 | 2 of 6 |
+| `mixed_dpdk_memory`: no network | | 2,041 (1,925-2,102) | | | |
+
+| Ratio | In `summary.json`, where a run that does not count is zero | Without the delay limit | Goal |
+|---|---|---|---|
+| `mixed_vs_dpdk` | 0 | 0.50 (0.47-0.59) | 2 |
+| `bulk_vs_dpdk` | 0.62 | 0.62 (0.59-0.67) | 2 |
+| `mixed_vs_strongswan` | 0 | 55 (54-62) | 10 |
+| `node_vs_dpdk_memory` | 0.34 | 0.34 (0.28-0.34) | 3 |
+
+The second, at commit 61d3549, is in `docs/performance.md` because it measures later code. Its higher `mixed` ratios in
+`summary.json` come from a quieter host, and show no gain in efficiency. These are all of its `mixed` runs. None lost a packet,
+and the bold ones count.
+
+| Offered, kpps | Series 1: thousand packets per CPU-second, p99 in ms, stolen cores | Series 2 | Series 3 |
+|---|---|---|---|
+| 1,050 | 131, 5.1, 1.3 | 133, 13, 0.2 | 133, 2.9, 0.2 |
+| 945 | 123, 3.4, 1.3 | **124, 1.8, 0.2** | **125, 1.7, 0.1** |
+| 850 | 116, 2.3, 0.9 | | |
+| 765 | 107, 3.4, 2.2 | | |
+
+Two rejected `node` runs lost 59% and 8% of their packets while the host stole 14 and 7.5 cores.
+
+`sockets` against the tag `baseline` gave 38 (36-40) against 40 (38-41) thousand packets per CPU-second earlier, and
+37.3 (37.0-37.7) against 37.5 (37.5-37.7) at 61d3549.
