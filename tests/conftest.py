@@ -10,7 +10,7 @@ from harness.cluster import Cluster, manage_cluster  # noqa: E402
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
 from harness.steal_time import StealTimeWaiter  # noqa: E402
 
-STEAL_TIME_WAITER = StealTimeWaiter(timeout_seconds=20 * 60)
+STEAL_TIME_WAITER = StealTimeWaiter(timeout_seconds=15 * 60)
 
 
 @pytest.fixture(scope="module", autouse=True)
