@@ -252,6 +252,7 @@ Still not covered: keepalived, AF_XDP, overload, the autoscaler, backup and rest
     when it stopped can still leave late.
 15. **Tunnels were rekeyed early after the controllers' clocks stepped back,** 3 to 8 in a run, without loss. A running controller
     absorbs a step slowly, so it was 2 h ahead of one that had restarted. A new controller now adopts the others' lifetime clock.
+    It takes the last heartbeat before its first shard, so a delayed heartbeat or one skewed controller can shift it.
 16. **Open: INVALID_IKE_SPI for an IKE SA that the gateway proposed.** A request that follows the peer's rekey response at once can
     arrive before the new SA is stored. The gateway sends the unprotected notification, and answers once it has the SA. Nothing is
     lost, and RFC 7296, section 2.4, forbids a peer to conclude a failure from it. The audit counts those that precede the SA's first
