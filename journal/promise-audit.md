@@ -200,8 +200,9 @@ reordering, the power loss of every machine, and (seed 201 only) a front end tha
 | 205 | `52cf763` | **Failed:** findings 12, 14, 15 and 18 |
 | 206 | `a2670a6` | **Failed:** findings 15 and 16. It also showed finding 19 |
 | 207 | `775b866`, the final code | **Passed** |
+| 301 | `775b866`, `make audit` on one machine | **Passed** |
 
-Seeds 204 to 207 had the same faults. The final code was run once, and findings 16, 18 and 19 are not fixed, so another
+Seeds 204 to 207 had the same faults. The final code was run once on separate machines, and findings 16, 18 and 19 are not fixed, so another
 seed can fail on them.
 
 ### Promises and evidence, seed 207
