@@ -33,6 +33,7 @@ now runs every 30 s in place of 2 s, and its load summary shares the write of a 
 | 64 moves per worker, commit priorities, unpaced rebalancing, random tunnel indexes | No | 93.0% | 460, 430, 575 | 7.6 | 6.1 |
 | Paced rebalancing and traffic requests. The kill came 1.9 s after the drains | Yes | 91.7% | 419, 348, 618 | 7.2 | 14 |
 | Commit 775b866. The hypervisor stole 5 cores, and the generator sent 70%, so the run is **invalid** | No | **59%** | 1,253, 1,153, 1,170 | 9.6 | 29 |
+| The same. It stole over 4 cores, and the generator sent 75%: **invalid** | No | **56%** | 482, **3,381**, 915 | 10.9 | 34 |
 
 The rows with a busy node are a copy of the scenario that always drains one with 92,000 packets/s, as one seed in four does. The 8% is
 probably the kill's doing, whose probes saturate the nodes' cores, but that run had slow bins before it too. In the last row the busy nodes still had
