@@ -21,7 +21,7 @@ include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS
-     proto/CMakeLists.txt src/*/CMakeLists.txt tools/*/CMakeLists.txt)
+     proto/CMakeLists.txt src/*/*/CMakeLists.txt tools/*/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})

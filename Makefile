@@ -58,8 +58,8 @@ quick-lint: test-packages
 	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/debian/p*
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
-	NODE_PATH=/usr/share/nodejs eslint src/dashboard/static
-	tsc --project src/dashboard
+	NODE_PATH=/usr/share/nodejs eslint src/control_plane/dashboard/static
+	tsc --project src/control_plane/dashboard
 
 clang-tidy: test-packages build
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \

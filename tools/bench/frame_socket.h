@@ -6,10 +6,10 @@
 #include <optional>
 #include <string>
 
-#include "common/bytes.h"
-#include "common/error.h"
-#include "common/file_descriptor.h"
-#include "common/time.h"
+#include "shared/common/bytes.h"
+#include "shared/common/error.h"
+#include "shared/common/file_descriptor.h"
+#include "shared/common/time.h"
 
 struct tpacket_block_desc;
 

@@ -7,8 +7,8 @@
 
 #include "bench/address_plan.h"
 #include "bench/frame_socket.h"
-#include "packet_io/checksum.h"
-#include "packet_io/udp_sender.h"
+#include "data_plane/packet_io/udp_sender.h"
+#include "shared/packet/checksum.h"
 
 namespace ipsecgw::bench {
 namespace {

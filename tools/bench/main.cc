@@ -2,8 +2,8 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/traffic_run.h"
-#include "common/field_reader.h"
 #include "load/report.h"
+#include "shared/common/field_reader.h"
 
 namespace ipsecgw::bench {
 namespace {

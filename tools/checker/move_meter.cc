@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/error.h"
+#include "shared/common/error.h"
 
 namespace ipsecgw::checker {
 namespace {

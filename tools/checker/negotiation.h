@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "common/time.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::checker {
 

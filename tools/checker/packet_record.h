@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "common/time.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::checker {
 

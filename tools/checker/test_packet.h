@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "checker/packet_record.h"
-#include "common/address.h"
+#include "shared/common/address.h"
 
 namespace ipsecgw::checker {
 

@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "local_cluster/core_partition.h"
-#include "local_cluster/detached_process.h"
+#include "management/local_cluster/core_partition.h"
+#include "management/local_cluster/detached_process.h"
 
 namespace ipsecgw::fault {
 namespace {

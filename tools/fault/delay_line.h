@@ -3,9 +3,9 @@
 #include <deque>
 #include <thread>
 
-#include "common/bytes.h"
-#include "common/time.h"
 #include "fault/network_namespace.h"
+#include "shared/common/bytes.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::fault {
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "fault/repair.h"
-#include "local_cluster/local_cluster.h"
+#include "management/local_cluster/local_cluster.h"
 
 namespace ipsecgw::fault {
 

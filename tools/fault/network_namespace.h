@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/error.h"
-#include "common/file_descriptor.h"
+#include "shared/common/error.h"
+#include "shared/common/file_descriptor.h"
 
 namespace ipsecgw::fault {
 

@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 
-#include "common/file.h"
-#include "common/file_descriptor.h"
-#include "common/units.h"
+#include "shared/common/file.h"
+#include "shared/common/file_descriptor.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::fault {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "common/error.h"
+#include "shared/common/error.h"
 
 namespace ipsecgw::fault {
 

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "common/testing/temporary_directory.h"
+#include "shared/common/testing/temporary_directory.h"
 
 namespace ipsecgw::fuzz {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/error.h"
+#include "shared/common/bytes.h"
+#include "shared/common/error.h"
 
 namespace ipsecgw::fuzz {
 

@@ -3,10 +3,10 @@
 
 #include <future>
 
-#include "common/units.h"
 #include "load/action_executor.h"
 #include "load/process_metrics.h"
 #include "load/progress.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <stop_token>
 
-#include "common/error.h"
-#include "common/time.h"
+#include "shared/common/error.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::load {
 

@@ -2,8 +2,8 @@
 
 #include <ctime>
 
-#include "common/field_reader.h"
-#include "common/file.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/file.h"
 
 namespace ipsecgw::load {
 

@@ -1,7 +1,7 @@
 #include "load/deployment_arguments.h"
 
-#include "api/fields/value_parsers.h"
-#include "common/file.h"
+#include "control_plane/api/fields/value_parsers.h"
+#include "shared/common/file.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -6,8 +6,8 @@
 #include <span>
 #include <thread>
 
-#include "common/address.h"
-#include "common/time.h"
+#include "shared/common/address.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::load {
 

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "common/text.h"
 #include "load/figures.h"
 #include "load/progress.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw::load {
 namespace {

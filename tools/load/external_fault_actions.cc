@@ -1,9 +1,9 @@
 // The observation of a fault that something other than the generator injects.
 #include <boost/asio/ip/tcp.hpp>
 
-#include "common/units.h"
 #include "load/action_executor.h"
 #include "load/progress.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

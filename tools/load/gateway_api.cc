@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/field_reader.h"
+#include "shared/common/field_reader.h"
 
 namespace ipsecgw::load {
 namespace {

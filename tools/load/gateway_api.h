@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "api/client.h"
-#include "capacity/capacity_model.h"
+#include "control_plane/api/client.h"
 #include "load/concurrency.h"
 #include "peer/environment.h"
 #include "scenario/plan.h"
+#include "shared/capacity/capacity_model.h"
 
 namespace ipsecgw::load {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "capacity/cpu_quota.h"
 #include "load/concurrency.h"
+#include "shared/capacity/cpu_quota.h"
 
 namespace ipsecgw::load {
 namespace {

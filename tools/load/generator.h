@@ -2,7 +2,7 @@
 
 #include "load/generator_thread.h"
 #include "load/stall_monitor.h"
-#include "local_cluster/core_partition.h"
+#include "management/local_cluster/core_partition.h"
 #include "scenario/plan.h"
 
 namespace ipsecgw::load {

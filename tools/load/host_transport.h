@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "packet_io/packet_thread.h"
+#include "data_plane/packet_io/packet_thread.h"
 
 namespace ipsecgw::load {
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "common/text.h"
 #include "load/traffic_chart.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -4,9 +4,6 @@
 #include <fstream>
 #include <thread>
 
-#include "capacity/cpu_quota.h"
-#include "common/field_reader.h"
-#include "common/file.h"
 #include "load/concurrency.h"
 #include "load/demo.h"
 #include "load/deployment_arguments.h"
@@ -15,6 +12,9 @@
 #include "load/report.h"
 #include "load/scenario_runner.h"
 #include "scenario/description.h"
+#include "shared/capacity/cpu_quota.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/file.h"
 
 namespace ipsecgw::load {
 namespace {

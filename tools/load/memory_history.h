@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "local_cluster/local_cluster.h"
+#include "management/local_cluster/local_cluster.h"
 
 namespace ipsecgw::load {
 

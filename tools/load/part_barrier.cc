@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/units.h"
 #include "load/concurrency.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "api/client.h"
+#include "control_plane/api/client.h"
 #include "scenario/part.h"
 
 namespace ipsecgw::load {

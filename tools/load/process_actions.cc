@@ -1,8 +1,8 @@
 // The actions on the gateway's processes.
 #include <csignal>
 
-#include "common/units.h"
 #include "load/action_executor.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

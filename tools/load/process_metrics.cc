@@ -4,9 +4,9 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
-#include "common/file.h"
-#include "common/identifiers.h"
-#include "common/units.h"
+#include "shared/common/file.h"
+#include "shared/common/identifiers.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "load/run_record.h"
-#include "local_cluster/local_cluster.h"
+#include "management/local_cluster/local_cluster.h"
 
 namespace ipsecgw::load {
 

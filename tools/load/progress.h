@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "common/time.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::load {
 

@@ -1,7 +1,7 @@
 // The measurement of the gateway's recovery from the latest fault.
-#include "common/units.h"
 #include "load/action_executor.h"
 #include "load/process_metrics.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/units.h"
 #include "load/html_report.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -3,10 +3,10 @@
 #include <absl/container/node_hash_map.h>
 #include <sys/epoll.h>
 
-#include "common/file_descriptor.h"
+#include "data_plane/packet_io/udp_socket.h"
 #include "load/progress.h"
-#include "packet_io/udp_socket.h"
-#include "packet_io/vxlan.h"
+#include "shared/common/file_descriptor.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -1,7 +1,7 @@
 #include "load/run_monitor.h"
 
-#include "common/units.h"
 #include "load/progress.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

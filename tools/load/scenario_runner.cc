@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "common/file.h"
 #include "fault/process_wrapper.h"
 #include "load/event_runner.h"
 #include "load/move_observer.h"
@@ -11,6 +10,7 @@
 #include "load/progress.h"
 #include "load/router_transport.h"
 #include "load/run_monitor.h"
+#include "shared/common/file.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "data_plane/packet_io/udp_socket.h"
 #include "load/host_transport.h"
-#include "packet_io/udp_socket.h"
 
 namespace ipsecgw::load {
 namespace {

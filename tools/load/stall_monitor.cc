@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "common/error.h"
-#include "local_cluster/core_partition.h"
+#include "management/local_cluster/core_partition.h"
+#include "shared/common/error.h"
 
 namespace ipsecgw::load {
 namespace {

@@ -1,7 +1,7 @@
 #include "load/target_selector.h"
 
-#include "common/text.h"
 #include "load/process_metrics.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw::load {
 namespace {

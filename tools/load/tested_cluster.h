@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "local_cluster/local_cluster.h"
+#include "management/local_cluster/local_cluster.h"
 
 namespace ipsecgw::load {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/units.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

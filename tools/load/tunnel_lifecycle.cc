@@ -1,6 +1,6 @@
 #include "load/tunnel_lifecycle.h"
 
-#include "common/units.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::load {
 namespace {

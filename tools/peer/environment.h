@@ -2,9 +2,9 @@
 #pragma once
 
 #include "checker/findings.h"
-#include "common/address.h"
-#include "ike/step.h"
+#include "control_plane/ike/step.h"
 #include "peer/sampling.h"
+#include "shared/common/address.h"
 
 namespace ipsecgw::peer {
 

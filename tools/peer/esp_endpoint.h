@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "checker/tunnel_checker.h"
-#include "common/identifiers.h"
-#include "esp/transform.h"
+#include "data_plane/esp/transform.h"
 #include "peer/replay_filter.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw::peer {
 

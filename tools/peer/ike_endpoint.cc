@@ -1,6 +1,6 @@
 #include "peer/ike_endpoint.h"
 
-#include "common/log.h"
+#include "shared/common/log.h"
 
 namespace ipsecgw::peer {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "ike/session.h"
+#include "control_plane/ike/session.h"
 #include "peer/environment.h"
 #include "peer/esp_endpoint.h"
 #include "peer/tunnel_config.h"

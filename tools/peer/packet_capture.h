@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "common/bytes.h"
+#include "shared/common/bytes.h"
 
 namespace ipsecgw::peer {
 

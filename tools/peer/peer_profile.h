@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "common/time.h"
-#include "ike/encoding/algorithms.h"
+#include "control_plane/ike/encoding/algorithms.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::peer {
 

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "common/time.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::peer {
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "checker/tunnel_checker.h"
-#include "packet_io/vxlan.h"
 #include "peer/ike_endpoint.h"
 #include "peer/packet_capture.h"
 #include "peer/wan_link.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw::peer {
 

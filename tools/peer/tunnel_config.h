@@ -4,11 +4,11 @@
 #include <string>
 
 #include "checker/commitment_meter.h"
-#include "common/address.h"
-#include "common/identifiers.h"
 #include "peer/peer_profile.h"
 #include "peer/traffic_source.h"
 #include "peer/wan_model.h"
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw::peer {
 

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "checker/testing/violations.h"
-#include "common/testing/seeded_random.h"
 #include "peer/testing/reference_gateway.h"
+#include "shared/common/testing/seeded_random.h"
 
 namespace ipsecgw::peer {
 namespace {

@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
-#include "packet_io/datagram_queue.h"
 #include "peer/tunnel_config.h"
+#include "shared/packet/datagram_queue.h"
 
 namespace ipsecgw::peer {
 

@@ -1,10 +1,10 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "common/field_reader.h"
-#include "common/file.h"
-#include "common/log.h"
 #include "replay/plot.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/file.h"
+#include "shared/common/log.h"
 
 int main(int argc, char** argv) {
   using namespace ipsecgw;

@@ -4,8 +4,8 @@
 
 #include <cmath>
 
+#include "control_plane/scheduler/testing/load_harness.h"
 #include "replay/week_traffic.h"
-#include "scheduler/testing/load_harness.h"
 
 namespace ipsecgw::replay {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "scheduler/placement/pool_options.h"
+#include "control_plane/placement/pool_options.h"
 
 namespace ipsecgw::replay {
 

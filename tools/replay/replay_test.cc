@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/log.h"
+#include "shared/common/log.h"
 
 namespace ipsecgw::replay {
 namespace {

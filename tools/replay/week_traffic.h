@@ -4,7 +4,7 @@
 #include <random>
 #include <vector>
 
-#include "common/time.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::replay {
 

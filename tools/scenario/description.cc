@@ -1,6 +1,6 @@
 #include "scenario/description.h"
 
-#include "common/units.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::scenario {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "fault/link_fault.h"
-#include "local_cluster/local_cluster.h"
+#include "management/local_cluster/local_cluster.h"
 
 namespace ipsecgw::scenario {
 

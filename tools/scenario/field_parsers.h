@@ -3,10 +3,10 @@
 
 #include <span>
 
-#include "common/field_reader.h"
-#include "common/text.h"
-#include "common/units.h"
 #include "scenario/event.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/text.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::scenario {
 

@@ -1,7 +1,7 @@
 #include "scenario/part.h"
 
-#include "common/field_reader.h"
-#include "common/text.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw::scenario {
 namespace {

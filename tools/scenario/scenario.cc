@@ -1,11 +1,11 @@
 #include "scenario/scenario.h"
 
-#include "capacity/cpu_quota.h"
 #include "checker/test_packet.h"
-#include "ike/algorithm_policy.h"
-#include "ike/encoding/algorithm_names.h"
+#include "control_plane/ike/algorithm_policy.h"
+#include "control_plane/ike/encoding/algorithm_names.h"
 #include "scenario/event_reader.h"
 #include "scenario/field_parsers.h"
+#include "shared/capacity/cpu_quota.h"
 
 namespace ipsecgw::scenario {
 namespace {

@@ -1,7 +1,7 @@
 // Scenario files: what the reader accepts can be planned and described.
-#include "common/field_reader.h"
 #include "fuzz/fuzz_target.h"
 #include "scenario/description.h"
+#include "shared/common/field_reader.h"
 
 namespace ipsecgw::fuzz {
 namespace {

@@ -5,9 +5,9 @@
 #include <numeric>
 #include <set>
 
-#include "common/field_reader.h"
 #include "scenario/fault_sampler.h"
 #include "scenario/plan.h"
+#include "shared/common/field_reader.h"
 
 namespace ipsecgw::scenario {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulator/cluster.h"
 
-#include "common/log.h"
-#include "common/proto_conversion.h"
+#include "shared/common/log.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "common/testing/virtual_event_loop.h"
-#include "node/testing/memory_node.h"
+#include "data_plane/node/testing/memory_node.h"
+#include "shared/common/testing/virtual_event_loop.h"
 #include "simulator/controller_program.h"
 #include "simulator/frontend_program.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/cluster_bootstrap.h"
-#include "controller/controller.h"
+#include "control_plane/controller/cluster_bootstrap.h"
+#include "control_plane/controller/controller.h"
 #include "simulator/simulated_store.h"
 
 namespace ipsecgw::simulator {

@@ -1,6 +1,6 @@
 #include "simulator/convergence.h"
 
-#include "common/proto_conversion.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/edge_router.h"
 
-#include "packet_io/testing/recording_output.h"
+#include "shared/packet/testing/recording_output.h"
 
 namespace ipsecgw::simulator {
 namespace {

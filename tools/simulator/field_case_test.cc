@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "common/proto_conversion.h"
-#include "scheduler/testing/admin_requests.h"
+#include "control_plane/scheduler/testing/admin_requests.h"
+#include "shared/common/proto_conversion.h"
 #include "simulator/faults.h"
 #include "simulator/simulation.h"
 #include "simulator/testing/scripted_site.h"

@@ -1,6 +1,6 @@
 #include "simulator/frontend_program.h"
 
-#include "common/proto_conversion.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 

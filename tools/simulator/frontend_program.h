@@ -1,14 +1,14 @@
 #pragma once
 
+#include "data_plane/steering/forwarder.h"
+#include "data_plane/steering/frontend_control.h"
 #include "simulator/edge_router.h"
-#include "steering/forwarder.h"
-#include "steering/frontend_control.h"
 
 namespace ipsecgw::simulator {
 
 inline constexpr std::string_view frontend_group_name = "default";
 
-// The production cores of a front end, wired as src/frontend wires them.
+// The production cores of a front end, wired as src/data_plane/frontend wires them.
 class FrontendProgram {
  public:
   // Every reference but config must outlive this object.

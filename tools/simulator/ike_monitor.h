@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ike/encoding/datagram.h"
+#include "control_plane/ike/encoding/datagram.h"
 #include "simulator/cluster.h"
 
 namespace ipsecgw::simulator {

@@ -8,7 +8,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
-#include "common/file_descriptor.h"
+#include "shared/common/file_descriptor.h"
 
 namespace ipsecgw::simulator {
 namespace {

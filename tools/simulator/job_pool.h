@@ -1,7 +1,7 @@
 // Runs independent simulations in parallel.
 #pragma once
 
-#include "common/error.h"
+#include "shared/common/error.h"
 #include "simulator/trace.h"
 
 namespace ipsecgw::simulator {

@@ -5,8 +5,8 @@
 #include <set>
 #include <unordered_map>
 
-#include "packet_io/testing/memory_datagram_network.h"
-#include "rpc/testing/memory_network.h"
+#include "shared/packet/testing/memory_datagram_network.h"
+#include "shared/rpc/testing/memory_network.h"
 #include "simulator/process.h"
 #include "simulator/sampler.h"
 #include "simulator/trace.h"

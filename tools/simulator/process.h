@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "common/address.h"
-#include "common/event_loop.h"
+#include "shared/common/address.h"
+#include "shared/common/event_loop.h"
 
 namespace ipsecgw::simulator {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "common/testing/virtual_event_loop.h"
+#include "shared/common/testing/virtual_event_loop.h"
 
 namespace ipsecgw::simulator {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulator/replayer.h"
 
-#include "common/proto_conversion.h"
-#include "esp/esp_header.h"
+#include "data_plane/esp/esp_header.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 namespace {

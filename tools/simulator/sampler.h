@@ -6,9 +6,9 @@
 #include <iterator>
 #include <vector>
 
-#include "common/random.h"
-#include "common/time.h"
-#include "packet_io/rendezvous_hash.h"
+#include "shared/common/random.h"
+#include "shared/common/time.h"
+#include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw::simulator {
 

@@ -1,6 +1,6 @@
 #include "simulator/scripted_run.h"
 
-#include "scheduler/testing/admin_requests.h"
+#include "control_plane/scheduler/testing/admin_requests.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/faults.h"
 #include "simulator/simulation.h"

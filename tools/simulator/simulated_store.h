@@ -3,9 +3,9 @@
 
 #include <list>
 
+#include "control_plane/store/cluster_state.h"
+#include "control_plane/store/testing/memory_store.h"
 #include "simulator/network.h"
-#include "store/cluster_state.h"
-#include "store/testing/memory_store.h"
 
 namespace ipsecgw::simulator {
 

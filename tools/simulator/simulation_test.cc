@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "ike/encoding/datagram.h"
+#include "control_plane/ike/encoding/datagram.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/enumeration.h"

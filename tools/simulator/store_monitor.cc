@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "common/proto_conversion.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 namespace {

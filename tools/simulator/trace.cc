@@ -1,6 +1,6 @@
 #include "simulator/trace.h"
 
-#include "packet_io/rendezvous_hash.h"
+#include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw::simulator {
 

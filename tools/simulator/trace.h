@@ -6,7 +6,7 @@
 #include <map>
 #include <string>
 
-#include "common/event_loop.h"
+#include "shared/common/event_loop.h"
 
 namespace ipsecgw::simulator {
 

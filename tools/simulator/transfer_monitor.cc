@@ -1,8 +1,8 @@
 #include "simulator/transfer_monitor.h"
 
-#include "common/proto_conversion.h"
-#include "crypto/aes_gcm_key.h"
-#include "ledger/node_channel.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/crypto/aes_gcm_key.h"
+#include "shared/ledger/node_channel.h"
 
 namespace ipsecgw::simulator {
 

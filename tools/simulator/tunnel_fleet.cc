@@ -1,8 +1,8 @@
 #include "simulator/tunnel_fleet.h"
 
-#include "common/proto_conversion.h"
-#include "scheduler/testing/admin_requests.h"
-#include "store/tunnel_secrets.h"
+#include "control_plane/scheduler/testing/admin_requests.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/workload.h"
 
-#include "scheduler/testing/admin_requests.h"
+#include "control_plane/scheduler/testing/admin_requests.h"
 
 namespace ipsecgw::simulator {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "ike/testing/session_pair.h"
+#include "control_plane/ike/testing/session_pair.h"
 #include "peer/tunnel_set.h"
 
 namespace ipsecgw::peer {

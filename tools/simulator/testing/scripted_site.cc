@@ -1,9 +1,9 @@
 #include "simulator/testing/scripted_site.h"
 
-#include "common/proto_conversion.h"
-#include "packet_io/vxlan.h"
-#include "steering/ike_queue.h"
-#include "store/tunnel_secrets.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "data_plane/steering/ike_queue.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw::simulator {
 

@@ -3,9 +3,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "esp/selector_matcher.h"
-#include "esp/transform.h"
-#include "ike/testing/session_pair.h"
+#include "control_plane/ike/testing/session_pair.h"
+#include "data_plane/esp/selector_matcher.h"
+#include "data_plane/esp/transform.h"
 #include "simulator/cluster.h"
 
 namespace ipsecgw::simulator {

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "api/resource_type.h"
-
-namespace ipsecgw {
-
-[[nodiscard]] ResourceType make_network_type();
-
-}  // namespace ipsecgw

@@ -1,1 +1,0 @@
-ipsecgw_add_module(capacity DEPENDS ipsecgw_common ipsecgw_packet_io)

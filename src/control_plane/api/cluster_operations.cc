@@ -1,0 +1,121 @@
+// The operations on nodes and on the cluster as a whole. Only operators may call them.
+#include <fmt/format.h>
+
+#include "control_plane/api/api_call.h"
+#include "control_plane/scheduler/admin_service.h"
+
+namespace ipsecgw {
+namespace {
+
+using enum FieldFlag;
+using enum FieldType;
+
+FieldSpec make_node_spec() {
+  const FieldSpecs rate{{"rate", bit_rate, "Bits per second"},
+                        {"packet_rate", packet_rate, "Packets per second"}};
+  const FieldSpecs cost{{"cipher", text, "An ESP cipher"},
+                        {"nanoseconds_per_packet", number, "CPU time for each packet"},
+                        {"nanoseconds_per_byte", number, "CPU time for each byte"}};
+  return make_schema_spec(
+      "Node", {{"name", text, "The name of the process"},
+               {"state", text, "joining, active, draining, drained, unresponsive or failed"},
+               {"failure_domain", text, "Its machine or rack"},
+               {"worker_count", integer, "Packet threads"},
+               {"witness_count", integer, "Nodes that hold its counters"},
+               {"tunnel_count", integer, "Tunnels that it holds"},
+               {"is_draining", boolean, "Whether it is excluded from new work"},
+               {"is_drained", boolean, "Whether it can be stopped"},
+               make_object_spec("capacity", "What it can commit", none, rate),
+               make_object_spec("committed", "The commitments of its tunnels", none, rate),
+               make_object_spec("cost_model", "Measured at its start", nullable,
+                                {{"cpu_share", number, "Share of a core that each worker has"},
+                                 make_object_spec("costs", "By cipher", list, cost)})});
+}
+
+FieldSpec make_cluster_spec() {
+  const FieldSpec name{"name", text, "Its name"};
+  return make_schema_spec(
+      "Cluster", {{"is_ready", boolean, "Whether every role is complete"},
+                  {"unready_reasons", text, "Why it is not ready", list},
+                  {"is_store_available", boolean, "Whether the store answers"},
+                  {"revision", integer, "The store's revision"},
+                  {"tenant_count", integer, "Number of tenants"},
+                  {"network_count", integer, "Number of networks"},
+                  {"tunnel_count", integer, "Number of tunnels"},
+                  {"scheduler", text, "The controller that runs the scheduler", nullable},
+                  {"shard_count", integer, "Number of control shards"},
+                  {"leased_shard_count", integer, "Shards that a live controller runs"},
+                  {"ready_node_count", integer, "Active nodes with a complete witness set"},
+                  make_object_spec("controllers", "Live controllers", list,
+                                   {name, {"shard_count", integer, "Shards that it runs"}}),
+                  make_object_spec("frontends", "Live front ends", list,
+                                   {name,
+                                    {"failure_domain", text, "Its machine or rack"},
+                                    {"group", text, "Its front-end group"}}),
+                  make_object_spec("frontend_groups", "Front ends that share addresses", list,
+                                   {name,
+                                    {"frontend_count", integer, "Live front ends"},
+                                    {"ike_endpoint", text, "ADDRESS:PORT for IKE"},
+                                    {"nat_t_endpoint", text, "ADDRESS:PORT for NAT traversal"},
+                                    {"vxlan_endpoint", text, "ADDRESS:PORT for VXLAN"}})});
+}
+
+Expected<void> list_nodes(ApiCall& call) {
+  return call.send_json(call.backend.cluster_reporter.list_nodes());
+}
+
+Expected<void> get_node(ApiCall& call) {
+  ASSIGN_OR_RETURN(const auto node, call.backend.cluster_reporter.get_node(call.resource.name));
+  return call.send_json(node);
+}
+
+Expected<void> get_cluster(ApiCall& call) {
+  return call.send_json(call.backend.cluster_reporter.describe_cluster(call.is_store_available));
+}
+
+Expected<void> set_draining(bool is_draining, ApiCall& call) {
+  const auto nodes = read_bounded_list(call.body, "nodes", {1, AdminService::max_drain_node_count},
+                                       call.backend.cluster_reporter.make_node_name_parser());
+  const std::set<std::string> names(nodes.begin(), nodes.end());
+  proto::AdminRequest request;
+  request.mutable_set_draining()->mutable_nodes()->Add(nodes.begin(), nodes.end());
+  request.mutable_set_draining()->set_is_draining(is_draining);
+  *request.mutable_audit_entry() = call.make_audit_entry(fmt::to_string(fmt::join(names, ", ")));
+  return call.submit_change(std::move(request), [names](ApiCall& change) {
+    return change.send_json(change.backend.cluster_reporter.list_nodes(names));
+  });
+}
+
+}  // namespace
+
+std::vector<ApiOperation> make_cluster_operations() {
+  constexpr OperationAccess access = OperationAccess::operator_only;
+  const FieldSpec node = make_node_spec();
+  const FieldSpec page = make_page_spec(node);
+  const FieldSpecs names{{"nodes", text, "1 to 60 names", required | list}};
+  return {
+      {"list_nodes", "GET", "/v1/nodes", "List data nodes", access, list_nodes, {}, {}, page},
+      {"get_node", "GET", "/v1/nodes/{name}", "Show a data node", access, get_node, {}, {}, node},
+      {.id = "drain_nodes",
+       .method = "POST",
+       .path = "/v1/nodes/drain",
+       .summary = "Start to move all work off nodes",
+       .handler = std::bind_front(set_draining, true),
+       .body = names,
+       .result = page},
+      {.id = "undrain_nodes",
+       .method = "POST",
+       .path = "/v1/nodes/undrain",
+       .summary = "Let nodes accept work again",
+       .handler = std::bind_front(set_draining, false),
+       .body = names,
+       .result = page},
+      {.id = "get_cluster",
+       .method = "GET",
+       .path = "/v1/cluster",
+       .summary = "Show readiness and members",
+       .handler = get_cluster,
+       .result = make_cluster_spec()}};
+}
+
+}  // namespace ipsecgw

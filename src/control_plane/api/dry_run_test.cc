@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+
+#include "control_plane/api/testing/api_service_fixture.h"
+
+namespace ipsecgw {
+namespace {
+
+using Json = nlohmann::json;
+
+const std::string dry_run_path = "/v1/apply?dry_run=true";
+
+Json declare_tunnel(int number, int subnet, const char* rate = "1mbit") {
+  Json tunnel = make_tunnel();
+  tunnel.update(
+      {{"tenant", "acme"}, {"name", fmt::format("t{}", number)}, {"committed_rate", rate}});
+  tunnel["remote_prefixes"] = Json::array({fmt::format("10.1.{}.0/24", subnet)});
+  return tunnel;
+}
+
+using DryRunTest = ApiServiceTest;
+
+TEST_F(DryRunTest, GivesTheResultsOfTheRealRequestAndStoresNothing) {
+  Json file{{"networks", Json::array({make_network(R"({"tenant": "acme", "name": "same-vni"})")})},
+            {"tunnels", Json::array({declare_tunnel(0, 0), declare_tunnel(1, 0)})}};
+  for (int number = 2; number < 6; ++number) {
+    file["tunnels"].push_back(declare_tunnel(number, number, "900mbit"));
+  }
+  const Revision start_revision = state.get_revision();
+
+  const Json predictions = post_json(dry_run_path, file)["results"];
+
+  EXPECT_EQ(state.get_revision(), start_revision);
+  EXPECT_EQ(predictions.at(0).at("error").at("field"), "vni");
+  EXPECT_EQ(predictions.at(1).at("action"), "create");
+  EXPECT_EQ(predictions.at(2).at("error").at("field"), "remote_prefixes");
+  EXPECT_EQ(predictions.back().at("error").at("code"), "resource_exhausted");
+  const Json results = post_json("/v1/apply", file)["results"];
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(predictions.at(index).at("action"), results[index].at("action")) << index;
+  }
+}
+
+TEST_F(DryRunTest, TokenContinuesOneDryRunOnce) {
+  const Json first{{"tunnels", Json::array({declare_tunnel(0, 0)})}};
+  const Json overlapping{{"tunnels", Json::array({declare_tunnel(1, 0)})}};
+  const auto start_dry_run = [&] {
+    return dry_run_path +
+           "&dry_run_token=" + post_json(dry_run_path, first).value("dry_run_token", "");
+  };
+  const std::string path = start_dry_run();
+  const std::string expiring_path = start_dry_run();
+
+  EXPECT_EQ(post_json(dry_run_path, overlapping)["results"][0]["action"], "create");
+  EXPECT_EQ(post_json(path, overlapping)["results"][0]["action"], "fail");
+  EXPECT_EQ(post_json(path, overlapping)["field"], "dry_run_token");
+  loop.run_for(DryRunCache::retention);
+  EXPECT_EQ(post_json(expiring_path, overlapping)["field"], "dry_run_token");
+}
+
+TEST_F(DryRunTest, OnlyARealUpdateIsChargedForItsWholeRecord) {
+  post_json(tunnels_path, make_tunnel());
+  const Json file =
+      Json::parse(R"({"tunnels": [{"tenant": "acme", "name": "office", "mtu": 1300}]})");
+  const std::size_t record_size = state.tunnels.get_entries().begin()->second.record.ByteSizeLong();
+
+  EXPECT_EQ(send_request("POST", dry_run_path, file).rewritten_byte_count, 0);
+  EXPECT_GE(send_request("POST", "/v1/apply", file).rewritten_byte_count, record_size);
+  EXPECT_GE(send_request("PATCH", office_path, {{"mtu", 1400}}).rewritten_byte_count, record_size);
+}
+
+}  // namespace
+}  // namespace ipsecgw

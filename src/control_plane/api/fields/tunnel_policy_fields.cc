@@ -1,0 +1,119 @@
+#include "control_plane/api/fields/tunnel_policy_fields.h"
+
+#include "control_plane/ike/algorithm_policy.h"
+#include "control_plane/ike/encoding/algorithm_names.h"
+#include "shared/packet/icmp_error.h"
+
+namespace ipsecgw {
+namespace {
+
+using Tunnel = proto::TunnelRecord;
+
+constexpr std::uint64_t default_bits_per_packet = 500 * 8;
+constexpr SecondsParser parse_lifetime{2s, 30 * 24h};
+constexpr ListSizeRange algorithm_count_range{1, 64};
+
+Expected<std::uint64_t> parse_mtu(std::string_view text) {
+  constexpr std::uint64_t jumbo_frame_mtu = 9000;
+  return IntegerParser<std::uint64_t>{min_ipv4_mtu, jumbo_frame_mtu}(text);
+}
+
+void set_packet_rate(Tunnel& tunnel, std::uint64_t rate) {
+  tunnel.mutable_committed_rate()->set_packets_per_second(rate);
+}
+
+std::uint64_t get_default_packet_rate(const Tunnel& tunnel) {
+  return (tunnel.committed_rate().bits_per_second() + default_bits_per_packet - 1) /
+         default_bits_per_packet;
+}
+
+void add_rate_fields(FieldTable<Tunnel>& fields) {
+  fields.add_setting(
+      {"committed_rate", FieldType::bit_rate, "Guaranteed bit rate in each direction",
+       FieldFlag::required},
+      "committed_rate.bits_per_second", parse_committed_rate,
+      [](Tunnel& tunnel, std::uint64_t rate) {
+        tunnel.mutable_committed_rate()->set_bits_per_second(rate);
+      },
+      [](const Tunnel& tunnel) { return tunnel.committed_rate().bits_per_second(); });
+  fields.add_setting(
+      {"committed_packet_rate", FieldType::packet_rate,
+       "Guaranteed packet rate. Follows the bit rate if omitted, initially with 500-byte packets"},
+      "committed_rate.packets_per_second", parse_committed_packet_rate, set_packet_rate,
+      [](const Tunnel& tunnel) { return tunnel.committed_rate().packets_per_second(); });
+  fields.set_derived_default(set_packet_rate, get_default_packet_rate);
+  fields.add_setting(
+      {"peak_rate", FieldType::bit_rate, "Highest bit rate in each direction, or unlimited",
+       FieldFlag::nullable},
+      "peak_bits_per_second", parse_limit<parse_committed_rate>,
+      [](Tunnel& tunnel, std::optional<std::uint64_t> rate) {
+        tunnel.set_peak_bits_per_second(rate.value_or(0));
+      },
+      [](const Tunnel& tunnel) {
+        return make_nullable(tunnel.peak_bits_per_second() != 0, tunnel.peak_bits_per_second());
+      });
+}
+
+// Adds PROTOCOL_ciphers, PROTOCOL_hashes and PROTOCOL_groups. widest has every supported algorithm.
+template <typename Policy>
+void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protocol,
+                          const std::array<const char*, 3>& descriptions, const Policy& widest,
+                          Policy (*make_policy)(const Tunnel&),
+                          proto::AlgorithmPolicy* (Tunnel::*get_stored_policy)()) {
+  const auto add_field = [&](const std::string& suffix, const char* description, auto member,
+                             auto get_stored_codes) {
+    fields.add_list_setting(
+        {protocol + "_" + suffix, FieldType::text, description, FieldFlag::none, "NAMES"},
+        protocol + "_algorithms." + suffix, algorithm_count_range,
+        ike::make_algorithm_parser(widest.*member),
+        [=](Tunnel& tunnel, const auto& algorithms) {
+          auto& codes = *std::invoke(get_stored_codes, (tunnel.*get_stored_policy)());
+          for (const auto algorithm : algorithms) {
+            const auto code = static_cast<ike::TransformCode>(algorithm);
+            if (std::find(codes.begin(), codes.end(), code) == codes.end()) codes.Add(code);
+          }
+        },
+        [=](const Tunnel& tunnel) { return ike::list_names(make_policy(tunnel).*member); });
+  };
+  add_field("ciphers", descriptions[0], &Policy::ciphers, &proto::AlgorithmPolicy::mutable_ciphers);
+  add_field("hashes", descriptions[1], &Policy::integrity_algorithms,
+            &proto::AlgorithmPolicy::mutable_hashes);
+  add_field("groups", descriptions[2], &Policy::groups, &proto::AlgorithmPolicy::mutable_groups);
+}
+
+}  // namespace
+
+void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
+                              std::uint32_t default_child_lifetime_seconds) {
+  add_rate_fields(fields);
+  fields.add_setting(
+      {"mtu", FieldType::integer, "Largest inner packet in bytes, from 576 to 9000, or unlimited",
+       FieldFlag::nullable},
+      "mtu", parse_limit<parse_mtu>,
+      [](Tunnel& tunnel, std::optional<std::uint64_t> mtu) {
+        tunnel.set_mtu(static_cast<std::uint32_t>(mtu.value_or(0)));
+      },
+      [](const Tunnel& tunnel) { return make_nullable(tunnel.mtu() != 0, tunnel.mtu()); });
+  fields.add_setting({"child_lifetime", FieldType::duration, "Lifetime of a child SA",
+                      FieldFlag::none, "", default_child_lifetime_seconds},
+                     "child_lifetime_seconds", parse_lifetime, &Tunnel::set_child_lifetime_seconds,
+                     &Tunnel::child_lifetime_seconds);
+  fields.add_setting(
+      {"ike_lifetime", FieldType::duration, "Lifetime of an IKE SA", FieldFlag::none, "", 8 * 3600},
+      "ike_lifetime_seconds", parse_lifetime, &Tunnel::set_ike_lifetime_seconds,
+      &Tunnel::ike_lifetime_seconds);
+  add_algorithm_fields(fields, "ike",
+                       {"Allowed for IKE (initially AES-GCM and AES-CBC)",
+                        "For IKE's integrity and PRF (initially all but sha1)",
+                        "For IKE's key exchange (initially all but modp1024)"},
+                       ike::make_widest_ike_policy(), ike::make_ike_policy,
+                       &Tunnel::mutable_ike_algorithms);
+  add_algorithm_fields(fields, "esp",
+                       {"Allowed for ESP (initially aes256gcm16,aes128gcm16)",
+                        "For ESP with AES-CBC (initially all but sha1)",
+                        "For PFS, or none (initially all but modp1024)"},
+                       ike::make_widest_esp_policy(), ike::make_esp_policy,
+                       &Tunnel::mutable_esp_algorithms);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,50 @@
+#include "control_plane/api/rate_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace ipsecgw {
+namespace {
+
+constexpr TimePoint start_time{1h};
+
+int count_admitted_requests(RequestRateLimiter& limiter, const std::string& client,
+                            TimePoint current_time, std::size_t body_size = 0) {
+  int count = 0;
+  while (limiter.admit_request(client, body_size, current_time) == 0s) {
+    limiter.finish_request(client, 0, 0);
+    ++count;
+  }
+  return count;
+}
+
+TEST(RequestRateLimiterTest, AdmitsOneBurstAndThenTheRateForEachClient) {
+  RequestRateLimiter limiter(/*request_rate=*/5, /*max_concurrent_count=*/2);
+
+  EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time), 50);
+  EXPECT_EQ(limiter.admit_request("acme", 0, start_time), 200ms);
+  EXPECT_EQ(count_admitted_requests(limiter, "globex", start_time), 50);
+  EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time + 1s), 5);
+  EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time + 1h), 50);
+}
+
+TEST(RequestRateLimiterTest, ChargesLargeRequestsAndResponses) {
+  constexpr std::size_t unit_size = RequestRateLimiter::bytes_per_request;
+  RequestRateLimiter limiter(/*request_rate=*/5, /*max_concurrent_count=*/2);
+
+  EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time, 9 * unit_size), 5);
+  ASSERT_EQ(limiter.admit_request("globex", 0, start_time), 0s);
+  limiter.finish_request("globex", 9 * unit_size, /*change_count=*/50);
+  EXPECT_EQ(limiter.admit_request("globex", 0, start_time), 2200ms);
+}
+
+TEST(RequestRateLimiterTest, LimitsConcurrentRequests) {
+  RequestRateLimiter limiter(/*request_rate=*/5, /*max_concurrent_count=*/1);
+  ASSERT_EQ(limiter.admit_request("acme", 0, start_time), 0s);
+
+  EXPECT_GT(limiter.admit_request("acme", 0, start_time + 1h), 0s);
+  limiter.finish_request("acme", 0, 0);
+  EXPECT_EQ(limiter.admit_request("acme", 0, start_time + 1h), 0s);
+}
+
+}  // namespace
+}  // namespace ipsecgw

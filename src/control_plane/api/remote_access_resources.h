@@ -1,0 +1,12 @@
+// The resources of remote access.
+#pragma once
+
+#include "control_plane/api/resource_type.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] ResourceType make_endpoint_type();
+[[nodiscard]] ResourceType make_user_type();
+[[nodiscard]] ResourceType make_session_type();
+
+}  // namespace ipsecgw

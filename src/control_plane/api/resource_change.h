@@ -1,0 +1,34 @@
+// Turns the body of a creation or update into a request to the scheduler. It checks all that needs
+// no other record, and what the principal may set.
+#pragma once
+
+#include "control_plane/api/api_call.h"
+
+namespace ipsecgw {
+
+struct ResourceChange {
+  proto::AdminRequest request;
+  std::vector<std::string> changed_fields;  // Of an update: those that get another value.
+  nlohmann::json creation_results;
+};
+
+// One resource that call creates or updates.
+struct ChangeTarget {
+  ApiCall& call;
+  const ResourceType& type;
+  QualifiedName name;
+  FieldReader& body;  // The caller has read the resource's name from it.
+  std::size_t change_index = 0;
+};
+
+[[nodiscard]] Expected<ResourceChange> prepare_creation(const ChangeTarget& target);
+// An omitted field keeps its value. A field that the principal cannot change may have its present
+// value. The update is conditional on the call's If-Match header.
+[[nodiscard]] Expected<ResourceChange> prepare_update(const ChangeTarget& target,
+                                                      const RecordMessage& current_record);
+[[nodiscard]] proto::AdminRequest prepare_deletion(const ChangeTarget& target);
+
+// Returns an ApiOperation::id such as "create_operator_token".
+[[nodiscard]] std::string make_operation_id(std::string_view verb, std::string_view noun);
+
+}  // namespace ipsecgw

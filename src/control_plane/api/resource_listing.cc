@@ -1,0 +1,219 @@
+#include "control_plane/api/resource_listing.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "control_plane/api/authorization.h"
+#include "control_plane/api/resource_json.h"
+#include "shared/common/units.h"
+
+namespace ipsecgw {
+namespace {
+
+using Json = nlohmann::json;
+
+// A step ends at either limit, and takes about 0.2 ms.
+constexpr std::size_t max_step_name_count = 256;
+constexpr std::size_t max_step_byte_count = 8 * 1024;
+// Only items with thousands of routes or with certificates reach it.
+constexpr std::size_t max_page_byte_count = std::size_t{4} << 20U;
+
+std::string format_page_token(const QualifiedName& name) {
+  return name.name.empty() ? name.tenant : name.tenant + '~' + name.name;
+}
+
+QualifiedName parse_page_token(const std::string& token) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(token, absl::MaxSplits('~', 1));
+  return {parts.first, parts.second};
+}
+
+// The values that a filter accepts, in lower case.
+using FilterValues = std::set<std::string>;
+
+bool matches_filter(const Json& value, const FilterValues& accepted) {
+  if (value.is_string()) {
+    return accepted.contains(absl::AsciiStrToLower(value.get_ref<const std::string&>()));
+  }
+  if (!value.is_array()) return accepted.contains(value.dump());
+  return std::any_of(value.begin(), value.end(),
+                     [&](const Json& element) { return matches_filter(element, accepted); });
+}
+
+Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::string& text) {
+  const auto format_value = [](auto value) { return Json(value).dump(); };
+  if (spec.type == FieldType::boolean) return parse_boolean(text).map(format_value);
+  if (spec.type == FieldType::integer) return parse_count(text).map(format_value);
+  const std::vector<std::string> choices = absl::StrSplit(spec.value_name, '|');
+  if (choices.size() > 1) RETURN_IF_ERROR(parse_choice(text, {choices.begin(), choices.end()}));
+  return text;
+}
+
+// A value may itself have commas, as a distinguished name does, so text as a whole also counts.
+Expected<FilterValues> parse_filter(const FieldSpec& spec, std::string_view text) {
+  const std::string whole = absl::AsciiStrToLower(std::string(trim_whitespace(text)));
+  FilterValues values{whole};
+  for (const absl::string_view part : absl::StrSplit(whole, ',')) {
+    ASSIGN_OR_RETURN(std::string value,
+                     parse_filter_value(spec, std::string(absl::StripAsciiWhitespace(part))));
+    values.insert(std::move(value));
+  }
+  return values;
+}
+
+struct ListingFilter {
+  std::string tenant;  // Empty for every tenant.
+  std::string search_text;
+  std::vector<std::pair<const ResourceField*, FilterValues>> field_values;
+};
+
+class PageBuilder {
+ public:
+  PageBuilder(ApiCall& call, ListingFilter filter, ResourceFormatter formatter)
+      : call_(call.shared_from_this()),
+        context_(call.backend.context),
+        source_(call.resource_type->source),
+        filter_(std::move(filter)),
+        formatter_(std::move(formatter)),
+        limit_(read_page_limit(call.query)),
+        next_name_(std::max(
+            parse_page_token(call.query.read_optional("page_token", parse_string).value_or("")),
+            QualifiedName{filter_.tenant, ""})) {}
+
+  // Returns false once it has responded.
+  bool run_step() {
+    const std::size_t end_size = items_.size() + max_step_byte_count;
+    std::size_t name_count = 0;
+    bool is_interrupted = false;
+    Json next_page_token;
+    source_.scan_names(context_.state, next_name_, [&](const QualifiedName& name) {
+      if (!filter_.tenant.empty() && name.tenant != filter_.tenant) return false;
+      if (++name_count > max_step_name_count || items_.size() > end_size) {
+        next_name_ = name;
+        is_interrupted = true;
+      } else if (const RecordMessage* record = find_match(name)) {
+        if (item_count_ == limit_ || items_.size() > max_page_byte_count) {
+          next_page_token = format_page_token(name);
+        } else {
+          if (item_count_++ > 0) items_ += ',';
+          items_ += serialize_json(formatter_.describe_resource(name, *record));
+        }
+      }
+      return !is_interrupted && next_page_token.is_null();
+    });
+    if (is_interrupted) return true;
+    call_->send_response(make_page_response(items_, next_page_token));
+    return false;
+  }
+
+ private:
+  [[nodiscard]] const RecordMessage* find_match(const QualifiedName& name) const {
+    if (!filter_.search_text.empty() &&
+        format_resource_name(name).find(filter_.search_text) == std::string::npos) {
+      return nullptr;
+    }
+    const RecordMessage* record = source_.find_record(context_.state, name);
+    if (record == nullptr) return nullptr;
+    for (const auto& [field, values] : filter_.field_values) {
+      if (!matches_filter(field->get_value(*record, context_), values)) return nullptr;
+    }
+    return record;
+  }
+
+  std::shared_ptr<ApiCall> call_;
+  const ControllerContext& context_;
+  const ResourceSource& source_;
+  ListingFilter filter_;
+  ResourceFormatter formatter_;
+  std::size_t limit_;
+  QualifiedName next_name_;
+  std::size_t item_count_ = 0;
+  std::string items_;
+};
+
+Expected<void> start_page(ApiCall& call, ListingFilter filter, ResourceFormatter formatter) {
+  if (filter.tenant.empty()) filter.tenant = call.principal.tenant;
+  const QualifiedName tenant{filter.tenant, ""};
+  const auto builder = std::make_shared<PageBuilder>(call, std::move(filter), std::move(formatter));
+  RETURN_IF_ERROR(call.finish_reading());
+  if (!tenant.tenant.empty()) {
+    RETURN_IF_ERROR(find_resource_type("tenant")->find_record(call.backend.context.state, tenant));
+  }
+  call.backend.add_job([builder] { return builder->run_step(); });
+  return {};
+}
+
+// Returns those of visible_fields that the query parameter "fields" names, or all of them.
+FieldSelection read_field_selection(ApiCall& call, FieldSelection visible_fields) {
+  const auto text = call.query.read_optional("fields", parse_string);
+  if (!text) return visible_fields;
+  std::set<std::string> names = absl::StrSplit(*text, ',');
+  std::erase_if(visible_fields,
+                [&](const ResourceField* field) { return !names.contains(field->spec.name); });
+  for (const ResourceField& field : call.resource_type->fields) names.erase(field.spec.name);
+  for (const FieldSpec& spec : call.resource_type->get_name_specs()) names.erase(spec.name);
+  if (!names.empty()) {
+    call.query.reject_field("fields", fmt::format("a {} has no field {}", call.resource_type->noun,
+                                                  quote_text(*names.begin())));
+  }
+  return visible_fields;
+}
+
+}  // namespace
+
+FieldSpecs make_page_parameters(const FieldSpecs& other_parameters) {
+  FieldSpecs parameters{{"limit", FieldType::integer, "Largest number of items, from 1 to 1,000",
+                         FieldFlag::none, "", max_page_size},
+                        {"page_token", FieldType::text, "The previous page's next_page_token"}};
+  parameters.insert(parameters.end(), other_parameters.begin(), other_parameters.end());
+  return parameters;
+}
+
+std::size_t read_page_limit(FieldReader& query) {
+  return query.read_optional("limit", IntegerParser<std::size_t>{1, max_page_size})
+      .value_or(max_page_size);
+}
+
+HttpResponse make_page_response(std::string_view items, const Json& next_page_token) {
+  return {HttpStatus::ok, fmt::format("{{\"items\":[{}],\"next_page_token\":{}}}\n", items,
+                                      serialize_json(next_page_token))};
+}
+
+Expected<void> list_resources(ApiCall& call) {
+  const ResourceType& type = *call.resource_type;
+  const FieldSelection fields = select_visible_fields(type, call.principal);
+  ListingFilter filter{
+      call.resource.tenant,
+      absl::AsciiStrToLower(call.query.read_optional("search", parse_string).value_or(""))};
+  for (const ResourceField* field : fields) {
+    if (!field->spec.has_flag(FieldFlag::filter)) continue;
+    const auto parse_values = [&](std::string_view text) {
+      return parse_filter(field->spec, text);
+    };
+    if (auto values = call.query.read_optional(field->spec.name, parse_values)) {
+      filter.field_values.emplace_back(field, std::move(*values));
+    }
+  }
+  return start_page(call, std::move(filter),
+                    {type, read_field_selection(call, fields), call.backend.context});
+}
+
+Expected<void> export_resources(ApiCall& call) {
+  const ResourceType& type = *call.resource_type;
+  const bool has_secrets = call.query.read_optional("secrets", parse_boolean).value_or(false);
+  const std::string tenant =
+      call.query.read_optional("tenant", parse_resource_name).value_or(call.principal.tenant);
+  RETURN_IF_ERROR(
+      check_access(call.principal,
+                   has_secrets ? OperationAccess::tenant_secret : OperationAccess::tenant, tenant));
+  const FieldSelection fields = select_exported_fields(type, call.principal, has_secrets);
+  ResourceFormatter formatter(type, fields, call.backend.context);
+  formatter.omit_defaults();
+  RETURN_IF_ERROR(start_page(call, {tenant}, std::move(formatter)));
+  if (fields != select_exported_fields(type, call.principal, /*has_secrets=*/false)) {
+    call.resource.tenant = tenant;
+    call.record_audit_entry(call.make_audit_entry("secrets"));
+  }
+  return {};
+}
+
+}  // namespace ipsecgw

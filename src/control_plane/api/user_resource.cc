@@ -1,0 +1,167 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "control_plane/api/api_call.h"
+#include "control_plane/api/remote_access_resources.h"
+#include "control_plane/device_config/client_profile.h"
+#include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/remote_users.h"
+#include "shared/crypto/mschapv2.h"
+
+namespace ipsecgw {
+namespace {
+
+using Json = nlohmann::json;
+using User = proto::UserRecord;
+using enum FieldFlag;
+
+constexpr ListSizeRange network_count_range{1, 64};
+constexpr std::size_t min_password_size = 8;
+// A revocation and the ends of all the user's sessions fit in one transaction.
+constexpr IntegerParser<std::uint32_t> parse_max_sessions{1, 32};
+
+// An empty password has an empty hash.
+Expected<SecretBytes> parse_password(std::string_view password) {
+  if (password.empty()) return SecretBytes();
+  if (password.size() >= min_password_size) return crypto::compute_nt_password_hash(password);
+  return make_error(ErrorCode::invalid_argument, "has {} bytes, expected at least {}",
+                    password.size(), min_password_size);
+}
+
+void set_password(User& user, const std::string& password, FieldInput& input) {
+  const Expected<SecretBytes> hash = parse_password(password);
+  if (!hash) return input.body.reject_field("password", hash.error().message);
+  if (hash->empty()) return;
+  user.set_encrypted_password_hash(input.context.master_key.encrypt_secret(
+      get_password_context(user), *hash, input.context.random));
+}
+
+// Only for detecting a change. No response has it.
+Json get_password_hash(const User& user, const ControllerContext& context) {
+  if (user.encrypted_password_hash().empty()) return nullptr;
+  const auto hash =
+      context.master_key.decrypt_secret(get_password_context(user), user.encrypted_password_hash());
+  return hash ? Json(*hash) : Json();
+}
+
+Expected<std::string> parse_certificate_id(std::string_view text) {
+  if (trim_whitespace(text).empty()) return "";
+  return ike::Identity::parse(text).map(&ike::Identity::to_string);
+}
+
+FieldTable<User> make_user_fields() {
+  FieldTable<User> fields;
+  fields.add_list_setting(
+      {"networks", FieldType::text, "Networks whose endpoints admit the user", required, "NAME",
+       nullptr, "--network"},
+      "networks", network_count_range, parse_resource_name,
+      [](User& user, const std::vector<std::string>& names) {
+        for (const auto& name : std::set(names.begin(), names.end())) user.add_networks(name);
+      },
+      [](const User& user) { return std::vector(user.networks().begin(), user.networks().end()); });
+  fields.add_setting(
+      {"password", FieldType::text, "For EAP-MSCHAPv2, or empty for none", secret | hashed},
+      "encrypted_password_hash", parse_string, set_password, get_password_hash);
+  fields.add_setting(
+      {"certificate_id", FieldType::text,
+       "The subject or an alternative name of the user's certificate, or empty for none", nullable,
+       "IDENTITY"},
+      "certificate_id", parse_certificate_id,
+      [](User& user, const std::string& identity) { user.set_certificate_id(identity); },
+      [](const User& user) {
+        return make_nullable(!user.certificate_id().empty(), user.certificate_id());
+      });
+  fields.add_setting({"max_sessions", FieldType::integer,
+                      "From 1 to 32. One more sign-in ends the oldest session", none, "", 4},
+                     "max_sessions", parse_max_sessions, &User::set_max_sessions,
+                     &User::max_sessions);
+  fields.add_setting(
+      {"is_revoked", FieldType::boolean, "true ends the user's sessions and refuses every sign-in",
+       none, "", false, "--revoked"},
+      "is_revoked", parse_boolean, &User::set_is_revoked, &User::is_revoked);
+  fields.add_status({"has_password", FieldType::boolean, "Whether a password is set"},
+                    [](const User& user) { return !user.encrypted_password_hash().empty(); });
+  return fields;
+}
+
+RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
+                              RandomSource& random) {
+  request.mutable_create_user()->set_uid(random.generate_integer<std::uint64_t>());
+  return set_resource_name(request.mutable_create_user(), name);
+}
+
+UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+  const auto& user = static_cast<const User&>(current_record);
+  proto::UpdateUserRequest& update = *request.mutable_update_user();
+  return {set_resource_name(update.mutable_user(), {user.tenant(), user.name()}),
+          update.mutable_paths()};
+}
+
+void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+  set_resource_name(request.mutable_delete_user(), name);
+}
+
+struct ClientDevice {
+  const char* name;
+  const char* file_extension;
+  Expected<std::string> (*render_profile)(const ClientProfile&);
+};
+constexpr std::array<ClientDevice, 3> client_devices{
+    {{"strongswan", "conf", render_strongswan_profile},
+     {"apple", "mobileconfig", render_apple_profile},
+     {"windows", "ps1", render_windows_profile}}};
+
+Expected<void> get_device_config(ApiCall& call) {
+  const ClientDevice& device = client_devices.at(call.query.read_required(
+      "device", EnumParser<std::size_t>{
+                    {client_devices[0].name, client_devices[1].name, client_devices[2].name}}));
+  const auto network = call.query.read_optional("network", parse_resource_name);
+  const auto method = call.query.read_optional(
+      "authentication", EnumParser<SignInMethod>{{"password", "certificate"}});
+  RETURN_IF_ERROR(call.finish_reading());
+  ASSIGN_OR_RETURN(const User* user, call.find_record<User>());
+  ASSIGN_OR_RETURN(const ClientProfile profile,
+                   ClientProfile::create(call.backend.context.state, *user, network, method));
+  ASSIGN_OR_RETURN(const std::string content, device.render_profile(profile));
+  return call.send_json(
+      {{"device", device.name},
+       {"file_name", fmt::format("{}.{}", profile.get_connection_name(), device.file_extension)},
+       {"content", content}});
+}
+
+ResourceAction make_device_config_action() {
+  return {
+      .name = "device-config",
+      .method = "GET",
+      .summary = "Print the profile for the user's laptop, which has no secret",
+      .access = OperationAccess::tenant,
+      .handler = get_device_config,
+      .parameters = {{"device", FieldType::text, "strongswan, apple or windows", required, "TYPE"},
+                     {"network", FieldType::text, "Required if the user has several", none, "NAME"},
+                     {"authentication", FieldType::text, "Default: password if the user has one",
+                      none, "password|certificate"}},
+      .result = {{"device", FieldType::text, "The type of device"},
+                 {"file_name", FieldType::text, "The usual name of the file"},
+                 {"content", FieldType::text, "The profile"}},
+      .example = "acme/alice --device apple > acme-prod.mobileconfig"};
+}
+
+}  // namespace
+
+ResourceType make_user_type() {
+  return {.noun = "user",
+          .summary = "a user of remote access",
+          .fields = make_user_fields().get_fields(),
+          .source = make_table_source(&ClusterState::users),
+          .begin_creation = begin_creation,
+          .begin_update = begin_update,
+          .request_deletion = request_deletion,
+          .actions = {make_device_config_action()},
+          .columns = {"networks", "has_password", "certificate_id", "is_revoked"},
+          .example_name = "acme/alice",
+          .creation_example = "--network prod --password-file alice.txt",
+          .update_example = "--revoked true"};
+}
+
+}  // namespace ipsecgw

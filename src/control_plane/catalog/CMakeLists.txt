@@ -1,0 +1,1 @@
+ipsecgw_add_module(catalog DEPENDS ipsecgw_placement)

@@ -1,0 +1,359 @@
+#include "control_plane/catalog/catalog.h"
+
+#include <absl/numeric/int128.h>
+
+#include "control_plane/catalog/field_update.h"
+#include "control_plane/catalog/not_found_error.h"
+#include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/verified_identities.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/common/units.h"
+
+namespace ipsecgw {
+namespace {
+
+// Returns the packet rate that keeps the packet size of previous at bits_per_second.
+std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_per_second) {
+  const absl::uint128 product = absl::uint128(previous.packets_per_second()) * bits_per_second;
+  const absl::uint128 scaled = (product - 1) / previous.bits_per_second() + 1;
+  // The bound keeps the sum over all tunnels within 64 bits.
+  return static_cast<std::uint64_t>(std::min<absl::uint128>(scaled, bits_per_second));
+}
+
+Expected<void> check_peak_rate(const proto::TunnelRecord& tunnel) {
+  const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
+  if (peak_rate != 0 && peak_rate < tunnel.committed_rate().bits_per_second()) {
+    return make_field_error(ErrorCode::invalid_argument, "peak_rate",
+                            "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
+                            format_bit_rate(tunnel.committed_rate().bits_per_second()));
+  }
+  return {};
+}
+
+// Generated device configurations name the tenant only by the certificate's first name.
+Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
+  const auto& names = tenant.gateway_certificate().names();
+  if (names.empty()) return {};
+  ASSIGN_OR_RETURN(const ike::Identity name, ike::Identity::parse(names[0]));
+  if (has_verified_identity(tenant, name.get_lookup_key())) return {};
+  return make_field_error(ErrorCode::failed_precondition, "gateway_certificate",
+                          "its name {} must be in verified_identities, which an operator sets",
+                          names[0]);
+}
+
+}  // namespace
+
+void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
+                          proto::TunnelRecord& tunnel) {
+  const proto::Rate& rate = values.committed_rate();
+  if (rate.bits_per_second() != 0 && rate.packets_per_second() == 0) {
+    tunnel.mutable_committed_rate()->set_packets_per_second(
+        scale_packet_rate(original.committed_rate(), rate.bits_per_second()));
+  }
+}
+
+Catalog::Catalog(const ClusterState& state, const TokenCatalog& tokens,
+                 TunnelIndexAllocator indexes)
+    : state_(state), tokens_(tokens), indexes_(std::move(indexes)) {
+  subscription_ = state.tunnels.add_listener(
+      [this](TunnelIndex index, const auto* previous, const auto* current) {
+        if (current != nullptr || deleted_indexes_.erase(index) == 0) return;
+        const std::string& tenant = previous->record.tenant();
+        indexes_.release_index(index, tenants_.contains(tenant) ? tenant : "");
+      });
+}
+
+void Catalog::load_tenant(const proto::TenantRecord& record) {
+  tenants_[record.name()].record = record;
+}
+
+void Catalog::load_network(const proto::NetworkRecord& record) {
+  vnis_[{record.tenant(), record.name()}] = record.vni();
+  Network& network = networks_[record.vni()];
+  network.record = record;
+  network.route_prefixes.clear();
+  for (const proto::VxlanRoute& route : record.routes()) {
+    network.route_prefixes.insert(to_ip_prefix(route.prefix()));
+  }
+}
+
+void Catalog::load_tunnel(const proto::TunnelRecord& record) {
+  indexes_.take_index(record.index());
+  if (record.is_deleted()) {
+    deleted_indexes_.insert(record.index());
+  } else {
+    insert_tunnel(record);
+  }
+}
+
+Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant) {
+  RETURN_IF_ERROR(check_gateway_name(tenant));
+  if (!tenants_.try_emplace(tenant.name(), Tenant{tenant}).second) {
+    return make_field_error(ErrorCode::already_exists, "name", "tenant '{}' already exists",
+                            tenant.name());
+  }
+  Change change{.kind = ChangeKind::creation};
+  state_.tenants.add_put(change.transaction, tenant.name(), tenant);
+  return change;
+}
+
+Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& request) {
+  const std::string& name = request.tenant().name();
+  RETURN_IF_ERROR(check_tenant_exists(name));
+  Tenant& tenant = tenants_.at(name);
+  ASSIGN_OR_RETURN(proto::TenantRecord record,
+                   replace_fields(tenant.record, request.tenant(), request.paths()));
+  RETURN_IF_ERROR(check_quotas(record, tenant.usage, tokens_.has_writable_token(name)));
+  RETURN_IF_ERROR(check_gateway_name(record));
+  tenant.record = std::move(record);
+  Change change;
+  state_.tenants.add_put(change.transaction, name, tenant.record);
+  return change;
+}
+
+Expected<Change> Catalog::delete_tenant(const std::string& name) {
+  RETURN_IF_ERROR(check_tenant_exists(name));
+  const auto network = vnis_.lower_bound({name, ""});
+  if (network != vnis_.end() && network->first.tenant == name) {
+    return make_error(ErrorCode::failed_precondition, "tenant '{}' still has network '{}'", name,
+                      network->first.name);
+  }
+  tenants_.erase(name);
+  indexes_.remove_tenant(name);
+  Change change;
+  state_.tenants.add_delete(change.transaction, name);
+  return change;
+}
+
+Expected<Change> Catalog::create_network(const proto::NetworkRecord& network) {
+  RETURN_IF_ERROR(check_tenant_exists(network.tenant()));
+  if (vnis_.contains({network.tenant(), network.name()})) {
+    return make_field_error(ErrorCode::already_exists, "name", "network '{}/{}' already exists",
+                            network.tenant(), network.name());
+  }
+  if (!is_vni_available(network.vni(), network.tenant())) {
+    return make_field_error(ErrorCode::already_exists, "vni", "another network has VNI {}",
+                            network.vni());
+  }
+  load_network(network);
+  Change change{.kind = ChangeKind::creation,
+                .parent_key = state_.tenants.get_condition(network.tenant()).key};
+  state_.networks.add_put(change.transaction, network.vni(), network);
+  return change;
+}
+
+Expected<Change> Catalog::update_network(const proto::UpdateNetworkRequest& request) {
+  ASSIGN_OR_RETURN(const Vni vni, find_vni({request.network().tenant(), request.network().name()}));
+  const Network& network = networks_.at(vni);
+  ASSIGN_OR_RETURN(const proto::NetworkRecord record,
+                   replace_fields(network.record, request.network(), request.paths()));
+  for (const proto::VxlanRoute& route : record.routes()) {
+    const auto entry = network.tunnels_by_remote_prefix.find(to_ip_prefix(route.prefix()));
+    if (entry == network.tunnels_by_remote_prefix.end()) continue;
+    return make_field_error(ErrorCode::already_exists, "routes",
+                            "{} is also a remote prefix of a tunnel of the network",
+                            to_ip_prefix(route.prefix()).to_string());
+  }
+  load_network(record);
+  Change change;
+  state_.networks.add_put(change.transaction, vni, record);
+  return change;
+}
+
+Expected<Change> Catalog::delete_network(const QualifiedName& name) {
+  ASSIGN_OR_RETURN(const Vni vni, find_vni(name));
+  const auto& tunnels = networks_.at(vni).tunnels_by_remote_prefix;
+  if (!tunnels.empty()) {
+    return make_error(ErrorCode::failed_precondition, "network '{}/{}' still has tunnel '{}'",
+                      name.tenant, name.name, tunnels.begin()->second->name());
+  }
+  vnis_.erase(name);
+  networks_.erase(vni);
+  Change change;
+  state_.networks.add_delete(change.transaction, vni);
+  return change;
+}
+
+Expected<proto::TunnelRecord> Catalog::prepare_tunnel(const proto::CreateTunnelRequest& request) {
+  proto::TunnelRecord tunnel = request.tunnel();
+  ASSIGN_OR_RETURN(const Vni vni, find_vni({tunnel.tenant(), request.network()}));
+  if (tunnels_.contains({tunnel.tenant(), tunnel.name()})) {
+    return make_field_error(ErrorCode::already_exists, "name", "tunnel '{}/{}' already exists",
+                            tunnel.tenant(), tunnel.name());
+  }
+  tunnel.set_vni(vni);
+  RETURN_IF_ERROR(check_tunnel(tunnel));
+  const std::optional<TunnelIndex> index = indexes_.select_index(tunnel.tenant());
+  if (!index) {
+    return make_error(ErrorCode::resource_exhausted, "the cluster has its maximum of {} tunnels",
+                      max_tunnel_index);
+  }
+  tunnel.set_index(*index);
+  // The index makes it unique among present tunnels, and the uid among deleted ones too.
+  tunnel.set_gateway_id(fmt::format("t{}-{:016x}.ipsecgw.internal", *index, tunnel.uid()));
+  return tunnel;
+}
+
+Change Catalog::create_tunnel(const proto::TunnelRecord& tunnel) {
+  indexes_.take_index(tunnel.index());
+  insert_tunnel(tunnel);
+  Change change{.kind = ChangeKind::creation,
+                .parent_key = state_.networks.get_condition(tunnel.vni()).key};
+  state_.tunnels.add_put(change.transaction, tunnel.index(), tunnel);
+  return change;
+}
+
+Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelRequest& request) {
+  const QualifiedName name{request.tunnel().tenant(), request.tunnel().name()};
+  RETURN_IF_ERROR(find_tunnel_index(name));
+  ASSIGN_OR_RETURN(proto::TunnelRecord tunnel,
+                   replace_fields(tunnels_.at(name), request.tunnel(), request.paths()));
+  const proto::TunnelRecord original = extract_tunnel(name);
+  preserve_packet_size(original, request.tunnel(), tunnel);
+  const Expected<void> status = check_tunnel(tunnel);
+  insert_tunnel(original);
+  RETURN_IF_ERROR(status);
+  return tunnel;
+}
+
+Change Catalog::update_tunnel(const proto::TunnelRecord& tunnel) {
+  extract_tunnel({tunnel.tenant(), tunnel.name()});
+  insert_tunnel(tunnel);
+  Change change;
+  state_.tunnels.add_put(change.transaction, tunnel.index(), tunnel);
+  return change;
+}
+
+Expected<TunnelIndex> Catalog::find_tunnel_index(const QualifiedName& name) const {
+  RETURN_IF_ERROR(check_tenant_exists(name.tenant));
+  const auto tunnel = tunnels_.find(name);
+  if (tunnel == tunnels_.end()) return make_not_found_error("tunnel", name);
+  return tunnel->second.index();
+}
+
+Change Catalog::delete_tunnel(const QualifiedName& name) {
+  proto::TunnelRecord tunnel = extract_tunnel(name);
+  deleted_indexes_.insert(tunnel.index());
+  tunnel.set_is_deleted(true);
+  Change change;
+  state_.tunnels.add_put(change.transaction, tunnel.index(), tunnel);
+  return change;
+}
+
+Expected<void> Catalog::check_remote_prefix(const Network& network,
+                                            const proto::TunnelRecord& tunnel,
+                                            const IpPrefix& prefix) {
+  constexpr std::size_t max_sharing_tunnel_count = 8;
+  if (network.route_prefixes.contains(prefix)) {
+    return make_field_error(ErrorCode::already_exists, "remote_prefixes",
+                            "{} is also the prefix of a route of the network", prefix.to_string());
+  }
+  // Among disjoint prefixes, one overlaps only if a neighbor in address order does.
+  const auto& tunnels = network.tunnels_by_remote_prefix;
+  const auto successor = tunnels.lower_bound(prefix);
+  const auto predecessor = successor == tunnels.begin() ? tunnels.end() : std::prev(successor);
+  for (const auto neighbor : {predecessor, successor}) {
+    if (neighbor == tunnels.end() || !neighbor->first.overlaps(prefix)) continue;
+    const auto& [other_prefix, other] = *neighbor;
+    if (other_prefix != prefix || tunnel.route_priority() == 0 || other->route_priority() == 0) {
+      return make_field_error(ErrorCode::already_exists, "remote_prefixes",
+                              "{} overlaps {} of tunnel '{}' in the same network; tunnels may "
+                              "share only equal prefixes, and each needs a route_priority",
+                              prefix.to_string(), other_prefix.to_string(), other->name());
+    }
+  }
+  if (tunnels.count(prefix) >= max_sharing_tunnel_count) {
+    return make_field_error(ErrorCode::already_exists, "remote_prefixes",
+                            "{} has the maximum of {} tunnels", prefix.to_string(),
+                            max_sharing_tunnel_count);
+  }
+  return {};
+}
+
+Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
+  for (const proto::IpPrefix& message : endpoint.address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    for (const IpPrefix& route : networks_.at(endpoint.vni()).route_prefixes) {
+      if (route.length < pool.length || !pool.contains(route.address)) continue;
+      return make_field_error(ErrorCode::already_exists, "address_pools",
+                              "{} contains the network's route {}", pool.to_string(),
+                              route.to_string());
+    }
+    for (auto entry = tunnels_.lower_bound({endpoint.tenant(), ""});
+         entry != tunnels_.end() && entry->first.tenant == endpoint.tenant(); ++entry) {
+      const proto::TunnelRecord& tunnel = entry->second;
+      if (tunnel.vni() != endpoint.vni() || tunnel.has_remote_session()) continue;
+      for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+        if (!pool.overlaps(to_ip_prefix(prefix))) continue;
+        return make_field_error(ErrorCode::already_exists, "address_pools",
+                                "{} overlaps {} of tunnel '{}'", pool.to_string(),
+                                to_ip_prefix(prefix).to_string(), tunnel.name());
+      }
+    }
+  }
+  return check_peak_rate(endpoint.tunnel_template());
+}
+
+Expected<void> Catalog::check_tenant_exists(const std::string& name) const {
+  if (!tenants_.contains(name)) return make_not_found_error("tenant", name);
+  return {};
+}
+
+Expected<void> Catalog::check_token(const proto::TokenRecord& token) const {
+  if (token.tenant().empty()) return {};
+  RETURN_IF_ERROR(check_tenant_exists(token.tenant()));
+  if (token.is_read_only()) return {};
+  const Tenant& tenant = tenants_.at(token.tenant());
+  return check_quotas(tenant.record, tenant.usage, /*has_writable_token=*/true);
+}
+
+bool Catalog::is_vni_available(Vni vni, const std::string& tenant) const {
+  const auto network = networks_.find(vni);
+  if (network == networks_.end()) return true;
+  const auto& tunnels = network->second.tunnels_by_remote_prefix;
+  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(vni);
+  return network->second.record.tenant().empty() &&
+         (tunnels.empty() || tunnels.begin()->second->tenant() == tenant) &&
+         (endpoint == nullptr || endpoint->tenant() == tenant);
+}
+
+Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
+  RETURN_IF_ERROR(check_tenant_exists(name.tenant));
+  const auto iterator = vnis_.find(name);
+  if (iterator == vnis_.end()) return make_not_found_error("network", name);
+  return iterator->second;
+}
+
+Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
+  RETURN_IF_ERROR(check_peak_rate(tunnel));
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), tunnel, to_ip_prefix(prefix)));
+  }
+  const Tenant& tenant = tenants_.at(tunnel.tenant());
+  QuotaUsage usage = tenant.usage;
+  usage.add_tunnel(tunnel);
+  return check_quotas(tenant.record, usage, tokens_.has_writable_token(tunnel.tenant()));
+}
+
+proto::TunnelRecord Catalog::extract_tunnel(const QualifiedName& name) {
+  const proto::TunnelRecord& tunnel = tunnels_.at(name);
+  tenants_.at(name.tenant).usage.remove_tunnel(tunnel);
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    auto& entries = networks_.at(tunnel.vni()).tunnels_by_remote_prefix;
+    entries.erase(std::find_if(entries.lower_bound(to_ip_prefix(prefix)), entries.end(),
+                               [&](const auto& entry) { return entry.second == &tunnel; }));
+  }
+  return std::move(tunnels_.extract(name).mapped());
+}
+
+void Catalog::insert_tunnel(const proto::TunnelRecord& record) {
+  tenants_[record.tenant()].usage.add_tunnel(record);
+  const proto::TunnelRecord& tunnel = tunnels_[{record.tenant(), record.name()}] = record;
+  // A scheduler that is deposed while it loads may not know the network.
+  Network& network = networks_[record.vni()];
+  for (const proto::IpPrefix& prefix : record.remote_prefixes()) {
+    network.tunnels_by_remote_prefix.emplace(to_ip_prefix(prefix), &tunnel);
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,102 @@
+// The scheduler's model of tenants, networks and tunnels, and the rules that relate them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control_plane/catalog/index_allocator.h"
+#include "control_plane/catalog/token_catalog.h"
+#include "control_plane/placement/tenant_quota.h"
+#include "control_plane/store/commit_queue.h"
+#include "shared/common/address.h"
+
+namespace ipsecgw {
+
+// tunnel is original updated with values. If those have only a bit rate, scales its packet rate
+// too.
+void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
+                          proto::TunnelRecord& tunnel);
+
+// It starts as a copy of the mirror and then runs ahead of it, so each request is checked against
+// every earlier one, stored or not. A method that fails changes nothing. The caller must enqueue
+// the returned changes in order.
+class Catalog {
+ public:
+  Catalog(const ClusterState& state, const TokenCatalog& tokens, TunnelIndexAllocator indexes);
+  Catalog(const Catalog&) = delete;
+  Catalog& operator=(const Catalog&) = delete;
+
+  // Pass every stored record to these first: networks before tunnels.
+  void load_tenant(const proto::TenantRecord& record);
+  void load_network(const proto::NetworkRecord& record);
+  void load_tunnel(const proto::TunnelRecord& record);
+
+  [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant);
+  [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
+  [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
+  [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
+  [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
+  [[nodiscard]] Expected<Change> delete_network(const QualifiedName& name);
+
+  // Checks request and returns the complete record. Admission comes between this call and
+  // create_tunnel(), and no other change may.
+  [[nodiscard]] Expected<proto::TunnelRecord> prepare_tunnel(
+      const proto::CreateTunnelRequest& request);
+  [[nodiscard]] Change create_tunnel(const proto::TunnelRecord& tunnel);
+
+  // The same two steps for an update. Both kinds of request pass check_tunnel().
+  [[nodiscard]] Expected<proto::TunnelRecord> prepare_update(
+      const proto::UpdateTunnelRequest& request);
+  [[nodiscard]] Change update_tunnel(const proto::TunnelRecord& tunnel);
+
+  [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
+    return networks_.at(vni).record.frontend_group();
+  }
+  [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
+  // Checks an endpoint against the routes and site-to-site tunnels of its network.
+  [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;
+  // The tunnel must exist.
+  [[nodiscard]] const proto::TunnelRecord& get_tunnel(const QualifiedName& name) const {
+    return tunnels_.at(name);
+  }
+  [[nodiscard]] Expected<void> check_tenant_exists(const std::string& name) const;
+  // Checks that the token's tenant exists, and is within the quotas that the token would imply.
+  [[nodiscard]] Expected<void> check_token(const proto::TokenRecord& token) const;
+  [[nodiscard]] Expected<TunnelIndex> find_tunnel_index(const QualifiedName& name) const;
+  // The tunnel must exist. Its index stays taken until its shard has removed the record.
+  [[nodiscard]] Change delete_tunnel(const QualifiedName& name);
+
+ private:
+  struct Tenant {
+    proto::TenantRecord record;
+    QuotaUsage usage;
+  };
+  struct Network {
+    proto::NetworkRecord record;
+    std::set<IpPrefix> route_prefixes;
+    // Two prefixes are equal or disjoint. The values point into tunnels_.
+    std::multimap<IpPrefix, const proto::TunnelRecord*> tunnels_by_remote_prefix;
+  };
+
+  [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
+                                                          const proto::TunnelRecord& tunnel,
+                                                          const IpPrefix& prefix);
+  // A damaged network may be created again, by the tenant of its tunnels and endpoint.
+  [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
+  // Checks a tunnel that is not in the model against those that are.
+  [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
+  void insert_tunnel(const proto::TunnelRecord& record);
+  proto::TunnelRecord extract_tunnel(const QualifiedName& name);
+
+  const ClusterState& state_;
+  const TokenCatalog& tokens_;
+  std::map<std::string, Tenant> tenants_;
+  std::map<QualifiedName, Vni> vnis_;
+  std::map<Vni, Network> networks_;
+  std::map<QualifiedName, proto::TunnelRecord> tunnels_;
+  TunnelIndexAllocator indexes_;
+  std::set<TunnelIndex> deleted_indexes_;  // Their records still exist.
+  Subscription subscription_;
+};
+
+}  // namespace ipsecgw

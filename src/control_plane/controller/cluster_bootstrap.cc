@@ -1,0 +1,78 @@
+#include "control_plane/controller/cluster_bootstrap.h"
+
+#include "control_plane/store/cluster_record.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+std::uint64_t get_usable_generation(const proto::ClusterRecord& cluster) {
+  return cluster.is_restoring() ? 0 : cluster.generation();
+}
+
+}  // namespace
+
+ClusterBootstrap::ClusterBootstrap(EventLoop& loop, RandomSource& random, Store& store,
+                                   ClusterState& state, MasterKey& master_key, Callback callback,
+                                   Task on_new_generation)
+    : random_(random),
+      store_(store),
+      state_(state),
+      master_key_(master_key),
+      callback_(std::move(callback)),
+      on_new_generation_(std::move(on_new_generation)) {
+  store.start_watch(scope_.bind_callback([this, &loop](const StoreUpdate& update) {
+    const bool is_first_update = state_.get_revision() == 0;
+    if (ends_generation(update)) {
+      scope_.cancel_callbacks();
+      on_new_generation_();
+    } else if (const auto result = state_.apply_update(update); !result) {
+      scope_.cancel_callbacks();
+      callback_(make_unexpected(result.error()));
+    } else if (is_first_update) {
+      loop.post_task(scope_.bind_callback([this] { open_cluster_record(); }));
+    }
+  }));
+}
+
+bool ClusterBootstrap::ends_generation(const StoreUpdate& update) const {
+  for (const StoreEvent& event : update.events) {
+    if (!generation_ || event.key != cluster_record_key) continue;
+    const auto cluster = decode_cluster_record(event.value.value_or(""));
+    return !cluster || get_usable_generation(*cluster) != generation_;
+  }
+  return false;
+}
+
+void ClusterBootstrap::open_cluster_record() {
+  if (const proto::ClusterRecord* cluster = state_.cluster.find_record("")) {
+    generation_ = get_usable_generation(*cluster);
+    if (cluster->is_restoring()) {
+      return log_warning("waiting until `ipsecgw store restore` has finished");
+    }
+    return callback_(open_master_key(*cluster, master_key_).map([&] {
+      follow_key_rotations();
+      return cluster->generation();
+    }));
+  }
+  proto::ClusterRecord cluster;
+  cluster.set_generation(generate_cluster_generation(random_));
+  set_master_key(cluster, master_key_, random_);
+  Transaction transaction;
+  state_.cluster.add_put(transaction, "", cluster);
+  store_.commit_transaction(
+      std::move(transaction),
+      scope_.bind_callback([this](CommitOutcome /*outcome*/) { open_cluster_record(); }));
+}
+
+void ClusterBootstrap::follow_key_rotations() {
+  key_subscription_ = state_.cluster.add_listener(
+      [this](const auto& /*key*/, const auto* /*previous*/, const auto* current) {
+        const Expected<void> status = select_master_key(current->record, master_key_);
+        if (status) return;
+        scope_.cancel_callbacks();
+        callback_(make_unexpected(status.error()));
+      });
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,67 @@
+#include "control_plane/controller/controller.h"
+
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+
+Controller::Controller(ControllerContext& context, const LeaseOptions& options,
+                       const PoolOptions& pool_options, Provisioner* provisioner)
+    : context_(context),
+      failure_timeout_(options.failure_timeout),
+      pool_options_(pool_options),
+      provisioner_(provisioner),
+      lease_manager_(context, options, *this),
+      shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
+      steering_publisher_(context),
+      admin_client_(context, pool_options) {
+  context.transport.set_message_handler(
+      scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
+}
+
+std::vector<Metric> Controller::collect_metrics() const {
+  std::vector<Metric> metrics = shard_host_.collect_metrics();
+  std::ranges::move(recovery_meter_.collect_metrics(), std::back_inserter(metrics));
+  std::ranges::move(backlog_.collect_metrics(), std::back_inserter(metrics));
+  const auto add_gauge = [&](const char* name, const char* help, auto value) {
+    metrics.push_back(make_gauge(name, help, value));
+  };
+  const std::size_t scheduler_count = scheduler_ ? 1 : 0;
+  add_gauge("ipsecgw_controller_shards", "Shards that this controller runs.",
+            lease_manager_.get_held_leases().size() - scheduler_count);
+  add_gauge("ipsecgw_controller_is_scheduler", "1 if this controller runs the scheduler.",
+            scheduler_count);
+  add_gauge("ipsecgw_scheduler_reservations",
+            "Reservations of tunnels and of the sources of unfinished moves.",
+            scheduler_ ? scheduler_->get_reservation_count() : 0);
+  add_gauge("ipsecgw_controller_store_revision", "Latest store revision that it has applied.",
+            context_.state.get_revision());
+  add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
+            context_.state.plan_damage_removal().size());
+  return metrics;
+}
+
+void Controller::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  lease_manager_.handle_message(sender, message);
+  shard_host_.handle_message(sender, message);
+  steering_publisher_.handle_message(sender, message);
+  admin_client_.handle_message(sender, message);
+  if (scheduler_) scheduler_->handle_message(sender, message);
+}
+
+void Controller::handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) {
+  if (lease_index != scheduler_lease_index) return shard_host_.start_shard(lease_index, lease);
+  log_info("running the scheduler at epoch {}", lease.epoch);
+  scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_);
+}
+
+void Controller::handle_lease_lost(std::uint32_t lease_index) {
+  if (lease_index != scheduler_lease_index) return shard_host_.stop_shard(lease_index);
+  log_warning("lost the scheduler lease");
+  scheduler_.reset();
+}
+
+void Controller::extend_heartbeat(proto::ControllerHeartbeat& heartbeat) {
+  shard_host_.add_lifetime_clock(heartbeat);
+}
+
+}  // namespace ipsecgw

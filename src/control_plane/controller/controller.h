@@ -1,0 +1,48 @@
+// All logic of one controller, without sockets or threads.
+#pragma once
+
+#include <optional>
+
+#include "control_plane/controller/lease_manager.h"
+#include "control_plane/controller/message_backlog.h"
+#include "control_plane/controller/recovery_meter.h"
+#include "control_plane/controller/steering_publisher.h"
+#include "control_plane/scheduler/admin_client.h"
+#include "control_plane/scheduler/scheduler.h"
+#include "control_plane/shard/shard_host.h"
+
+namespace ipsecgw {
+
+// Runs the shards and the scheduler while it holds their leases, and dispatches control messages.
+class Controller final : private LeaseManager::Listener {
+ public:
+  // context.state must have had its first update. Sets the message handler of context.transport.
+  // provisioner is required if pool_options enables the autoscaler.
+  Controller(ControllerContext& context, const LeaseOptions& options,
+             const PoolOptions& pool_options = {}, Provisioner* provisioner = nullptr);
+
+  [[nodiscard]] AdminClient& get_admin_client() { return admin_client_; }
+  [[nodiscard]] std::vector<Metric> collect_metrics() const;
+
+ private:
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+  void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) override;
+  void handle_lease_lost(std::uint32_t lease_index) override;
+  void extend_heartbeat(proto::ControllerHeartbeat& heartbeat) override;
+
+  ControllerContext& context_;
+  Duration failure_timeout_;
+  PoolOptions pool_options_;
+  Provisioner* provisioner_;
+  LeaseManager lease_manager_;
+  ShardHost shard_host_;
+  SteeringPublisher steering_publisher_;
+  AdminClient admin_client_;
+  RecoveryMeter recovery_meter_{context_.loop, context_.state};
+  std::optional<Scheduler> scheduler_;
+  MessageBacklog backlog_{context_.loop, context_.state,
+                          std::bind_front(&Controller::handle_message, this)};
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,167 @@
+#include "control_plane/controller/controller_process.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "control_plane/controller/cluster_bootstrap.h"
+#include "control_plane/controller/controller.h"
+#include "control_plane/controller/gateway_authority_creator.h"
+#include "control_plane/store/cluster_record.h"
+#include "control_plane/store/etcd_store.h"
+#include "shared/common/asio_event_loop.h"
+#include "shared/common/blocking_call.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/log.h"
+#include "shared/common/process.h"
+#include "shared/common/process_monitor.h"
+#include "shared/crypto/master_key_file.h"
+#include "shared/rpc/grpc_transport.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr unsigned max_key_exchange_thread_count = 4;
+
+ProvisionerCommands read_provisioner(FieldReader& reader) {
+  return {reader.read_list("start_command", parse_string),
+          reader.read_list("stop_command", parse_string)};
+}
+
+// The store has the addresses of every role but these two.
+PeerAddressRules read_peer_address_rules(FieldReader& reader, const ControllerConfig& config) {
+  PeerAddressRules rules{reader.read_optional_list("allowed_peer_prefixes", IpPrefix::parse),
+                         reader.read_optional_list("denied_peer_prefixes", IpPrefix::parse)};
+  for (const auto* endpoints : {&config.member.controllers, &config.store_endpoints}) {
+    for (const auto& [address, port] : *endpoints) {
+      rules.denied_prefixes.push_back(
+          {address, static_cast<std::uint8_t>(address.get_bit_count())});
+    }
+  }
+  return rules;
+}
+
+class ControllerProcess {
+ public:
+  ControllerProcess(const ControllerConfig& config, const ServiceFactory& start_service)
+      : config_(config),
+        start_service_(start_service),
+        loop_(
+            std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_key_exchange_thread_count)),
+        master_key_(config.master_key),
+        store_(create_etcd_store(loop_, random_,
+                                 {config.store_endpoints, config.store_tls, config.member.name,
+                                  [] { restart_process("the store was replaced"); }})) {}
+
+  Expected<void> run_until_signal() {
+    Expected<void> status;
+    ClusterBootstrap bootstrap(
+        loop_, random_, *store_, state_, master_key_,
+        [&](const auto& generation) {
+          status = generation.and_then(std::bind_front(&ControllerProcess::start_controller, this));
+          if (!status) loop_.stop();
+        },
+        [] { restart_process("the store has a new cluster generation"); });
+    ASSIGN_OR_RETURN(
+        const auto monitor,
+        start_process_monitor(loop_, config_.member.metrics_endpoint,
+                              {[this] { return collect_metrics(); },
+                               std::bind_front(&ControllerProcess::check_readiness, this)}));
+    loop_.run_until_signal();
+    return status;
+  }
+
+ private:
+  Expected<void> start_controller(std::uint64_t cluster_generation) {
+    const MemberConfig& member = config_.member;
+    const auto incarnation = IncarnationId::generate(random_);
+    ASSIGN_OR_RETURN(transport_,
+                     create_grpc_transport(
+                         loop_, {Role::controller, incarnation, member, config_.control_endpoint,
+                                 cluster_generation, [this] { verify_generation(); }}));
+    announce_master_key(incarnation);
+    context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
+                                       config_.peer_address_rules});
+    controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
+                        config_.pool, &provisioner_);
+    authority_creator_.emplace(*context_);
+    ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
+    log_info("controller {controller} started as incarnation {incarnation}", member.name,
+             incarnation.to_string());
+    return {};
+  }
+
+  void announce_master_key(const IncarnationId& incarnation) {
+    store_->commit_transaction(
+        {.writes = {make_key_announcement(config_.member.name, incarnation, master_key_)}},
+        [this, incarnation](CommitOutcome outcome) {
+          if (outcome == CommitOutcome::committed) return;
+          loop_.post_delayed_task(1s, [this, incarnation] { announce_master_key(incarnation); });
+        });
+  }
+
+  // Only the store knows which of two generations is current. A controller that cannot ask it must
+  // not keep nodes and front ends in what may be the old one.
+  void verify_generation() {
+    store_->synchronize_watch([](bool is_synchronized) {
+      if (!is_synchronized) leave_generation();
+    });
+  }
+
+  void check_readiness(const CheckCallback& callback) {
+    if (!controller_) return callback("the store is not loaded");
+    store_->synchronize_watch([callback](bool is_synchronized) {
+      callback(is_synchronized ? "" : "the store does not answer");
+    });
+  }
+
+  std::vector<Metric> collect_metrics() {
+    using Metrics = std::vector<Metric>;
+    const auto collect = [this](const auto& callback) {
+      callback(controller_ ? controller_->collect_metrics() : Metrics());
+    };
+    return call_on_loop<Metrics>(loop_, collect).value_or(Metrics());
+  }
+
+  const ControllerConfig& config_;
+  const ServiceFactory& start_service_;
+  SecureRandom random_;
+  AsioEventLoop loop_;
+  MasterKey master_key_;
+  ClusterState state_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Transport> transport_;
+  std::optional<ControllerContext> context_;
+  CommandProvisioner provisioner_{loop_, config_.provisioner};
+  std::optional<Controller> controller_;
+  std::optional<GatewayAuthorityCreator> authority_creator_;
+  std::shared_ptr<void> service_;
+};
+
+}  // namespace
+
+Expected<ControllerConfig> read_controller_config(FieldReader& reader) {
+  ASSIGN_OR_RETURN(MemberConfig member, read_member_config(reader));
+  ControllerConfig config{
+      .member = std::move(member),
+      .control_endpoint = reader.read_required("control_endpoint", Endpoint::parse),
+      .store_endpoints = reader.read_list("store_endpoints", Endpoint::parse),
+      .store_tls = reader.read_required("store_tls", read_tls_credentials),
+      .master_key =
+          reader.read_required("master_key_file", reader.bind_path(read_master_key_file))};
+  config.peer_address_rules = read_peer_address_rules(reader, config);
+  const auto read_pool = [](FieldReader& fields) { return read_pool_options(fields, {}); };
+  config.pool = reader.read_optional("pool", read_pool).value_or(PoolOptions{});
+  if (config.pool.max_node_count > 0) {
+    config.provisioner = reader.read_required("provisioner", read_provisioner);
+  } else if (reader.has_field("provisioner")) {
+    reader.reject_field("provisioner", "requires pool.max_nodes");
+  }
+  RETURN_IF_ERROR(reader.get_status());
+  return config;
+}
+
+Expected<void> run_controller(const ControllerConfig& config, const ServiceFactory& start_service) {
+  return ControllerProcess(config, start_service).run_until_signal();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,256 @@
+#include "control_plane/controller/steering_publisher.h"
+
+#include "control_plane/store/tunnel_liveness.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration resend_timeout = 50ms;
+
+// Returns null if the tunnel is absent or marked deleted.
+const proto::NetworkRecord* find_tunnel_network(const ClusterState& state, TunnelIndex index) {
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
+  if (tunnel == nullptr || tunnel->is_deleted()) return nullptr;
+  return state.networks.find_record(tunnel->vni());
+}
+
+void append_node(const ClusterState& state, const OwnerId& owner, proto::SteeringUpdate& update) {
+  // A joining owner is probed too, because its activation can depend on that.
+  const proto::NodeRecord* record = state.nodes.find_record(owner);
+  if (record == nullptr || record->state() > proto::OWNER_STATE_ACTIVE) {
+    *update.add_removed_owners() = to_proto(owner);
+    return;
+  }
+  proto::SteeringNode& node = *update.add_nodes();
+  *node.mutable_owner() = to_proto(owner);
+  for (const proto::WorkerEndpoints& worker : record->node().workers()) {
+    *node.add_link_endpoints() = worker.link();
+  }
+}
+
+void append_network(const ClusterState& state, const std::string& group, Vni vni,
+                    proto::SteeringUpdate& update) {
+  const proto::NetworkRecord* network = state.networks.find_record(vni);
+  if (network == nullptr || network->frontend_group() != group) {
+    update.add_removed_vnis(vni);
+    return;
+  }
+  *update.add_networks() = *network;
+}
+
+void append_tunnel(const ClusterState& state, const std::string& group, TunnelIndex index,
+                   proto::SteeringUpdate& update) {
+  const proto::NetworkRecord* network = find_tunnel_network(state, index);
+  if (network == nullptr || network->frontend_group() != group) {
+    update.add_removed_tunnel_indexes(index);
+    return;
+  }
+  const proto::TunnelRecord& record = *state.tunnels.find_record(index);
+  proto::SteeringTunnel& tunnel = *update.add_tunnels();
+  tunnel.set_vni(record.vni());
+  *tunnel.mutable_remote_prefixes() = record.remote_prefixes();
+  tunnel.set_route_priority(record.route_priority());
+  tunnel.set_is_withdrawn(are_routes_withdrawn(record, state.sessions.find_record(index)));
+  proto::TunnelTarget& target = *tunnel.mutable_target();
+  target.set_tunnel_index(index);
+  target.set_tunnel_uid(record.uid());
+  if (const proto::PlacementRecord* placement = state.placements.find_record(index)) {
+    target.set_epoch(placement->epoch());
+    *target.mutable_worker() = placement->worker();
+    tunnel.set_is_target_active(placement->is_active());
+  }
+}
+
+template <typename Key, typename Record>
+absl::btree_set<Key> collect_keys(const Table<Key, Record>& table) {
+  absl::btree_set<Key> keys;
+  for (const auto& [key, entry] : table.get_entries()) keys.insert(keys.end(), key);
+  return keys;
+}
+
+}  // namespace
+
+bool SteeringPublisher::Stream::has_pending_entries() const {
+  return is_membership_pending || !pending_owners.empty() || !pending_vnis.empty() ||
+         !pending_tunnels.empty();
+}
+
+template <typename Key>
+void SteeringPublisher::ChangeHistory<Key>::add_pending_keys(Stream& stream,
+                                                             Revision known_revision) const {
+  for (const auto& [key, revision] : revisions) {
+    if (revision > known_revision) (stream.*pending_keys).insert(key);
+  }
+}
+
+template <typename Key>
+void SteeringPublisher::ChangeHistory<Key>::remove_changes_until(Revision revision) {
+  absl::erase_if(revisions, [revision](const auto& entry) { return entry.second <= revision; });
+}
+
+SteeringPublisher::SteeringPublisher(ControllerContext& context)
+    : context_(context), update_timer_(context.loop), expiry_timer_(context.loop) {
+  watch_tables();
+  expiry_timer_.start_periodic(stream_timeout, [this] { remove_expired_state(); });
+}
+
+void SteeringPublisher::remove_expired_state() {
+  std::erase_if(streams_, [this](const auto& entry) {
+    return entry.second.expiry_time <= context_.loop.get_time();
+  });
+  history_revision_ = std::exchange(next_history_revision_, context_.state.get_revision());
+  owner_changes_.remove_changes_until(history_revision_);
+  network_changes_.remove_changes_until(history_revision_);
+  tunnel_changes_.remove_changes_until(history_revision_);
+}
+
+void SteeringPublisher::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (!message.has_steering_subscription()) return;
+  if (message.steering_subscription().is_periodic()) {
+    proto::ControlMessage heartbeat;
+    heartbeat.mutable_steering_update()->set_revision(context_.state.get_revision());
+    context_.transport.send_message(sender.incarnation, std::move(heartbeat));
+  }
+  handle_subscription(sender.incarnation, message.steering_subscription());
+}
+
+void SteeringPublisher::watch_tables() {
+  const ClusterState& state = context_.state;
+  const auto watch_table = [this](const auto& table, auto handle_change) {
+    table_subscriptions_.push_back(table.add_listener(
+        [handle_change](const auto& key, const auto*, const auto*) { handle_change(key); }));
+  };
+  watch_table(state.nodes, [this](const OwnerId& owner) { mark_pending(owner_changes_, owner); });
+  watch_table(state.networks, [this](Vni vni) { mark_pending(network_changes_, vni); });
+  watch_table(state.tunnels, [this](TunnelIndex index) { mark_pending(tunnel_changes_, index); });
+  // Only placements change often enough for other groups to notice the cost.
+  watch_table(state.placements, [this](TunnelIndex index) {
+    if (const proto::NetworkRecord* network = find_tunnel_network(context_.state, index)) {
+      mark_pending(tunnel_changes_, index, &network->frontend_group());
+    }
+  });
+  table_subscriptions_.push_back(state.sessions.add_listener(
+      [this](TunnelIndex index, const auto* previous, const auto* current) {
+        const proto::TunnelRecord* tunnel = context_.state.tunnels.find_record(index);
+        if (tunnel != nullptr && current != nullptr &&
+            are_routes_withdrawn(*tunnel, previous == nullptr ? nullptr : &previous->record) !=
+                are_routes_withdrawn(*tunnel, &current->record)) {
+          mark_pending(tunnel_changes_, index);
+        }
+      }));
+  watch_table(state.frontends, [this](const IncarnationId& frontend) {
+    if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
+      iterator->second.is_membership_pending = true;
+      schedule_updates();
+    }
+  });
+}
+
+template <typename Key>
+void SteeringPublisher::mark_pending(ChangeHistory<Key>& history, const Key& key,
+                                     const std::string* group) {
+  history.revisions[key] = context_.state.get_revision();
+  for (auto& [frontend, stream] : streams_) {
+    if (group != nullptr && *group != stream.group) continue;
+    (stream.*history.pending_keys).insert(key);
+    schedule_updates();
+  }
+}
+
+void SteeringPublisher::schedule_updates() {
+  if (update_timer_.is_pending()) return;
+  update_timer_.start_once(0s, [this] {
+    for (auto& [frontend, stream] : streams_) {
+      if (!stream.unacknowledged_message) send_update(frontend, stream);
+    }
+  });
+}
+
+void SteeringPublisher::handle_subscription(const IncarnationId& frontend,
+                                            const proto::SteeringSubscription& subscription) {
+  auto iterator = streams_.find(frontend);
+  if (iterator == streams_.end() ||
+      iterator->second.subscription_id < subscription.subscription_id()) {
+    streams_.erase(frontend);
+    const IncarnationId& local_id = context_.transport.get_local_member().incarnation;
+    if (to_incarnation_id(subscription.publisher()) != local_id ||
+        subscription.revision() > context_.state.get_revision()) {
+      return;
+    }
+    iterator = streams_.emplace(frontend, create_stream(subscription)).first;
+  }
+  Stream& stream = iterator->second;
+  stream.expiry_time = context_.loop.get_time() + stream_timeout;
+  if (subscription.subscription_id() == stream.subscription_id &&
+      subscription.stream_id() == stream.stream_id &&
+      subscription.sequence_number() == stream.sequence_number) {
+    stream.unacknowledged_message.reset();
+  }
+  send_update(frontend, stream);
+}
+
+SteeringPublisher::Stream SteeringPublisher::create_stream(
+    const proto::SteeringSubscription& subscription) {
+  const ClusterState& state = context_.state;
+  const Revision known_revision = subscription.complete_revision();
+  Stream stream{.group = subscription.group(),
+                .subscription_id = subscription.subscription_id(),
+                .stream_id = ++last_stream_id_};
+  // A snapshot hides a record that was created and deleted, which the front end may still have.
+  stream.is_resumed = known_revision != 0 &&
+                      known_revision >= std::max(history_revision_, state.get_snapshot_revision());
+  if (stream.is_resumed) {
+    owner_changes_.add_pending_keys(stream, known_revision);
+    network_changes_.add_pending_keys(stream, known_revision);
+    tunnel_changes_.add_pending_keys(stream, known_revision);
+  } else {
+    stream.pending_owners = collect_keys(state.nodes);
+    stream.pending_vnis = collect_keys(state.networks);
+    stream.pending_tunnels = collect_keys(state.tunnels);
+  }
+  return stream;
+}
+
+void SteeringPublisher::send_update(const IncarnationId& frontend, Stream& stream) {
+  if (!stream.unacknowledged_message) {
+    if (!stream.has_pending_entries()) return;
+    stream.unacknowledged_message = build_update(frontend, stream);
+  } else if (context_.loop.get_time() < stream.resend_time) {
+    return;
+  }
+  stream.resend_time = context_.loop.get_time() + resend_timeout;
+  context_.transport.send_message(frontend, *stream.unacknowledged_message);
+}
+
+proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& frontend,
+                                                      Stream& stream) const {
+  const ClusterState& state = context_.state;
+  proto::ControlMessage message;
+  proto::SteeringUpdate& update = *message.mutable_steering_update();
+  update.set_revision(state.get_revision());
+  update.set_subscription_id(stream.subscription_id);
+  update.set_stream_id(stream.stream_id);
+  update.set_is_resumed(stream.is_resumed);
+  update.set_sequence_number(++stream.sequence_number);
+  update.set_is_member(state.frontends.find_record(frontend) != nullptr);
+  stream.is_membership_pending = false;
+
+  std::size_t entry_count = 0;
+  const auto consume_keys = [&entry_count](auto& keys, const auto& append_entry) {
+    for (; !keys.empty() && entry_count < max_update_entry_count; ++entry_count) {
+      append_entry(*keys.begin());
+      keys.erase(keys.begin());
+    }
+  };
+  consume_keys(stream.pending_owners,
+               [&](const OwnerId& owner) { append_node(state, owner, update); });
+  consume_keys(stream.pending_vnis,
+               [&](Vni vni) { append_network(state, stream.group, vni, update); });
+  consume_keys(stream.pending_tunnels,
+               [&](TunnelIndex index) { append_tunnel(state, stream.group, index, update); });
+  update.set_is_complete(!stream.has_pending_entries());
+  return message;
+}
+
+}  // namespace ipsecgw

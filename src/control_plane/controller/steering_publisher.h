@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "control_plane/store/controller_context.h"
+
+namespace ipsecgw {
+
+// Streams the steering table of their group to the front ends that follow this controller, and
+// answers the others with heartbeats. It runs on every controller and needs no lease.
+class SteeringPublisher {
+ public:
+  // Bounds the time that one update takes from this event loop and from the packet thread.
+  static constexpr std::size_t max_update_entry_count = 512;
+  // A front end that has been silent for this long gets a new stream when it returns. If its table
+  // was complete at most this long ago, a new stream names only the entries that changed since.
+  static constexpr Duration stream_timeout = 10s;
+
+  explicit SteeringPublisher(ControllerContext& context);
+
+  // Handles SteeringSubscription and ignores the rest.
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+
+ private:
+  struct Stream {
+    std::string group;
+    std::uint64_t subscription_id = 0;
+    std::uint64_t stream_id = 0;
+    bool is_resumed = false;
+    std::uint64_t sequence_number = 0;  // Of the last update sent.
+    TimePoint expiry_time;
+    std::optional<proto::ControlMessage> unacknowledged_message;
+    TimePoint resend_time;
+
+    // What the next updates must name. Values are read when an update is built.
+    bool is_membership_pending = true;
+    absl::btree_set<OwnerId> pending_owners;
+    absl::btree_set<Vni> pending_vnis;
+    absl::btree_set<TunnelIndex> pending_tunnels;
+
+    [[nodiscard]] bool has_pending_entries() const;
+  };
+
+  // The keys of one kind that changed after history_revision_, with the revision of the last
+  // change.
+  template <typename Key>
+  struct ChangeHistory {
+    absl::btree_set<Key> Stream::*pending_keys;
+    absl::flat_hash_map<Key, Revision> revisions;
+
+    void add_pending_keys(Stream& stream, Revision known_revision) const;
+    void remove_changes_until(Revision revision);
+  };
+
+  void watch_tables();
+  // Makes key pending in each stream of group, or in every stream if group is null.
+  template <typename Key>
+  void mark_pending(ChangeHistory<Key>& history, const Key& key,
+                    const std::string* group = nullptr);
+  void remove_expired_state();
+  void schedule_updates();
+
+  void handle_subscription(const IncarnationId& frontend,
+                           const proto::SteeringSubscription& subscription);
+  [[nodiscard]] Stream create_stream(const proto::SteeringSubscription& subscription);
+  // Sends the next update if the last is acknowledged, or repeats the last if that is due.
+  void send_update(const IncarnationId& frontend, Stream& stream);
+  [[nodiscard]] proto::ControlMessage build_update(const IncarnationId& frontend,
+                                                   Stream& stream) const;
+
+  ControllerContext& context_;
+  std::map<IncarnationId, Stream> streams_;
+  std::uint64_t last_stream_id_ = 0;
+  ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};
+  ChangeHistory<Vni> network_changes_{&Stream::pending_vnis};
+  ChangeHistory<TunnelIndex> tunnel_changes_{&Stream::pending_tunnels};
+  Revision history_revision_ = context_.state.get_revision();
+  Revision next_history_revision_ = history_revision_;
+  std::vector<Subscription> table_subscriptions_;
+  Timer update_timer_;
+  Timer expiry_timer_;
+};
+
+}  // namespace ipsecgw

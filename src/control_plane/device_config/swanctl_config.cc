@@ -1,0 +1,185 @@
+#include "control_plane/device_config/swanctl_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control_plane/ike/algorithm_policy.h"
+#include "control_plane/ike/negotiation.h"
+#include "control_plane/ike/network_selectors.h"
+#include "shared/common/prefix_list.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// Users' text cannot change the structure: names have a restricted alphabet, peer_id is an output
+// of ike::Identity::to_string(), and the PSK is in hexadecimal.
+constexpr std::string_view swanctl_template =
+    R"(# swanctl.conf for tunnel {tenant}/{name}. {notice}
+# Load it with: swanctl --load-all --file swanctl.conf
+connections {{
+  {connection} {{
+    version = 2
+    remote_addrs = {gateway_address}
+{port_settings}    encap = yes
+    mobike = {mobike}
+    proposals = {ike_proposals}
+    rekey_time = {ike_lifetime}s
+    over_time = {ike_margin}s
+    dpd_delay = 10s
+    keyingtries = 0
+{authentication}    children {{
+      {connection} {{
+        local_ts = {device_prefixes}
+        remote_ts = {network_prefixes}
+        esp_proposals = {esp_proposals}
+        rekey_time = {child_lifetime}s
+        life_time = {child_hard_lifetime}s
+        start_action = start
+        close_action = start
+        dpd_action = restart
+      }}
+    }}
+  }}
+}}
+{secrets})";
+
+constexpr std::string_view psk_template = R"(    local {{
+      auth = psk
+      id = "{}"
+    }}
+    remote {{
+      auth = psk
+      id = "{}"
+    }}
+)";
+
+constexpr std::string_view secrets_template = R"(
+secrets {{
+  ike-{} {{
+    id = "{}"
+    secret = 0x{:02x}
+  }}
+}}
+)";
+
+constexpr std::string_view certificate_template = R"(    send_cert = always
+    local {{
+      auth = pubkey
+      certs = {}.pem
+{}    }}
+    remote {{
+      auth = pubkey
+      id = "{}"
+{}    }}
+)";
+
+constexpr std::string_view certificate_notice_template = R"(It needs these files in its directory:
+#   x509/{0}.pem: the device's certificate, for {1}
+#   private/{0}.pem: its key
+#   x509ca/: one file for each of its authorities
+#   {2})";
+
+// strongSwan's syntax reserves the dot, and no name contains a plus sign.
+std::string make_section_name(const proto::TunnelRecord& tunnel) {
+  std::string name = fmt::format("{}-{}", tunnel.tenant(), tunnel.name());
+  std::replace(name.begin(), name.end(), '.', '+');
+  return name;
+}
+
+SwanctlAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel, ByteSpan psk) {
+  return {"It contains the pre-shared key: keep it private.",
+          fmt::format(psk_template, tunnel.peer_id(), tunnel.gateway_id()),
+          fmt::format(secrets_template, make_section_name(tunnel), tunnel.gateway_id(),
+                      fmt::join(psk, ""))};
+}
+
+SwanctlAuthentication format_certificate_authentication(const proto::TenantRecord& tenant,
+                                                        const proto::TunnelRecord& tunnel) {
+  const auto& uploaded_names = tenant.gateway_certificate().names();
+  const bool is_built_in = uploaded_names.empty();
+  const std::string gateway_ca_notice =
+      is_built_in
+          ? fmt::format("x509ca/gateway-ca.pem: the output of `ipsecgw tenant gateway-ca {}`",
+                        tenant.name())
+          : "x509ca/: the root authority of the tenant's gateway_certificate";
+  // The default identity is the certificate's subject, whose attributes peer_id may reorder.
+  const bool is_subject =
+      ike::Identity::parse(tunnel.peer_id()).value().type == ike::IdentityType::distinguished_name;
+  const std::string name = make_section_name(tunnel);
+  return {fmt::format(certificate_notice_template, name, tunnel.peer_id(), gateway_ca_notice),
+          fmt::format(certificate_template, name,
+                      is_subject ? "" : fmt::format("      id = \"{}\"\n", tunnel.peer_id()),
+                      is_built_in ? tunnel.gateway_id() : uploaded_names[0],
+                      is_built_in ? "      cacerts = gateway-ca.pem\n" : "")};
+}
+
+// strongSwan's default margin of 10% rounds down, which leaves a short lifetime no time to rekey.
+std::uint32_t get_rekey_margin(std::uint32_t lifetime_seconds) {
+  return (lifetime_seconds + 9) / 10;
+}
+
+// strongSwan floats only from port 500 to port 4500. For other ports it must start on the NAT-T
+// port, and it adds the non-ESP marker only if its own port is not 500 either.
+std::string format_port_settings(const proto::FrontendGroupRecord& group) {
+  const std::uint32_t nat_t_port = group.nat_t_endpoint().port();
+  if (group.ike_endpoint().port() == 500 && nat_t_port == 4500) return "";
+  return fmt::format("    remote_port = {}\n    local_port = 4500\n", nat_t_port);
+}
+
+std::string format_swanctl_proposals(const auto& policy) {
+  std::string text = ike::format_proposals(ike::make_proposals(policy, 0, policy.groups.front()));
+  std::ranges::replace(text, '/', '-');
+  return text;
+}
+
+// The device uses PFS if the tunnel allows any group, and no ESN, which user-space ESP lacks.
+ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
+  ike::EspPolicy policy = ike::make_esp_policy(tunnel);
+  if (policy.groups.size() > 1) std::erase(policy.groups, ike::DhGroup::none);
+  policy.esn_modes.clear();
+  return policy;
+}
+
+}  // namespace
+
+std::string render_swanctl_config(const proto::TenantRecord& tenant,
+                                  const proto::TunnelRecord& tunnel,
+                                  const proto::NetworkRecord& network,
+                                  const proto::FrontendGroupRecord& group, ByteSpan psk) {
+  return render_swanctl_connection(tunnel, ike::list_selector_prefixes(network), group,
+                                   tunnel.uses_certificates()
+                                       ? format_certificate_authentication(tenant, tunnel)
+                                       : format_psk_authentication(tunnel, psk));
+}
+
+std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
+                                      const std::vector<IpPrefix>& routes,
+                                      const proto::FrontendGroupRecord& group,
+                                      const SwanctlAuthentication& authentication) {
+  const bool is_laptop = tunnel.remote_prefixes().empty();
+  std::vector<std::string> device_prefixes = format_prefixes(tunnel.remote_prefixes());
+  if (is_laptop) device_prefixes.emplace_back("dynamic");
+  std::vector<std::string> network_prefixes;
+  std::ranges::transform(routes, std::back_inserter(network_prefixes), &IpPrefix::to_string);
+  return fmt::format(
+      fmt::runtime(swanctl_template), fmt::arg("tenant", tunnel.tenant()),
+      fmt::arg("name", tunnel.name()), fmt::arg("connection", make_section_name(tunnel)),
+      fmt::arg("gateway_address", to_ip_address(group.nat_t_endpoint().address()).to_string()),
+      fmt::arg("port_settings", format_port_settings(group)),
+      fmt::arg("ike_proposals", format_swanctl_proposals(ike::make_ike_policy(tunnel))),
+      fmt::arg("esp_proposals", format_swanctl_proposals(make_device_esp_policy(tunnel))),
+      fmt::arg("ike_lifetime", tunnel.ike_lifetime_seconds()),
+      fmt::arg("ike_margin", get_rekey_margin(tunnel.ike_lifetime_seconds())),
+      fmt::arg("child_lifetime", tunnel.child_lifetime_seconds()),
+      fmt::arg("child_hard_lifetime",
+               tunnel.child_lifetime_seconds() + get_rekey_margin(tunnel.child_lifetime_seconds())),
+      fmt::arg("mobike", is_laptop ? "yes" : "no"), fmt::arg("notice", authentication.notice),
+      fmt::arg("authentication", authentication.sections),
+      fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
+      fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),
+      fmt::arg("secrets", authentication.secrets));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,71 @@
+#include "control_plane/ike/algorithm_policy.h"
+
+#include <algorithm>
+
+namespace ipsecgw::ike {
+namespace {
+
+template <typename SaPolicy>
+SaPolicy allow_weak_algorithms(SaPolicy policy) {
+  policy.integrity_algorithms.push_back(Integrity::hmac_sha1);
+  policy.groups.push_back(DhGroup::modp_1024);
+  return policy;
+}
+
+template <typename Algorithm>
+void override_list(const google::protobuf::RepeatedField<TransformCode>& codes,
+                   const std::vector<Algorithm>& known, std::vector<Algorithm>& list) {
+  std::vector<Algorithm> configured;
+  for (const TransformCode code : codes) {
+    if (std::ranges::count(known, Algorithm{code}) != 0) configured.push_back(Algorithm{code});
+  }
+  if (!configured.empty()) list = std::move(configured);
+}
+
+template <typename SaPolicy>
+SaPolicy override_defaults(const proto::AlgorithmPolicy& record, const SaPolicy& widest) {
+  SaPolicy policy;
+  override_list(record.ciphers(), widest.ciphers, policy.ciphers);
+  override_list(record.hashes(), widest.integrity_algorithms, policy.integrity_algorithms);
+  override_list(record.groups(), widest.groups, policy.groups);
+  return policy;
+}
+
+IkePolicy derive_prfs(IkePolicy policy) {
+  policy.prfs.clear();
+  for (const Integrity integrity : policy.integrity_algorithms) {
+    policy.prfs.push_back(get_properties(integrity).prf);
+  }
+  return policy;
+}
+
+}  // namespace
+
+IkePolicy make_widest_ike_policy() { return derive_prfs(allow_weak_algorithms(IkePolicy())); }
+
+EspPolicy make_widest_esp_policy() {
+  return allow_weak_algorithms(
+      EspPolicy{.ciphers = {Cipher::aes_256_gcm, Cipher::aes_128_gcm, Cipher::chacha20_poly1305,
+                            Cipher::aes_256_cbc, Cipher::aes_192_cbc, Cipher::aes_128_cbc}});
+}
+
+IkePolicy make_ike_policy(const proto::TunnelRecord& tunnel) {
+  return derive_prfs(override_defaults(tunnel.ike_algorithms(), make_widest_ike_policy()));
+}
+
+EspPolicy make_esp_policy(const proto::TunnelRecord& tunnel) {
+  return override_defaults(tunnel.esp_algorithms(), make_widest_esp_policy());
+}
+
+std::vector<proto::EspCipher> list_esp_ciphers(const EspPolicy& policy) {
+  std::vector<proto::EspCipher> ciphers;
+  for (const Cipher cipher : policy.ciphers) {
+    for (const Integrity integrity : policy.integrity_algorithms) {
+      const auto esp_cipher = EspSuite{.cipher = cipher, .integrity = integrity}.get_esp_cipher();
+      if (std::ranges::count(ciphers, esp_cipher) == 0) ciphers.push_back(esp_cipher);
+    }
+  }
+  return ciphers;
+}
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,164 @@
+#include "control_plane/ike/authentication.h"
+
+#include <gmock/gmock.h>
+
+#include "control_plane/ike/signature_auth.h"
+#include "control_plane/ike/testing/test_authority.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+using crypto::KeyType;
+using ::testing::HasSubstr;
+
+constexpr std::array key_types{KeyType::rsa, KeyType::p_256, KeyType::p_384, KeyType::p_521};
+
+struct CertificateAuthTest : ::testing::Test, SessionPair {
+  CertificateAuthTest() { authority.configure_pair(*this, KeyType::p_256); }
+
+  // Returns the reason for which the gateway refuses credential.
+  std::string expect_refusal() {
+    set_credential(peer.policy, credential);
+    connect_peer();
+    EXPECT_TRUE(gateway.session.is_empty());
+    return gateway.get_event_reason(EventKind::authentication_failed);
+  }
+
+  void revoke_certificate(ByteSpan der) {
+    const auto trust = make_trust_policy(authority.root.certificate);
+    trust->revoked_ids = {crypto::Certificate::parse(der).value().compute_id()};
+    gateway.policy.trust = trust;
+  }
+
+  TestAuthority authority{gateway.wall_time};
+  LocalCredential credential = authority.issue_credential("office.acme.example", KeyType::p_256);
+};
+
+TEST_F(CertificateAuthTest, ConnectsWithEachKeyTypeAndWithoutThePsk) {
+  for (const KeyType key_type : key_types) {
+    SessionPair pair;
+    authority.configure_pair(pair, key_type);
+    pair.peer.policy.psk.clear();
+    pair.connect_peer();
+    EXPECT_TRUE(pair.can_carry_traffic());
+    EXPECT_EQ(pair.gateway.session.list_peer_certificates().at(0)->certificate_ids_size(), 3);
+  }
+}
+
+TEST_F(CertificateAuthTest, SessionEndsFiveMinutesAfterTheCertificateDespiteRekeys) {
+  const CertifiedKey issued = certify_key(
+      credential.key,
+      {.common_name = "device", .alternative_names = {"office.acme.example"}, .lifetime = 3h},
+      &authority.intermediate, gateway.wall_time);
+  credential.chain.front() = issued.certificate.to_der();
+  set_credential(peer.policy, credential);
+  peer.policy.ike_lifetime = 1h;
+  connect_peer();
+  run_for(3h + 4min);
+  EXPECT_TRUE(can_carry_traffic());
+  run_for(2min);
+  EXPECT_FALSE(gateway.session.is_established());
+  EXPECT_THAT(gateway.get_event_reason(EventKind::authentication_expired),
+              HasSubstr("its certificate expired"));
+}
+
+TEST_F(CertificateAuthTest, AcceptsAnIntermediateAsTheOnlyAuthority) {
+  gateway.policy.trust = make_trust_policy(authority.intermediate.certificate);
+  connect_peer();
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(CertificateAuthTest, RefusesAnotherAuthorityWithTheSameName) {
+  const TestAuthority other(gateway.wall_time);
+  credential = other.issue_credential("office.acme.example", KeyType::p_256);
+  credential.chain.push_back(other.root.certificate.to_der());
+  EXPECT_THAT(expect_refusal(), HasSubstr("issued by 'CN=root', which is not in"));
+}
+
+TEST_F(CertificateAuthTest, RefusesACertificateThatADeviceIssued) {
+  const CertifiedKey device = certify_key(get_test_key(KeyType::p_384), {.common_name = "printer"},
+                                          &authority.root, gateway.wall_time);
+  const CertifiedKey forged =
+      certify_key(credential.key, {"office", {"office.acme.example"}}, &device, gateway.wall_time);
+  credential.chain = {forged.certificate.to_der(), device.certificate.to_der()};
+  EXPECT_THAT(expect_refusal(), HasSubstr("CN=printer"));
+}
+
+TEST_F(CertificateAuthTest, RefusesACertificateForAnotherIdentity) {
+  credential.chain = authority.issue_credential("shop.acme.example", KeyType::p_256).chain;
+  EXPECT_THAT(expect_refusal(), HasSubstr("lacks the peer's identity ID_FQDN office.acme.example; "
+                                          "it has ID_FQDN shop.acme.example"));
+}
+
+TEST_F(CertificateAuthTest, RefusesASignatureByAnotherKey) {
+  credential.key = crypto::PrivateKey::generate(KeyType::p_256);
+  EXPECT_THAT(expect_refusal(), HasSubstr("not signed with the certificate's key"));
+}
+
+TEST_F(CertificateAuthTest, RefusesACertificateOutsideItsValidity) {
+  gateway.wall_time -= std::chrono::days(2);
+  EXPECT_THAT(expect_refusal(), HasSubstr("is not valid before 2026-12-"));
+  gateway.wall_time += std::chrono::years(2);
+  EXPECT_THAT(expect_refusal(), HasSubstr("expired at 2028-01-"));
+}
+
+TEST_F(CertificateAuthTest, RefusesTheCorrectPsk) {
+  peer.policy.select_credential = nullptr;
+  connect_peer();
+  EXPECT_TRUE(gateway.session.is_empty());
+  EXPECT_THAT(gateway.get_event_reason(EventKind::authentication_failed),
+              HasSubstr("a certificate is required"));
+}
+
+TEST_F(CertificateAuthTest, InitiatorRefusesAnUntrustedResponder) {
+  peer.policy.trust = make_trust_policy(TestAuthority(peer.wall_time).root.certificate);
+  connect_peer();
+  EXPECT_EQ(peer.count_events(EventKind::authentication_failed), 1);
+  EXPECT_TRUE(peer.session.is_empty() && gateway.session.is_empty());
+}
+
+TEST_F(CertificateAuthTest, RevocationOfAnyCertificateInThePathEndsARekeyedSa) {
+  set_credential(peer.policy, credential);
+  for (const Bytes& der : credential.chain) {
+    revoke_certificate(authority.issue_credential("other", KeyType::p_256).chain.front());
+    connect_peer();
+    peer.start_ike_rekey();
+    run_until_idle();
+    gateway.run_step(&Session::delete_distrusted_sas);
+    ASSERT_TRUE(can_carry_traffic());
+
+    revoke_certificate(der);
+    gateway.run_step(&Session::delete_distrusted_sas);
+    EXPECT_TRUE(gateway.session.get_children().empty());
+    run_until_idle();
+    EXPECT_THAT(expect_refusal(), HasSubstr("is on the revocation list"));
+  }
+}
+
+TEST_F(CertificateAuthTest, RemovalOfTheAuthorityEndsTheSa) {
+  connect_peer();
+  gateway.policy.trust = std::make_shared<TrustPolicy>();
+  gateway.run_step(&Session::delete_distrusted_sas);
+  EXPECT_THAT(gateway.get_event_reason(EventKind::ike_sa_deleted), HasSubstr("was removed from"));
+}
+
+TEST(SignatureAuthTest, UsesRfc7427OnlyIfThePeerAnnouncesIt) {
+  const ByteSpan octets = as_byte_span("signed octets");
+  const Payloads announcement{.notifies = {make_signature_hash_notify()}};
+  std::vector<int> methods;
+  for (const Payloads& peer_sa_init : {Payloads(), announcement}) {
+    for (const KeyType key_type : key_types) {
+      const Bytes body = sign_auth_body(get_test_key(key_type), octets, peer_sa_init, {});
+      methods.push_back(body.front());
+      EXPECT_FALSE(verify_auth_body(get_test_key(key_type), octets.subspan(1), body));
+      for (const KeyType verifier_type : key_types) {
+        EXPECT_EQ(verify_auth_body(get_test_key(verifier_type), octets, body).has_value(),
+                  verifier_type == key_type);
+      }
+    }
+  }
+  EXPECT_THAT(methods, ::testing::ElementsAre(1, 9, 10, 11, 14, 14, 14, 14));
+}
+
+}  // namespace
+}  // namespace ipsecgw::ike

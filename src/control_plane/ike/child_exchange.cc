@@ -1,0 +1,217 @@
+// CREATE_CHILD_SA for children, with the collision rules of RFC 7296, sections 2.8.1 and 2.25.
+#include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/limits.h"
+#include "control_plane/ike/policy_enforcement.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+// rekeyed_child is null for an additional child.
+void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
+                        const ChildSa* rekeyed_child, DhGroup group, unsigned retry_count) {
+  CreateChildTask task{KeyShare::generate(group, transition.context.random), std::move(offer)};
+  Payloads request;
+  task.key_share.add_to_payloads(request);
+  add_child_offer(transition.policy.esp, task.child_offer, group, request);
+  if (rekeyed_child != nullptr) {
+    prefer_cipher(rekeyed_child->suite.cipher, request.proposals);
+    task.rekeyed_child_id = rekeyed_child->id;
+    request.notifies.push_back(
+        {.type = NotifyType::rekey_sa, .esp_spi = rekeyed_child->inbound_spi});
+  }
+  transition.send_encrypted_request(sa, ExchangeType::create_child_sa, request, std::move(task),
+                                    retry_count);
+}
+
+// Returns null if request creates an additional child.
+Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
+                                        const Payloads& request) {
+  const Notify* rekey = request.find_notify(NotifyType::rekey_sa);
+  if (rekey == nullptr) return nullptr;
+  ChildSa* child = state.find_child(sa.chain_id, rekey->esp_spi);
+  if (child != nullptr && child->lifecycle.is_established()) return child;
+  // An unknown SPI may be in the response to the pending request.
+  if (child != nullptr || sa.find_task<CreateChildTask>() != nullptr) {
+    return make_failure(NotifyType::temporary_failure,
+                        "the child with outbound SPI {:#010x} is being created or deleted",
+                        rekey->esp_spi);
+  }
+  return make_unexpected(
+      Failure{{.type = NotifyType::child_sa_not_found, .esp_spi = rekey->esp_spi},
+              fmt::format("no child has outbound SPI {:#010x}", rekey->esp_spi)});
+}
+
+Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
+                                           const CreateChildTask& task, const Payloads& response) {
+  const ChildConstraints constraints{Role::initiator, sa.chain_id, task.child_offer.selectors,
+                                     task.key_share.group, task.rekeyed_child_id};
+  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, response));
+  KeyShare share = task.key_share;
+  share.group = terms.selection.suite.group;  // The peer may have declined PFS.
+  ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::initiator, response));
+  return &add_child(transition, sa, terms, task.child_offer.inbound_spi, agreement);
+}
+
+// Of two simultaneous rekeys, the one with the lowest nonce is redundant and its initiator deletes
+// it. The initiator of the other deletes the old child.
+void complete_rekey(Transition& transition, const CreateChildTask& task, const Nonces& nonces,
+                    ChildSa& new_child) {
+  ChildSa* old_child = transition.state.find_child(task.rekeyed_child_id);
+  const bool is_cancelled = old_child != nullptr && old_child->lifecycle.phase == SaPhase::deleting;
+  if (is_cancelled || nonces.get_lowest() < task.collision_nonce) {
+    new_child.lifecycle.phase = SaPhase::deleting;
+    return;
+  }
+  if (old_child != nullptr && old_child->lifecycle.is_usable()) {
+    old_child->lifecycle.phase = SaPhase::deleting;
+    ChildSa* peer_child = transition.state.find_child(old_child->successor_id);
+    if (peer_child != nullptr && peer_child->lifecycle.is_established()) {
+      transition.mark_replaced(peer_child->lifecycle);
+      peer_child->successor_id = new_child.id;
+    }
+  }
+  report_child(transition, EventKind::child_rekeyed, Side::local, new_child);
+}
+
+bool has_covering_child(const SessionState& state, ChainId chain_id,
+                        const ChildSelectors& selectors) {
+  return std::ranges::any_of(state.children, [&](const auto& child) {
+    return child.chain_id == chain_id && child.lifecycle.is_established() &&
+           child.selectors.contains(selectors);
+  });
+}
+
+void plan_child(Transition& transition, PlannedChild planned) {
+  if (has_covering_child(transition.state, planned.chain_id, planned.selectors)) return;
+  transition.state.planned_children.push_back(std::move(planned));
+}
+
+void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Failure failure) {
+  NotifyType& type = failure.notify.type;
+  // The peer will know the child once it receives the response that created it.
+  if (type == NotifyType::child_sa_not_found && child.awaits_confirmation) {
+    type = NotifyType::temporary_failure;
+  }
+  transition.report_failure(Side::local, failure);
+  if (type == NotifyType::child_sa_not_found ||
+      (child.is_discarded() && type != NotifyType::temporary_failure)) {
+    transition.begin_deletion(child, "it cannot be rekeyed, so a new child replaces it");
+    plan_child(transition, {child.chain_id, child.selectors, immediate_time});
+  } else if (!transition.reschedule_rekey(child.lifecycle, failure)) {
+    transition.begin_deletion(child, "its lifetime ended and the peer refused to rekey it");
+    // A handshake can create a child where CREATE_CHILD_SA cannot (section 2.8).
+    transition.begin_deletion(sa, "the lifetime of one of its children ended without a rekey");
+  }
+}
+
+void handle_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                    const Failure& failure) {
+  if (task.rekeyed_child_id == 0) {
+    transition.report_failure(Side::local, failure);
+    plan_child(transition,
+               {sa.chain_id, task.child_offer.selectors, transition.choose_retry_time(failure)});
+    return;
+  }
+  // If the peer has rekeyed or deleted the child meanwhile, the failure is expected.
+  ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
+  if (child != nullptr && child->lifecycle.is_established()) {
+    handle_rekey_failure(transition, sa, *child, failure);
+  }
+}
+
+// Returns whether response asked for another group and the request was repeated with it.
+bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                                const Response& response) {
+  const auto group = find_requested_group(response.payloads, transition.policy.esp.groups);
+  const ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
+  const bool is_needed =
+      task.rekeyed_child_id == 0 || (child != nullptr && child->lifecycle.is_established());
+  if (!group || !is_needed || response.retry_count == max_retry_count) return false;
+  send_child_request(transition, sa, task.child_offer, child, *group, response.retry_count + 1);
+  return true;
+}
+
+}  // namespace
+
+void start_child_creation(Transition& transition, IkeSa& sa, ChildSelectors selectors) {
+  selectors = selectors.narrow_to(get_policy_selectors(transition.policy));
+  if (selectors.is_empty() || has_covering_child(transition.state, sa.chain_id, selectors)) return;
+  send_child_request(transition, sa, {allocate_inbound_spi(transition), std::move(selectors)},
+                     nullptr, choose_group(transition.policy.esp.groups, sa.keys.suite.group),
+                     /*retry_count=*/0);
+}
+
+// The request has the negotiated selectors, because a peer that narrowed may refuse wider ones.
+void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child) {
+  ChildSelectors selectors = child.selectors.narrow_to(get_policy_selectors(transition.policy));
+  if (selectors.is_empty()) {
+    transition.begin_deletion(child, std::string(excluded_selectors_reason));
+    return;
+  }
+  send_child_request(transition, sa, {allocate_inbound_spi(transition), std::move(selectors)},
+                     &child, choose_group(transition.policy.esp.groups, child.suite.group),
+                     /*retry_count=*/0);
+}
+
+Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
+                                          const Payloads& request) {
+  if (!sa.lifecycle.is_established() || sa.find_task<RekeyIkeTask>() != nullptr) {
+    return make_failure(NotifyType::temporary_failure, "the IKE SA is being rekeyed or deleted");
+  }
+  ASSIGN_OR_RETURN(ChildSa* const old_child, find_rekeyed_child(transition.state, sa, request));
+  ChildConstraints constraints{Role::responder, sa.chain_id,
+                               get_policy_selectors(transition.policy), request.key_exchange.group};
+  if (old_child != nullptr) {
+    constraints.allowed_selectors = old_child->selectors.narrow_to(constraints.allowed_selectors);
+    constraints.rekeyed_child_id = old_child->id;
+  }
+  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
+  const KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
+  ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::responder, request));
+
+  const ChildSa& child =
+      add_child(transition, sa, terms, allocate_inbound_spi(transition), agreement);
+  report_child(transition,
+               old_child != nullptr ? EventKind::child_rekeyed : EventKind::child_created,
+               Side::peer, child);
+  if (old_child != nullptr) {
+    transition.mark_replaced(old_child->lifecycle);
+    old_child->successor_id = child.id;
+    auto* task = sa.find_task<CreateChildTask>();
+    if (task != nullptr && task->rekeyed_child_id == old_child->id) {
+      task->collision_nonce = agreement.nonces.get_lowest();
+    }
+  }
+  Payloads response;
+  share.add_to_payloads(response);
+  add_child_answer(terms, child.inbound_spi, response);
+  return response;
+}
+
+void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                 const Response& response) {
+  // Deleting the IKE SA deletes whatever the request created.
+  if (!sa.lifecycle.is_established()) return;
+  if (retry_with_requested_group(transition, sa, task, response)) return;
+  if (const auto acceptance = check_child_refusal(transition.policy.esp, task.child_offer,
+                                                  task.key_share.group, response.payloads);
+      !acceptance) {
+    handle_failure(transition, sa, task, acceptance.error());
+    return;
+  }
+  const auto child = accept_child_response(transition, sa, task, response.payloads);
+  if (!child && child.error().is_fatal()) {
+    transition.reject_malformed_response(sa, child.error());
+  } else if (!child) {
+    delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
+    handle_failure(transition, sa, task, child.error());
+  } else if (task.rekeyed_child_id == 0) {
+    report_child(transition, EventKind::child_created, Side::local, **child);
+    plan_remaining_children(transition, task.child_offer.selectors, **child);
+  } else {
+    complete_rekey(transition, task, {task.key_share.nonce, response.payloads.nonce}, **child);
+  }
+}
+
+}  // namespace ipsecgw::ike

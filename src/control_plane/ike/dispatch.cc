@@ -1,0 +1,172 @@
+#include "control_plane/ike/dispatch.h"
+
+#include <limits>
+
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/message.h"
+#include "control_plane/ike/mobike.h"
+#include "control_plane/ike/path_check.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+// With a window of one, a new request proves that the peer received all earlier responses.
+void confirm_children(Transition& transition, const IkeSa& sa) {
+  if (!sa.lifecycle.is_established()) return;
+  for (ChildSa& child : transition.state.children) {
+    if (child.chain_id == sa.chain_id) transition.confirm_child(child);
+  }
+}
+
+Negotiated<Payloads> answer_request(Transition& transition, IkeSa& sa, const Header& header,
+                                    const PayloadChain& chain, const Path& path) {
+  ASSIGN_OR_RETURN(const Payloads request, parse_payloads(chain));
+  if (header.exchange_type == ExchangeType::informational) {
+    Payloads response = answer_informational(transition, sa, request);
+    if (sa.uses_mobike) answer_mobike_notifies(transition, sa, header, path, request, response);
+    return response;
+  }
+  if (request.proposals.empty()) {
+    return make_failure(NotifyType::invalid_syntax, "the SA payload is missing");
+  }
+  return request.proposals.front().protocol == Protocol::ike
+             ? answer_ike_rekey(transition, sa, request)
+             : answer_child_request(transition, sa, request);
+}
+
+void process_new_request(Transition& transition, IkeSa& sa, const Header& header,
+                         const PayloadChain& chain, const Path& path) {
+  const bool is_liveness_check =
+      header.exchange_type == ExchangeType::informational &&
+      (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
+                      : chain.first_type == PayloadType::none && chain.bytes.empty());
+  transition.restart_liveness_timer(sa);
+  transition.effects.has_new_peer_request = true;
+  confirm_children(transition, sa);
+  if (!is_liveness_check) {
+    transition.effects.must_store = true;
+    // With MOBIKE, only UPDATE_SA_ADDRESSES selects a path (RFC 4555, section 3.5).
+    if (!sa.uses_mobike) follow_path(transition, sa, path);
+  }
+  auto response = answer_request(transition, sa, header, chain, path);
+  if (!response) {
+    const Failure failure = response.error();
+    transition.report_failure(Side::peer, failure);
+    response = Payloads{.notifies = {failure.notify}};
+    if (failure.is_fatal()) close_ike_sa(transition, sa, "the peer sent a malformed request");
+  }
+  sa.is_last_response_for_liveness = is_liveness_check;
+  transition.send_response(sa, header.exchange_type, header.message_id, *response, path);
+  // After a restore, a liveness check that was answered but not stored can be replayed.
+  if (is_liveness_check && !sa.uses_mobike) probe_path(transition, sa, path);
+}
+
+// Any message ID from next_peer_message_id up is accepted, because the IDs of liveness checks are
+// not stored. Every other request is stored with its ID, so it is never executed twice.
+Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header& header,
+                                const Datagram& datagram) {
+  if (sa.lifecycle.phase == SaPhase::connecting) {
+    return make_error(ErrorCode::failed_precondition, "the IKE SA is not authenticated yet");
+  }
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
+  if (std::uint64_t{header.message_id} + 1 == sa.next_peer_message_id) {
+    // One response answers all fragments of a retransmission (RFC 7383, section 2.6.1).
+    const auto fragment = find_fragment_position(datagram.payload);
+    if (!fragment || fragment->number == 1) transition.transmit_last_response(sa, datagram.path);
+    return {};
+  }
+  if (header.message_id < sa.next_peer_message_id ||
+      header.message_id == std::numeric_limits<MessageId>::max()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the request has message ID {}, expected at least {} and less than 2^32 - 1",
+                      header.message_id, sa.next_peer_message_id);
+  }
+  if (sa.lifecycle.phase == SaPhase::lingering) {
+    return make_error(ErrorCode::failed_precondition, "the IKE SA is deleted");
+  }
+  if (header.exchange_type < ExchangeType::create_child_sa) {
+    return make_error(ErrorCode::failed_precondition, "the IKE SA is already authenticated");
+  }
+  adapt_max_message_size(datagram.payload, sa.max_message_size);
+  ASSIGN_OR_RETURN(const auto chain,
+                   sa.request_fragments.add_datagram(datagram.payload, std::move(content),
+                                                     transition.context.current_time));
+  if (chain) process_new_request(transition, sa, header, *chain, datagram.path);
+  return {};
+}
+
+void process_response(Transition& transition, IkeSa& sa, const PayloadChain& chain,
+                      const Path& path) {
+  const PendingRequest request = *std::exchange(sa.request, std::nullopt);
+  sa.is_liveness_unconfirmed = false;
+  transition.effects.must_store = true;
+  transition.restart_liveness_timer(sa);
+
+  auto payloads = parse_payloads(chain);
+  if (!payloads) {
+    transition.reject_malformed_response(sa, payloads.error());
+    return;
+  }
+  if (payloads->find_notify(NotifyType::invalid_syntax) != nullptr) {
+    transition.report_failure(Side::local,
+                              {{NotifyType::invalid_syntax}, "the peer refused a request"});
+    close_ike_sa(transition, sa, "the peer answered with INVALID_SYNTAX");
+    return;
+  }
+  const Response response{std::move(*payloads), request.retry_count};
+  std::visit(
+      [&]<typename T>(const T& task) {
+        if constexpr (!std::is_same_v<T, LivenessTask> && !std::is_same_v<T, SaInitTask>) {
+          finish_task(transition, sa, task, response);
+        }
+      },
+      request.task);
+  advance_path_check(transition, sa, request, response.payloads, path);
+}
+
+bool answers_pending_request(const IkeSa& sa, const Header& header) {
+  if (!sa.request) return false;
+  const Header request_header = parse_header(sa.request->message).value();
+  return header.message_id == request_header.message_id &&
+         header.exchange_type == request_header.exchange_type;
+}
+
+Expected<void> dispatch_response(Transition& transition, IkeSa& sa, const Header& header,
+                                 const Datagram& datagram) {
+  if (!answers_pending_request(sa, header)) {
+    return make_error(ErrorCode::not_found, "no request with message ID {} is pending",
+                      header.message_id);
+  }
+  if (header.exchange_type == ExchangeType::ike_sa_init) {
+    handle_sa_init_response(transition, sa, header, datagram);
+    return {};
+  }
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
+  adapt_max_message_size(datagram.payload, sa.max_message_size);
+  ASSIGN_OR_RETURN(const auto chain,
+                   sa.response_fragments.add_datagram(datagram.payload, std::move(content),
+                                                      transition.context.current_time));
+  if (chain) process_response(transition, sa, *chain, datagram.path);
+  return {};
+}
+
+Expected<void> dispatch_message(Transition& transition, const Datagram& datagram) {
+  ASSIGN_OR_RETURN(const Header header, parse_header(datagram.payload));
+  IkeSa* sa = transition.state.find_ike_sa(header.get_receiver_spi());
+  if (sa == nullptr) {
+    return make_error(ErrorCode::not_found, "no IKE SA has SPI {:#018x}",
+                      header.get_receiver_spi());
+  }
+  return header.is_response ? dispatch_response(transition, *sa, header, datagram)
+                            : dispatch_request(transition, *sa, header, datagram);
+}
+
+}  // namespace
+
+void dispatch_datagram(Transition& transition, const Datagram& datagram) {
+  if (const auto result = dispatch_message(transition, datagram); !result) {
+    transition.report_event(EventKind::message_dropped, Side::peer, result.error().to_string());
+  }
+}
+
+}  // namespace ipsecgw::ike

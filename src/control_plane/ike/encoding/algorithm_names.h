@@ -1,0 +1,27 @@
+// Lists of algorithms as users write them.
+#pragma once
+
+#include "control_plane/ike/encoding/algorithms.h"
+#include "shared/common/field_reader.h"
+
+namespace ipsecgw::ike {
+
+template <typename Algorithm>
+[[nodiscard]] std::vector<std::string> list_names(const std::vector<Algorithm>& algorithms) {
+  std::vector<std::string> names;
+  names.reserve(algorithms.size());
+  for (const Algorithm algorithm : algorithms) names.push_back(to_string(algorithm));
+  return names;
+}
+
+// Returns a parser for FieldReader that accepts the name of one of choices.
+template <typename Algorithm>
+[[nodiscard]] auto make_algorithm_parser(std::vector<Algorithm> choices) {
+  return [choices = std::move(choices)](std::string_view text) -> Expected<Algorithm> {
+    const std::vector<std::string> names = list_names(choices);
+    ASSIGN_OR_RETURN(const std::size_t index, parse_choice(text, {names.begin(), names.end()}));
+    return choices[index];
+  };
+}
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,78 @@
+#include "control_plane/ike/encoding/identity.h"
+
+#include <gtest/gtest.h>
+
+namespace ipsecgw::ike {
+namespace {
+
+Identity make_identity(IdentityType type, std::string_view data) {
+  return {type, Bytes(data.begin(), data.end())};
+}
+
+std::string get_key(std::string_view text) {
+  return Identity::parse(text).value().get_lookup_key();
+}
+
+TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
+  const std::vector<std::pair<std::string_view, std::string_view>> cases{
+      {" Office.Example.com\r\n", "ID_FQDN Office.Example.com"},
+      {"@office", "ID_FQDN office"},
+      {"FQDN:10.0.0.1", "ID_FQDN fqdn:10.0.0.1"},
+      {"10.0.0.1", "ID_IPV4_ADDR 10.0.0.1"},
+      {"2001:DB8:0::1", "ID_IPV6_ADDR 2001:db8::1"},
+      {"vpn+1@example.com", "ID_RFC822_ADDR vpn+1@example.com"},
+      {"keyid:branch-7", "ID_KEY_ID keyid:branch-7"},
+      {"keyid:a b", "ID_KEY_ID keyid:#612062"},
+      {"@#00FF", "ID_KEY_ID keyid:#00ff"},
+      {"/C=KE/o=Acme, Inc./CN=office", R"(ID_DER_ASN1_DN C=KE, O=Acme\2c Inc., CN=office)"},
+      {R"(subject=O = "A, B", E = a@b)", R"(ID_DER_ASN1_DN O=A\2c B, emailAddress=a@b)"},
+      {"CN=a\\\"\n}", R"(ID_DER_ASN1_DN CN=a\22\0a\7d)"},
+  };
+  for (const auto& [text, expected] : cases) {
+    const auto identity = Identity::parse(text);
+    ASSERT_TRUE(identity.has_value()) << text;
+    EXPECT_EQ(identity->to_typed_string(), expected);
+    EXPECT_EQ(Identity::parse(identity->to_string()).value(), *identity) << text;
+  }
+}
+
+TEST(IdentityTest, RejectsInvalidText) {
+  for (const std::string& text : std::vector<std::string>{
+           "", "@", "keyid:", "two words", "a..b", "*.example.com", "a@b@c", "user@", "@#abc",
+           "@#xy", "CN=", "X=1", "O=A, B", "C=Kenya", "a\"\n}", std::string(256, 'a')}) {
+    EXPECT_FALSE(Identity::parse(text).has_value()) << text;
+  }
+}
+
+TEST(IdentityTest, DistinguishedNamesMatchInAnyOrderAndCase) {
+  EXPECT_EQ(get_key("C=KE, O=Acme, CN=Office"), get_key("cn=office,o=ACME,c=KE"));
+  EXPECT_NE(get_key("CN=a, O=b"), get_key("CN=a"));
+  EXPECT_NE(get_key("CN=a, O=b"), get_key(R"(CN=a\,O=b)"));
+  EXPECT_NE(get_key("CN=a"), get_key("keyid:DNcn=a"));
+}
+
+TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {
+  EXPECT_EQ(get_key("Office.Example.COM."), get_key("office.example.com"));
+  EXPECT_EQ(get_key("keyid:Office.example.com"), get_key("office.example.com"));
+  EXPECT_EQ(get_key("@10.0.0.1"), get_key("10.0.0.1"));
+  EXPECT_EQ(make_identity(IdentityType::fqdn, "2001:DB8:0::1").get_lookup_key(),
+            get_key("2001:db8::1"));
+  EXPECT_EQ(make_identity(IdentityType::fqdn, "VPN@example.com").get_lookup_key(),
+            get_key("vpn@example.com"));
+}
+
+TEST(IdentityTest, DistinguishesDifferentValues) {
+  EXPECT_NE(get_key("office.example.com"), get_key("office.example.org"));
+  EXPECT_NE(get_key("97.98.99.100"), get_key("abcd"));  // The same four bytes.
+  EXPECT_NE(get_key("@#00ff"), get_key("HEX00ff"));
+}
+
+TEST(IdentityTest, EscapesControlCharactersFromThePeer) {
+  EXPECT_EQ(make_identity(IdentityType::fqdn, "a\n").to_typed_string(), "ID_FQDN fqdn:#610a");
+  EXPECT_EQ(make_identity(IdentityType{10}, "0\x01").to_typed_string(), "ID type 10 #3001");
+  EXPECT_EQ(make_identity(IdentityType::distinguished_name, "0\x01").to_typed_string(),
+            "ID_DER_ASN1_DN #3001");
+}
+
+}  // namespace
+}  // namespace ipsecgw::ike

@@ -1,0 +1,130 @@
+#include "control_plane/ike/encoding/traffic_selector.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace ipsecgw::ike {
+namespace {
+
+// OPAQUE, the range from 65535 to 0, lies only within itself and ANY (RFC 7296, section 3.13.1).
+bool has_ports_within(const TrafficSelector& inner, const TrafficSelector& outer) {
+  constexpr std::pair<std::uint16_t, std::uint16_t> any_ports{0, 0xffff};
+  constexpr std::pair<std::uint16_t, std::uint16_t> opaque_ports{0xffff, 0};
+  const std::pair outer_ports{outer.first_port, outer.last_port};
+  if (std::pair{inner.first_port, inner.last_port} == opaque_ports) {
+    return outer_ports == opaque_ports || outer_ports == any_ports;
+  }
+  return outer.first_port <= inner.first_port && inner.first_port <= inner.last_port &&
+         inner.last_port <= outer.last_port;
+}
+
+// Addresses are ordered by family first, so ranges of different families never intersect.
+std::optional<TrafficSelector> intersect_selectors(const TrafficSelector& left,
+                                                   const TrafficSelector& right) {
+  if (left.ip_protocol != 0 && right.ip_protocol != 0 && left.ip_protocol != right.ip_protocol) {
+    return std::nullopt;
+  }
+  const TrafficSelector common{.first_address = std::max(left.first_address, right.first_address),
+                               .last_address = std::min(left.last_address, right.last_address),
+                               .ip_protocol = std::max(left.ip_protocol, right.ip_protocol),
+                               .first_port = std::max(left.first_port, right.first_port),
+                               .last_port = std::min(left.last_port, right.last_port)};
+  if (common.first_address > common.last_address || !has_ports_within(common, left) ||
+      !has_ports_within(common, right)) {
+    return std::nullopt;
+  }
+  return common;
+}
+
+bool is_subset(const TrafficSelector& inner, const TrafficSelector& outer) {
+  return outer.first_address <= inner.first_address && inner.last_address <= outer.last_address &&
+         (outer.ip_protocol == 0 || outer.ip_protocol == inner.ip_protocol) &&
+         has_ports_within(inner, outer);
+}
+
+bool is_subset(const SelectorList& inner, const SelectorList& outer) {
+  return std::ranges::all_of(inner,
+                             [&](const auto& element) { return is_within_any(element, outer); });
+}
+
+SelectorList narrow_list(const SelectorList& offered, const SelectorList& allowed) {
+  SelectorList narrowed;
+  for (const TrafficSelector& offered_selector : offered) {
+    for (const TrafficSelector& allowed_selector : allowed) {
+      const auto common = intersect_selectors(offered_selector, allowed_selector);
+      if (!common || is_within_any(*common, narrowed)) continue;
+      std::erase_if(narrowed, [&](const auto& element) { return is_subset(element, *common); });
+      if (narrowed.size() == ChildSelectors::max_list_size) return narrowed;
+      narrowed.push_back(*common);
+    }
+  }
+  return narrowed;
+}
+
+SelectorList convert_prefixes(std::span<const IpPrefix> prefixes) {
+  SelectorList selectors;
+  for (const IpPrefix& prefix : prefixes) {
+    selectors.push_back({prefix.address, prefix.get_last_address()});
+  }
+  return selectors;
+}
+
+std::string format_address_range(const IpAddress& first, const IpAddress& last) {
+  for (unsigned length = 0; length <= first.get_bit_count(); ++length) {
+    if (last.fill_host_bits(length, false) == first && first.fill_host_bits(length, true) == last) {
+      return fmt::format("{}/{}", first.to_string(), length);
+    }
+  }
+  return fmt::format("{}-{}", first.to_string(), last.to_string());
+}
+
+std::string format_list(const SelectorList& selectors) {
+  constexpr std::size_t max_shown_count = 8;
+  if (selectors.empty()) return "none";
+  std::string text = selectors.front().to_string();
+  for (std::size_t index = 1; index < std::min(selectors.size(), max_shown_count); ++index) {
+    text += " " + selectors[index].to_string();
+  }
+  if (selectors.size() > max_shown_count) {
+    text += fmt::format(" and {} more", selectors.size() - max_shown_count);
+  }
+  return text;
+}
+
+}  // namespace
+
+bool is_within_any(const TrafficSelector& selector, const SelectorList& others) {
+  return std::ranges::any_of(others, [&](const auto& other) { return is_subset(selector, other); });
+}
+
+bool overlaps_any(const TrafficSelector& selector, const SelectorList& others) {
+  return std::ranges::any_of(
+      others, [&](const auto& other) { return intersect_selectors(selector, other).has_value(); });
+}
+
+std::string TrafficSelector::to_string() const {
+  std::string text = format_address_range(first_address, last_address);
+  if (*this != TrafficSelector{first_address, last_address}) {
+    text += fmt::format("[{}/{}-{}]", ip_protocol, first_port, last_port);
+  }
+  return text;
+}
+
+ChildSelectors ChildSelectors::from_prefixes(std::span<const IpPrefix> local_prefixes,
+                                             std::span<const IpPrefix> remote_prefixes) {
+  return {convert_prefixes(local_prefixes), convert_prefixes(remote_prefixes)};
+}
+
+bool ChildSelectors::contains(const ChildSelectors& other) const {
+  return is_subset(other.local, local) && is_subset(other.remote, remote);
+}
+
+ChildSelectors ChildSelectors::narrow_to(const ChildSelectors& allowed) const {
+  return {narrow_list(local, allowed.local), narrow_list(remote, allowed.remote)};
+}
+
+std::string ChildSelectors::to_string() const {
+  return fmt::format("local {}, remote {}", format_list(local), format_list(remote));
+}
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,338 @@
+// IKE_SA_INIT and IKE_AUTH. The responder's IKE_SA_INIT is in half_open_sa.cc.
+#include "control_plane/ike/authentication.h"
+#include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/credentials.h"
+#include "control_plane/ike/encoding/wire.h"
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/limits.h"
+#include "control_plane/ike/message.h"
+#include "control_plane/ike/mobike.h"
+#include "control_plane/ike/nat_detection.h"
+#include "control_plane/ike/path_check.h"
+#include "control_plane/ike/policy_enforcement.h"
+#include "control_plane/ike/signature_auth.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+Bytes make_certificate_request(const TrustPolicy& trust) {
+  WireWriter writer;
+  for (const std::string& hash : trust.ca_bundle.key_hashes()) {
+    writer.write_bytes(as_byte_span(hash));
+  }
+  return writer.take_output();
+}
+
+void report_rejected_credential(Transition& transition, Side initiator,
+                                const CertificateFailure& failure) {
+  transition.effects.events.push_back({.kind = EventKind::authentication_failed,
+                                       .initiator = initiator,
+                                       .reason = failure.message,
+                                       .cause = failure.event_kind});
+}
+
+void report_establishment(Transition& transition, const IkeSa& sa, ByteSpan peer_id_body) {
+  transition.report_event(
+      EventKind::ike_sa_established, sa.keys.is_initiator() ? Side::local : Side::peer,
+      fmt::format("{} at {}, {}", decode_identity(peer_id_body).to_typed_string(),
+                  sa.path.remote.to_string(), sa.keys.suite.to_string()));
+}
+
+void add_first_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
+                     Spi inbound_spi, const Nonces& nonces) {
+  ChildSa& child = add_child(transition, sa, terms, inbound_spi, {sa.keys.local_role, nonces});
+  report_child(transition, EventKind::child_created,
+               sa.keys.is_initiator() ? Side::local : Side::peer, child);
+  // The peer's PFS setting is unknown until the first rekey. Its IKE group is the best estimate.
+  child.suite.group = sa.keys.suite.group;
+}
+
+void send_sa_init(Transition& transition, IkeSa& sa, SaInitTask task, unsigned retry_count) {
+  const IkePolicy& policy = transition.policy.ike;
+  const Header header = make_header(sa.keys, ExchangeType::ike_sa_init, 0, /*is_response=*/false);
+  Payloads request{.proposals = make_proposals(policy, 0, task.key_share.group),
+                   .notifies = make_nat_notifies(header, sa.path, policy.forces_encapsulation)};
+  task.key_share.add_to_payloads(request);
+  request.notifies.push_back({NotifyType::fragmentation_supported});
+  request.notifies.push_back(make_signature_hash_notify());
+  if (!task.cookie.empty()) request.notifies.push_back({NotifyType::cookie, task.cookie});
+  sa.request.reset();
+  transition.send_request(sa,
+                          {std::move(task), encode_plain_message(header, request), retry_count});
+}
+
+// Returns false if response asks for neither a cookie nor an allowed group. A response that asks
+// for what the pending request has is a duplicate of an earlier one.
+bool retry_sa_init(Transition& transition, IkeSa& sa, const Payloads& response) {
+  constexpr std::size_t max_cookie_size = 64;
+  SaInitTask task = *sa.find_task<SaInitTask>();
+  const Notify* cookie = response.find_notify(NotifyType::cookie);
+  if (cookie != nullptr && cookie->data.size() <= max_cookie_size) {
+    if (cookie->data == task.cookie) return true;
+    task.cookie = cookie->data;
+  } else if (const auto group = find_requested_group(response, transition.policy.ike.groups)) {
+    if (*group == task.key_share.group) return true;
+    KeyShare share = KeyShare::generate(*group, transition.context.random);
+    share.nonce = task.key_share.nonce;  // The cookie depends on it.
+    task.key_share = std::move(share);
+  } else {
+    return false;
+  }
+  if (sa.request->retry_count == max_retry_count) return false;
+  send_sa_init(transition, sa, std::move(task), sa.request->retry_count + 1);
+  return true;
+}
+
+// Returns the selectors of the first child, and plans the others.
+ChildSelectors plan_children(Transition& transition, ChainId chain_id) {
+  ChildSelectors all = get_policy_selectors(transition.policy);
+  if (!transition.policy.creates_child_per_prefix_pair) return all;
+  for (std::size_t index = 1; index < all.local.size() * all.remote.size(); ++index) {
+    const ChildSelectors pair{{all.local[index / all.remote.size()]},
+                              {all.remote[index % all.remote.size()]}};
+    transition.state.planned_children.push_back({chain_id, pair, immediate_time});
+  }
+  return {{all.local.front()}, {all.remote.front()}};
+}
+
+void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
+  const Policy& policy = transition.policy;
+  Payloads request;
+  // remote_id may list the attributes of a distinguished name in another order than the peer does.
+  if (policy.remote_id.type != IdentityType::distinguished_name) {
+    request.responder_id_body = encode_identity(policy.remote_id);
+  }
+  add_local_authentication(policy, sa.keys, transcript, /*request=*/nullptr, request);
+  if (policy.trust) request.certificate_request = make_certificate_request(*policy.trust);
+  if (policy.sends_initial_contact && transition.state.find_newest_usable_ike_sa() == nullptr) {
+    request.notifies.push_back({NotifyType::initial_contact});
+  }
+  AuthTask task{std::move(transcript),
+                {allocate_inbound_spi(transition), plan_children(transition, sa.chain_id)}};
+  add_child_offer(policy.esp, task.child_offer, std::nullopt, request);
+  sa.request.reset();
+  transition.send_encrypted_request(sa, ExchangeType::ike_auth, request, std::move(task));
+}
+
+Negotiated<void> accept_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
+                                         const Datagram& datagram, const Payloads& response) {
+  const IkePolicy& policy = transition.policy.ike;
+  const SaInitTask& task = *sa.find_task<SaInitTask>();
+  const DhGroup group = task.key_share.group;
+  RETURN_IF_ERROR(check_ike_refusal(policy, group, response));
+  if (header.responder_spi == 0) {
+    return make_failure(NotifyType::invalid_syntax, "the responder's SPI is zero");
+  }
+  ASSIGN_OR_RETURN(const auto selection, select_proposal(policy, response.proposals, group));
+  ASSIGN_OR_RETURN(sa.uses_encapsulation, negotiate_encapsulation(header, datagram.path, response,
+                                                                  policy.forces_encapsulation));
+  ASSIGN_OR_RETURN(const KeyAgreement agreement,
+                   agree_on_keys(task.key_share, Role::initiator, response));
+  sa.keys.responder_spi = header.responder_spi;
+  sa.keys.suite = selection.suite;
+  sa.keys.derive_material(agreement.shared_secret, agreement.nonces, nullptr);
+  sa.max_message_size = negotiate_max_message_size(response);
+  if (sa.uses_encapsulation) sa.path = task.nat_t_path;
+  start_auth(transition, sa, {sa.request->message, datagram.payload, agreement.nonces});
+  return {};
+}
+
+Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, const AuthTask& task,
+                                    const Payloads& response) {
+  const ChildOffer& offer = task.child_offer;
+  RETURN_IF_ERROR(check_child_refusal(transition.policy.esp, offer, std::nullopt, response));
+  const auto terms =
+      negotiate_child(transition, {Role::initiator, sa.chain_id, offer.selectors}, response);
+  if (!terms) {
+    delete_rejected_child(transition, sa.chain_id, offer.inbound_spi);
+    return make_unexpected(terms.error());
+  }
+  add_first_child(transition, sa, *terms, offer.inbound_spi, task.transcript.nonces);
+  plan_remaining_children(transition, offer.selectors, transition.state.children.back());
+  return {};
+}
+
+Negotiated<void> answer_first_child(Transition& transition, const IkeSa& sa, const Nonces& nonces,
+                                    const Payloads& request, Payloads& response) {
+  const ChildConstraints constraints{Role::responder, sa.chain_id,
+                                     get_policy_selectors(transition.policy)};
+  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
+  const Spi inbound_spi = allocate_inbound_spi(transition);
+  add_first_child(transition, sa, terms, inbound_spi, nonces);
+  add_child_answer(terms, inbound_spi, response);
+  return {};
+}
+
+// Without INITIAL_CONTACT, only a liveness check tells a restart from a reauthentication.
+void review_older_sas(Transition& transition, bool is_initial_contact) {
+  for (IkeSa& sa : transition.state.ike_sas) {
+    if (sa.lifecycle.phase == SaPhase::connecting) continue;
+    if (is_initial_contact) {
+      close_ike_sa(transition, sa, "the peer restarted and sent INITIAL_CONTACT");
+      sa.lifecycle.phase = SaPhase::closed;
+    } else {
+      sa.liveness_check_time = immediate_time;
+    }
+  }
+}
+
+HandshakeHistory::Entry get_history_entry(const HalfOpenSa& half_open_sa) {
+  return {half_open_sa.get_store_revision(), half_open_sa.get_local_spi()};
+}
+
+// Returns nullopt, and reports why, if the handshake is to be dropped.
+std::optional<AuthRequest> read_new_handshake(Transition& transition,
+                                              const HalfOpenSa& half_open_sa, ByteSpan message) {
+  const auto drop_handshake = [&](std::string reason) {
+    transition.report_event(EventKind::message_dropped, Side::peer, std::move(reason));
+    return std::nullopt;
+  };
+  if (transition.state.handshake_history.may_contain(get_history_entry(half_open_sa))) {
+    return drop_handshake("the handshake was accepted before, or is too old");
+  }
+  const std::size_t established_count = std::ranges::count_if(
+      transition.state.ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
+  if (transition.policy.may_be_abandoned && established_count >= max_established_ike_sa_count) {
+    return drop_handshake("the handshake overlaps with too many others");
+  }
+  auto request = half_open_sa.read_auth_request(message);
+  if (!request) return drop_handshake(request.error().to_string());
+  return std::move(*request);
+}
+
+void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
+                         const AuthRequest& request, const Datagram& last_request,
+                         AuthVerdict verdict) {
+  const Path& path = last_request.path;
+  if (half_open_sa.uses_encapsulation() && !path.is_nat_t_port) {
+    transition.report_event(EventKind::negotiation_failed, Side::peer,
+                            "the peer did not move to the NAT traversal port for IKE_AUTH");
+    return;
+  }
+  transition.state.handshake_history.add_entry(get_history_entry(half_open_sa));
+  const Transcript& transcript = half_open_sa.get_transcript();
+  const bool may_be_abandoned = transition.policy.may_be_abandoned;
+  review_older_sas(transition, !may_be_abandoned && request.payloads.find_notify(
+                                                        NotifyType::initial_contact) != nullptr);
+  IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
+                                    half_open_sa.uses_encapsulation());
+  // The keys prove only that the peer receives at the address of its IKE_SA_INIT.
+  if (const Path proven_path = half_open_sa.get_sa_init_path().value_or(path);
+      proven_path.remote.address != path.remote.address) {
+    sa.path.local.address = proven_path.local.address;
+    sa.path.remote.address = proven_path.remote.address;
+    probe_path(transition, sa, path);
+  }
+  sa.max_message_size = half_open_sa.get_max_message_size();
+  sa.peer_certificates = std::move(verdict.peer_certificates);
+  if (may_be_abandoned) sa.liveness_check_time = immediate_time;
+  review_established_sa(transition, sa);
+  report_establishment(transition, sa, request.payloads.initiator_id_body);
+
+  Payloads& response = verdict.response;
+  negotiate_mobike(sa, request.payloads, response);
+  // The IKE SA is established even if its child is refused (section 2.21.2).
+  const auto child =
+      answer_first_child(transition, sa, transcript.nonces, request.payloads, response);
+  if (!child) {
+    transition.report_failure(Side::peer, child.error());
+    response.notifies.push_back(child.error().notify);
+  }
+  transition.send_response(sa, ExchangeType::ike_auth,
+                           parse_header(last_request.payload).value().message_id, response, path);
+  transition.effects.must_store = true;
+}
+
+}  // namespace
+
+void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat_t_path) {
+  RandomSource& random = transition.context.random;
+  IkeSa& sa = transition.state.ike_sas.emplace_back();
+  sa.lifecycle.phase = SaPhase::connecting;
+  sa.keys.initiator_spi = generate_nonzero_id(random);
+  sa.chain_id = sa.keys.initiator_spi;
+  sa.path = ike_path;
+  sa.next_local_message_id = auth_message_id;
+  send_sa_init(transition, sa,
+               {.key_share = KeyShare::generate(transition.policy.ike.groups.front(), random),
+                .nat_t_path = nat_t_path},
+               /*retry_count=*/0);
+}
+
+void handle_sa_init_response(Transition& transition, IkeSa& sa, const Header& header,
+                             const Datagram& datagram) {
+  const auto response = parse_plain_message(datagram.payload);
+  if (!response) {
+    transition.report_event(EventKind::message_dropped, Side::local, response.error().reason);
+    return;
+  }
+  if (retry_sa_init(transition, sa, *response)) return;
+  if (const auto result = accept_sa_init_response(transition, sa, header, datagram, *response);
+      !result) {
+    transition.report_failure(Side::local, result.error());
+    sa.lifecycle.phase = SaPhase::closed;
+    transition.effects.must_store = true;
+  }
+}
+
+void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const Datagram& datagram) {
+  const auto request = read_new_handshake(transition, half_open_sa, datagram.payload);
+  if (!request) return;
+  const auto authentication =
+      authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
+                        request->payloads, transition.context.wall_time);
+  // IKE_SA_INIT selected the suite before the tunnel, and so its policy, was known.
+  const auto suite_check = check_ike_suite(transition.policy.ike, half_open_sa.get_keys().suite);
+  if (!authentication || !suite_check) {
+    if (authentication) {
+      transition.report_failure(Side::peer, suite_check.error());
+    } else {
+      report_rejected_credential(transition, Side::peer, authentication.error());
+    }
+    transition.effects.datagrams.push_back(
+        {datagram.path, half_open_sa.make_auth_failure(transition.context.random)});
+    return;
+  }
+  AuthVerdict verdict{.peer_certificates = *authentication};
+  add_local_authentication(transition.policy, half_open_sa.get_keys(),
+                           half_open_sa.get_transcript(), &request->payloads, verdict.response);
+  accept_auth_request(transition, half_open_sa, *request, datagram, std::move(verdict));
+}
+
+void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, ByteSpan first_request,
+                    const Datagram& last_request, const AuthVerdict& verdict) {
+  if (const auto request = read_new_handshake(transition, half_open_sa, first_request)) {
+    accept_auth_request(transition, half_open_sa, *request, last_request, verdict);
+  }
+}
+
+void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
+                 const Response& response) {
+  const Payloads& payloads = response.payloads;
+  if (payloads.responder_id_body.empty()) {
+    const Notify* error = payloads.find_error();
+    transition.report_event(
+        EventKind::authentication_failed, Side::local,
+        fmt::format("the peer answered IKE_AUTH for {} with {}",
+                    transition.policy.local_id.to_typed_string(),
+                    error != nullptr ? to_string(error->type) : "no IDr payload"));
+    sa.lifecycle.phase = SaPhase::closed;
+    return;
+  }
+  const auto authentication = authenticate_peer(transition.policy, sa.keys, task.transcript,
+                                                payloads, transition.context.wall_time);
+  if (!authentication) {
+    report_rejected_credential(transition, Side::local, authentication.error());
+    sa.lifecycle.phase = SaPhase::deleting;
+    return;
+  }
+  sa.peer_certificates = *authentication;
+  sa.lifecycle = transition.start_lifecycle(transition.policy.ike_lifetime);
+  review_established_sa(transition, sa);
+  report_establishment(transition, sa, payloads.responder_id_body);
+  if (const auto child = accept_first_child(transition, sa, task, payloads); !child) {
+    transition.report_failure(Side::local, child.error());
+  }
+}
+
+}  // namespace ipsecgw::ike

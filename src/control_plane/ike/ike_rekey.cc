@@ -1,0 +1,123 @@
+// CREATE_CHILD_SA for IKE SAs, with the collision rules of RFC 7296, sections 2.8.2 and 2.25.
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/limits.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+void send_rekey_request(Transition& transition, IkeSa& sa, DhGroup group, unsigned retry_count) {
+  RandomSource& random = transition.context.random;
+  RekeyIkeTask task{KeyShare::generate(group, random), generate_nonzero_id(random)};
+  Payloads request{.proposals = make_proposals(transition.policy.ike, task.new_local_spi, group)};
+  prefer_cipher(sa.keys.suite.cipher, request.proposals);
+  task.key_share.add_to_payloads(request);
+  transition.send_encrypted_request(sa, ExchangeType::create_child_sa, request, std::move(task),
+                                    retry_count);
+}
+
+Negotiated<Selection<IkeSuite>> select_rekey_proposal(const IkePolicy& policy,
+                                                      const Payloads& peer_payloads,
+                                                      DhGroup offered_group) {
+  auto selection = select_proposal(policy, peer_payloads.proposals, offered_group);
+  if (selection && selection->proposal.spi == 0) {
+    return make_failure(NotifyType::invalid_syntax, "the IKE proposal has no 8-byte SPI");
+  }
+  return selection;
+}
+
+IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
+                     const Selection<IkeSuite>& selection, IkeSpi local_spi,
+                     const KeyAgreement& agreement) {
+  IkeSaKeys keys{agreement.local_role, local_spi, selection.proposal.spi, selection.suite};
+  if (!keys.is_initiator()) std::swap(keys.initiator_spi, keys.responder_spi);
+  keys.derive_material(agreement.shared_secret, agreement.nonces, &old_sa.keys);
+  IkeSa& sa = transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
+                                    old_sa.uses_encapsulation);
+  sa.unverified_path = old_sa.unverified_path;
+  sa.uses_mobike = old_sa.uses_mobike;
+  sa.max_message_size = old_sa.max_message_size;
+  sa.peer_certificates = old_sa.peer_certificates;
+  sa.reauthentication = old_sa.reauthentication;
+  return sa;
+}
+
+// As for children, the rekey with the lowest nonce is redundant and its initiator deletes it.
+Negotiated<void> accept_rekey_response(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
+                                       const Payloads& response) {
+  const IkePolicy& policy = transition.policy.ike;
+  RETURN_IF_ERROR(check_ike_refusal(policy, task.key_share.group, response));
+  ASSIGN_OR_RETURN(const auto selection,
+                   select_rekey_proposal(policy, response, task.key_share.group));
+  ASSIGN_OR_RETURN(const KeyAgreement agreement,
+                   agree_on_keys(task.key_share, Role::initiator, response));
+  IkeSa* peer_sa = task.collision_nonce.empty()
+                       ? nullptr
+                       : transition.state.find_established_ike_sa(sa.chain_id);
+  IkeSa& new_sa = add_successor(transition, sa, selection, task.new_local_spi, agreement);
+  if (!sa.lifecycle.is_usable() ||
+      (peer_sa != nullptr && agreement.nonces.get_lowest() < task.collision_nonce)) {
+    new_sa.lifecycle.phase = SaPhase::deleting;
+    return {};
+  }
+  if (peer_sa != nullptr) transition.mark_replaced(peer_sa->lifecycle);
+  sa.lifecycle.phase = SaPhase::deleting;
+  transition.report_event(EventKind::ike_sa_rekeyed, Side::local, selection.suite.to_string());
+  return {};
+}
+
+}  // namespace
+
+void start_ike_rekey(Transition& transition, IkeSa& sa) {
+  send_rekey_request(transition, sa,
+                     choose_group(transition.policy.ike.groups, sa.keys.suite.group),
+                     /*retry_count=*/0);
+}
+
+Negotiated<Payloads> answer_ike_rekey(Transition& transition, IkeSa& sa, const Payloads& request) {
+  if (!sa.lifecycle.is_established()) {
+    return make_failure(NotifyType::temporary_failure, "the IKE SA is being deleted");
+  }
+  if (sa.find_task<CreateChildTask>() != nullptr || sa.find_task<DeleteChildrenTask>() != nullptr) {
+    return make_failure(NotifyType::temporary_failure,
+                        "a child of the IKE SA is being created, rekeyed or deleted");
+  }
+  RandomSource& random = transition.context.random;
+  ASSIGN_OR_RETURN(const auto selection, select_rekey_proposal(transition.policy.ike, request,
+                                                               request.key_exchange.group));
+  const KeyShare share = KeyShare::generate(selection.suite.group, random);
+  ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::responder, request));
+
+  const IkeSpi local_spi = generate_nonzero_id(random);
+  add_successor(transition, sa, selection, local_spi, agreement);
+  transition.mark_replaced(sa.lifecycle);
+  if (auto* task = sa.find_task<RekeyIkeTask>()) {
+    task->collision_nonce = agreement.nonces.get_lowest();
+  }
+  transition.report_event(EventKind::ike_sa_rekeyed, Side::peer, selection.suite.to_string());
+  Payloads response{.proposals = {selection.proposal}};
+  response.proposals.front().spi = local_spi;
+  share.add_to_payloads(response);
+  return response;
+}
+
+void finish_task(Transition& transition, IkeSa& sa, const RekeyIkeTask& task,
+                 const Response& response) {
+  const auto result = accept_rekey_response(transition, sa, task, response.payloads);
+  // If the peer has rekeyed the SA meanwhile, a failure is expected.
+  if (result || !sa.lifecycle.is_established()) return;
+  if (result.error().is_fatal()) {
+    transition.reject_malformed_response(sa, result.error());
+    return;
+  }
+  const auto group = find_requested_group(response.payloads, transition.policy.ike.groups);
+  if (group && response.retry_count < max_retry_count) {
+    send_rekey_request(transition, sa, *group, response.retry_count + 1);
+    return;
+  }
+  transition.report_failure(Side::local, result.error());
+  if (!transition.reschedule_rekey(sa.lifecycle, result.error())) {
+    transition.begin_deletion(sa, "its lifetime ended and the peer refused to rekey it");
+  }
+}
+
+}  // namespace ipsecgw::ike

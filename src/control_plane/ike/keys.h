@@ -1,0 +1,76 @@
+// Key derivation and pre-shared key authentication (RFC 7296, sections 2.13 to 2.18).
+#pragma once
+
+#include <algorithm>
+
+#include "control_plane/ike/encoding/algorithms.h"
+#include "control_plane/ike/encoding/datagram.h"
+#include "shared/common/secret.h"
+
+namespace ipsecgw::ike {
+
+// The role in the exchange that created an SA.
+enum class Role : std::uint8_t { initiator, responder };
+
+[[nodiscard]] constexpr Role invert_role(Role role) {
+  return role == Role::initiator ? Role::responder : Role::initiator;
+}
+
+struct Nonces {
+  Bytes initiator;
+  Bytes responder;
+
+  // Decides rekey collisions (section 2.8.1).
+  [[nodiscard]] const Bytes& get_lowest() const { return std::min(initiator, responder); }
+};
+
+// What both ends of an IKE SA share, and which of them the local end is.
+struct IkeSaKeys {
+  Role local_role = Role::initiator;
+  IkeSpi initiator_spi = 0;
+  IkeSpi responder_spi = 0;
+  IkeSuite suite;
+  SecretBytes material;  // SK_d | SK_ai | SK_ar | SK_ei | SK_er | SK_pi | SK_pr.
+
+  // Sets material from the other fields. predecessor is the IKE SA that is rekeyed, or null.
+  void derive_material(ByteSpan shared_secret, const Nonces& nonces, const IkeSaKeys* predecessor);
+
+  [[nodiscard]] bool is_initiator() const { return local_role == Role::initiator; }
+  [[nodiscard]] IkeSpi get_local_spi() const {
+    return is_initiator() ? initiator_spi : responder_spi;
+  }
+
+  // The results alias material.
+  [[nodiscard]] ByteSpan get_derivation_key() const;
+  [[nodiscard]] ByteSpan get_integrity_key(Role sender) const;
+  [[nodiscard]] ByteSpan get_encryption_key(Role sender) const;
+  [[nodiscard]] ByteSpan get_authentication_key(Role sender) const;
+};
+
+struct ChildKeys {
+  SecretBytes inbound;
+  SecretBytes outbound;
+};
+
+// local_role is the role in the exchange that creates the child. shared_secret is empty without
+// PFS.
+[[nodiscard]] ChildKeys derive_child_keys(const IkeSaKeys& keys, Role local_role,
+                                          const EspSuite& suite, ByteSpan shared_secret,
+                                          const Nonces& nonces);
+
+// The IKE_SA_INIT exchange, which IKE_AUTH authenticates.
+struct Transcript {
+  Bytes request;
+  Bytes response;
+  Nonces nonces;
+};
+
+// Returns what signer's AUTH payload covers. id_body is the body of signer's ID payload.
+[[nodiscard]] SecretBytes compute_signed_octets(const IkeSaKeys& keys, const Transcript& transcript,
+                                                Role signer, ByteSpan id_body);
+
+// Returns the body of signer's AUTH payload.
+[[nodiscard]] SecretBytes compute_psk_auth(const IkeSaKeys& keys, const Transcript& transcript,
+                                           Role signer, ByteSpan id_body, ByteSpan psk);
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,97 @@
+#include "control_plane/ike/path_check.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+constexpr std::size_t cookie_size = 16;
+
+// ESP shares the path, so an SA never returns from the NAT traversal port.
+bool is_new_path(const IkeSa& sa, const Path& path) {
+  return path.remote != sa.path.remote && (path.is_nat_t_port || !sa.path.is_nat_t_port);
+}
+
+void update_path(Transition& transition, IkeSa& sa, const Path& path) {
+  if (sa.lifecycle.is_established()) {
+    transition.report_event(
+        EventKind::peer_endpoint_changed, Side::peer,
+        fmt::format("from {} to {}", sa.path.remote.to_string(), path.remote.to_string()));
+  }
+  sa.path = path;
+  sa.unverified_path.reset();
+  transition.effects.must_store = true;
+}
+
+void verify_cookie(Transition& transition, IkeSa& sa, const Bytes& expected_cookie,
+                   const Payloads& response) {
+  const Notify* cookie = response.find_notify(NotifyType::cookie2);
+  if (cookie != nullptr && cookie->data == expected_cookie) {
+    update_path(transition, sa, *sa.unverified_path);
+  } else if (cookie == nullptr) {
+    sa.path_check_phase = PathCheckPhase::rekey;
+  } else {
+    sa.unverified_path.reset();
+    transition.begin_deletion(sa, "the peer's COOKIE2 differs from that of the request");
+  }
+}
+
+// If the rekey was refused, the peer's next packet from the address restarts the check.
+void finish_rekey_phase(Transition& transition, IkeSa& sa, const RekeyIkeTask& task) {
+  IkeSa* successor = transition.state.find_ike_sa(task.new_local_spi);
+  if (successor != nullptr) {
+    successor->path_check_phase = PathCheckPhase::response;
+  } else if (!sa.request) {
+    sa.unverified_path.reset();
+  }
+}
+
+}  // namespace
+
+void probe_path(Transition& transition, IkeSa& sa, const Path& path) {
+  if (!is_new_path(sa, path) || sa.unverified_path == path) return;
+  sa.unverified_path = path;
+  sa.path_check_phase = path.remote.address == sa.path.remote.address ? PathCheckPhase::response
+                                                                      : PathCheckPhase::cookie;
+  transition.effects.must_store = true;
+  if (!sa.request) return;
+  sa.request->route = RequestRoute::unrelated;
+  transition.transmit_request_on_path(sa, path);
+}
+
+void follow_path(Transition& transition, IkeSa& sa, const Path& path) {
+  if (path.remote.address != sa.path.remote.address) return probe_path(transition, sa, path);
+  if (!is_new_path(sa, path)) return;
+  update_path(transition, sa, path);
+  if (sa.request) transition.transmit_request_on_path(sa, path);
+}
+
+void start_path_check(Transition& transition, IkeSa& sa) {
+  LivenessTask task;
+  Payloads request;
+  if (sa.path_check_phase == PathCheckPhase::cookie) {
+    task.cookie.resize(cookie_size);
+    transition.context.random.fill_bytes(task.cookie);
+    request.notifies.push_back({NotifyType::cookie2, task.cookie});
+  }
+  transition.send_encrypted_request(sa, ExchangeType::informational, request, std::move(task));
+}
+
+void advance_path_check(Transition& transition, IkeSa& sa, const PendingRequest& request,
+                        const Payloads& response, const Path& path) {
+  if (!sa.unverified_path) return;
+  if (sa.path_check_phase == PathCheckPhase::response && sa.unverified_path == path) {
+    return update_path(transition, sa, path);
+  }
+  if (request.route == RequestRoute::unrelated) return;
+  if (request.route == RequestRoute::both_paths ||
+      sa.path_check_phase == PathCheckPhase::response) {
+    // Such a request proves nothing. If the unverified path has answered, the check is repeated.
+    if (sa.unverified_path != path) sa.unverified_path.reset();
+  } else if (const auto* rekey = std::get_if<RekeyIkeTask>(&request.task)) {
+    finish_rekey_phase(transition, sa, *rekey);
+  } else if (const auto* check = std::get_if<LivenessTask>(&request.task);
+             check != nullptr && !check->cookie.empty()) {
+    verify_cookie(transition, sa, check->cookie, response);
+  }
+}
+
+}  // namespace ipsecgw::ike

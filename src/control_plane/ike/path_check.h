@@ -1,0 +1,23 @@
+// Moves an IKE SA, and with it ESP, to another address only after the peer has proved that it
+// receives there (RFC 4555, section 3.7). A peer that has the keys can answer a request without
+// seeing it, so the proof is a secret that went only to that address: a COOKIE2, or for a peer that
+// returns none, the nonce of an IKE SA rekey.
+#pragma once
+
+#include "control_plane/ike/transition.h"
+
+namespace ipsecgw::ike {
+
+// Starts a check of path, unless sa uses or already checks it.
+void probe_path(Transition& transition, IkeSa& sa, const Path& path);
+// For the source of a packet that cannot be a replay. Another port of the same address needs no
+// check.
+void follow_path(Transition& transition, IkeSa& sa, const Path& path);
+
+// Sends the INFORMATIONAL request of a check. sa has an unverified_path and no pending request.
+void start_path_check(Transition& transition, IkeSa& sa);
+// Call it after the task of request has finished with response, which arrived on path.
+void advance_path_check(Transition& transition, IkeSa& sa, const PendingRequest& request,
+                        const Payloads& response, const Path& path);
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "control_plane/ike/message.h"
+#include "control_plane/ike/testing/session_pair.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+struct PathCheckTest : testing::Test, SessionPair {
+  [[nodiscard]] Endpoint get_peer_endpoint() const { return gateway.session.get_path()->remote; }
+  [[nodiscard]] IkeSaKeys get_peer_keys() const {
+    IkeSaKeys keys = gateway.half_open_sas.at(0).get_keys();
+    keys.local_role = Role::initiator;
+    return keys;
+  }
+
+  void report_new_endpoint() {
+    connect_peer();
+    gateway.run_step(&Session::set_peer_endpoint, new_endpoint);
+  }
+
+  // Answers the gateway's oldest queued request, which is on the first IKE SA, from new_endpoint.
+  void echo_cookie(bool is_altered = false) {
+    const Datagram request = take_datagram(gateway);
+    const IkeSaKeys keys = get_peer_keys();
+    Payloads payloads = parse_payloads(decrypt_message(keys, request.payload).value()).value();
+    if (is_altered) ++payloads.notifies.at(0).data.at(0);
+    const Header header = make_header(keys, ExchangeType::informational,
+                                      parse_header(request.payload)->message_id, true);
+    gateway.receive_datagram(
+        {{request.path.remote, new_endpoint, true},
+         encrypt_message(keys, header, encode_payloads(payloads, header.exchange_type),
+                         header.message_id, peer.random)});
+  }
+
+  void retransmit_on_both_paths() {
+    gateway.output_queue.clear();
+    advance_clocks(gateway.policy.retransmission_timeout);
+    gateway.run_due_timeout();
+    ASSERT_EQ(gateway.output_queue.size(), 2);
+    ASSERT_EQ(gateway.output_queue.back().path.remote, new_endpoint);
+  }
+
+  const Endpoint old_endpoint{peer.address, 4500};
+  const Endpoint new_endpoint = Endpoint::parse("198.51.100.9:4500").value();
+};
+
+TEST_F(PathCheckTest, EchoedCookieProvesTheAddress) {
+  report_new_endpoint();
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+  echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+  EXPECT_THAT(gateway.output_queue, testing::IsEmpty());
+}
+
+TEST_F(PathCheckTest, WrongCookieDeletesTheIkeSa) {
+  report_new_endpoint();
+  echo_cookie(/*is_altered=*/true);
+  EXPECT_THAT(gateway.get_event_reason(EventKind::ike_sa_deleted), testing::HasSubstr("COOKIE2"));
+  EXPECT_FALSE(gateway.session.is_established());
+}
+
+TEST_F(PathCheckTest, CookieThatAlsoWentToTheOldAddressProvesNothing) {
+  report_new_endpoint();
+  retransmit_on_both_paths();
+  gateway.output_queue.pop_back();
+  echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+  ASSERT_EQ(gateway.output_queue.size(), 1);
+  EXPECT_EQ(gateway.output_queue.front().path.remote, new_endpoint);
+  echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, PeerWithoutMobikeProvesTheAddressByARekey) {
+  report_new_endpoint();
+  run_until_idle();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+  EXPECT_EQ(gateway.count_events(EventKind::ike_sa_rekeyed), 1);
+  EXPECT_EQ(gateway.count_events(EventKind::child_rekeyed), 0);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PathCheckTest, ResponsesThatNeedNoSecretOfTheirRequestsProveNothing) {
+  report_new_endpoint();
+  for (const auto type : {ExchangeType::informational, ExchangeType::create_child_sa}) {
+    gateway.run_due_timeout();
+    EXPECT_EQ(parse_header(gateway.output_queue.at(0).payload)->exchange_type, type);
+    deliver_from(gateway);
+    deliver_from(peer);
+  }
+  EXPECT_EQ(gateway.count_events(EventKind::ike_sa_rekeyed), 1);
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+}
+
+TEST_F(PathCheckTest, RekeyThatAlsoWentToTheOldAddressProvesNothing) {
+  report_new_endpoint();
+  deliver_from(gateway);
+  deliver_from(peer);
+  gateway.run_due_timeout();
+  retransmit_on_both_paths();
+  gateway.output_queue.pop_front();
+  run_until_idle();
+  EXPECT_EQ(gateway.count_events(EventKind::ike_sa_rekeyed), 2);
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, IkeAuthFromAnotherAddressThanIkeSaInitIsChecked) {
+  start_handshake(peer);
+  deliver_from(peer);
+  deliver_from(gateway);
+  peer.output_queue.at(0).path.local = new_endpoint;
+  deliver_from(peer);
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+  run_until_idle();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+}  // namespace
+}  // namespace ipsecgw::ike

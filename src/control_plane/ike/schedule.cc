@@ -1,0 +1,181 @@
+#include "control_plane/ike/schedule.h"
+
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/path_check.h"
+#include "control_plane/ike/reauthentication.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+// These time out after 3 s by default, which is also the longest outage that a failover may cause.
+constexpr unsigned liveness_transmission_count = 2;
+
+// In order of priority among jobs with the same start time.
+enum class JobKind {
+  delete_ike_sa,
+  check_path,
+  delete_children,
+  request_reauthentication,
+  check_liveness,
+  rekey_child,  // This and the following kinds need a key exchange.
+  create_child,
+  rekey_ike_sa,
+};
+
+// A request that an IKE SA is to send. Jobs are derived from the state, so there is no queue that
+// a rekey, a deletion or a restore could make stale.
+struct Job {
+  WallTime start_time;
+  JobKind kind;
+  SaId child_id = 0;                            // For rekey_child.
+  const PlannedChild* planned_child = nullptr;  // For create_child.
+};
+
+std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
+  if (sa.request) return std::nullopt;
+  if (sa.lifecycle.phase == SaPhase::deleting) return Job{immediate_time, JobKind::delete_ike_sa};
+  // Until a collision is resolved, the peer's successor may turn out to be the redundant one.
+  if (!sa.lifecycle.is_established() || state.has_pending_ike_rekey(sa.chain_id)) {
+    return std::nullopt;
+  }
+  if (sa.unverified_path) {
+    return Job{immediate_time, sa.path_check_phase == PathCheckPhase::rekey ? JobKind::rekey_ike_sa
+                                                                            : JobKind::check_path};
+  }
+  std::optional<Job> next;
+  const auto consider_job = [&](const Job& job) {
+    if (!next || std::tie(job.start_time, job.kind) < std::tie(next->start_time, next->kind)) {
+      next = job;
+    }
+  };
+  if (sa.liveness_check_time) consider_job({*sa.liveness_check_time, JobKind::check_liveness});
+  if (sa.reauthentication.time && !sa.reauthentication.is_requested()) {
+    consider_job({*sa.reauthentication.time, JobKind::request_reauthentication});
+  }
+  if (sa.lifecycle.rekey_time) consider_job({*sa.lifecycle.rekey_time, JobKind::rekey_ike_sa});
+  for (const ChildSa& child : state.children) {
+    if (child.chain_id != sa.chain_id) continue;
+    if (child.lifecycle.phase == SaPhase::deleting) {
+      consider_job({immediate_time, JobKind::delete_children});
+    } else if (child.lifecycle.is_established() && child.lifecycle.rekey_time) {
+      consider_job({*child.lifecycle.rekey_time, JobKind::rekey_child, child.id});
+    }
+  }
+  for (const PlannedChild& planned : state.planned_children) {
+    if (planned.chain_id == sa.chain_id) {
+      consider_job({planned.start_time, JobKind::create_child, 0, &planned});
+    }
+  }
+  return next;
+}
+
+void start_planned_child(Transition& transition, IkeSa& sa, const PlannedChild* planned_child) {
+  start_child_creation(transition, sa, planned_child->selectors);
+  transition.state.planned_children.remove_if(
+      [&](const PlannedChild& element) { return &element == planned_child; });
+  transition.effects.must_store = true;
+}
+
+void start_job(Transition& transition, IkeSa& sa, const Job& job) {
+  switch (job.kind) {
+    case JobKind::delete_ike_sa:
+      return start_ike_deletion(transition, sa);
+    case JobKind::check_path:
+      return start_path_check(transition, sa);
+    case JobKind::delete_children:
+      return start_child_deletion(transition, sa);
+    case JobKind::request_reauthentication:
+      return request_reauthentication(transition, sa);
+    case JobKind::check_liveness:
+      return start_liveness_check(transition, sa);
+    case JobKind::rekey_child:
+      return start_child_rekey(transition, sa, *transition.state.find_child(job.child_id));
+    case JobKind::create_child:
+      return start_planned_child(transition, sa, job.planned_child);
+    case JobKind::rekey_ike_sa:
+      return start_ike_rekey(transition, sa);
+  }
+}
+
+std::optional<WallTime> get_phase_end_time(const Lifecycle& lifecycle) {
+  if (lifecycle.phase != SaPhase::replaced && lifecycle.phase != SaPhase::lingering) {
+    return std::nullopt;
+  }
+  return lifecycle.phase_end_time;
+}
+
+void expire_phase(Transition& transition, Lifecycle& lifecycle) {
+  const auto end_time = get_phase_end_time(lifecycle);
+  if (!end_time || *end_time > transition.context.wall_time) return;
+  lifecycle.phase = lifecycle.phase == SaPhase::replaced ? SaPhase::deleting : SaPhase::closed;
+  transition.effects.must_store = true;
+}
+
+// Transmissions are counted instead of time, so a process that was paused drops no SA.
+void expire_request(Transition& transition, IkeSa& sa) {
+  if (!sa.request || sa.request->timeout_time > transition.context.current_time) return;
+  if (transition.policy.confirms_liveness && sa.lifecycle.is_established() &&
+      sa.request->transmission_count >= liveness_transmission_count &&
+      !std::exchange(sa.is_liveness_unconfirmed, true)) {
+    transition.effects.must_store = true;
+  }
+  if (sa.request->transmission_count < transition.policy.max_transmission_count) {
+    transition.transmit_request(sa);
+    return;
+  }
+  if (sa.lifecycle.phase <= SaPhase::established) {
+    transition.report_event(
+        EventKind::peer_unresponsive, Side::local,
+        fmt::format("{} did not answer {} transmissions of a request", sa.path.remote.to_string(),
+                    sa.request->transmission_count));
+  }
+  transition.begin_deletion(sa, "the peer is unresponsive");
+  sa.lifecycle.phase = SaPhase::closed;
+}
+
+}  // namespace
+
+void expire_timers(Transition& transition) {
+  for (IkeSa& sa : transition.state.ike_sas) {
+    expire_request(transition, sa);
+    expire_authentication(transition, sa);
+    expire_phase(transition, sa.lifecycle);
+    sa.request_fragments.discard_expired_fragments(transition.context.current_time);
+    sa.response_fragments.discard_expired_fragments(transition.context.current_time);
+  }
+  for (ChildSa& child : transition.state.children) expire_phase(transition, child.lifecycle);
+}
+
+void start_due_requests(Transition& transition, bool allows_key_exchange) {
+  for (IkeSa& sa : transition.state.ike_sas) {
+    const auto job = find_next_job(transition.state, sa);
+    if (job && job->start_time <= transition.context.wall_time &&
+        (allows_key_exchange || job->kind < JobKind::rekey_child)) {
+      start_job(transition, sa, *job);
+    }
+  }
+}
+
+std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint current_time,
+                                            WallTime wall_time) {
+  if (state.has_clock_jumped_back(wall_time)) return current_time;  // A step moves the timers.
+  TimePoint deadline = TimePoint::max();
+  const auto consider_wall_time = [&](std::optional<WallTime> time) {
+    if (time) deadline = std::min(deadline, current_time + (*time - wall_time));
+  };
+  for (const IkeSa& sa : state.ike_sas) {
+    if (sa.request) deadline = std::min(deadline, sa.request->timeout_time);
+    deadline = std::min({deadline, sa.request_fragments.get_expiry_time(),
+                         sa.response_fragments.get_expiry_time()});
+    if (const auto job = find_next_job(state, sa)) consider_wall_time(job->start_time);
+    consider_wall_time(get_phase_end_time(sa.lifecycle));
+    consider_wall_time(sa.get_authentication_expiry_time());
+  }
+  for (const ChildSa& child : state.children) {
+    consider_wall_time(get_phase_end_time(child.lifecycle));
+  }
+  if (deadline == TimePoint::max()) return std::nullopt;
+  return std::max(deadline, current_time);
+}
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,258 @@
+#include "control_plane/ike/session.h"
+
+#include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/credentials.h"
+#include "control_plane/ike/dispatch.h"
+#include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/invariants.h"
+#include "control_plane/ike/path_check.h"
+#include "control_plane/ike/policy_enforcement.h"
+#include "control_plane/ike/schedule.h"
+#include "control_plane/ike/state_codec.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+Effects finish_step(Transition& transition, bool allows_key_exchange = false) {
+  if (transition.effects.must_store) enforce_policy(transition);
+  restore_invariants(transition);
+  start_due_requests(transition, allows_key_exchange);
+  return std::move(transition.effects);
+}
+
+bool is_connecting_sa(const IkeSa& sa) { return sa.lifecycle.phase == SaPhase::connecting; }
+
+void close_connecting_sas(Transition& transition) {
+  for (IkeSa& sa : transition.state.ike_sas) {
+    if (!is_connecting_sa(sa)) continue;
+    sa.lifecycle.phase = SaPhase::closed;
+    transition.effects.must_store = true;
+  }
+}
+
+}  // namespace
+
+Session Session::replace_lost_state(Revision store_revision) {
+  Session session;
+  session.state_.handshake_history.min_store_revision = store_revision;
+  return session;
+}
+
+Effects Session::start_handshake(const StepContext& context, const Path& ike_path,
+                                 const Path& nat_t_path) {
+  Transition transition(state_, context);
+  start_sa_init(transition, ike_path, nat_t_path);
+  return finish_step(transition);
+}
+
+Effects Session::accept_handshake(const StepContext& context, const HalfOpenSa& half_open_sa,
+                                  const Datagram& auth_request) {
+  if (state_.find_ike_sa(half_open_sa.get_local_spi()) != nullptr) {
+    return handle_datagram(context, auth_request);
+  }
+  Transition transition(state_, context);
+  answer_auth(transition, half_open_sa, auth_request);
+  return finish_step(transition);
+}
+
+Effects Session::accept_sign_in(const StepContext& context, const HalfOpenSa& half_open_sa,
+                                ByteSpan first_request, const Datagram& last_request,
+                                const AuthVerdict& verdict) {
+  if (state_.find_ike_sa(half_open_sa.get_local_spi()) != nullptr) {
+    return handle_datagram(context, last_request);
+  }
+  Transition transition(state_, context);
+  answer_sign_in(transition, half_open_sa, first_request, last_request, verdict);
+  return finish_step(transition);
+}
+
+Effects Session::handle_datagram(const StepContext& context, const Datagram& datagram) {
+  Transition transition(state_, context);
+  dispatch_datagram(transition, datagram);
+  return finish_step(transition);
+}
+
+Effects Session::handle_timeout(const StepContext& context) {
+  Transition transition(state_, context);
+  expire_timers(transition);
+  return finish_step(transition, /*allows_key_exchange=*/true);
+}
+
+Effects Session::rekey_child(const StepContext& context, SaId child_id) {
+  Transition transition(state_, context);
+  if (ChildSa* child = state_.find_child(child_id)) child->lifecycle.rekey_time = immediate_time;
+  return finish_step(transition);
+}
+
+Effects Session::rekey_ike_sa(const StepContext& context) {
+  Transition transition(state_, context);
+  for (IkeSa& sa : state_.ike_sas) sa.lifecycle.rekey_time = immediate_time;
+  return finish_step(transition);
+}
+
+Effects Session::apply_usage_limits(const StepContext& context, std::span<const SaId> expiring_ids,
+                                    std::span<const SaId> expired_ids) {
+  Transition transition(state_, context);
+  for (const SaId child_id : expiring_ids) {
+    ChildSa* child = state_.find_child(child_id);
+    if (child != nullptr && !std::exchange(child->has_reached_soft_limit, true)) {
+      child->lifecycle.rekey_time = immediate_time;
+    }
+  }
+  for (const SaId child_id : expired_ids) {
+    ChildSa* child = state_.find_child(child_id);
+    if (child != nullptr &&
+        std::exchange(child->lifecycle.expiry_time, immediate_time) != immediate_time) {
+      child->lifecycle.rekey_time = immediate_time;
+    }
+  }
+  return finish_step(transition);
+}
+
+Effects Session::discard_children(const StepContext& context, std::span<const SaId> child_ids) {
+  Transition transition(state_, context);
+  for (const SaId child_id : child_ids) {
+    ChildSa* child = state_.find_child(child_id);
+    if (child == nullptr || child->is_discarded()) continue;
+    child->keys = ChildKeys();
+    child->lifecycle.rekey_time = immediate_time;
+    transition.effects.must_store = true;
+  }
+  return finish_step(transition);
+}
+
+Effects Session::confirm_child(const StepContext& context, SaId child_id) {
+  Transition transition(state_, context);
+  if (ChildSa* child = state_.find_child(child_id)) transition.confirm_child(*child);
+  return finish_step(transition);
+}
+
+Effects Session::set_peer_endpoint(const StepContext& context, const Endpoint& endpoint) {
+  Transition transition(state_, context);
+  const std::optional<Path> old_path = get_path();
+  for (IkeSa& sa : state_.ike_sas) {
+    // A node repeats its report, so it need not replace a check in progress.
+    if (sa.path == old_path && !sa.unverified_path) {
+      follow_path(transition, sa, {sa.path.local, endpoint, sa.path.is_nat_t_port});
+    }
+  }
+  return finish_step(transition);
+}
+
+Effects Session::check_liveness(const StepContext& context) {
+  Transition transition(state_, context);
+  for (IkeSa& sa : state_.ike_sas) sa.liveness_check_time = immediate_time;
+  return finish_step(transition);
+}
+
+Effects Session::apply_policy(const StepContext& context) {
+  Transition transition(state_, context);
+  apply_policy_change(transition);
+  return finish_step(transition);
+}
+
+Effects Session::delete_all_sas(const StepContext& context) {
+  Transition transition(state_, context);
+  close_connecting_sas(transition);
+  for (IkeSa& sa : state_.ike_sas) {
+    if (sa.lifecycle.is_usable()) {
+      transition.begin_deletion(sa, "deleted on command");
+    }
+  }
+  return finish_step(transition);
+}
+
+Effects Session::delete_distrusted_sas(const StepContext& context) {
+  Transition transition(state_, context);
+  const TrustPolicy& trust = *context.policy.trust;
+  for (IkeSa& sa : state_.ike_sas) {
+    if (!sa.peer_certificates || !sa.lifecycle.is_usable()) continue;
+    const auto reason =
+        find_distrust_reason(*sa.peer_certificates, trust.ca_bundle, trust.revoked_ids);
+    if (reason) transition.begin_deletion(sa, std::string(*reason));
+  }
+  return finish_step(transition);
+}
+
+std::vector<const proto::CertificatePath*> Session::list_peer_certificates() const {
+  std::vector<const proto::CertificatePath*> paths;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (sa.peer_certificates && sa.lifecycle.is_usable()) {
+      paths.push_back(sa.peer_certificates.get());
+    }
+  }
+  return paths;
+}
+
+std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy) const {
+  std::vector<proto::ChildSaParameters> children;
+  children.reserve(state_.children.size());
+  for (const ChildSa& child : state_.children) {
+    if (child.is_discarded()) continue;
+    proto::ChildSaParameters& parameters = children.emplace_back();
+    encode_child_parameters(child,
+                            policy != nullptr
+                                ? child.selectors.narrow_to(get_policy_selectors(*policy))
+                                : child.selectors,
+                            parameters);
+    parameters.set_is_outbound_enabled(state_.is_outbound_enabled(child));
+  }
+  return children;
+}
+
+std::vector<Spi> Session::get_pending_inbound_spis() const {
+  std::vector<Spi> spis;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (const Spi spi = sa.get_pending_inbound_spi(); spi != 0) spis.push_back(spi);
+  }
+  return spis;
+}
+
+std::vector<IkeSpi> Session::get_local_ike_spis() const {
+  std::vector<IkeSpi> spis;
+  for (const IkeSa& sa : state_.ike_sas) spis.push_back(sa.keys.get_local_spi());
+  return spis;
+}
+
+std::optional<Path> Session::get_path() const {
+  const IkeSa* sa = state_.find_newest_usable_ike_sa();
+  return sa != nullptr ? std::optional(sa->path) : std::nullopt;
+}
+
+bool Session::uses_encapsulation() const {
+  const IkeSa* sa = state_.find_newest_usable_ike_sa();
+  return sa != nullptr && sa->uses_encapsulation;
+}
+
+bool Session::is_established() const {
+  return std::ranges::any_of(
+      state_.children, [&](const ChildSa& child) { return state_.is_outbound_enabled(child); });
+}
+
+bool Session::needs_handshake() const {
+  return std::ranges::none_of(state_.ike_sas, [](const IkeSa& sa) {
+    return sa.lifecycle.phase <= SaPhase::established && !sa.reauthentication.is_requested();
+  });
+}
+
+bool Session::is_liveness_unconfirmed() const {
+  bool has_established_sa = false;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (!sa.lifecycle.is_established()) continue;
+    if (!sa.is_liveness_unconfirmed) return false;
+    has_established_sa = true;
+  }
+  return has_established_sa;
+}
+
+bool Session::is_empty() const {
+  return std::ranges::all_of(
+      state_.ike_sas, [](const IkeSa& sa) { return sa.lifecycle.phase == SaPhase::lingering; });
+}
+
+std::optional<TimePoint> Session::get_next_deadline(TimePoint current_time,
+                                                    WallTime wall_time) const {
+  return find_next_deadline(state_, current_time, wall_time);
+}
+
+}  // namespace ipsecgw::ike

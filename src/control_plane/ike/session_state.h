@@ -1,0 +1,243 @@
+// The data of a Session. Only the ike module uses it. proto/ike.proto is its stored form.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "control_plane/ike/encoding/traffic_selector.h"
+#include "control_plane/ike/fragmentation.h"
+#include "control_plane/ike/key_agreement.h"
+#include "shared/common/identifiers.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw::proto {
+class CertificatePath;
+}  // namespace ipsecgw::proto
+
+namespace ipsecgw::ike {
+
+// Names an authenticated IKE SA and all its successors by rekeying. Children belong to the chain
+// rather than to one IKE SA, so neither a rekey nor a rekey collision has to move them.
+using ChainId = std::uint64_t;
+
+// A time that has passed, whatever the wall clock shows.
+inline constexpr WallTime immediate_time{};
+
+// The numeric values are stored, and ascend over the life of an SA.
+enum class SaPhase : std::uint8_t {
+  connecting = 0,  // IKE SAs only: the local end's handshake is in progress.
+  established = 1,
+  replaced = 2,   // It has a successor, and the peer is to delete it.
+  deleting = 3,   // The local end's DELETE is due or in flight.
+  lingering = 4,  // Deleted, but kept for packets in flight or a retransmitted DELETE.
+  closed = 5,     // Erased at the end of the step.
+};
+
+struct Lifecycle {
+  SaPhase phase = SaPhase::established;
+  std::optional<WallTime> rekey_time;
+  std::optional<WallTime> expiry_time;  // Takes effect only when the peer refuses a rekey.
+  WallTime phase_end_time;              // For replaced and lingering.
+  unsigned postponed_rekey_count = 0;   // Not stored. Each was a TEMPORARY_FAILURE.
+
+  [[nodiscard]] bool is_established() const { return phase == SaPhase::established; }
+  // Whether neither end has begun to delete the SA.
+  [[nodiscard]] bool is_usable() const { return is_established() || phase == SaPhase::replaced; }
+};
+
+struct ChildSa {
+  SaId id = 0;
+  ChainId chain_id = 0;
+  Lifecycle lifecycle;
+  Spi inbound_spi = 0;
+  Spi outbound_spi = 0;
+  EspSuite suite;  // suite.group is the first choice for the next rekey.
+  ChildKeys keys;
+  ChildSelectors selectors;
+  SaId successor_id = 0;  // Set when it becomes replaced.
+  // The peer may not have received the response that created this child, and another child can
+  // carry the traffic meanwhile.
+  bool awaits_confirmation = false;
+  bool has_reached_soft_limit = false;  // Not stored, because ESP repeats its report.
+
+  // A discarded child remains only so that it can be named in its rekey and its deletion.
+  [[nodiscard]] bool is_discarded() const { return keys.inbound.empty(); }
+};
+
+// A child that the local end is to request.
+struct PlannedChild {
+  ChainId chain_id = 0;
+  ChildSelectors selectors;
+  WallTime start_time;
+};
+
+struct ChildOffer {
+  Spi inbound_spi = 0;
+  ChildSelectors selectors;
+};
+
+// One type for each kind of request: what is needed to process its response. If the peer rekeys the
+// same SA meanwhile, collision_nonce is the lowest nonce of that exchange.
+struct SaInitTask {
+  KeyShare key_share;
+  Bytes cookie;
+  Path nat_t_path;
+};
+struct AuthTask {
+  Transcript transcript;
+  ChildOffer child_offer;
+};
+struct CreateChildTask {
+  KeyShare key_share;
+  ChildOffer child_offer;
+  SaId rekeyed_child_id = 0;  // Zero for an additional child.
+  Bytes collision_nonce;
+};
+struct RekeyIkeTask {
+  KeyShare key_share;
+  IkeSpi new_local_spi = 0;
+  Bytes collision_nonce;
+};
+struct DeleteChildrenTask {
+  std::vector<SaId> child_ids;
+};
+struct DeleteIkeTask {};
+struct LivenessTask {
+  Bytes cookie;  // The COOKIE2 of a path check, or empty.
+};
+
+using Task = std::variant<LivenessTask, SaInitTask, AuthTask, CreateChildTask, RekeyIkeTask,
+                          DeleteChildrenTask, DeleteIkeTask>;
+
+// Where a request has gone since its IKE SA got its unverified_path. The numeric values are stored.
+enum class RequestRoute : std::uint8_t {
+  unrelated = 0,  // The request is older.
+  unverified_path = 1,
+  both_paths = 2,
+};
+
+// The next step of the check of an unverified_path. The numeric values are stored.
+enum class PathCheckPhase : std::uint8_t {
+  cookie = 0,
+  rekey = 1,     // The peer has ignored the COOKIE2.
+  response = 2,  // Any response from the path suffices.
+};
+
+struct PendingRequest {
+  Task task;
+  Bytes message;
+  unsigned retry_count = 0;  // Earlier requests for the task that got COOKIE or INVALID_KE_PAYLOAD.
+  std::vector<Bytes> later_fragments;  // If message is the first of several fragments.
+  RequestRoute route = RequestRoute::unrelated;
+  // Not stored: a restored request is retransmitted at once and gets the full timeout.
+  unsigned transmission_count = 0;
+  TimePoint timeout_time = TimePoint::min();
+};
+
+// The numeric values are stored.
+enum class ReauthenticationPhase : std::uint8_t { scheduled = 0, requested = 1 };
+
+// A successor by rekeying inherits it.
+struct Reauthentication {
+  ReauthenticationPhase phase = ReauthenticationPhase::scheduled;
+  std::optional<WallTime> time;  // The end of the phase.
+
+  [[nodiscard]] bool is_requested() const { return phase == ReauthenticationPhase::requested; }
+};
+
+struct IkeSa {
+  ChainId chain_id = 0;
+  Lifecycle lifecycle;
+  IkeSaKeys keys;
+  Path path;
+  std::optional<Path> unverified_path;  // See path_check.h.
+  PathCheckPhase path_check_phase = PathCheckPhase::cookie;
+  bool uses_encapsulation = false;
+  std::optional<WallTime> liveness_check_time;
+  // The peer has answered no request yet, or leaves the pending one unanswered.
+  bool is_liveness_unconfirmed = false;
+  Reauthentication reauthentication;
+
+  // The window is one request in each direction.
+  MessageId next_local_message_id = 0;
+  std::optional<PendingRequest> request;  // Its message ID is next_local_message_id - 1.
+  MessageId next_peer_message_id = 0;
+  Bytes last_response;  // Its message ID is next_peer_message_id - 1.
+  std::vector<Bytes> later_response_fragments;
+  bool is_last_response_for_liveness = false;
+
+  // A rekey preserves these.
+  bool uses_mobike = false;
+  std::size_t max_message_size = 0;  // A larger message is fragmented. Zero means never.
+  std::shared_ptr<const proto::CertificatePath> peer_certificates;  // Null without a certificate.
+
+  FragmentBuffer request_fragments;
+  FragmentBuffer response_fragments;
+
+  // nullopt unless the SA is established and its reauthentication is requested.
+  [[nodiscard]] std::optional<WallTime> get_authentication_expiry_time() const {
+    return lifecycle.is_established() && reauthentication.is_requested() ? reauthentication.time
+                                                                         : std::nullopt;
+  }
+  // The inbound SPI of the child that the pending request creates, or zero.
+  [[nodiscard]] Spi get_pending_inbound_spi() const;
+  // Returns the task of the pending request if it has type T, or else null.
+  template <typename T>
+  [[nodiscard]] T* find_task() {
+    return request ? std::get_if<T>(&request->task) : nullptr;
+  }
+  template <typename T>
+  [[nodiscard]] const T* find_task() const {
+    return request ? std::get_if<T>(&request->task) : nullptr;
+  }
+};
+
+// Recognizes every handshake that was ever accepted, in bounded space and without a clock.
+struct HandshakeHistory {
+  struct Entry {
+    Revision store_revision = 0;
+    IkeSpi local_spi = 0;
+
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  std::vector<Entry> entries;
+  Revision min_store_revision = 0;  // Above that of every entry that was evicted.
+
+  [[nodiscard]] bool may_contain(const Entry& entry) const;
+  void add_entry(const Entry& entry);
+};
+
+struct SessionState {
+  // Each is in order of creation. Lists, because a step adds SAs while it refers to others.
+  std::list<IkeSa> ike_sas;
+  std::list<ChildSa> children;
+  std::list<PlannedChild> planned_children;
+
+  HandshakeHistory handshake_history;
+  ChildSelectors policy_selectors;  // At the latest handshake or Session::apply_policy().
+  Spi last_inbound_spi = 0;
+  WallTime last_step_time;
+
+  [[nodiscard]] bool has_clock_jumped_back(WallTime wall_time) const;
+  // Sets last_step_time. If the clock has jumped back, moves every timer back with it.
+  void set_wall_time(WallTime wall_time);
+
+  // Each returns null if there is no match.
+  [[nodiscard]] IkeSa* find_ike_sa(IkeSpi local_spi);
+  [[nodiscard]] IkeSa* find_established_ike_sa(ChainId chain_id);
+  [[nodiscard]] const IkeSa* find_newest_usable_ike_sa() const;
+  [[nodiscard]] ChildSa* find_child(SaId child_id);
+  // Finds a child by the SPI under which the peer names it. Skips deleted children.
+  [[nodiscard]] ChildSa* find_child(ChainId chain_id, Spi outbound_spi);
+
+  // Whether a usable IKE SA of the chain awaits the response to its rekey.
+  [[nodiscard]] bool has_pending_ike_rekey(ChainId chain_id) const;
+  // Whether child can carry outbound packets and no newer child takes them all.
+  [[nodiscard]] bool is_outbound_enabled(const ChildSa& child) const;
+};
+
+}  // namespace ipsecgw::ike

@@ -1,0 +1,104 @@
+#include "control_plane/ike/sign_in.h"
+
+#include "control_plane/ike/encoding/wire.h"
+#include "control_plane/ike/fragmentation.h"
+
+namespace ipsecgw::ike {
+
+SignIn::SignIn(HalfOpenSa half_open_sa, AuthRequest first_request, ByteSpan first_message,
+               RandomSource& random)
+    : half_open_sa_(std::move(half_open_sa)),
+      first_request_(std::move(first_request)),
+      random_(random),
+      message_id_(auth_message_id) {
+  result_.set_first_request(copy_to_string(first_message));
+}
+
+void SignIn::start_eap(Payloads local_authentication) {
+  stage_ = Stage::eap;
+  responder_id_body_ = local_authentication.responder_id_body;
+  // Native clients put their own address in IDi, so it cannot serve as the EAP identity.
+  local_authentication.eap_body = eap_.make_identity_request();
+  set_response(local_authentication);
+}
+
+void SignIn::accept_certificate(const Payloads& local_authentication, proto::CertificatePath path) {
+  *result_.mutable_peer_certificates() = std::move(path);
+  set_authenticated(local_authentication);
+}
+
+Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
+                                                     const PasswordLookup& find_password) {
+  const Expected<Header> header = parse_header(message);
+  if (!header || header->exchange_type != ExchangeType::ike_auth || header->is_response) {
+    return false;
+  }
+  const Expected<PayloadChain> chain = decrypt_message(half_open_sa_.get_keys(), message);
+  if (!chain) return false;
+  if (header->message_id == message_id_) return true;
+  if (header->message_id != message_id_ + 1 || stage_ != Stage::eap) return false;
+  ++message_id_;
+  const Negotiated<Payloads> request = parse_payloads(*chain);
+  if (!request) {
+    stage_ = Stage::refused;
+    set_response({.notifies = {request.error().notify}});
+    return make_unexpected(SignInFailure{"eap_failed", request.error().to_string()});
+  }
+  RETURN_IF_ERROR(continue_eap(*request, find_password));
+  return true;
+}
+
+void SignIn::refuse_request(NotifyType cause) {
+  Payloads response{.notifies = {{cause}}};
+  if (cause != NotifyType::authentication_failed) {
+    response.notifies.push_back({NotifyType::authentication_failed});
+  }
+  stage_ = Stage::refused;
+  set_response(response);
+}
+
+Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
+                                                   const PasswordLookup& find_password) {
+  if (!eap_.has_succeeded()) {
+    const auto packet = eap_.handle_response(request.eap_body, find_password, random_);
+    set_response({.eap_body = packet ? *packet : eap_.make_failure_packet()});
+    if (packet) return {};
+    stage_ = Stage::refused;
+    return make_unexpected(packet.error());
+  }
+  if (!crypto::are_equal_in_constant_time(
+          request.auth_body,
+          compute_eap_auth(Role::initiator, first_request_.payloads.initiator_id_body))) {
+    refuse_request(NotifyType::authentication_failed);
+    return make_unexpected(
+        SignInFailure{"eap_failed", "the client's AUTH payload does not match the key from EAP"});
+  }
+  set_authenticated(
+      {.auth_body = copy_to_bytes(compute_eap_auth(Role::responder, responder_id_body_))});
+  return {};
+}
+
+SecretBytes SignIn::compute_eap_auth(Role signer, ByteSpan id_body) const {
+  return compute_psk_auth(half_open_sa_.get_keys(), half_open_sa_.get_transcript(), signer, id_body,
+                          eap_.get_master_session_key());
+}
+
+void SignIn::set_response(const Payloads& payloads) {
+  const IkeSaKeys& keys = half_open_sa_.get_keys();
+  const Header header =
+      make_header(keys, ExchangeType::ike_auth, message_id_, /*is_response=*/true);
+  EncryptedMessage message = encrypt_fragments(
+      keys, header, payloads, half_open_sa_.get_max_message_size(), iv_allocator_, random_);
+  response_ = std::move(message.later_fragments);
+  response_.insert(response_.begin(), std::move(message.first_datagram));
+}
+
+void SignIn::set_authenticated(const Payloads& last_response) {
+  const PayloadChain chain = encode_payloads(last_response, ExchangeType::ike_auth);
+  result_.set_first_response_payload_type(static_cast<std::uint32_t>(chain.first_type));
+  result_.set_response_payloads(copy_to_string(chain.bytes));
+  stage_ = Stage::authenticated;
+  response_.clear();
+}
+
+}  // namespace ipsecgw::ike

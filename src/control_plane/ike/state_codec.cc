@@ -1,0 +1,447 @@
+// Serialized state is authenticated by the master key or by TLS, so the checks cover only what a
+// later release may have written: its version and its algorithms.
+#include "control_plane/ike/state_codec.h"
+
+#include "control_plane/ike/session.h"
+#include "proto/ike.pb.h"
+#include "shared/common/message_validation.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw::ike {
+namespace {
+
+namespace stored = proto::ike;
+using StoredFragments = google::protobuf::RepeatedPtrField<std::string>;
+using StoredSelectors = google::protobuf::RepeatedPtrField<proto::TrafficSelector>;
+
+constexpr std::uint32_t state_version = 1;
+
+Expected<void> check_suite(const auto& suite) {
+  if (is_implemented(suite)) return {};
+  return make_error(ErrorCode::invalid_argument, "the serialized state has the unknown suite {}",
+                    suite.to_string());
+}
+
+// Assigns in place, because a temporary string would leave a secret in freed memory.
+void encode_value(ByteSpan bytes, std::string* field) { field->assign(as_string_view(bytes)); }
+Bytes decode_bytes(const std::string& field) { return {field.begin(), field.end()}; }
+SecretBytes decode_secret(const std::string& field) { return {field.begin(), field.end()}; }
+void encode_value(const std::vector<Bytes>& fragments, StoredFragments* field) {
+  for (const Bytes& fragment : fragments) encode_value(fragment, field->Add());
+}
+std::vector<Bytes> decode_value(const StoredFragments& field) {
+  std::vector<Bytes> fragments;
+  for (const std::string& fragment : field) fragments.push_back(decode_bytes(fragment));
+  return fragments;
+}
+void wipe_field(std::string* field) { explicit_bzero(field->data(), field->size()); }
+
+std::int64_t encode_time(WallTime time) { return Duration(time.time_since_epoch()).count(); }
+WallTime decode_time(std::int64_t nanoseconds) { return WallTime(Duration(nanoseconds)); }
+
+void encode_value(const Path& path, stored::Path* message) {
+  *message->mutable_local() = to_proto(path.local);
+  *message->mutable_remote() = to_proto(path.remote);
+  message->set_is_nat_t_port(path.is_nat_t_port);
+}
+
+Path decode_value(const stored::Path& message) {
+  return {to_endpoint(message.local()), to_endpoint(message.remote()), message.is_nat_t_port()};
+}
+
+void encode_value(const SelectorList& selectors, StoredSelectors* messages) {
+  for (const TrafficSelector& selector : selectors) {
+    proto::TrafficSelector* message = messages->Add();
+    message->set_first_address(to_proto(selector.first_address));
+    message->set_last_address(to_proto(selector.last_address));
+    message->set_ip_protocol(selector.ip_protocol);
+    message->set_first_port(selector.first_port);
+    message->set_last_port(selector.last_port);
+  }
+}
+
+SelectorList decode_value(const StoredSelectors& messages) {
+  SelectorList selectors;
+  for (const proto::TrafficSelector& message : messages) {
+    selectors.push_back({to_ip_address(message.first_address()),
+                         to_ip_address(message.last_address()),
+                         static_cast<std::uint8_t>(message.ip_protocol()),
+                         static_cast<std::uint16_t>(message.first_port()),
+                         static_cast<std::uint16_t>(message.last_port())});
+  }
+  return selectors;
+}
+
+void encode_selectors(const ChildSelectors& selectors, auto* message) {
+  encode_value(selectors.local, message->mutable_local_selectors());
+  encode_value(selectors.remote, message->mutable_remote_selectors());
+}
+
+ChildSelectors decode_selectors(const auto& message) {
+  return {decode_value(message.local_selectors()), decode_value(message.remote_selectors())};
+}
+
+void encode_value(const Lifecycle& lifecycle, stored::Lifecycle* message) {
+  message->set_phase(static_cast<std::uint32_t>(lifecycle.phase));
+  if (lifecycle.rekey_time) message->set_rekey_time(encode_time(*lifecycle.rekey_time));
+  if (lifecycle.expiry_time) message->set_expiry_time(encode_time(*lifecycle.expiry_time));
+  message->set_phase_end_time(encode_time(lifecycle.phase_end_time));
+}
+
+Lifecycle decode_value(const stored::Lifecycle& message) {
+  Lifecycle lifecycle{.phase = static_cast<SaPhase>(message.phase()),
+                      .phase_end_time = decode_time(message.phase_end_time())};
+  if (message.has_rekey_time()) lifecycle.rekey_time = decode_time(message.rekey_time());
+  if (message.has_expiry_time()) lifecycle.expiry_time = decode_time(message.expiry_time());
+  return lifecycle;
+}
+
+void encode_value(const IkeSaKeys& keys, stored::IkeSaKeys* message) {
+  message->set_is_initiator(keys.is_initiator());
+  message->set_initiator_spi(keys.initiator_spi);
+  message->set_responder_spi(keys.responder_spi);
+  message->set_cipher(static_cast<TransformCode>(keys.suite.cipher));
+  message->set_prf(static_cast<TransformCode>(keys.suite.prf));
+  message->set_integrity(static_cast<TransformCode>(keys.suite.integrity));
+  message->set_group(static_cast<TransformCode>(keys.suite.group));
+  encode_value(keys.material, message->mutable_material());
+}
+
+IkeSaKeys decode_value(const stored::IkeSaKeys& message) {
+  return {.local_role = message.is_initiator() ? Role::initiator : Role::responder,
+          .initiator_spi = message.initiator_spi(),
+          .responder_spi = message.responder_spi(),
+          .suite = {Cipher{message.cipher()}, Prf{message.prf()}, Integrity{message.integrity()},
+                    DhGroup{message.group()}},
+          .material = decode_secret(message.material())};
+}
+
+void encode_value(const Transcript& transcript, stored::Transcript* message) {
+  encode_value(transcript.request, message->mutable_request());
+  encode_value(transcript.response, message->mutable_response());
+  encode_value(transcript.nonces.initiator, message->mutable_initiator_nonce());
+  encode_value(transcript.nonces.responder, message->mutable_responder_nonce());
+}
+
+Transcript decode_value(const stored::Transcript& message) {
+  return {decode_bytes(message.request()),
+          decode_bytes(message.response()),
+          {decode_bytes(message.initiator_nonce()), decode_bytes(message.responder_nonce())}};
+}
+
+void encode_value(const KeyShare& share, stored::KeyShare* message) {
+  encode_value(share.nonce, message->mutable_nonce());
+  message->set_group(static_cast<TransformCode>(share.group));
+  encode_value(share.key_pair.private_key, message->mutable_private_key());
+  encode_value(share.key_pair.public_value, message->mutable_public_value());
+}
+
+KeyShare decode_value(const stored::KeyShare& message) {
+  return {decode_bytes(message.nonce()),
+          DhGroup{message.group()},
+          {decode_secret(message.private_key()), decode_bytes(message.public_value())}};
+}
+
+void encode_value(const ChildOffer& offer, stored::ChildOffer* message) {
+  message->set_inbound_spi(offer.inbound_spi);
+  encode_selectors(offer.selectors, message);
+}
+
+ChildOffer decode_value(const stored::ChildOffer& message) {
+  return {message.inbound_spi(), decode_selectors(message)};
+}
+
+struct TaskEncoder {
+  stored::PendingRequest* message;
+
+  void operator()(const LivenessTask& task) const {
+    message->set_task_kind(stored::PendingRequest::LIVENESS);
+    encode_value(task.cookie, message->mutable_cookie());
+  }
+  void operator()(const SaInitTask& task) const {
+    message->set_task_kind(stored::PendingRequest::SA_INIT);
+    encode_value(task.key_share, message->mutable_key_share());
+    encode_value(task.cookie, message->mutable_cookie());
+    encode_value(task.nat_t_path, message->mutable_nat_t_path());
+  }
+  void operator()(const AuthTask& task) const {
+    message->set_task_kind(stored::PendingRequest::AUTH);
+    encode_value(task.transcript, message->mutable_transcript());
+    encode_value(task.child_offer, message->mutable_child_offer());
+  }
+  void operator()(const CreateChildTask& task) const {
+    message->set_task_kind(stored::PendingRequest::CREATE_CHILD);
+    encode_value(task.key_share, message->mutable_key_share());
+    encode_value(task.child_offer, message->mutable_child_offer());
+    message->set_rekeyed_child_id(task.rekeyed_child_id);
+    encode_value(task.collision_nonce, message->mutable_collision_nonce());
+  }
+  void operator()(const RekeyIkeTask& task) const {
+    message->set_task_kind(stored::PendingRequest::REKEY_IKE);
+    encode_value(task.key_share, message->mutable_key_share());
+    message->set_new_local_spi(task.new_local_spi);
+    encode_value(task.collision_nonce, message->mutable_collision_nonce());
+  }
+  void operator()(const DeleteChildrenTask& task) const {
+    message->set_task_kind(stored::PendingRequest::DELETE_CHILDREN);
+    for (const SaId child_id : task.child_ids) message->add_child_ids(child_id);
+  }
+  void operator()(const DeleteIkeTask& /*task*/) const {
+    message->set_task_kind(stored::PendingRequest::DELETE_IKE);
+  }
+};
+
+Task decode_task(const stored::PendingRequest& message) {
+  switch (message.task_kind()) {
+    case stored::PendingRequest::SA_INIT:
+      return SaInitTask{decode_value(message.key_share()), decode_bytes(message.cookie()),
+                        decode_value(message.nat_t_path())};
+    case stored::PendingRequest::AUTH:
+      return AuthTask{decode_value(message.transcript()), decode_value(message.child_offer())};
+    case stored::PendingRequest::CREATE_CHILD:
+      return CreateChildTask{decode_value(message.key_share()), decode_value(message.child_offer()),
+                             message.rekeyed_child_id(), decode_bytes(message.collision_nonce())};
+    case stored::PendingRequest::REKEY_IKE:
+      return RekeyIkeTask{decode_value(message.key_share()), message.new_local_spi(),
+                          decode_bytes(message.collision_nonce())};
+    case stored::PendingRequest::DELETE_CHILDREN:
+      return DeleteChildrenTask{{message.child_ids().begin(), message.child_ids().end()}};
+    case stored::PendingRequest::DELETE_IKE:
+      return DeleteIkeTask{};
+    default:
+      return LivenessTask{decode_bytes(message.cookie())};
+  }
+}
+
+void encode_value(const IkeSa& sa, stored::IkeSa* message) {
+  message->set_chain_id(sa.chain_id);
+  encode_value(sa.lifecycle, message->mutable_lifecycle());
+  encode_value(sa.keys, message->mutable_keys());
+  encode_value(sa.path, message->mutable_path());
+  if (sa.unverified_path) encode_value(*sa.unverified_path, message->mutable_unverified_path());
+  message->set_path_check_phase(static_cast<std::uint32_t>(sa.path_check_phase));
+  message->set_uses_encapsulation(sa.uses_encapsulation);
+  if (sa.liveness_check_time) {
+    message->set_liveness_check_time(encode_time(*sa.liveness_check_time));
+  }
+  message->set_is_liveness_unconfirmed(sa.is_liveness_unconfirmed);
+  message->set_reauthentication_phase(static_cast<std::uint32_t>(sa.reauthentication.phase));
+  if (sa.reauthentication.time) {
+    message->set_reauthentication_time(encode_time(*sa.reauthentication.time));
+  }
+  message->set_next_local_message_id(sa.next_local_message_id);
+  if (sa.request) {
+    stored::PendingRequest* request = message->mutable_request();
+    std::visit(TaskEncoder{request}, sa.request->task);
+    encode_value(sa.request->message, request->mutable_message());
+    encode_value(sa.request->later_fragments, request->mutable_later_fragments());
+    request->set_retry_count(sa.request->retry_count);
+    request->set_route(static_cast<std::uint32_t>(sa.request->route));
+  }
+  message->set_next_peer_message_id(sa.next_peer_message_id);
+  encode_value(sa.last_response, message->mutable_last_response());
+  message->set_is_last_response_for_liveness(sa.is_last_response_for_liveness);
+  encode_value(sa.later_response_fragments, message->mutable_later_response_fragments());
+  message->set_uses_mobike(sa.uses_mobike);
+  message->set_max_message_size(static_cast<std::uint32_t>(sa.max_message_size));
+  if (sa.peer_certificates) *message->mutable_peer_certificates() = *sa.peer_certificates;
+}
+
+IkeSa decode_value(const stored::IkeSa& message) {
+  IkeSa sa{.chain_id = message.chain_id(),
+           .lifecycle = decode_value(message.lifecycle()),
+           .keys = decode_value(message.keys()),
+           .path = decode_value(message.path()),
+           .uses_encapsulation = message.uses_encapsulation(),
+           .next_local_message_id = message.next_local_message_id(),
+           .next_peer_message_id = message.next_peer_message_id(),
+           .last_response = decode_bytes(message.last_response()),
+           .later_response_fragments = decode_value(message.later_response_fragments()),
+           .is_last_response_for_liveness = message.is_last_response_for_liveness()};
+  sa.uses_mobike = message.uses_mobike();
+  sa.max_message_size = message.max_message_size();
+  if (message.has_peer_certificates()) {
+    sa.peer_certificates = std::make_shared<proto::CertificatePath>(message.peer_certificates());
+  }
+  if (message.has_unverified_path()) sa.unverified_path = decode_value(message.unverified_path());
+  sa.path_check_phase = static_cast<PathCheckPhase>(message.path_check_phase());
+  if (message.has_liveness_check_time()) {
+    sa.liveness_check_time = decode_time(message.liveness_check_time());
+  }
+  sa.is_liveness_unconfirmed = message.is_liveness_unconfirmed();
+  sa.reauthentication.phase = static_cast<ReauthenticationPhase>(message.reauthentication_phase());
+  if (message.has_reauthentication_time()) {
+    sa.reauthentication.time = decode_time(message.reauthentication_time());
+  }
+  if (message.has_request()) {
+    const stored::PendingRequest& request = message.request();
+    sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count(),
+                  decode_value(request.later_fragments()),
+                  static_cast<RequestRoute>(request.route())};
+  }
+  return sa;
+}
+
+void encode_value(const ChildSa& child, stored::ChildSa* message) {
+  encode_child_parameters(child, child.selectors, *message->mutable_parameters());
+  message->set_chain_id(child.chain_id);
+  encode_value(child.lifecycle, message->mutable_lifecycle());
+  message->set_cipher(static_cast<TransformCode>(child.suite.cipher));
+  message->set_group(static_cast<TransformCode>(child.suite.group));
+  message->set_integrity(static_cast<TransformCode>(child.suite.integrity));
+  message->set_successor_id(child.successor_id);
+  message->set_awaits_confirmation(child.awaits_confirmation);
+}
+
+ChildSa decode_value(const stored::ChildSa& message) {
+  const proto::ChildSaParameters& parameters = message.parameters();
+  return {
+      .id = parameters.sa_id(),
+      .chain_id = message.chain_id(),
+      .lifecycle = decode_value(message.lifecycle()),
+      .inbound_spi = parameters.inbound_spi(),
+      .outbound_spi = parameters.outbound_spi(),
+      .suite = {Cipher{message.cipher()}, parameters.uses_esn() ? Esn::enabled : Esn::disabled,
+                DhGroup{message.group()}, Integrity{message.integrity()}},
+      .keys = {decode_secret(parameters.inbound_key()), decode_secret(parameters.outbound_key())},
+      .selectors = decode_selectors(parameters),
+      .successor_id = message.successor_id(),
+      .awaits_confirmation = message.awaits_confirmation()};
+}
+
+void wipe_secrets(stored::HalfOpenSa& message) {
+  wipe_field(message.mutable_keys()->mutable_material());
+}
+
+void wipe_secrets(stored::Session& message) {
+  for (stored::IkeSa& sa : *message.mutable_ike_sas()) {
+    wipe_field(sa.mutable_keys()->mutable_material());
+    if (sa.request().has_key_share()) {
+      wipe_field(sa.mutable_request()->mutable_key_share()->mutable_private_key());
+    }
+  }
+  for (stored::ChildSa& child : *message.mutable_children()) {
+    wipe_field(child.mutable_parameters()->mutable_inbound_key());
+    wipe_field(child.mutable_parameters()->mutable_outbound_key());
+  }
+}
+
+// A versioned message whose secrets are wiped with it.
+template <typename Message>
+struct StoredState {
+  Message message;
+
+  ~StoredState() { wipe_secrets(message); }
+
+  [[nodiscard]] SecretBytes serialize_message() {
+    message.set_version(state_version);
+    SecretBytes serialized(message.ByteSizeLong());
+    message.SerializeWithCachedSizesToArray(serialized.data());
+    return serialized;
+  }
+
+  [[nodiscard]] Expected<void> parse_message(ByteSpan serialized) {
+    if (!message.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())) ||
+        !has_valid_addresses(message)) {
+      return make_error(ErrorCode::invalid_argument, "the serialized IKE state is malformed");
+    }
+    if (message.version() != state_version) {
+      return make_error(ErrorCode::failed_precondition,
+                        "the serialized IKE state has version {}, expected {}", message.version(),
+                        state_version);
+    }
+    return {};
+  }
+};
+
+}  // namespace
+
+void encode_child_parameters(const ChildSa& child, const ChildSelectors& selectors,
+                             proto::ChildSaParameters& message) {
+  message.set_sa_id(child.id);
+  message.set_inbound_spi(child.inbound_spi);
+  message.set_outbound_spi(child.outbound_spi);
+  message.set_cipher(child.suite.get_esp_cipher());
+  message.set_uses_esn(child.suite.esn == Esn::enabled);
+  encode_value(child.keys.inbound, message.mutable_inbound_key());
+  encode_value(child.keys.outbound, message.mutable_outbound_key());
+  encode_selectors(selectors, &message);
+}
+
+SecretBytes Session::serialize_state() const {
+  StoredState<stored::Session> stored_state;
+  stored::Session& message = stored_state.message;
+  for (const IkeSa& sa : state_.ike_sas) encode_value(sa, message.add_ike_sas());
+  for (const ChildSa& child : state_.children) encode_value(child, message.add_children());
+  for (const PlannedChild& planned : state_.planned_children) {
+    stored::PlannedChild* element = message.add_planned_children();
+    element->set_chain_id(planned.chain_id);
+    encode_selectors(planned.selectors, element);
+    element->set_start_time(encode_time(planned.start_time));
+  }
+  for (const HandshakeHistory::Entry& entry : state_.handshake_history.entries) {
+    stored::AcceptedHandshake* element = message.add_accepted_handshakes();
+    element->set_store_revision(entry.store_revision);
+    element->set_local_spi(entry.local_spi);
+  }
+  message.set_min_store_revision(state_.handshake_history.min_store_revision);
+  encode_value(state_.policy_selectors.local, message.mutable_local_policy_selectors());
+  encode_value(state_.policy_selectors.remote, message.mutable_remote_policy_selectors());
+  message.set_last_inbound_spi(state_.last_inbound_spi);
+  message.set_last_step_time(encode_time(state_.last_step_time));
+  return stored_state.serialize_message();
+}
+
+Expected<Session> Session::restore_state(ByteSpan serialized) {
+  StoredState<stored::Session> stored_state;
+  RETURN_IF_ERROR(stored_state.parse_message(serialized));
+  const stored::Session& message = stored_state.message;
+  Session session;
+  SessionState& state = session.state_;
+  for (const auto& sa : message.ike_sas()) state.ike_sas.push_back(decode_value(sa));
+  for (const auto& child : message.children()) state.children.push_back(decode_value(child));
+  for (const IkeSa& sa : state.ike_sas) RETURN_IF_ERROR(check_suite(sa.keys.suite));
+  for (const ChildSa& child : state.children) RETURN_IF_ERROR(check_suite(child.suite));
+  for (const auto& planned : message.planned_children()) {
+    state.planned_children.push_back(
+        {planned.chain_id(), decode_selectors(planned), decode_time(planned.start_time())});
+  }
+  for (const auto& entry : message.accepted_handshakes()) {
+    state.handshake_history.entries.push_back({entry.store_revision(), entry.local_spi()});
+  }
+  state.handshake_history.min_store_revision = message.min_store_revision();
+  state.policy_selectors = {decode_value(message.local_policy_selectors()),
+                            decode_value(message.remote_policy_selectors())};
+  state.last_inbound_spi = message.last_inbound_spi();
+  state.last_step_time = decode_time(message.last_step_time());
+  return session;
+}
+
+SecretBytes HalfOpenSa::serialize_state() const {
+  StoredState<stored::HalfOpenSa> stored_state;
+  stored::HalfOpenSa& message = stored_state.message;
+  encode_value(keys_, message.mutable_keys());
+  encode_value(transcript_, message.mutable_transcript());
+  if (sa_init_path_) encode_value(*sa_init_path_, message.mutable_sa_init_path());
+  message.set_store_revision(store_revision_);
+  message.set_uses_encapsulation(uses_encapsulation_);
+  message.set_max_message_size(static_cast<std::uint32_t>(max_message_size_));
+  return stored_state.serialize_message();
+}
+
+Expected<HalfOpenSa> HalfOpenSa::restore_state(ByteSpan serialized) {
+  StoredState<stored::HalfOpenSa> stored_state;
+  RETURN_IF_ERROR(stored_state.parse_message(serialized));
+  const stored::HalfOpenSa& message = stored_state.message;
+  HalfOpenSa sa;
+  sa.keys_ = decode_value(message.keys());
+  RETURN_IF_ERROR(check_suite(sa.keys_.suite));
+  sa.transcript_ = decode_value(message.transcript());
+  if (message.has_sa_init_path()) sa.sa_init_path_ = decode_value(message.sa_init_path());
+  sa.store_revision_ = message.store_revision();
+  sa.uses_encapsulation_ = message.uses_encapsulation();
+  sa.max_message_size_ = message.max_message_size();
+  return sa;
+}
+
+}  // namespace ipsecgw::ike

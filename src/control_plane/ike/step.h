@@ -1,0 +1,86 @@
+// The inputs and outputs that all steps of a Session share.
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "control_plane/ike/encoding/datagram.h"
+#include "control_plane/ike/policy.h"
+#include "shared/common/identifiers.h"
+#include "shared/common/random.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw::ike {
+
+// Allocates the AEAD IVs of IKE messages: the low 32 bits of an epoch, then a 32-bit counter. It is
+// not part of a Session, so rolling one back repeats no IV. One allocator may serve many sessions,
+// but the allocators that serve one session over time must have different epochs. Thread-safe.
+class IvAllocator {
+ public:
+  // For the one message that a half-open SA can encrypt. allocate_iv() never returns it.
+  static constexpr std::uint64_t reserved_iv = 0;
+
+  explicit IvAllocator(Epoch epoch) : epoch_bits_(epoch << 32U) {}
+
+  [[nodiscard]] std::uint64_t allocate_iv() {
+    const std::uint64_t iv = epoch_bits_ | counter_++;
+    return iv == reserved_iv ? allocate_iv() : iv;
+  }
+
+ private:
+  const std::uint64_t epoch_bits_;
+  std::atomic<std::uint32_t> counter_ = 0;
+};
+
+struct StepContext {
+  const Policy& policy;
+  TimePoint current_time;
+  WallTime wall_time;
+  RandomSource& random;
+  IvAllocator& iv_allocator;
+};
+
+enum class Side : std::uint8_t { local, peer };
+
+// A rekey is one event: the later deletion of the SA that it replaced is not reported.
+enum class EventKind : std::uint8_t {
+  ike_sa_established,
+  ike_sa_rekeyed,
+  ike_sa_deleted,
+  child_created,
+  child_rekeyed,
+  child_deleted,
+  peer_endpoint_changed,
+  authentication_failed,
+  authentication_expired,
+  negotiation_failed,  // An exchange created no SA.
+  rekey_postponed,     // TEMPORARY_FAILURE, which is normal when exchanges cross.
+  peer_unresponsive,   // A request timed out, and its IKE SA is removed.
+  message_dropped,     // Anybody can cause this one, so count it rather than log it.
+};
+
+[[nodiscard]] std::string_view to_string(EventKind kind);
+
+struct Event {
+  EventKind kind;
+  Side initiator;          // The end that started the exchange.
+  SaId child_id = 0;       // The child that was created or deleted, or zero.
+  std::string reason;      // One line for the tunnel's administrator, without secrets.
+  std::string_view cause;  // A string literal that is more specific than kind, or empty.
+};
+
+struct Effects {
+  // They may leave only when this step and all earlier steps with must_store are stored.
+  std::vector<Datagram> datagrams;
+  std::vector<Event> events;
+  // The durable state changed. If false, only get_next_deadline() can have a new result. It is
+  // false for retransmissions in either direction and for the peer's liveness checks.
+  bool must_store = false;
+  // The datagrams make the peer start or stop using a child. They may leave only when ESP has
+  // installed get_children() and get_pending_inbound_spis(). Also set for their retransmissions.
+  bool must_install = false;
+  bool has_new_peer_request = false;  // As opposed to a retransmitted one.
+};
+
+}  // namespace ipsecgw::ike

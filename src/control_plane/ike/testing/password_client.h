@@ -1,0 +1,38 @@
+// A laptop that signs in with EAP-MSCHAPv2. It verifies nothing about the gateway.
+#pragma once
+
+#include "control_plane/ike/encoding/payloads.h"
+#include "control_plane/ike/key_agreement.h"
+#include "shared/common/testing/seeded_random.h"
+
+namespace ipsecgw::ike {
+
+class PasswordClient {
+ public:
+  PasswordClient(std::uint64_t seed, std::string user_name, std::string password);
+
+  [[nodiscard]] Bytes make_sa_init_request(const Path& path);
+  // Returns the next request, or nullopt if the sign-in has ended.
+  [[nodiscard]] std::optional<Bytes> handle_response(ByteSpan message);
+
+  // Returns the answer to an EAP request.
+  [[nodiscard]] Bytes make_eap_response(ByteSpan request) const;
+
+  // For an exchange after the sign-in. Pass the response to handle_response().
+  [[nodiscard]] Bytes encrypt_request(const Payloads& payloads,
+                                      ExchangeType exchange_type = ExchangeType::ike_auth);
+
+  // Without IDr. It asks for an IPv4 address.
+  Payloads first_request;
+  std::vector<Payloads> responses;  // The encrypted ones.
+
+ private:
+  SeededRandom random_;
+  std::string user_name_;
+  std::string password_;
+  KeyShare key_share_;
+  IkeSaKeys keys_;
+  Transcript transcript_;
+};
+
+}  // namespace ipsecgw::ike

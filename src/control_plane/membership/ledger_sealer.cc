@@ -1,0 +1,123 @@
+#include "control_plane/membership/ledger_sealer.h"
+
+#include "shared/ledger/quorum.h"
+
+namespace ipsecgw {
+namespace {
+
+// A silent witness may only be paused. Giving up on it renegotiates every child SA of the owner.
+constexpr int failure_timeouts_until_loss = 30;
+// After a crash of the whole cluster, a witness that has not returned is hardly just paused.
+constexpr int failure_timeouts_until_loss_after_restart = 5;
+
+}  // namespace
+
+LedgerSealer::LedgerSealer(ControllerContext& context, const OwnerId& owner,
+                           Duration failure_timeout, Duration current_time)
+    : context_(context),
+      owner_(owner),
+      witness_set_(context.state.nodes.find_record(owner)->witness_set()),
+      request_interval_(failure_timeout / 3),
+      next_request_time_(current_time),
+      loss_deadline_(current_time + failure_timeouts_until_loss * failure_timeout),
+      restart_loss_deadline_(current_time +
+                             failure_timeouts_until_loss_after_restart * failure_timeout) {}
+
+void LedgerSealer::send_requests(Duration current_time) {
+  if (has_seal_quorum() || current_time < next_request_time_) return;
+  next_request_time_ = current_time + request_interval_;
+  proto::ControlMessage message;
+  *message.mutable_seal_request()->mutable_owner() = to_proto(owner_);
+  for (const proto::Witness& witness : witness_set_.witnesses()) {
+    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+    if (!sealed_witnesses_.contains(incarnation)) {
+      context_.transport.send_message(incarnation, message);
+    }
+  }
+}
+
+void LedgerSealer::handle_response(const IncarnationId& witness,
+                                   const proto::SealResponse& response) {
+  if (has_seal_quorum() || !contains_witness(witness_set_, witness)) return;
+  if (response.is_unknown()) {
+    witnesses_without_ledger_.insert(witness);
+    return;
+  }
+  sealed_witnesses_.insert(witness);
+  merged_ledger_.merge_entries(response.entries());
+  if (!has_seal_quorum()) return;
+  for (proto::LedgerEntry& entry : merged_ledger_.export_entries()) {
+    if (chunks_.empty() || chunks_.back().entries_size() == max_chunk_entry_count) {
+      chunks_.emplace_back();
+    }
+    *chunks_.back().add_entries() = std::move(entry);
+  }
+}
+
+std::optional<Transaction> LedgerSealer::plan_transaction(const OwnersByName& live_owners,
+                                                          Duration current_time) const {
+  if (has_seal_quorum()) return plan_chunk_transaction();
+  const bool has_timed_out =
+      current_time >= loss_deadline_ ||
+      (current_time >= restart_loss_deadline_ && has_cluster_restarted(live_owners));
+  if (!has_timed_out && can_reach_seal_quorum(live_owners)) return std::nullopt;
+  Transaction transaction;
+  add_outcome(transaction, proto::OWNER_STATE_LOST);
+  return transaction;
+}
+
+bool LedgerSealer::has_seal_quorum() const {
+  return sealed_witnesses_.size() >= get_seal_quorum(witness_set_.witnesses_size());
+}
+
+bool LedgerSealer::can_reach_seal_quorum(const OwnersByName& live_owners) const {
+  std::size_t possible_count = 0;
+  for (const proto::Witness& witness : witness_set_.witnesses()) {
+    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+    const auto live_owner = live_owners.find(witness.name());
+    const bool has_restarted =
+        live_owner != live_owners.end() &&
+        get_incarnation(*context_.state.nodes.find_record(live_owner->second)) != incarnation;
+    if (sealed_witnesses_.contains(incarnation) ||
+        (!has_restarted && !witnesses_without_ledger_.contains(incarnation))) {
+      ++possible_count;
+    }
+  }
+  return possible_count >= get_seal_quorum(witness_set_.witnesses_size());
+}
+
+// Whether owner_ joined under an earlier scheduler, and every live owner under this one.
+bool LedgerSealer::has_cluster_restarted(const OwnersByName& live_owners) const {
+  const auto* lease = context_.state.leases.find_entry(scheduler_lease_index);
+  const auto is_new = [&](const OwnerId& owner) {
+    return context_.state.nodes.find_entry(owner)->create_revision > lease->mod_revision;
+  };
+  return lease != nullptr && !is_new(owner_) && !live_owners.empty() &&
+         std::all_of(live_owners.begin(), live_owners.end(),
+                     [&](const auto& entry) { return is_new(entry.second); });
+}
+
+// The last chunk is written with the outcome, so a ledger of one chunk takes one transaction.
+Transaction LedgerSealer::plan_chunk_transaction() const {
+  const auto& table = context_.state.sealed_ledgers;
+  Transaction transaction;
+  for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
+    const proto::SealedLedgerRecord* stored = table.find_record({owner_, index});
+    if (stored != nullptr && stored->SerializeAsString() == chunks_[index].SerializeAsString()) {
+      continue;
+    }
+    table.add_put(transaction, {owner_, index}, chunks_[index]);
+    if (index + 1 < chunks_.size()) return transaction;
+  }
+  add_outcome(transaction, proto::OWNER_STATE_SEALED);
+  return transaction;
+}
+
+void LedgerSealer::add_outcome(Transaction& transaction, proto::OwnerState state) const {
+  proto::NodeRecord record = *context_.state.nodes.find_record(owner_);
+  record.set_state(state);
+  record.set_sealed_chunk_count(static_cast<std::uint32_t>(chunks_.size()));
+  context_.state.nodes.add_put(transaction, owner_, record);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,53 @@
+// Takes a failed owner to the state SEALED or LOST.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "control_plane/membership/node_records.h"
+#include "control_plane/store/controller_context.h"
+#include "shared/ledger/sealed_ledger.h"
+
+namespace ipsecgw {
+
+// It holds nothing that a successor needs: witnesses answer again until the outcome is stored, and
+// chunks count only once the record says SEALED, so a successor overwrites them with its own merge.
+class LedgerSealer {
+ public:
+  static constexpr int max_chunk_entry_count = 8192;
+
+  // Times are those of the scheduler's ObserverClock. context must outlive this object, and its
+  // state must show owner as FAILED in each call.
+  LedgerSealer(ControllerContext& context, const OwnerId& owner, Duration failure_timeout,
+               Duration current_time);
+
+  // Asks the witnesses that have not answered, unless it did so recently.
+  void send_requests(Duration current_time);
+  void handle_response(const IncarnationId& witness, const proto::SealResponse& response);
+
+  // Returns the next write, or nullopt while a seal quorum may still answer.
+  [[nodiscard]] std::optional<Transaction> plan_transaction(const OwnersByName& live_owners,
+                                                            Duration current_time) const;
+
+ private:
+  [[nodiscard]] bool has_seal_quorum() const;
+  [[nodiscard]] bool can_reach_seal_quorum(const OwnersByName& live_owners) const;
+  [[nodiscard]] bool has_cluster_restarted(const OwnersByName& live_owners) const;
+  [[nodiscard]] Transaction plan_chunk_transaction() const;
+  void add_outcome(Transaction& transaction, proto::OwnerState state) const;
+
+  ControllerContext& context_;
+  OwnerId owner_;
+  proto::WitnessSet witness_set_;
+  Duration request_interval_;
+  Duration next_request_time_;
+  Duration loss_deadline_;
+  Duration restart_loss_deadline_;
+  std::set<IncarnationId> sealed_witnesses_;
+  std::set<IncarnationId> witnesses_without_ledger_;
+  SealedLedger merged_ledger_;
+  std::vector<proto::SealedLedgerRecord> chunks_;  // Constant once there is a seal quorum.
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,326 @@
+// Failure detection, sealing and the deletion of records.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "control_plane/membership/ledger_sealer.h"
+#include "control_plane/scheduler/testing/membership_cluster.h"
+
+namespace ipsecgw {
+namespace {
+
+using proto::OWNER_STATE_FAILED;
+using proto::OWNER_STATE_LOST;
+using proto::OWNER_STATE_SEALED;
+using testing::ElementsAre;
+
+class MembershipFailureTest : public testing::Test, public MembershipCluster {};
+
+TEST_F(MembershipFailureTest, SealsDeadNodeWithoutDelayAndKeepsRecordWhileNamed) {
+  ASSERT_TRUE(start_pool(6, 6));
+  const OwnerId owner = place_tunnel("node-0", 3);
+  nodes.erase("node-0");
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 303ms));
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 3ms));
+  EXPECT_TRUE(wait_until_stable(20ms));
+
+  proto::PlacementRecord placement;
+  *placement.add_predecessors()->mutable_worker()->mutable_owner() = to_proto(owner);
+  Transaction acquisition;
+  state.placements.add_put(acquisition, 1, placement);
+  ASSERT_TRUE(store.apply_transaction(acquisition));
+  loop.run_for(5s);
+  EXPECT_THAT(get_sealed_marks(owner), ElementsAre(1, 2, 3));
+
+  Transaction activation;
+  state.placements.add_put(activation, 1, {});
+  ASSERT_TRUE(store.apply_transaction(activation));
+  loop.run_for(100ms);
+  EXPECT_EQ(state.nodes.find_record(owner), nullptr);
+  EXPECT_TRUE(state.sealed_ledgers.get_entries().empty());
+}
+
+TEST_F(MembershipFailureTest, PausedNodeRejoinsAndStillAnswersAsWitness) {
+  ASSERT_TRUE(start_pool(3, 3));
+  start_frontend("frontend");
+  const OwnerId dead_owner = place_tunnel("node-0");
+  const OwnerId paused_owner = nodes["node-1"]->get_owner();
+  nodes.erase("node-0");
+  nodes["node-1"]->get_ledger().set_paused(true);
+  ASSERT_TRUE(wait_for_state(paused_owner, OWNER_STATE_FAILED, 2s));
+  EXPECT_FALSE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 3s));
+
+  nodes["node-1"]->get_ledger().set_paused(false);
+  ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 200ms));
+  EXPECT_THAT(get_sealed_marks(dead_owner), ElementsAre(1));
+  loop.run_for(100ms);
+  EXPECT_TRUE(state.is_owner_active(nodes["node-1"]->get_owner()));
+}
+
+TEST_F(MembershipFailureTest, SurvivorOfTwoKeepsItsLedgerAlthoughItFailsProbes) {
+  start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(2, 2));
+  const OwnerId dead_owner = place_tunnel("node-0");
+  const OwnerId survivor = place_tunnel("node-1");
+  nodes.erase("node-0");
+  start_scheduler();
+  accuse_from_frontends(survivor);
+
+  ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 1s));
+  loop.run_for(1s);
+  EXPECT_TRUE(state.is_owner_active(survivor));
+  EXPECT_TRUE(nodes["node-1"]->get_ledger().get_replicator().has_quorum());
+}
+
+TEST_F(MembershipFailureTest, DelayedStatusesDoNotPostponeEviction) {
+  control_network.set_delivery_policy([](const auto&...) {
+    return std::vector<Duration>{100us, 800ms};
+  });
+  ASSERT_TRUE(start_pool(2, 2));
+  const OwnerId owner = place_tunnel("node-0");
+  loop.run_for(1s);
+  nodes.erase("node-0");
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 1s));
+}
+
+TEST_F(MembershipFailureTest, EvictsInClusterOfOneDomain) {
+  const std::string domain = controller.transport->get_local_member().failure_domain;
+  for (const char* name : {"a", "b", "c"}) start_node(name, domain);
+  ASSERT_TRUE(wait_until_stable());
+  const OwnerId owner = place_tunnel("a");
+  nodes.erase("a");
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 310ms));
+}
+
+TEST_F(MembershipFailureTest, DomainThatAccusesSeveralDomainsNeedsConfirmation) {
+  start_frontend("frontend-0", "edge-0");
+  start_frontend("frontend-1", "edge-0");
+  ASSERT_TRUE(start_pool(4, 4));
+  const OwnerId owner = place_tunnel("node-0");
+  accuse_from_frontends(nodes["node-1"]->get_owner());
+  accuse_from_frontends(owner);
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_FAILED, 5s));
+
+  start_frontend("frontend-2", "edge-1");
+  accuse_from_frontends(owner);
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 100ms));
+}
+
+TEST_F(MembershipFailureTest, EvictsNodeThatOneFrontendPersistentlyCannotReach) {
+  Frontend& frontend = start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(4, 4));
+  const OwnerId owner = place_tunnel("node-0");
+  for (int count = 0; count < 3; ++count) {
+    frontend.status.clear_silent_owners();
+    loop.run_for(100ms);
+    *frontend.status.add_silent_owners() = to_proto(owner);
+    ASSERT_FALSE(wait_for_state(owner, OWNER_STATE_FAILED, 800ms));
+  }
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 300ms));
+}
+
+TEST_F(MembershipFailureTest, KeepsSilentMembersWhileTheyMayBeReconnecting) {
+  start_frontend("frontend-0");
+  ASSERT_TRUE(start_pool(4, 4));
+  const OwnerId owner = place_tunnel("node-0");
+  control_network.set_reconnecting(true);
+  control_network.set_delivery_policy([](const Member& sender, const auto&...) {
+    const bool is_lost = sender.name == "node-0" || sender.role == Role::frontend;
+    return std::vector<Duration>(is_lost ? 0 : 1, 100us);
+  });
+  loop.run_for(4s);
+  EXPECT_TRUE(state.is_owner_active(owner));
+  EXPECT_EQ(state.frontends.get_entries().size(), 1U);
+
+  control_network.set_reconnecting(false);
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 300ms));
+  EXPECT_TRUE(state.frontends.get_entries().empty());
+}
+
+TEST_F(MembershipFailureTest, EvictsNodeThatLosesOnlyItsControlConnections) {
+  ASSERT_TRUE(start_pool(4, 4));
+  const OwnerId owner = place_tunnel("node-0");
+  control_network.set_delivery_policy(
+      [](const Member& sender, const Member& recipient, const auto&) {
+        return std::vector<Duration>(sender.name == "node-0" || recipient.name == "node-0" ? 0 : 1,
+                                     100us);
+      });
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_FAILED, 1s));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 700ms));
+}
+
+TEST_F(MembershipFailureTest, NodeThatKeepsFailingProbesRejoinsWithBackoff) {
+  start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(5, 5));
+  std::set<OwnerId> accused_owners;
+  for (const TimePoint end_time = loop.get_time() + 20s; loop.get_time() < end_time;) {
+    const OwnerId owner = nodes["node-0"]->get_owner();
+    if (state.is_owner_active(owner) && accused_owners.insert(owner).second) {
+      accuse_from_frontends(owner);
+    }
+    loop.run_for(50ms);
+  }
+  EXPECT_EQ(accused_owners.size(), 5U);  // After delays of 0, 1, 2 and 4 s, each with a probation.
+  EXPECT_TRUE(wait_until_stable(16s));
+}
+
+TEST_F(MembershipFailureTest, NodeThatFailedProbesStaysJoiningUntilEveryFrontendReachesIt) {
+  Frontend& frontend = start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(5, 5));
+  accuse_from_frontends(nodes["node-0"]->get_owner());
+  loop.run_for(1700ms);
+  const OwnerId owner = nodes["node-0"]->get_owner();
+  *frontend.status.add_silent_owners() = to_proto(owner);
+  EXPECT_FALSE(wait_for_state(owner, proto::OWNER_STATE_ACTIVE, 10s));
+
+  frontend.status.clear_silent_owners();
+  EXPECT_TRUE(wait_for_state(owner, proto::OWNER_STATE_ACTIVE, 200ms));
+}
+
+TEST_F(MembershipFailureTest, PacesEvictionOfManyDomainsButNotOfTheFirst) {
+  start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(30, 10));
+  std::vector<OwnerId> owners;
+  for (const auto& [name, node] : nodes)
+    accuse_from_frontends(owners.emplace_back(node->get_owner()));
+  const auto count_evictions = [&] {
+    return std::ranges::count_if(owners, [&](auto owner) { return !state.is_owner_active(owner); });
+  };
+  loop.run_for(100ms);
+  EXPECT_EQ(count_evictions(), 6);
+  loop.run_for(1s);
+  EXPECT_EQ(count_evictions(), 6);
+  loop.run_for(7s);
+  EXPECT_EQ(count_evictions(), 30);
+}
+
+TEST_F(MembershipFailureTest, IsolatedSchedulerRemovesNoMember) {
+  start_frontend("frontend");
+  ASSERT_TRUE(start_pool(4, 4));
+  const Revision revision = state.get_revision();
+  control_network.set_delivery_policy([](const auto&...) { return std::vector<Duration>(); });
+  loop.run_for(30s);
+  EXPECT_EQ(state.get_revision(), revision);
+}
+
+TEST_F(MembershipFailureTest, ReplacesWitnessThatOnlyItsOwnerCannotReach) {
+  ASSERT_TRUE(start_pool(6, 6));
+  const std::string witness = get_witness_names("node-0").front();
+  const OwnerId owner = nodes["node-0"]->get_owner();
+  const Endpoint source = nodes["node-0"]->get_ledger().get_address().endpoint;
+  const Endpoint destination = nodes[witness]->get_ledger().get_address().endpoint;
+  data_network.set_delivery_policy([=](const ReceivedDatagram& datagram) {
+    const bool is_lost = datagram.source == source && datagram.destination == destination;
+    return std::vector<Duration>(is_lost ? 0 : 1, 50us);
+  });
+  loop.run_for(500ms);
+  EXPECT_TRUE(state.is_owner_active(owner));
+  EXPECT_THAT(get_witness_names("node-0"),
+              testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(witness))));
+
+  const Revision revision = state.get_revision();
+  loop.run_for(30s);
+  EXPECT_LE(state.get_revision(), revision + 6);
+}
+
+TEST_F(MembershipFailureTest, RestartOfEveryNodeLosesLedgersWithoutTimeout) {
+  ASSERT_TRUE(start_pool(6, 6));
+  const OwnerId owner = place_tunnel("node-0");
+  nodes.clear();
+  start_scheduler();
+  ASSERT_TRUE(start_pool(6, 6));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 0s));
+}
+
+TEST_F(MembershipFailureTest, RestartWithoutFormerWitnessesLosesLedgerAfterShortTimeout) {
+  ASSERT_TRUE(start_pool(6, 6));
+  const OwnerId owner = place_tunnel("node-0");
+  nodes.clear();
+  start_scheduler();
+  Frontend& frontend = start_frontend("restarted-frontend");
+  for (const auto& [former_owner, entry] : state.nodes.get_entries()) {
+    *frontend.status.add_silent_owners() = to_proto(former_owner);
+  }
+  start_node("node-0");
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 1s));
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 1s));
+}
+
+TEST_F(MembershipFailureTest, LedgerWithSilentWitnessesIsLostAfterTimeout) {
+  ASSERT_TRUE(start_pool(8, 8));
+  const OwnerId owner = place_tunnel("node-0");
+  const std::vector<std::string> witnesses = get_witness_names("node-0");
+  for (const std::string& name : {std::string("node-0"), witnesses[0], witnesses[1]}) {
+    nodes.erase(name);
+  }
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 2s));
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_LOST, 8s));
+  EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 2s));
+}
+
+TEST_F(MembershipFailureTest, SuccessorFinishesSealAndOverwritesPartialChunks) {
+  ASSERT_TRUE(start_pool(4, 4));
+  std::vector<std::uint64_t> expected_marks(2 * LedgerSealer::max_chunk_entry_count + 1);
+  std::iota(expected_marks.begin(), expected_marks.end(), 1);
+  const OwnerId owner = place_tunnel("node-0", expected_marks.size());
+  nodes.erase("node-0");
+  ASSERT_TRUE(loop.run_until([&] { return !state.sealed_ledgers.get_entries().empty(); }, 1s));
+  Transaction different_merge;
+  state.sealed_ledgers.add_put(different_merge, {owner, 0}, {});
+  ASSERT_TRUE(store.apply_transaction(different_merge));
+
+  start_scheduler();
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 100ms));
+  EXPECT_EQ(get_sealed_marks(owner), expected_marks);
+}
+
+// One node fails at a time, while messages are lost, store calls time out and schedulers change.
+void run_random_failures(std::uint64_t seed) {
+  std::mt19937_64 engine(seed);
+  MembershipCluster cluster;
+  const std::size_t node_count = 2 + seed % 7;
+  ASSERT_TRUE(cluster.start_pool(node_count, node_count));
+  cluster.control_network.set_delivery_policy([&](const auto&...) {
+    std::vector<Duration> delays(engine() % 20 == 0 ? 0 : 1 + engine() % 2);
+    for (Duration& delay : delays) delay = 1ms * (engine() % (engine() % 20 == 0 ? 3000 : 10));
+    return delays;
+  });
+  cluster.controller.store.set_call_policy([&]() -> MemoryStoreClient::CallBehavior {
+    if (engine() % 5 != 0) return {};
+    return {1ms * (engine() % 200), engine() % 2 == 0, 50ms};
+  });
+  for (int failure_index = 0; failure_index < 5; ++failure_index) {
+    const std::size_t index = engine() % node_count;
+    const std::string name = fmt::format("node-{}", index);
+    const OwnerId owner = cluster.place_tunnel(name, 2);
+    cluster.nodes[name]->get_ledger().set_paused(true);
+    cluster.loop.run_for(1ms * (engine() % 500));
+    if (engine() % 2 == 0) cluster.start_scheduler();
+    if (engine() % 2 == 0) cluster.start_node(name, fmt::format("rack-{}", index));
+
+    ASSERT_TRUE(cluster.wait_for_state(owner, OWNER_STATE_SEALED, 2s));
+    ASSERT_THAT(cluster.get_sealed_marks(owner), ElementsAre(1, 2));
+    cluster.nodes[name]->get_ledger().set_paused(false);
+    cluster.loop.run_for(2s);
+    ASSERT_TRUE(cluster.wait_until_stable());
+  }
+}
+
+TEST(MembershipPropertyTest, EverySingleFailureIsSealedDespiteControlPlaneFaults) {
+  std::vector<std::uint64_t> seeds(40);
+  std::iota(seeds.begin(), seeds.end(), 1);
+  seeds.insert(seeds.end(), {91, 182});  // Pools of two, in which the only witness must suffice.
+  for (const std::uint64_t seed : seeds) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    run_random_failures(seed);
+  }
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,103 @@
+#include "control_plane/membership/node_directives.h"
+
+#include "control_plane/membership/node_records.h"
+
+namespace ipsecgw {
+namespace {
+
+void set_ledger_keys(const MasterKey& master_key, proto::NodeDirective& directive) {
+  constexpr std::string_view purpose = "ledger";
+  const SecretBytes current_key = master_key.derive_key(purpose);
+  directive.set_ledger_key(current_key.data(), current_key.size());
+  for (const SecretBytes& key : master_key.derive_keys(purpose)) {
+    if (key != current_key) directive.add_other_ledger_keys(key.data(), key.size());
+  }
+}
+
+}  // namespace
+
+NodeDirectives::NodeDirectives(ControllerContext& context, const MemberReports& reports)
+    : context_(context),
+      reports_(reports),
+      start_revision_(context.state.get_revision()),
+      broadcast_revision_(start_revision_),
+      broadcast_timer_(context.loop),
+      node_subscription_(context.state.nodes.add_listener(
+          std::bind_front(&NodeDirectives::handle_node_change, this))),
+      frontend_subscription_(
+          context.state.frontends.add_listener([this](const auto&...) { schedule_broadcast(); })),
+      key_subscription_(
+          context.state.cluster.add_listener([this](const auto&...) { schedule_broadcast(); })) {}
+
+void NodeDirectives::answer_status(const proto::NodeStatus& status) {
+  const IncarnationId incarnation = to_incarnation_id(status.node().incarnation());
+  const OwnerId owner = to_owner_id(status.owner());
+  const NodeEntry* entry = context_.state.nodes.find_entry(owner);
+  const bool is_current =
+      entry == nullptr
+          ? is_newer_than_name_change(status)
+          : status.directive_revision() >= std::max(entry->mod_revision, broadcast_revision_) &&
+                find_obsolete_owners(incarnation).empty();
+  if (!is_current) send_directive(incarnation, owner);
+}
+
+bool NodeDirectives::is_newer_than_name_change(const proto::NodeStatus& status) const {
+  const auto iterator = name_revisions_.find(status.node().name());
+  return status.directive_revision() >=
+         (iterator == name_revisions_.end() ? start_revision_ : iterator->second);
+}
+
+void NodeDirectives::handle_node_change(const OwnerId& owner, const NodeEntry* previous,
+                                        const NodeEntry* current) {
+  const NodeEntry* entry = current == nullptr ? previous : current;
+  if (entry == nullptr) return;
+  if (previous == nullptr || current == nullptr) {
+    name_revisions_[entry->record.node().name()] = context_.state.get_revision();
+  }
+  send_directive(get_incarnation(entry->record), owner);
+}
+
+void NodeDirectives::schedule_broadcast() {
+  broadcast_revision_ = context_.state.get_revision();
+  broadcast_timer_.start_once(0s, [this] {
+    for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
+      if (is_live(entry.record)) send_directive(get_incarnation(entry.record), owner);
+    }
+  });
+}
+
+std::vector<OwnerId> NodeDirectives::find_obsolete_owners(const IncarnationId& witness) const {
+  std::vector<OwnerId> owners;
+  const auto* report = reports_.nodes.find_report(witness);
+  if (report == nullptr) return owners;
+  for (const proto::Id128& id : report->status.witnessed_owners()) {
+    const proto::NodeRecord* record = context_.state.nodes.find_record(to_owner_id(id));
+    if (record == nullptr ||
+        std::ranges::none_of(get_required_witnesses(*record), [&](const proto::Witness* required) {
+          return to_incarnation_id(required->incarnation()) == witness;
+        })) {
+      owners.push_back(to_owner_id(id));
+    }
+  }
+  return owners;
+}
+
+void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerId& owner) {
+  proto::ControlMessage message;
+  proto::NodeDirective& directive = *message.mutable_node_directive();
+  directive.set_revision(context_.state.get_revision());
+  *directive.mutable_owner() = to_proto(owner);
+  if (const proto::NodeRecord* record = context_.state.nodes.find_record(owner)) {
+    *directive.mutable_record() = *record;
+  }
+  set_ledger_keys(context_.master_key, directive);
+  for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {
+    *directive.add_frontends() = entry.record;
+  }
+  for (const OwnerId& obsolete_owner : find_obsolete_owners(recipient)) {
+    *directive.add_obsolete_owners() = to_proto(obsolete_owner);
+  }
+  context_.transport.send_message(recipient, std::move(message));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,259 @@
+#include "control_plane/membership/node_registry.h"
+
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+// Witnesses are rebalanced at this interval, and not this soon after a join. While a pool starts,
+// each new node is about to get its share from those that follow it.
+constexpr Duration rebalance_interval = 3s;
+// A replaced witness has few ledgers, so rebalancing would otherwise choose it again at once.
+constexpr Duration suspicion_duration = 5min;
+// Draining or adding many nodes changes the witnesses of three times as many. Each change copies a
+// ledger and wakes five nodes, so one that no failure requires waits while this many are in
+// progress.
+constexpr std::ptrdiff_t max_planned_change_count = 12;
+
+bool has_healthy_witnesses(const proto::NodeRecord& record, const proto::NodeStatus& status,
+                           const OwnersByName& live_owners) {
+  const auto is_live_witness = [&](const proto::Witness& witness) {
+    return live_owners.contains(witness.name());
+  };
+  const auto& witnesses = record.witness_set().witnesses();
+  return record.state() == proto::OWNER_STATE_ACTIVE && status.silent_witnesses().empty() &&
+         std::all_of(witnesses.begin(), witnesses.end(), is_live_witness);
+}
+
+proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
+  record.set_state(proto::OWNER_STATE_ACTIVE);
+  *record.mutable_witness_set() = record.proposed_witness_set();
+  record.clear_proposed_witness_set();
+  return record;
+}
+
+void add_owner_deletion(const ClusterState& state, Transaction& transaction, const OwnerId& owner) {
+  state.nodes.add_delete(transaction, owner);
+  state.deleted_owners.add_put(transaction, state.nodes.find_record(owner)->node().name(),
+                               to_proto(owner));
+}
+
+// The autoscaler stops many nodes at once. Waiting for accusations would make that look like the
+// failure of many domains, which slows the eviction of a node that really fails.
+bool is_stopping(const ClusterState& state, const std::string& node_name) {
+  const proto::NodeSettingsRecord* settings = state.node_settings.find_record(node_name);
+  return settings != nullptr && settings->scaling_phase() == proto::SCALING_PHASE_STOPPING;
+}
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(ControllerContext& context, Lease lease, const MemberReports& reports,
+                           const NodeDirectives& directives, Task on_commit)
+    : context_(context),
+      state_(context.state),
+      reports_(reports),
+      directives_(directives),
+      failure_detector_(state_, reports, context.transport.get_local_member().failure_domain),
+      references_(state_),
+      rebalance_time_(rebalance_interval),
+      commits_(context.store, std::move(lease), std::move(on_commit)) {}
+
+void NodeRegistry::reconcile_nodes() {
+  std::erase_if(unconfirmed_records_,
+                [this](const auto& entry) { return !commits_.contains(entry.first); });
+  const OwnersByName live_owners = index_live_owners(state_);
+  evict_owners(live_owners);
+  seal_ledgers(live_owners);
+  admit_owners(live_owners);
+  update_suspicions();
+  change_witness_sets(live_owners);
+  delete_unreferenced_owners();
+}
+
+void NodeRegistry::evict_owners(const OwnersByName& live_owners) {
+  const FailureDetector::Evictions evictions = failure_detector_.select_evictions(live_owners);
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    const proto::NodeRecord& record = entry.record;
+    if (!is_live(record) || commits_.contains(owner)) continue;
+    const auto eviction = evictions.find(owner);
+    const bool is_accused = eviction != evictions.end();
+    // Two admissions under one name can both commit if the outcome of the first was unknown.
+    const bool is_replaced = live_owners.at(record.node().name()) != owner;
+    const bool has_abandoned_join = record.state() == proto::OWNER_STATE_JOINING &&
+                                    reports_.nodes.is_silent(get_incarnation(record));
+    if (!is_accused && !is_replaced && !has_abandoned_join &&
+        !is_stopping(state_, record.node().name()))
+      continue;
+    if (is_accused) {
+      log_warning("evicting node {node}: accused by {accusers}", record.node().name(),
+                  eviction->second);
+      rejoin_backoff_.record_eviction(get_incarnation(record), owner,
+                                      reports_.clock.get_observed_time());
+    }
+    Transaction transaction;
+    add_eviction(transaction, owner);
+    commits_.commit_transaction(owner, std::move(transaction));
+  }
+}
+
+void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) const {
+  proto::NodeRecord record = *state_.nodes.find_record(owner);
+  if (record.state() == proto::OWNER_STATE_JOINING) {
+    add_owner_deletion(state_, transaction, owner);
+    return;
+  }
+  record.set_state(proto::OWNER_STATE_FAILED);
+  record.clear_proposed_witness_set();
+  state_.nodes.add_put(transaction, owner, record);
+}
+
+void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
+  std::erase_if(sealers_, [this](const auto& entry) {
+    const proto::NodeRecord* record = state_.nodes.find_record(entry.first);
+    return record == nullptr || record->state() != proto::OWNER_STATE_FAILED;
+  });
+  const Duration current_time = reports_.clock.get_observed_time();
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    if (entry.record.state() != proto::OWNER_STATE_FAILED) continue;
+    LedgerSealer& sealer =
+        sealers_.try_emplace(owner, context_, owner, reports_.failure_timeout, current_time)
+            .first->second;
+    sealer.send_requests(current_time);
+    if (commits_.contains(owner)) continue;
+    if (auto transaction = sealer.plan_transaction(live_owners, current_time)) {
+      commits_.commit_transaction(owner, std::move(*transaction));
+    }
+  }
+}
+
+void NodeRegistry::handle_seal_response(const IncarnationId& witness,
+                                        const proto::SealResponse& response) {
+  const auto iterator = sealers_.find(to_owner_id(response.owner()));
+  if (iterator != sealers_.end()) iterator->second.handle_response(witness, response);
+}
+
+void NodeRegistry::admit_owners(const OwnersByName& live_owners) {
+  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
+    const OwnerId owner = to_owner_id(report.status.owner());
+    if (!reports_.nodes.is_recent(report) || state_.nodes.find_entry(owner) != nullptr ||
+        commits_.contains(owner) || !directives_.is_newer_than_name_change(report.status) ||
+        !rejoin_backoff_.may_join(incarnation, reports_.clock.get_observed_time())) {
+      continue;
+    }
+    const std::string& name = report.status.node().name();
+    if (is_stopping(state_, name)) continue;
+    Transaction transaction{.conditions = {state_.deleted_owners.get_condition(name)}};
+    const auto holder = live_owners.find(name);
+    if (holder != live_owners.end()) {
+      if (!may_take_name(incarnation, holder->second)) continue;
+      add_eviction(transaction, holder->second);
+    }
+    proto::NodeRecord record;
+    *record.mutable_node() = report.status.node();
+    record.set_state(proto::OWNER_STATE_JOINING);
+    state_.nodes.add_put(transaction, owner, record);
+    commits_.commit_transaction(owner, std::move(transaction));
+    rebalance_time_ = reports_.clock.get_observed_time() + rebalance_interval;
+  }
+}
+
+// Of two running processes with one name the newer keeps it, or they would evict each other
+// forever.
+bool NodeRegistry::may_take_name(const IncarnationId& candidate, const OwnerId& holder) const {
+  const auto* report =
+      reports_.nodes.find_report(get_incarnation(*state_.nodes.find_record(holder)));
+  return report == nullptr || !reports_.nodes.is_recent(*report) ||
+         report->arrival_index <= reports_.nodes.find_report(candidate)->arrival_index;
+}
+
+void NodeRegistry::update_suspicions() {
+  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
+    for (const proto::Id128& witness : report.status.silent_witnesses()) {
+      if (state_.is_owner_active(to_owner_id(report.status.owner()))) {
+        suspicion_times_[to_incarnation_id(witness)] = report.time;
+      }
+    }
+  }
+  const Duration expiry_time = reports_.clock.get_observed_time() - suspicion_duration;
+  std::erase_if(suspicion_times_, [&](const auto& entry) { return entry.second < expiry_time; });
+}
+
+void NodeRegistry::change_witness_sets(const OwnersByName& live_owners) {
+  const bool may_rebalance = reports_.clock.get_observed_time() >= rebalance_time_;
+  if (may_rebalance) rebalance_time_ = reports_.clock.get_observed_time() + rebalance_interval;
+  WitnessPlanner planner(state_, reports_, unconfirmed_records_, suspicion_times_);
+  std::ptrdiff_t change_count = count_witness_changes();
+  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
+    const OwnerId owner = to_owner_id(report.status.owner());
+    const proto::NodeRecord* record = state_.nodes.find_record(owner);
+    if (!reports_.nodes.is_recent(report) || record == nullptr || !is_live(*record) ||
+        commits_.contains(owner)) {
+      continue;
+    }
+    const bool is_new_change = !has_proposal(*record);
+    if (is_new_change && change_count >= max_planned_change_count &&
+        has_healthy_witnesses(*record, report.status, live_owners)) {
+      if (may_rebalance) rebalance_time_ = {};  // The next pass continues.
+      continue;
+    }
+    const std::uint64_t ready_generation = report.status.ready_witness_generation();
+    const bool is_ready =
+        ready_generation != 0 && ready_generation == record->proposed_witness_set().generation();
+    // An owner on probation passes probes only with a quorum, so its dead witnesses are replaced.
+    if (is_ready && (record->state() != proto::OWNER_STATE_JOINING ||
+                     !failure_detector_.is_on_probation(owner, incarnation))) {
+      commit_record(owner, adopt_proposal(*record));
+    } else if (auto proposal = planner.plan_proposal(*record, report.status, may_rebalance)) {
+      proto::NodeRecord changed_record = *record;
+      *changed_record.mutable_proposed_witness_set() = std::move(*proposal);
+      commit_record(owner, std::move(changed_record));
+      if (is_new_change) ++change_count;
+    }
+  }
+}
+
+// An owner that is silent or joining could keep its proposal for a long time, so it does not count.
+std::ptrdiff_t NodeRegistry::count_witness_changes() const {
+  return std::ranges::count_if(state_.nodes.get_entries(), [this](const auto& entry) {
+    const proto::NodeRecord& record = entry.second.record;
+    return (has_proposal(record) || unconfirmed_records_.contains(entry.first)) &&
+           record.state() == proto::OWNER_STATE_ACTIVE &&
+           reports_.nodes.is_responsive(get_incarnation(record));
+  });
+}
+
+void NodeRegistry::commit_record(const OwnerId& owner, proto::NodeRecord record) {
+  Transaction transaction;
+  state_.nodes.add_put(transaction, owner, record);
+  commits_.commit_transaction(owner, std::move(transaction));
+  unconfirmed_records_[owner] = std::move(record);
+}
+
+void NodeRegistry::delete_unreferenced_owners() {
+  const auto& chunks = state_.sealed_ledgers.get_entries();
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    if (entry.record.state() <= proto::OWNER_STATE_FAILED || references_.is_referenced(owner) ||
+        commits_.contains(owner)) {
+      continue;
+    }
+    Transaction transaction;
+    auto chunk = chunks.lower_bound({owner, 0});
+    const auto chunks_end = chunks.upper_bound({owner, UINT32_MAX});
+    while (chunk != chunks_end &&
+           transaction.conditions.size() + 2 < Transaction::max_operation_count) {
+      state_.sealed_ledgers.add_delete(transaction, chunk++->first);
+    }
+    if (chunk == chunks_end) {
+      add_owner_deletion(state_, transaction, owner);
+    } else {
+      // The record stays until its last chunk is deleted, but it must not promise the others.
+      proto::NodeRecord record = entry.record;
+      record.set_state(proto::OWNER_STATE_LOST);
+      record.clear_sealed_chunk_count();
+      state_.nodes.add_put(transaction, owner, record);
+    }
+    commits_.commit_transaction(owner, std::move(transaction));
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,166 @@
+#include "control_plane/membership/witness_planner.h"
+
+#include "shared/ledger/quorum.h"
+
+namespace ipsecgw {
+namespace {
+
+// Two witnesses survive any one loss, so a node this busy is not made anybody's third. Otherwise
+// the only node of a fourth domain would witness the whole pool.
+constexpr std::size_t max_third_witness_ledger_count = 4 * max_witness_count;
+
+const proto::WitnessSet& get_latest_set(const proto::NodeRecord& record) {
+  return has_proposal(record) ? record.proposed_witness_set() : record.witness_set();
+}
+
+bool has_same_members(const proto::WitnessSet& set, const std::vector<IncarnationId>& members) {
+  return set.generation() != 0 && std::cmp_equal(set.witnesses_size(), members.size()) &&
+         std::ranges::all_of(members,
+                             [&](const auto& member) { return contains_witness(set, member); });
+}
+
+}  // namespace
+
+WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& reports,
+                               const std::map<OwnerId, proto::NodeRecord>& unconfirmed_records,
+                               const SuspicionTimes& suspicion_times)
+    : revision_(state.get_revision()) {
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    const proto::NodeDescriptor& node = entry.record.node();
+    if (!is_live(entry.record) || state.is_node_draining(node.name())) continue;
+    const IncarnationId incarnation = get_incarnation(entry.record);
+    candidates_[incarnation] = {.node = &node,
+                                .is_responsive = reports.nodes.is_responsive(incarnation),
+                                .is_suspected = suspicion_times.contains(incarnation)};
+    domains_.insert(node.failure_domain());
+  }
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    const auto unconfirmed = unconfirmed_records.find(owner);
+    const proto::NodeRecord& record =
+        unconfirmed == unconfirmed_records.end() ? entry.record : unconfirmed->second;
+    if (is_live(record)) adjust_ledger_counts(get_latest_set(record), 1);
+  }
+}
+
+std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::NodeRecord& record,
+                                                               const proto::NodeStatus& status,
+                                                               bool may_rebalance) {
+  const Constraints constraints = make_constraints(record, status);
+  const proto::WitnessSet& latest = get_latest_set(record);
+  Members members = select_healthy_members(latest, constraints);
+  // A healthy proposal completes before the set grows, so that joins cannot starve a change.
+  if (has_proposal(record) && has_same_members(latest, members)) return std::nullopt;
+
+  add_members(members, constraints);
+  if (may_rebalance && has_same_members(latest, members)) replace_busy_member(members, constraints);
+  if (has_same_members(latest, members)) return std::nullopt;
+
+  proto::WitnessSet proposal = make_witness_set(members);
+  adjust_ledger_counts(latest, -1);
+  adjust_ledger_counts(proposal, 1);
+  if (has_same_members(record.witness_set(), members)) proposal.Clear();
+  return proposal;
+}
+
+WitnessPlanner::Constraints WitnessPlanner::make_constraints(
+    const proto::NodeRecord& record, const proto::NodeStatus& status) const {
+  Constraints constraints{
+      .owner = &record.node(),
+      .other_domain_count = domains_.size() - domains_.count(record.node().failure_domain())};
+  for (const proto::Id128& witness : status.silent_witnesses()) {
+    constraints.silent_witnesses.insert(to_incarnation_id(witness));
+  }
+  return constraints;
+}
+
+bool WitnessPlanner::is_compatible(const Candidate& candidate, const Members& members,
+                                   const Constraints& constraints) const {
+  if (candidate.node->name() == constraints.owner->name()) return false;
+  if (std::ranges::count(members, to_incarnation_id(candidate.node->incarnation())) != 0)
+    return false;
+  if (constraints.other_domain_count == 0) return true;
+  const std::string& domain = candidate.node->failure_domain();
+  if (domain == constraints.owner->failure_domain()) return false;
+  return constraints.other_domain_count == 1 ||
+         std::ranges::none_of(members, [&](const IncarnationId& member) {
+           return candidates_.at(member).node->failure_domain() == domain;
+         });
+}
+
+WitnessPlanner::Members WitnessPlanner::select_healthy_members(
+    const proto::WitnessSet& set, const Constraints& constraints) const {
+  Members members;
+  for (const proto::Witness& witness : set.witnesses()) {
+    const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
+    if (candidate != candidates_.end() &&
+        !constraints.silent_witnesses.contains(candidate->first) &&
+        is_compatible(candidate->second, members, constraints)) {
+      members.push_back(candidate->first);
+    }
+  }
+  return members;
+}
+
+std::optional<IncarnationId> WitnessPlanner::find_best_candidate(
+    const Members& members, const Constraints& constraints) const {
+  const bool is_third = members.size() + 1 == max_witness_count;
+  std::optional<IncarnationId> best;
+  std::tuple<bool, bool, std::size_t> best_rank;
+  for (const auto& [incarnation, candidate] : candidates_) {
+    if (!candidate.is_responsive) continue;
+    if (is_third && candidate.ledger_count >= max_third_witness_ledger_count) continue;
+    const std::tuple rank{constraints.silent_witnesses.contains(incarnation),
+                          candidate.is_suspected, candidate.ledger_count};
+    if ((!best || rank < best_rank) && is_compatible(candidate, members, constraints)) {
+      best = incarnation;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+void WitnessPlanner::add_members(Members& members, const Constraints& constraints) const {
+  while (members.size() < max_witness_count) {
+    const std::optional<IncarnationId> candidate = find_best_candidate(members, constraints);
+    if (!candidate) return;
+    members.push_back(*candidate);
+  }
+}
+
+void WitnessPlanner::replace_busy_member(Members& members, const Constraints& constraints) const {
+  for (IncarnationId& member : members) {
+    const std::size_t ledger_count = candidates_.at(member).ledger_count;
+    if (ledger_count <= max_witness_count) continue;
+    Members others = members;
+    std::erase(others, member);
+    const std::optional<IncarnationId> replacement = find_best_candidate(others, constraints);
+    if (replacement && !candidates_.at(*replacement).is_suspected &&
+        candidates_.at(*replacement).ledger_count + 2 <= ledger_count) {
+      member = *replacement;
+      return;
+    }
+  }
+}
+
+void WitnessPlanner::adjust_ledger_counts(const proto::WitnessSet& set, int delta) {
+  for (const proto::Witness& witness : set.witnesses()) {
+    const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
+    if (candidate != candidates_.end()) candidate->second.ledger_count += delta;
+  }
+}
+
+proto::WitnessSet WitnessPlanner::make_witness_set(const Members& members) const {
+  proto::WitnessSet set;
+  // Each earlier set of this owner was stored after its own generation, so this one is higher.
+  set.set_generation(revision_);
+  for (const IncarnationId& member : members) {
+    const proto::NodeDescriptor& node = *candidates_.at(member).node;
+    proto::Witness& witness = *set.add_witnesses();
+    *witness.mutable_incarnation() = node.incarnation();
+    *witness.mutable_endpoint() = node.witness_endpoint();
+    witness.set_name(node.name());
+  }
+  return set;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,159 @@
+#include "control_plane/placement/node_pool.h"
+
+#include <algorithm>
+
+#include "control_plane/ike/algorithm_policy.h"
+
+namespace ipsecgw {
+
+void NodePool::add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor) {
+  const auto unused_index = static_cast<FailureDomainIndex>(domain_indexes_.size() + 1);
+  const WorkerReservation worker(CapacityModel::from_node(descriptor), options_.overcommit_ratio);
+  PoolNode node{
+      .owner = owner,
+      .name = descriptor.name(),
+      .domain =
+          domain_indexes_.try_emplace(descriptor.failure_domain(), unused_index).first->second,
+      .workers = std::vector(descriptor.workers_size(), worker),
+      .total = worker};
+  // Owner IDs are random, so in their order a run of neighbors is a random sample of the pool.
+  nodes_.insert(std::ranges::lower_bound(nodes_, owner, {}, &PoolNode::owner), std::move(node));
+  refresh_nodes();
+}
+
+void NodePool::remove_node(const OwnerId& owner) {
+  std::erase_if(nodes_, [&](const PoolNode& node) { return node.owner == owner; });
+  refresh_nodes();
+}
+
+void NodePool::add_frontend(const proto::FrontendRecord& record) {
+  frontend_groups_.add_frontend(record);
+  refresh_nodes();
+}
+
+void NodePool::remove_frontend(const proto::FrontendRecord& record) {
+  frontend_groups_.remove_frontend(record);
+  refresh_nodes();
+}
+
+void NodePool::set_draining(const std::string& name, bool is_draining) {
+  if (is_draining == draining_names_.contains(name)) return;
+  if (is_draining) {
+    draining_names_.insert(name);
+  } else {
+    draining_names_.erase(name);
+  }
+  refresh_nodes();
+}
+
+void NodePool::add_reservation(const TunnelReservation& tunnel) {
+  const Rate& rate = tunnel.rate;
+  update_worker(tunnel.worker, [&](auto& worker) { worker.add_assigned(rate); });
+  update_worker(tunnel.fallback, [&](auto& worker) { worker.add_standby(tunnel.domain, rate); });
+  for (const WorkerId& source : tunnel.sources) {
+    update_worker(source, [&](auto& worker) { worker.add_departing(rate); });
+  }
+  add_load(tunnel.worker, tunnel.load);
+  frontend_groups_.add_commitment(tunnel.frontend_group, rate);
+  ++tunnel_counts_[tunnel.tenant][tunnel.domain];
+}
+
+void NodePool::remove_reservation(const TunnelReservation& tunnel) {
+  const Rate& rate = tunnel.rate;
+  update_worker(tunnel.worker, [&](auto& worker) { worker.remove_assigned(rate); });
+  update_worker(tunnel.fallback, [&](auto& worker) { worker.remove_standby(tunnel.domain, rate); });
+  for (const WorkerId& source : tunnel.sources) {
+    update_worker(source, [&](auto& worker) { worker.remove_departing(rate); });
+  }
+  add_load(tunnel.worker, -tunnel.load);
+  frontend_groups_.remove_commitment(tunnel.frontend_group, rate);
+  CountsByDomain& counts = tunnel_counts_.at(tunnel.tenant);
+  if (--counts.at(tunnel.domain) == 0) counts.erase(tunnel.domain);
+  if (counts.empty()) tunnel_counts_.erase(tunnel.tenant);
+}
+
+void NodePool::add_load(const WorkerId& worker, Load load) {
+  const auto iterator = node_indexes_.find(worker.owner);
+  if (iterator == node_indexes_.end()) return;
+  PoolNode& node = nodes_[iterator->second];
+  node.workers.at(worker.index).add_load(load);
+  node.total.add_load(load);
+}
+
+std::vector<OwnerId> NodePool::list_owners() const {
+  std::vector<OwnerId> owners;
+  owners.reserve(nodes_.size());
+  for (const PoolNode& node : nodes_) owners.push_back(node.owner);
+  return owners;
+}
+
+bool NodePool::fits_empty_worker(const Rate& rate) const {
+  return std::any_of(nodes_.begin(), nodes_.end(), [&](const PoolNode& node) {
+    return rate.fits_within(node.total.get_capacity(), 1);
+  });
+}
+
+const PoolNode* NodePool::find_node(const OwnerId& owner) const {
+  const auto iterator = node_indexes_.find(owner);
+  return iterator == node_indexes_.end() ? nullptr : &nodes_[iterator->second];
+}
+
+const PoolNode* NodePool::find_node_by_name(const std::string& name) const {
+  const auto iterator = std::find_if(nodes_.begin(), nodes_.end(),
+                                     [&](const PoolNode& node) { return node.name == name; });
+  return iterator == nodes_.end() ? nullptr : &*iterator;
+}
+
+const WorkerReservation* NodePool::find_worker(const WorkerId& worker) const {
+  const PoolNode* node = find_node(worker.owner);
+  return node == nullptr ? nullptr : &node->workers.at(worker.index);
+}
+
+std::size_t NodePool::get_node_count(FailureDomainIndex domain) const {
+  const auto iterator = node_counts_.find(domain);
+  return iterator == node_counts_.end() ? 0 : iterator->second;
+}
+
+bool NodePool::has_other_domain(FailureDomainIndex domain) const {
+  return node_counts_.size() > node_counts_.count(domain);
+}
+
+const NodePool::CountsByDomain* NodePool::find_tunnel_counts(const std::string& tenant) const {
+  const auto iterator = tunnel_counts_.find(tenant);
+  return iterator == tunnel_counts_.end() ? nullptr : &iterator->second;
+}
+
+template <typename Update>
+void NodePool::update_worker(const WorkerId& worker_id, Update update) {
+  const auto iterator = node_indexes_.find(worker_id.owner);
+  if (iterator == node_indexes_.end()) return;
+  PoolNode& node = nodes_[iterator->second];
+  WorkerReservation& worker = node.workers.at(worker_id.index);
+  node.deficit -= worker.get_deficit();
+  update(worker);
+  update(node.total);
+  node.deficit += worker.get_deficit();
+}
+
+void NodePool::refresh_nodes() {
+  node_counts_.clear();
+  node_indexes_.clear();
+  std::vector<std::string> groups = frontend_groups_.divide_nodes(list_owners());
+  for (PoolNode& node : nodes_) {
+    node.frontend_group = std::move(groups[node_indexes_.size()]);
+    node_indexes_.emplace(node.owner, node_indexes_.size());
+    node.is_draining = is_draining(node.name);
+    if (!node.is_draining) ++node_counts_[node.domain];
+  }
+}
+
+Rate get_reserved_rate(const proto::TunnelRecord& tunnel) {
+  std::size_t tier = 0;
+  for (const proto::EspCipher cipher : ike::list_esp_ciphers(ike::make_esp_policy(tunnel))) {
+    tier = std::max(tier, get_cipher_tier(cipher));
+  }
+  const proto::Rate& rate = tunnel.committed_rate();
+  return Rate::create_in_tier(tier, rate.bits_per_second(), rate.packets_per_second());
+}
+
+}  // namespace ipsecgw

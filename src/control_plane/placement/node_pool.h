@@ -1,0 +1,110 @@
+// The scheduler's model of the active data nodes and of what is reserved on their workers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control_plane/placement/frontend_groups.h"
+#include "control_plane/placement/pool_options.h"
+#include "control_plane/placement/reservation.h"
+#include "proto/membership.pb.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] inline Rate to_rate(const proto::Rate& rate) {
+  return {rate.bits_per_second(), rate.packets_per_second()};
+}
+
+// Returns the tunnel's commitment, in the tier of the costliest ESP cipher that it allows.
+[[nodiscard]] Rate get_reserved_rate(const proto::TunnelRecord& tunnel);
+
+// Everything that one tunnel reserves. Any of its workers may belong to a failed node.
+struct TunnelReservation {
+  std::string tenant;
+  std::string frontend_group;
+  Rate rate;
+  WorkerId worker;
+  FailureDomainIndex domain = 0;  // Of worker, or zero if unknown.
+  WorkerId fallback;              // Its owner is zero if there is none.
+  std::set<WorkerId> sources;     // Workers that an unfinished move has not yet left.
+  Load load = 0;
+  bool has_moved_since_summary = false;  // The next one then covers only part of its traffic.
+};
+
+struct PoolNode {
+  OwnerId owner;
+  std::string name;
+  FailureDomainIndex domain = 0;
+  bool is_draining = false;
+  std::string frontend_group;  // The one whose tunnels it prefers, or empty.
+  std::vector<WorkerReservation> workers;
+  WorkerReservation total;  // Of all its workers, on the capacity of one. Never used to admit.
+  Rate deficit;             // The sum of its workers' deficits.
+};
+
+class NodePool {
+ public:
+  explicit NodePool(const PoolOptions& options) : options_(options) {}
+
+  void add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
+  // An owner is never added again, so what is reserved on its workers is simply dropped.
+  void remove_node(const OwnerId& owner);
+
+  void add_frontend(const proto::FrontendRecord& record);
+  void remove_frontend(const proto::FrontendRecord& record);
+
+  // Applies to present and future nodes of that name.
+  void set_draining(const std::string& name, bool is_draining);
+  [[nodiscard]] bool is_draining(const std::string& name) const {
+    return draining_names_.contains(name);
+  }
+
+  // Neither checks capacity.
+  void add_reservation(const TunnelReservation& tunnel);
+  void remove_reservation(const TunnelReservation& tunnel);
+
+  void add_load(const WorkerId& worker, Load load);
+
+  [[nodiscard]] const PoolOptions& get_options() const { return options_; }
+  [[nodiscard]] const FrontendGroups& get_frontend_groups() const { return frontend_groups_; }
+  [[nodiscard]] std::vector<OwnerId> list_owners() const;
+  // Whether one more node like the present ones could take a tunnel of this rate.
+  [[nodiscard]] bool fits_empty_worker(const Rate& rate) const;
+
+  // These results are valid until a node is added or removed.
+  [[nodiscard]] const std::vector<PoolNode>& get_nodes() const { return nodes_; }
+  [[nodiscard]] const PoolNode* find_node(const OwnerId& owner) const;
+  [[nodiscard]] const PoolNode* find_node_by_name(const std::string& name) const;
+  [[nodiscard]] const WorkerReservation* find_worker(const WorkerId& worker) const;
+
+  // These three consider only the nodes that are not draining.
+  [[nodiscard]] std::size_t get_domain_count() const { return node_counts_.size(); }
+  [[nodiscard]] std::size_t get_node_count(FailureDomainIndex domain) const;
+  [[nodiscard]] bool has_other_domain(FailureDomainIndex domain) const;
+
+  using CountsByDomain = absl::flat_hash_map<FailureDomainIndex, std::size_t>;
+  // Returns null if the tenant has no tunnel.
+  [[nodiscard]] const CountsByDomain* find_tunnel_counts(const std::string& tenant) const;
+
+ private:
+  // Applies update to the worker and to its node's total, unless the node has failed.
+  template <typename Update>
+  void update_worker(const WorkerId& worker_id, Update update);
+  void refresh_nodes();
+
+  PoolOptions options_;
+  FrontendGroups frontend_groups_;
+  std::vector<PoolNode> nodes_;
+  absl::flat_hash_map<OwnerId, std::size_t> node_indexes_;
+  std::set<std::string> draining_names_;
+  std::map<std::string, FailureDomainIndex> domain_indexes_;
+  CountsByDomain node_counts_;
+  absl::flat_hash_map<std::string, CountsByDomain> tunnel_counts_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,117 @@
+#include "control_plane/placement/reservation.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::uint64_t bits_per_load_packet = 500 * 8;
+
+// Calls visit with each pair of corresponding dimensions.
+void visit_dimensions(auto& left, const Rate& right, auto visit) {
+  visit(left.bits_per_second, right.bits_per_second);
+  visit(left.packets_per_second, right.packets_per_second);
+  for (std::size_t index = 0; index < max_cipher_tier; ++index) {
+    visit(left.surcharged_bits[index], right.surcharged_bits[index]);
+    visit(left.surcharged_packets[index], right.surcharged_packets[index]);
+  }
+}
+
+Rate get_maximum(Rate left, const Rate& right) {
+  visit_dimensions(left, right, [](auto& value, auto other) { value = std::max(value, other); });
+  return left;
+}
+
+bool reaches_in_any_dimension(const Rate& rate, const Rate& maximum) {
+  bool is_reached = false;
+  visit_dimensions(rate, maximum,
+                   [&](auto value, auto limit) { is_reached |= value != 0 && value >= limit; });
+  return is_reached;
+}
+
+}  // namespace
+
+Rate Rate::create_in_tier(std::size_t tier, std::uint64_t bits_per_second,
+                          std::uint64_t packets_per_second) {
+  Rate rate{bits_per_second, packets_per_second};
+  for (std::size_t index = 0; index < tier; ++index) {
+    rate.surcharged_bits.at(index) = bits_per_second;
+    rate.surcharged_packets.at(index) = packets_per_second;
+  }
+  return rate;
+}
+
+std::size_t Rate::get_tier() const {
+  std::size_t tier = max_cipher_tier;
+  while (tier > 0 && surcharged_bits[tier - 1] == 0 && surcharged_packets[tier - 1] == 0) --tier;
+  return tier;
+}
+
+Rate& Rate::operator+=(const Rate& other) {
+  visit_dimensions(*this, other, [](auto& value, auto amount) { value += amount; });
+  return *this;
+}
+
+Rate& Rate::operator-=(const Rate& other) {
+  visit_dimensions(*this, other,
+                   [](auto& value, auto amount) { value -= std::min(value, amount); });
+  return *this;
+}
+
+bool Rate::fits_within(const Rate& limit) const { return *this - limit == Rate{}; }
+
+double Rate::get_utilization(const CapacityModel& capacity) const {
+  double utilization = capacity.get_utilization(bits_per_second, packets_per_second);
+  for (std::size_t tier = get_tier(); tier > 0; --tier) {
+    utilization +=
+        capacity.get_surcharge(tier, {static_cast<double>(surcharged_bits[tier - 1]),
+                                      static_cast<double>(surcharged_packets[tier - 1])});
+  }
+  return utilization;
+}
+
+bool Rate::fits_within(const CapacityModel& capacity, double max_utilization) const {
+  return get_utilization(capacity) <= max_utilization;
+}
+
+WorkerReservation::WorkerReservation(CapacityModel capacity, double overcommit_ratio)
+    : capacity_(std::move(capacity)),
+      overcommit_ratio_(overcommit_ratio),
+      load_capacity_(std::max(
+          bits_per_load_packet / capacity_.get_utilization(bits_per_load_packet, 1), 1.0)) {}
+
+void WorkerReservation::add_standby(FailureDomainIndex domain, const Rate& rate) {
+  failure_reserve_ = get_maximum(failure_reserve_, standby_[domain] += rate);
+}
+
+void WorkerReservation::remove_standby(FailureDomainIndex domain, const Rate& rate) {
+  const Rate previous = standby_[domain];
+  if ((standby_[domain] -= rate) == Rate{}) standby_.erase(domain);
+  if (!reaches_in_any_dimension(previous, failure_reserve_)) return;
+  failure_reserve_ = {};
+  for (const auto& entry : standby_) failure_reserve_ = get_maximum(failure_reserve_, entry.second);
+}
+
+Rate WorkerReservation::get_standby(FailureDomainIndex domain) const {
+  const auto iterator = standby_.find(domain);
+  return iterator == standby_.end() ? Rate{} : iterator->second;
+}
+
+Rate WorkerReservation::get_deficit() const {
+  const Rate total = assigned_ + failure_reserve_;
+  if (total.fits_within(capacity_, overcommit_ratio_)) return {};
+  const double excess_share = 1 - overcommit_ratio_ / total.get_utilization(capacity_);
+  const auto get_excess = [&](std::uint64_t amount) {
+    return std::max<std::uint64_t>(std::llround(static_cast<double>(amount) * excess_share), 1);
+  };
+  return {get_excess(total.bits_per_second), get_excess(total.packets_per_second)};
+}
+
+// No number of further machines helps a tunnel that exceeds one worker.
+bool WorkerReservation::has_capacity_beside(const Rate& standby, const Rate& rate) const {
+  return (assigned_ + departing_ + standby + rate).fits_within(capacity_, overcommit_ratio_) &&
+         rate.fits_within(capacity_, 1);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,104 @@
+// The arithmetic of admission: what one worker has promised, now and after any one failure.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "shared/capacity/capacity_model.h"
+
+namespace ipsecgw {
+
+// An amount of forwarding capacity, in each direction.
+struct Rate {
+  std::uint64_t bits_per_second = 0;
+  std::uint64_t packets_per_second = 0;
+  // Element i is the part of the above that may use a cipher of a tier above i.
+  std::array<std::uint64_t, max_cipher_tier> surcharged_bits{};
+  std::array<std::uint64_t, max_cipher_tier> surcharged_packets{};
+
+  // For the rate of one tunnel, all of which is in one tier.
+  [[nodiscard]] static Rate create_in_tier(std::size_t tier, std::uint64_t bits_per_second,
+                                           std::uint64_t packets_per_second);
+  [[nodiscard]] std::size_t get_tier() const;
+
+  Rate& operator+=(const Rate& other);
+  // Each dimension saturates at zero.
+  Rate& operator-=(const Rate& other);
+  friend Rate operator+(Rate left, const Rate& right) { return left += right; }
+  friend Rate operator-(Rate left, const Rate& right) { return left -= right; }
+  bool operator==(const Rate&) const = default;
+
+  [[nodiscard]] bool fits_within(const Rate& limit) const;
+  [[nodiscard]] bool fits_within(const CapacityModel& capacity, double max_utilization) const;
+  [[nodiscard]] double get_utilization(const CapacityModel& capacity) const;
+};
+
+// Measured traffic, as the bit rate of 500-byte packets that would cost a worker as much. Unlike a
+// utilization, it is comparable between workers. A tunnel's is a whole number, so sums are exact.
+using Load = double;
+
+using FailureDomainIndex = std::uint32_t;
+
+// Admission keeps: assigned + departing + (largest standby of any one domain) <= capacity,
+// which overcommit_ratio multiplies.
+class WorkerReservation {
+ public:
+  WorkerReservation(CapacityModel capacity, double overcommit_ratio);
+
+  // Tunnels that are assigned to this worker.
+  void add_assigned(const Rate& rate) { assigned_ += rate; }
+  void remove_assigned(const Rate& rate) { assigned_ -= rate; }
+
+  // Tunnels that are assigned elsewhere and may still run here.
+  void add_departing(const Rate& rate) { departing_ += rate; }
+  void remove_departing(const Rate& rate) {
+    departing_ -= rate;
+    ++departure_count_;
+  }
+  [[nodiscard]] bool has_departing() const { return departing_ != Rate{}; }
+  [[nodiscard]] std::uint64_t get_departure_count() const { return departure_count_; }
+
+  // Tunnels that this worker inherits if domain is lost.
+  void add_standby(FailureDomainIndex domain, const Rate& rate);
+  void remove_standby(FailureDomainIndex domain, const Rate& rate);
+
+  // The load of the assigned tunnels. A negative amount removes load.
+  void add_load(Load load) { load_ += load; }
+  [[nodiscard]] Load get_load() const { return load_; }
+  [[nodiscard]] Load get_load_capacity() const { return load_capacity_; }
+  [[nodiscard]] double get_load_utilization(Load added = 0) const {
+    return (load_ + added) / load_capacity_;
+  }
+
+  [[nodiscard]] const CapacityModel& get_capacity() const { return capacity_; }
+  [[nodiscard]] const Rate& get_assigned() const { return assigned_; }
+  [[nodiscard]] Rate get_standby(FailureDomainIndex domain) const;
+
+  // Whether add_assigned() and add_standby(), respectively, would keep the invariant.
+  [[nodiscard]] bool has_capacity(const Rate& rate) const {
+    return has_capacity_beside(failure_reserve_, rate);
+  }
+  [[nodiscard]] bool has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {
+    return has_capacity_beside(get_standby(domain), rate);
+  }
+
+  // Returns by how much the invariant is violated once the departing tunnels have left. It is
+  // nonzero only after a loss of capacity.
+  [[nodiscard]] Rate get_deficit() const;
+
+ private:
+  [[nodiscard]] bool has_capacity_beside(const Rate& standby, const Rate& rate) const;
+
+  CapacityModel capacity_;
+  double overcommit_ratio_;
+  Load load_capacity_;
+  Load load_ = 0;
+  Rate assigned_;
+  Rate departing_;
+  std::uint64_t departure_count_ = 0;
+  absl::flat_hash_map<FailureDomainIndex, Rate> standby_;
+  Rate failure_reserve_;  // The maximum of standby_, in each dimension separately.
+};
+
+}  // namespace ipsecgw

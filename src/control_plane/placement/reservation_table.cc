@@ -1,0 +1,137 @@
+#include "control_plane/placement/reservation_table.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// Returns the workers other than target on which the tunnel may be running.
+std::set<WorkerId> list_sources(const proto::PlacementRecord* placement, const WorkerId& target) {
+  if (placement == nullptr) return {};
+  std::set<WorkerId> sources{to_worker_id(placement->worker())};
+  for (const proto::Predecessor& predecessor : placement->predecessors()) {
+    sources.insert(to_worker_id(predecessor.worker()));
+  }
+  sources.erase(target);
+  return sources;
+}
+
+}  // namespace
+
+proto::AssignmentRecord make_assignment_record(const TunnelReservation& tunnel) {
+  proto::AssignmentRecord record;
+  *record.mutable_worker() = to_proto(tunnel.worker);
+  if (!tunnel.fallback.owner.is_zero()) *record.mutable_fallback() = to_proto(tunnel.fallback);
+  return record;
+}
+
+ReservationTable::ReservationTable(const ClusterState& state, const PoolOptions& options,
+                                   Callbacks callbacks)
+    : state_(state), callbacks_(std::move(callbacks)), pool_(options) {
+  for (const auto& [name, entry] : state.node_settings.get_entries()) {
+    pool_.set_draining(name, entry.record.is_draining());
+  }
+  for (const auto& [owner, entry] : state.nodes.get_entries()) update_node(owner);
+  tunnels_.reserve(state.tunnels.get_entries().size());
+  const auto handle_node = [this](const OwnerId& owner, const auto*... /*entries*/) {
+    if (update_node(owner)) callbacks_.on_node_change();
+  };
+  const auto handle_tunnel = [this](TunnelIndex index, const auto*... /*entries*/) {
+    release_sources(index);
+  };
+  const auto handle_frontend = [this](const auto& /*incarnation*/, const auto* previous,
+                                      const auto* current) {
+    if (previous != nullptr) pool_.remove_frontend(previous->record);
+    if (current != nullptr) pool_.add_frontend(current->record);
+  };
+  subscriptions_ = {
+      state.frontends.watch_entries(handle_frontend), state.nodes.add_listener(handle_node),
+      state.assignments.add_listener(handle_tunnel), state.placements.add_listener(handle_tunnel)};
+}
+
+void ReservationTable::insert_tunnel(TunnelIndex index, TunnelReservation tunnel) {
+  pool_.add_reservation(tunnel);
+  reservation_count_ += 1 + tunnel.sources.size();
+  tunnels_by_owner_[tunnel.worker.owner].insert(index);
+  tunnels_by_owner_[tunnel.fallback.owner].insert(index);
+  const bool is_new = tunnels_.insert({index, std::move(tunnel)}).second;
+  IPSECGW_CHECK(is_new, "tunnel index {} already has a reservation", index);
+}
+
+TunnelReservation ReservationTable::extract_tunnel(TunnelIndex index) {
+  auto entry = tunnels_.extract(index);
+  IPSECGW_CHECK(!entry.empty(), "tunnel index {} has no reservation", index);
+  TunnelReservation tunnel = std::move(entry.mapped());
+  pool_.remove_reservation(tunnel);
+  reservation_count_ -= 1 + tunnel.sources.size();
+  for (const OwnerId& owner : {tunnel.worker.owner, tunnel.fallback.owner}) {
+    auto& indexes = tunnels_by_owner_[owner];
+    indexes.erase(index);
+    if (indexes.empty()) tunnels_by_owner_.erase(owner);
+  }
+  return tunnel;
+}
+
+const TunnelReservation* ReservationTable::find_tunnel(TunnelIndex index) const {
+  const auto iterator = tunnels_.find(index);
+  return iterator == tunnels_.end() ? nullptr : &iterator->second;
+}
+
+void ReservationTable::set_load(TunnelIndex index, Load load) {
+  TunnelReservation& tunnel = tunnels_.at(index);
+  pool_.add_load(tunnel.worker, load - tunnel.load);
+  tunnel.load = load;
+  tunnel.has_moved_since_summary = false;
+}
+
+std::vector<TunnelIndex> ReservationTable::list_assigned_tunnels(const OwnerId& owner) const {
+  const auto entry = tunnels_by_owner_.find(owner);
+  if (entry == tunnels_by_owner_.end()) return {};
+  std::vector<TunnelIndex> indexes;
+  std::copy_if(entry->second.begin(), entry->second.end(), std::back_inserter(indexes),
+               [&](TunnelIndex index) { return tunnels_.at(index).worker.owner == owner; });
+  return indexes;
+}
+
+bool ReservationTable::update_node(const OwnerId& owner) {
+  const bool is_active = state_.is_owner_active(owner);
+  if (is_active == (pool_.find_node(owner) != nullptr)) return false;
+  if (is_active) {
+    pool_.add_node(owner, state_.nodes.find_record(owner)->node());
+  } else {
+    pool_.remove_node(owner);
+  }
+  return true;
+}
+
+void ReservationTable::load_tunnel(const proto::TunnelRecord& record) {
+  const proto::AssignmentRecord& assignment = *state_.assignments.find_record(record.index());
+  const WorkerId worker = to_worker_id(assignment.worker());
+  const PoolNode* node = pool_.find_node(worker.owner);
+  const proto::NetworkRecord& network = *state_.networks.find_record(record.vni());
+  insert_tunnel(record.index(),
+                {.tenant = record.tenant(),
+                 .frontend_group = network.frontend_group(),
+                 .rate = get_reserved_rate(record),
+                 .worker = worker,
+                 .domain = node == nullptr ? 0 : node->domain,
+                 .fallback = to_worker_id(assignment.fallback()),
+                 .sources = list_sources(state_.placements.find_record(record.index()), worker)});
+}
+
+void ReservationTable::release_sources(TunnelIndex index) {
+  const TunnelReservation* current = find_tunnel(index);
+  if (current == nullptr || current->sources.empty()) return;
+  const WorkerId target = current->worker;
+  const proto::AssignmentRecord* assignment = state_.assignments.find_record(index);
+  if (assignment == nullptr || to_worker_id(assignment->worker()) != target ||
+      !list_sources(state_.placements.find_record(index), target).empty()) {
+    return;
+  }
+  TunnelReservation tunnel = extract_tunnel(index);
+  tunnel.sources.clear();
+  insert_tunnel(index, std::move(tunnel));
+  callbacks_.on_move_completion();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,67 @@
+// The reservation of every tunnel, and the pool on which they are held.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "control_plane/placement/node_pool.h"
+#include "control_plane/store/cluster_state.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] proto::AssignmentRecord make_assignment_record(const TunnelReservation& tunnel);
+
+// Loaded from the mirror. Afterwards assignments and draining flags change only through this
+// object, ahead of the mirror, while it follows the mirror's nodes and the progress of moves.
+class ReservationTable {
+ public:
+  // Each is called from a listener of the mirror.
+  struct Callbacks {
+    std::function<void()> on_node_change;      // A node has become active or has failed.
+    std::function<void()> on_move_completion;  // The source of a move is free again.
+  };
+
+  ReservationTable(const ClusterState& state, const PoolOptions& options, Callbacks callbacks);
+  ReservationTable(const ReservationTable&) = delete;
+  ReservationTable& operator=(const ReservationTable&) = delete;
+
+  // Inserts the reservation that the stored assignment and placement of a tunnel imply.
+  void load_tunnel(const proto::TunnelRecord& record);
+
+  // A reservation is changed by extracting it and inserting another.
+  void insert_tunnel(TunnelIndex index, TunnelReservation tunnel);
+  TunnelReservation extract_tunnel(TunnelIndex index);
+  // Returns null if there is none. The result is valid until the next change.
+  [[nodiscard]] const TunnelReservation* find_tunnel(TunnelIndex index) const;
+
+  // Records what a summary of the tunnel's worker says.
+  void set_load(TunnelIndex index, Load load);
+
+  // Frees the sources of the tunnel's move if the mirror shows that it is complete.
+  void release_sources(TunnelIndex index);
+
+  // The tunnels whose worker or fallback each owner has. The zero owner has those with no fallback.
+  [[nodiscard]] const auto& get_tunnels_by_owner() const { return tunnels_by_owner_; }
+  // Omits those for which owner has only the fallback.
+  [[nodiscard]] std::vector<TunnelIndex> list_assigned_tunnels(const OwnerId& owner) const;
+
+  // Counts one for each tunnel, and one for each source that an unfinished move still holds.
+  [[nodiscard]] std::size_t get_reservation_count() const { return reservation_count_; }
+  [[nodiscard]] const NodePool& get_pool() const { return pool_; }
+  void set_draining(const std::string& name, bool is_draining) {
+    pool_.set_draining(name, is_draining);
+  }
+
+ private:
+  // Returns whether the pool changed.
+  bool update_node(const OwnerId& owner);
+
+  const ClusterState& state_;
+  Callbacks callbacks_;
+  NodePool pool_;
+  absl::flat_hash_map<TunnelIndex, TunnelReservation> tunnels_;
+  std::map<OwnerId, absl::btree_set<TunnelIndex>> tunnels_by_owner_;
+  std::size_t reservation_count_ = 0;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace ipsecgw

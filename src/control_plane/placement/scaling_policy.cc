@@ -1,0 +1,78 @@
+#include "control_plane/placement/scaling_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ipsecgw {
+
+PoolSummary summarize_pool(const NodePool& pool) {
+  PoolSummary summary{.reserve_node_count = 1};
+  Load capacity = 0;
+  Load committed = 0;
+  Load load = 0;
+  for (const PoolNode& node : pool.get_nodes()) {
+    const WorkerReservation& total = node.total;
+    committed +=
+        total.get_assigned().get_utilization(total.get_capacity()) * total.get_load_capacity();
+    load += total.get_load();
+    if (node.is_draining) continue;
+    ++summary.node_count;
+    capacity += total.get_load_capacity() * static_cast<double>(node.workers.size());
+    summary.has_deficit |= node.deficit != Rate{};
+    if (pool.has_other_domain(node.domain)) {
+      summary.reserve_node_count =
+          std::max(summary.reserve_node_count, pool.get_node_count(node.domain));
+    }
+  }
+  if (capacity > 0) {
+    summary.committed = committed / capacity * static_cast<double>(summary.node_count);
+    summary.load = load / capacity * static_cast<double>(summary.node_count);
+  }
+  return summary;
+}
+
+std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& options) {
+  const double demand = std::max(summary.committed / options.overcommit_ratio, summary.load);
+  const std::size_t count =
+      static_cast<std::size_t>(std::ceil(demand / options.target_utilization)) +
+      summary.reserve_node_count;
+  return summary.has_deficit ? std::max(count, summary.node_count + 1) : count;
+}
+
+std::set<std::string> select_surplus_nodes(const NodePool& pool, std::size_t count,
+                                           const std::set<std::string>& eligible_names) {
+  std::vector<const PoolNode*> candidates;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (!node.is_draining && eligible_names.contains(node.name)) candidates.push_back(&node);
+  }
+  std::set<std::string> names;
+  NodePool::CountsByDomain selected_counts;
+  while (names.size() < count && !candidates.empty()) {
+    const auto best = std::ranges::max_element(candidates, {}, [&](const PoolNode* node) {
+      const WorkerReservation& total = node->total;
+      return std::pair(pool.get_node_count(node->domain) - selected_counts[node->domain],
+                       -total.get_load_utilization() -
+                           total.get_assigned().get_utilization(total.get_capacity()));
+    });
+    names.insert((*best)->name);
+    ++selected_counts[(*best)->domain];
+    candidates.erase(best);
+  }
+  return names;
+}
+
+void ScalingHysteresis::record_requirement(TimePoint current_time, std::size_t node_count) {
+  while (!requirements_.empty() && requirements_.back().node_count <= node_count) {
+    requirements_.pop_back();
+  }
+  requirements_.push_back({current_time, node_count});
+  while (requirements_.front().time + delay_ < current_time) requirements_.pop_front();
+}
+
+std::size_t ScalingHysteresis::select_node_count(TimePoint current_time, std::size_t required_count,
+                                                 std::size_t current_count) {
+  record_requirement(current_time, required_count);
+  return std::clamp(current_count, required_count, requirements_.front().node_count);
+}
+
+}  // namespace ipsecgw

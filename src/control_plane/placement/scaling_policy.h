@@ -1,0 +1,51 @@
+// Decides the size of the pool, and which nodes leave it. It has no side effects.
+#pragma once
+
+#include <deque>
+
+#include "control_plane/placement/node_pool.h"
+
+namespace ipsecgw {
+
+// Totals of the nodes that are not draining. Amounts are in multiples of their mean capacity.
+struct PoolSummary {
+  std::size_t node_count = 0;
+  std::size_t reserve_node_count = 0;  // The nodes that one failure can remove.
+  double committed = 0;
+  double load = 0;
+  bool has_deficit = false;
+};
+
+[[nodiscard]] PoolSummary summarize_pool(const NodePool& pool);
+
+// Returns the nodes that the larger of commitments and load fills to the target utilization, plus
+// the failure reserve.
+[[nodiscard]] std::size_t count_required_nodes(const PoolSummary& summary,
+                                               const PoolOptions& options);
+
+// Returns the names of up to count nodes, all among eligible_names: the least loaded ones of the
+// largest failure domains, whose size sets the reserve.
+[[nodiscard]] std::set<std::string> select_surplus_nodes(
+    const NodePool& pool, std::size_t count, const std::set<std::string>& eligible_names);
+
+// The pool grows at once, and shrinks only to the most that was required in the last `delay`.
+class ScalingHysteresis {
+ public:
+  explicit ScalingHysteresis(Duration delay) : delay_(delay) {}
+
+  void record_requirement(TimePoint current_time, std::size_t node_count);
+  // Records required_count, and returns the size that a pool of current_count nodes should have.
+  [[nodiscard]] std::size_t select_node_count(TimePoint current_time, std::size_t required_count,
+                                              std::size_t current_count);
+
+ private:
+  struct Requirement {
+    TimePoint time;
+    std::size_t node_count = 0;
+  };
+
+  Duration delay_;
+  std::deque<Requirement> requirements_;  // Times ascend and counts descend.
+};
+
+}  // namespace ipsecgw

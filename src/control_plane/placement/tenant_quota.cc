@@ -1,0 +1,44 @@
+#include "control_plane/placement/tenant_quota.h"
+
+#include "control_plane/placement/node_pool.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr QuotaUsage default_quotas{.tunnel_count = 1000, .committed = {1'000'000'000, 500'000}};
+
+}  // namespace
+
+void QuotaUsage::add_tunnel(const proto::TunnelRecord& tunnel) {
+  ++tunnel_count;
+  committed += to_rate(tunnel.committed_rate());
+}
+
+void QuotaUsage::remove_tunnel(const proto::TunnelRecord& tunnel) {
+  --tunnel_count;
+  committed -= to_rate(tunnel.committed_rate());
+}
+
+Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage& usage,
+                            bool has_writable_token) {
+  const auto check_quota = [&](std::string_view name, bool is_set, std::uint64_t quota,
+                               std::uint64_t default_quota, std::uint64_t total) -> Expected<void> {
+    const std::uint64_t limit = is_set ? quota : default_quota;
+    if ((!is_set && !has_writable_token) || total <= limit) return {};
+    return make_error(ErrorCode::resource_exhausted,
+                      "tenant '{}' would exceed its quota: {} is {}{}, and the total would be {}",
+                      tenant.name(), name, limit,
+                      is_set ? "" : " (the default with a writable token)", total);
+  };
+  RETURN_IF_ERROR(check_quota("max_tunnels", tenant.has_max_tunnels(), tenant.max_tunnels(),
+                              default_quotas.tunnel_count, usage.tunnel_count));
+  RETURN_IF_ERROR(check_quota("max_committed_rate", tenant.has_max_committed_rate(),
+                              tenant.max_committed_rate(), default_quotas.committed.bits_per_second,
+                              usage.committed.bits_per_second));
+  return check_quota("max_committed_packet_rate", tenant.has_max_committed_packet_rate(),
+                     tenant.max_committed_packet_rate(),
+                     default_quotas.committed.packets_per_second,
+                     usage.committed.packets_per_second);
+}
+
+}  // namespace ipsecgw

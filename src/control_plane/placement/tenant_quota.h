@@ -1,0 +1,24 @@
+// A tenant's quotas, and the totals of its tunnels that they limit.
+#pragma once
+
+#include "control_plane/placement/reservation.h"
+#include "proto/configuration.pb.h"
+#include "shared/common/error.h"
+
+namespace ipsecgw {
+
+struct QuotaUsage {
+  std::uint64_t tunnel_count = 0;
+  Rate committed;
+
+  void add_tunnel(const proto::TunnelRecord& tunnel);
+  void remove_tunnel(const proto::TunnelRecord& tunnel);
+};
+
+// Fails with ErrorCode::resource_exhausted, and names the quota, if usage exceeds one.
+// With has_writable_token, each absent quota has a default, because the tenant could otherwise
+// reserve all spare capacity, and so measure it.
+[[nodiscard]] Expected<void> check_quotas(const proto::TenantRecord& tenant,
+                                          const QuotaUsage& usage, bool has_writable_token);
+
+}  // namespace ipsecgw

@@ -1,0 +1,67 @@
+#include "control_plane/scheduler/admin_client.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration retry_interval = 100ms;
+
+}  // namespace
+
+AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options)
+    : context_(context),
+      pool_options_(pool_options),
+      liveness_(context),
+      responses_(context.state, [this](const proto::AdminResponse& response) {
+        complete_request(to_request_id(response.request_id()), to_outcome(response));
+      }) {}
+
+void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& /*message*/) {
+  liveness_.record_message(sender);
+}
+
+void AdminClient::submit_request(proto::AdminRequest request, Callback callback) {
+  const RequestId request_id = to_request_id(request.request_id());
+  PendingRequest& pending = pending_requests_.try_emplace(request_id, context_.loop).first->second;
+  *pending.message.mutable_admin_request() = std::move(request);
+  pending.callbacks.push_back(std::move(callback));
+  pending.deadline = context_.loop.get_time() + request_timeout;
+  if (const proto::AdminResponse* response = responses_.find_response(request_id)) {
+    complete_request(request_id, to_outcome(*response));
+  } else if (const StoreDiagnosis store = context_.store.get_diagnosis();
+             store.is_full && pending.callbacks.size() == 1) {
+    complete_request(request_id,
+                     make_error(ErrorCode::unavailable, "this attempt changed nothing, because {}",
+                                store.cause));
+  } else {
+    send_request(request_id);
+  }
+}
+
+void AdminClient::send_request(const RequestId& request_id) {
+  PendingRequest& pending = pending_requests_.at(request_id);
+  if (context_.loop.get_time() >= pending.deadline) {
+    complete_request(request_id, make_error(ErrorCode::unavailable,
+                                            "the scheduler stored no outcome within {:g} s; the "
+                                            "change may still be applied",
+                                            to_seconds(request_timeout)));
+    return;
+  }
+  if (const auto* lease = context_.state.leases.find_record(scheduler_lease_index)) {
+    context_.transport.send_message(to_incarnation_id(lease->holder()), pending.message);
+  }
+  pending.retry_timer.start_once(retry_interval, [this, request_id] { send_request(request_id); });
+}
+
+void AdminClient::complete_request(const RequestId& request_id, const Expected<void>& outcome) {
+  const auto entry = pending_requests_.extract(request_id);
+  if (entry.empty()) return;
+  // Posted, so that a callback runs after every listener has seen the update.
+  for (Callback& callback : entry.mapped().callbacks) {
+    context_.loop.post_task(
+        scope_.bind_callback([callback = std::move(callback), outcome] { callback(outcome); }));
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,58 @@
+// The API's access to the control plane. Every controller has one.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/liveness_tracker.h"
+#include "control_plane/scheduler/response_index.h"
+#include "control_plane/store/controller_context.h"
+
+namespace ipsecgw {
+
+class AdminClient {
+ public:
+  using Callback = std::function<void(const Expected<void>& outcome)>;
+
+  static constexpr Duration request_timeout = 5s;
+
+  // Must not be called from a listener of context.state.
+  explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {});
+
+  // Pass it every message that the controller receives, heartbeats included: each shows that its
+  // sender is live.
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+
+  // Repeats request to the holder of the scheduler lease until context.state shows its outcome, and
+  // then calls callback. Requests with one request_id are applied at most once and get one outcome,
+  // across controllers and takeovers. After request_timeout the outcome is ErrorCode::unavailable,
+  // and the request may still be applied.
+  void submit_request(proto::AdminRequest request, Callback callback);
+
+  [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
+  // The options by which the scheduler admits commitments.
+  [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
+
+ private:
+  struct PendingRequest {
+    explicit PendingRequest(EventLoop& loop) : retry_timer(loop) {}
+
+    proto::ControlMessage message;
+    std::vector<Callback> callbacks;
+    TimePoint deadline;
+    Timer retry_timer;
+  };
+
+  void send_request(const RequestId& request_id);
+  void complete_request(const RequestId& request_id, const Expected<void>& outcome);
+
+  ControllerContext& context_;
+  PoolOptions pool_options_;
+  LivenessTracker liveness_;
+  std::map<RequestId, PendingRequest> pending_requests_;
+  CallbackScope scope_;
+  ResponseIndex responses_;
+};
+
+}  // namespace ipsecgw

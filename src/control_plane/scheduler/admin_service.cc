@@ -1,0 +1,256 @@
+#include "control_plane/scheduler/admin_service.h"
+
+#include "control_plane/scheduler/admission.h"
+
+namespace ipsecgw {
+namespace {
+
+// Bounds the backlog while the store is slow or down.
+constexpr std::size_t max_unstored_request_count = 4096;
+// How long a request waits for a new node. It must end before AdminClient::request_timeout.
+constexpr Duration growth_timeout = 3s;
+constexpr std::string_view growth_notice = "; the pool is growing, so retry later";
+
+bool needs_capacity(const proto::AdminRequest& request) {
+  return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
+         request.has_open_session() || request.set_draining().is_draining();
+}
+
+}  // namespace
+
+AdminService::AdminService(ControllerContext& context, const Lease& lease,
+                           const PoolOptions& options, Provisioner* provisioner)
+    : loop_(context.loop),
+      state_(context.state),
+      responses_(state_,
+                 [this](const proto::AdminResponse& response) {
+                   unstored_requests_.erase(to_request_id(response.request_id()));
+                 }),
+      commits_(context, lease),
+      audit_trimmer_(state_, commits_),
+      model_(context, options,
+             {.on_tunnel_load = std::bind_front(&AdminService::load_tunnel, this),
+              .reserve_capacity = std::bind_front(&AdminService::reserve_capacity, this),
+              .release_capacity = std::bind_front(&AdminService::release_capacity, this),
+              .on_session_closure = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
+      session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
+      reservations_(state_, options,
+                    {.on_node_change = [this] { repair_loop_.handle_pool_change(); },
+                     .on_move_completion = [this] { repair_loop_.handle_capacity_release(); }}),
+      planner_(state_, reservations_, context.random.generate_integer<std::uint64_t>()),
+      repair_loop_(loop_, reservations_, planner_, commits_),
+      load_job_(loop_),
+      load_tracker_(reservations_),
+      rebalancer_(loop_, reservations_, planner_, commits_,
+                  [this] {
+                    if (autoscaler_) autoscaler_->request_growth(1);
+                  }),
+      evaluation_timer_(loop_) {
+  if (options.max_node_count > 0)
+    autoscaler_.emplace(context, reservations_, commits_, *provisioner);
+  evaluation_timer_.start_periodic(options.evaluation_interval, [this] { evaluate_pool(); });
+  load_model();
+}
+
+void AdminService::handle_request(const proto::AdminRequest& request) {
+  const RequestId request_id = to_request_id(request.request_id());
+  const proto::ConditionalRequest& conditional = request.conditional();
+  const proto::AdminRequest& change = request.has_conditional() ? conditional.request() : request;
+  if (!can_execute(change) || commits_.has_queued_write(conditional.key()) ||
+      responses_.find_response(request_id) != nullptr) {
+    return;
+  }
+  const auto [unstored, is_new] = unstored_requests_.try_emplace(request_id);
+  if (!is_new) return;
+  if (request.has_audit_entry()) unstored->second = request.audit_entry();
+  if (request.has_conditional() &&
+      state_.find_revision(conditional.key()) != conditional.mod_revision()) {
+    return store_outcome(request_id,
+                         make_error(ErrorCode::aborted, "the resource has changed; read it again"));
+  }
+  if (change.set_draining().is_draining()) return start_drain(request_id, change.set_draining());
+  Expected<Change> outcome = execute_request(change);
+  if (!outcome && outcome.error().code == ErrorCode::unavailable) {
+    if (may_wait_for_growth(request_id)) {
+      unstored_requests_.erase(request_id);
+      return;
+    }
+    outcome.error().code = ErrorCode::resource_exhausted;
+  }
+  store_outcome(request_id, std::move(outcome));
+}
+
+void AdminService::handle_load(const proto::NodeLoad& summary) {
+  if (is_loaded_ && !drain_planner_) load_tracker_.handle_summary(summary, loop_.get_time());
+}
+
+// Nobody else creates or changes these records, and this object writes none until it has them all.
+void AdminService::load_model() {
+  repair_loop_.set_paused(true);
+  load_job_.start_phases(model_.list_load_phases(/*tenant=*/""), [this] {
+    is_loaded_ = true;
+    restorer_subscriptions_ = restore_overwritten_records(state_, commits_);
+    repair_loop_.set_paused(false);
+  });
+}
+
+void AdminService::load_tunnel(const proto::TunnelRecord& tunnel) {
+  session_reaper_.update_deadline(tunnel.index());
+  if (!tunnel.is_deleted()) reservations_.load_tunnel(tunnel);
+}
+
+bool AdminService::can_execute(const proto::AdminRequest& request) const {
+  return is_loaded_ && !drain_planner_ && unstored_requests_.size() < max_unstored_request_count &&
+         (repair_loop_.is_converged() || !needs_capacity(request));
+}
+
+void AdminService::store_outcome(const RequestId& request_id, Expected<Change> outcome) {
+  Change change = outcome ? std::move(*outcome) : Change();
+  change.response = make_admin_response(request_id, outcome.map([](const Change&) {}));
+  change.audit_entry = std::move(unstored_requests_[request_id]);
+  if (change.audit_entry && !outcome) {
+    change.audit_entry->set_error_code(change.response->error_code());
+  }
+  commits_.enqueue_change(std::move(change));
+}
+
+void AdminService::evaluate_pool() {
+  std::erase_if(growth_deadlines_,
+                [this](const auto& entry) { return entry.second + 1min < loop_.get_time(); });
+  if (autoscaler_) autoscaler_->get_lifecycle().advance_phases();
+  if (!is_loaded_ || drain_planner_ || !repair_loop_.is_converged()) return;
+  const bool is_load_known = load_tracker_.is_complete();
+  if (is_load_known && reservations_.get_pool().get_options().placement == PlacementBasis::load) {
+    rebalancer_.start_pass();
+  }
+  if (!autoscaler_) return;
+  const std::set<std::string> surplus_names = autoscaler_->resize_pool(is_load_known);
+  if (surplus_names.empty()) return;
+  plan_drain(surplus_names, CapacityCheck::enforce_with_load,
+             [this, surplus_names](const Expected<void>& plan) {
+               autoscaler_->finish_scale_in(surplus_names, plan.has_value());
+             });
+}
+
+// The settings are stored after the reassignments. A successor might not find the same plan in a
+// full pool, so a drain counts only once all of its plan is stored.
+void AdminService::plan_drain(const std::set<std::string>& names, CapacityCheck check,
+                              std::function<void(Expected<void>)> on_completion) {
+  auto store_plan = [this, on_completion = std::move(on_completion)](
+                        Expected<std::vector<Change>> reassignments) {
+    drain_planner_.reset();
+    repair_loop_.set_paused(false);
+    if (!reassignments) return on_completion(make_unexpected(reassignments.error()));
+    for (Change& change : *reassignments) commits_.enqueue_change(std::move(change));
+    on_completion({});
+  };
+  repair_loop_.set_paused(true);
+  rebalancer_.cancel_pass();
+  drain_planner_.emplace(loop_, reservations_, planner_, names, check, std::move(store_plan));
+}
+
+void AdminService::start_drain(const RequestId& request_id,
+                               const proto::SetDrainingRequest& request) {
+  const auto names = get_node_names(request);
+  if (!names) return store_outcome(request_id, make_unexpected(names.error()));
+  plan_drain(*names, CapacityCheck::enforce, [=, this](const Expected<void>& plan) {
+    store_outcome(request_id, finish_drain(*names, plan));
+  });
+}
+
+Expected<Change> AdminService::finish_drain(const std::set<std::string>& names,
+                                            const Expected<void>& plan) {
+  if (!plan) {
+    const bool is_growing = autoscaler_ && autoscaler_->request_growth(names.size());
+    return make_error(plan.error().code, "{}{}", plan.error().message,
+                      is_growing ? growth_notice : "");
+  }
+  if (autoscaler_) autoscaler_->get_lifecycle().release_nodes(names);
+  proto::NodeSettingsRecord settings;
+  settings.set_is_draining(true);
+  Change change;
+  for (const std::string& name : names)
+    state_.node_settings.add_put(change.transaction, name, settings);
+  return change;
+}
+
+Expected<Change> AdminService::execute_request(const proto::AdminRequest& request) {
+  if (request.has_move_tunnel()) return move_tunnel(request.move_tunnel());
+  if (request.has_set_draining()) return undrain_nodes(request.set_draining());
+  return model_.execute_request(request);
+}
+
+Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
+    const proto::TunnelRecord& tunnel, const std::string& frontend_group) {
+  const bool is_update = reservations_.find_tunnel(tunnel.index()) != nullptr;
+  auto assignment =
+      admit_commitment(reservations_, planner_, tunnel, frontend_group,
+                       [&](Error refusal) { return request_capacity(tunnel, std::move(refusal)); });
+  if (assignment && is_update) repair_loop_.handle_capacity_release();
+  return assignment;
+}
+
+void AdminService::release_capacity(TunnelIndex index) {
+  reservations_.extract_tunnel(index);
+  repair_loop_.handle_capacity_release();
+}
+
+void AdminService::close_session(const QualifiedName& name) {
+  // No request runs in these states, and the reaper repeats its call.
+  if (!is_loaded_ || drain_planner_) return;
+  model_.close_session(name);
+}
+
+Expected<Change> AdminService::move_tunnel(const proto::MoveTunnelRequest& request) {
+  ASSIGN_OR_RETURN(const TunnelIndex index,
+                   model_.get_catalog().find_tunnel_index(to_qualified_name(request.tunnel())));
+  if (!request.node().empty()) RETURN_IF_ERROR(check_node_exists("to", request.node()));
+  return planner_.move_tunnel(index, request.node());
+}
+
+Expected<Change> AdminService::undrain_nodes(const proto::SetDrainingRequest& request) {
+  ASSIGN_OR_RETURN(const auto names, get_node_names(request));
+  if (autoscaler_) autoscaler_->get_lifecycle().release_nodes(names);
+  Change change;
+  for (const std::string& name : names) {
+    reservations_.set_draining(name, false);
+    state_.node_settings.add_delete(change.transaction, name);
+  }
+  repair_loop_.handle_pool_change();
+  return change;
+}
+
+Error AdminService::request_capacity(const proto::TunnelRecord& tunnel, Error refusal) {
+  if (autoscaler_ && reservations_.get_pool().fits_empty_worker(get_reserved_rate(tunnel)) &&
+      autoscaler_->request_growth(1)) {
+    refusal.code = ErrorCode::unavailable;
+    refusal.message += growth_notice;
+  }
+  return refusal;
+}
+
+bool AdminService::may_wait_for_growth(const RequestId& request_id) {
+  const TimePoint current_time = loop_.get_time();
+  return current_time <
+         growth_deadlines_.try_emplace(request_id, current_time + growth_timeout).first->second;
+}
+
+Expected<std::set<std::string>> AdminService::get_node_names(
+    const proto::SetDrainingRequest& request) {
+  for (const std::string& name : request.nodes()) RETURN_IF_ERROR(check_node_exists("nodes", name));
+  std::set<std::string> names(request.nodes().begin(), request.nodes().end());
+  if (autoscaler_) RETURN_IF_ERROR(autoscaler_->get_lifecycle().check_not_stopping(names));
+  return names;
+}
+
+// A node that was drained and then stopped has settings but no record.
+Expected<void> AdminService::check_node_exists(std::string_view field,
+                                               const std::string& name) const {
+  if (reservations_.get_pool().is_draining(name)) return {};
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    if (entry.record.node().name() == name) return {};
+  }
+  return make_field_error(ErrorCode::not_found, field, "node '{}' does not exist", name);
+}
+
+}  // namespace ipsecgw

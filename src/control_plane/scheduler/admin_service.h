@@ -1,0 +1,94 @@
+// The part of the scheduler that owns configuration, assignments and the size of the pool.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "control_plane/catalog/audit_trimmer.h"
+#include "control_plane/scheduler/autoscaler.h"
+#include "control_plane/scheduler/drain_planner.h"
+#include "control_plane/scheduler/load_tracker.h"
+#include "control_plane/scheduler/rebalancer.h"
+#include "control_plane/scheduler/record_restorer.h"
+#include "control_plane/scheduler/repair_loop.h"
+#include "control_plane/scheduler/resource_model.h"
+#include "control_plane/scheduler/response_index.h"
+#include "control_plane/scheduler/session_reaper.h"
+
+namespace ipsecgw {
+
+// Executes requests one at a time on an in-memory model, and stores each outcome, refusals too, in
+// the transaction of its effect. Clients read outcomes only from the store, so nothing that a
+// deposed scheduler decides is ever seen. It may be destroyed at any time.
+class AdminService {
+ public:
+  // A drain or undrain is one transaction.
+  static constexpr std::size_t max_drain_node_count = 60;
+  static_assert(max_drain_node_count <= CommitQueue::max_write_count);
+
+  // provisioner is required if options enables the autoscaler, and must outlive this object.
+  AdminService(ControllerContext& context, const Lease& lease, const PoolOptions& options,
+               Provisioner* provisioner);
+
+  // The API has validated each field of request by itself. Ignores a request that it has executed,
+  // or cannot execute yet, because the sender repeats it.
+  void handle_request(const proto::AdminRequest& request);
+  void handle_load(const proto::NodeLoad& summary);
+
+  [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
+
+ private:
+  void load_model();
+  void load_tunnel(const proto::TunnelRecord& tunnel);
+  [[nodiscard]] bool can_execute(const proto::AdminRequest& request) const;
+  void store_outcome(const RequestId& request_id, Expected<Change> outcome);
+  void evaluate_pool();
+
+  // Stores the reassignments, if there is capacity for all, before it calls on_completion.
+  void plan_drain(const std::set<std::string>& names, CapacityCheck check,
+                  std::function<void(Expected<void>)> on_completion);
+
+  // A drain completes in a later task, and every other request at once.
+  void start_drain(const RequestId& request_id, const proto::SetDrainingRequest& request);
+  [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
+  [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
+      const proto::TunnelRecord& tunnel, const std::string& frontend_group);
+  void release_capacity(TunnelIndex index);
+  // Does nothing if the session has ended.
+  void close_session(const QualifiedName& name);
+  [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
+  [[nodiscard]] Expected<Change> undrain_nodes(const proto::SetDrainingRequest& request);
+  [[nodiscard]] Expected<Change> finish_drain(const std::set<std::string>& names,
+                                              const Expected<void>& plan);
+
+  // Grows the pool if that would make room for tunnel, and then marks refusal as temporary.
+  [[nodiscard]] Error request_capacity(const proto::TunnelRecord& tunnel, Error refusal);
+  [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
+
+  [[nodiscard]] Expected<std::set<std::string>> get_node_names(
+      const proto::SetDrainingRequest& request);
+  [[nodiscard]] Expected<void> check_node_exists(std::string_view field,
+                                                 const std::string& name) const;
+
+  EventLoop& loop_;
+  const ClusterState& state_;
+  absl::flat_hash_map<RequestId, std::optional<proto::AuditEntry>> unstored_requests_;
+  ResponseIndex responses_;
+  CommitQueue commits_;
+  AuditTrimmer audit_trimmer_;
+  ResourceModel model_;
+  std::vector<Subscription> restorer_subscriptions_;
+  SessionReaper session_reaper_;
+  ReservationTable reservations_;
+  AssignmentPlanner planner_;
+  RepairLoop repair_loop_;
+  IncrementalJob load_job_;
+  bool is_loaded_ = false;
+  std::optional<DrainPlanner> drain_planner_;
+  LoadTracker load_tracker_;
+  Rebalancer rebalancer_;
+  std::optional<Autoscaler> autoscaler_;
+  std::map<RequestId, TimePoint> growth_deadlines_;
+  Timer evaluation_timer_;
+};
+
+}  // namespace ipsecgw

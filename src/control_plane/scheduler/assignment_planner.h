@@ -1,0 +1,60 @@
+// The decisions that change where tunnels run: admission, move, drain and repair.
+#pragma once
+
+#include "control_plane/placement/placement_policy.h"
+#include "control_plane/placement/reservation_table.h"
+#include "control_plane/store/commit_queue.h"
+
+namespace ipsecgw {
+
+// Each method updates the reservations and returns what the caller must store. A method that fails
+// changes nothing. Only repair_tunnel() ever exceeds a worker's capacity.
+class AssignmentPlanner {
+ public:
+  AssignmentPlanner(const ClusterState& state, ReservationTable& reservations, std::uint64_t seed);
+
+  [[nodiscard]] Expected<proto::AssignmentRecord> admit_tunnel(const proto::TunnelRecord& record,
+                                                               const std::string& frontend_group);
+
+  // Keeps the tunnel's worker and fallback where they have capacity. A decrease always succeeds.
+  [[nodiscard]] Expected<proto::AssignmentRecord> change_commitment(TunnelIndex index,
+                                                                    const Rate& rate);
+
+  // An empty node_name means any node but the present one.
+  [[nodiscard]] Expected<Change> move_tunnel(TunnelIndex index, const std::string& node_name);
+
+  // Selects a new fallback, and first a new worker if the present one is draining.
+  [[nodiscard]] Expected<Change> evacuate_tunnel(TunnelIndex index, CapacityCheck check);
+
+  // Moves a tunnel of a hot worker to one that has capacity for its load, possibly on the same
+  // node.
+  [[nodiscard]] Expected<Change> rebalance_tunnel(TunnelIndex index);
+
+  // Returns the owners whose tunnels repair_tunnel() may be able to improve.
+  [[nodiscard]] std::vector<OwnerId> list_owners_to_repair() const;
+
+  // Follows a failover, and replaces a worker or fallback that has failed, is draining or has no
+  // capacity. Returns nullopt if nothing needs or allows a change.
+  [[nodiscard]] std::optional<Change> repair_tunnel(TunnelIndex index);
+
+ private:
+  // These take a reservation that is not in the table.
+  [[nodiscard]] Expected<TunnelReservation> place_tunnel(
+      TunnelReservation tunnel, PlacementPolicy::NodeFilter is_candidate,
+      CapacityCheck check = CapacityCheck::enforce);
+  [[nodiscard]] Expected<TunnelReservation> replace_fallback(TunnelReservation tunnel);
+  [[nodiscard]] Expected<TunnelReservation> keep_or_replace_fallback(TunnelReservation tunnel);
+  [[nodiscard]] Expected<TunnelReservation> admit_increase(TunnelReservation tunnel);
+  [[nodiscard]] bool has_usable_fallback(const TunnelReservation& tunnel) const;
+  void set_worker(TunnelReservation& tunnel, const WorkerId& worker) const;
+  void repair_worker(TunnelReservation& tunnel);
+  void repair_fallback(TunnelReservation& tunnel);
+  [[nodiscard]] Change reassign_tunnel(TunnelIndex index, TunnelReservation tunnel);
+
+  const ClusterState& state_;
+  ReservationTable& reservations_;
+  const NodePool& pool_;
+  PlacementPolicy policy_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,223 @@
+// The autoscaler in a whole scheduler, verified from what the provisioner and the store see.
+#include <gmock/gmock.h>
+
+#include "control_plane/scheduler/testing/load_harness.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using StartBehavior = SimulatedFleet::StartBehavior;
+
+constexpr PoolOptions default_options{
+    .max_node_count = 40, .scale_in_delay = 30s, .start_timeout = 20s};
+
+// Nodes have 1 Gbit/s and start in 1 s. The pool begins with 4 of them and 200 small tunnels.
+class AutoscalerTest : public testing::Test, public LoadHarness {
+ protected:
+  explicit AutoscalerTest(const PoolOptions& options = default_options) : LoadHarness(options) {
+    set_log_level(LogLevel::error);
+    run_traffic(3s);
+    EXPECT_EQ(create_tunnels(200), 200);
+    run_traffic(1s);
+  }
+
+  void set_load(double node_count) { set_utilizations(node_count / 200); }
+
+  void expect_stable_pool(std::size_t node_count) {
+    EXPECT_EQ(fleet.get_machine_count(), node_count);
+    EXPECT_EQ(state.nodes.get_entries().size(), node_count);
+    EXPECT_THAT(state.node_settings.get_entries(), IsEmpty());
+    EXPECT_THAT(list_violations(), IsEmpty());
+    EXPECT_EQ(orphaned_tunnel_count, 0);
+    EXPECT_LE(max_utilization, default_options.get_hot_utilization());
+  }
+
+  void replace_scheduler(std::size_t controller_index) {
+    control_plane.get_controller(controller_index - 1).service.reset();
+    control_plane.elect_scheduler(controller_index);
+  }
+};
+
+TEST_F(AutoscalerTest, GrowsAtOnceAndShrinksInOneStepAfterTheDelay) {
+  set_load(16);
+  run_traffic(20s);
+  expect_stable_pool(20);  // 16 / 0.85, rounded up, and one in reserve.
+
+  set_load(3);
+  run_traffic(29s);
+  expect_stable_pool(20);
+  run_traffic(6s);
+  expect_stable_pool(5);
+  EXPECT_EQ(fleet.get_start_count(), 20);
+}
+
+TEST_F(AutoscalerTest, FluctuatingLoadStartsEachNodeOnce) {
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    set_load(8);
+    run_traffic(10s);
+    set_load(2);
+    run_traffic(20s);
+  }
+
+  EXPECT_EQ(fleet.get_start_count(), 11);
+  EXPECT_LT(move_count, 200);
+}
+
+TEST_F(AutoscalerTest, KeepsTheNodesThatIndivisibleLoadsNeed) {
+  for (std::uint32_t number = 0; number < 12; ++number) utilizations[get_index(number)] = 0.5;
+  run_traffic(1min);
+  expect_stable_pool(12);
+  const std::size_t initial_move_count = move_count;
+
+  run_traffic(5min);
+
+  EXPECT_EQ(fleet.get_start_count(), 12);
+  EXPECT_EQ(move_count, initial_move_count);
+}
+
+TEST_F(AutoscalerTest, AdmissionWaitsForGrowthAndIdleCommitmentsKeepTheNodes) {
+  for (int count = 0; count < 6; ++count)
+    ASSERT_EQ(create_tunnels(1, {.rate = {600'000'000, 1}}), 1);
+
+  run_traffic(5min);
+
+  EXPECT_GE(fleet.get_machine_count(), 7);
+  expect_stable_pool(fleet.get_machine_count());
+}
+
+TEST_F(AutoscalerTest, RefusalSaysWhetherThePoolIsGrowing) {
+  fleet.set_start_policy([](const auto& /*name*/) { return StartBehavior{.delay = 8s}; });
+  const auto create_tunnel = [&](std::uint64_t bit_rate) {
+    return format_outcome(run_request(make_create_tunnel({.number = 999, .rate = {bit_rate, 1}})));
+  };
+
+  EXPECT_THAT(create_tunnel(1'001'000'000),
+              testing::AllOf(HasSubstr("exceeds"), Not(HasSubstr("growing"))));
+  for (int count = 0; count < 2; ++count) {  // One node for the worker, and one for the fallback.
+    EXPECT_THAT(create_tunnel(990'000'000), HasSubstr("the pool is growing"));
+    run_traffic(8s);
+  }
+  EXPECT_EQ(create_tunnel(990'000'000), "ok");
+}
+
+TEST_F(AutoscalerTest, ReplacesStartsThatFailOrHang) {
+  fleet.set_start_policy([](const std::string& name) {
+    return StartBehavior{.delay = name == "node-5" ? 1h : 1s, .is_failure = name == "node-6"};
+  });
+  set_load(5);
+
+  run_traffic(16s);
+  EXPECT_EQ(state.nodes.get_entries().size(), 7);
+  EXPECT_EQ(fleet.get_machine_count(), 8);
+  run_traffic(10s);
+  expect_stable_pool(7);
+}
+
+TEST_F(AutoscalerTest, BacksOffWhileEveryStartFails) {
+  fleet.set_start_policy([](const auto& /*name*/) { return StartBehavior{.is_failure = true}; });
+  set_load(3);
+  run_traffic(5min);
+  EXPECT_LE(fleet.get_start_count(), 4 + 11);
+
+  fleet.set_start_policy([](const auto& /*name*/) { return StartBehavior{}; });
+  run_traffic(65s);
+  expect_stable_pool(5);
+}
+
+TEST_F(AutoscalerTest, SuccessorFinishesStartsAndDrains) {
+  fleet.set_start_policy([](const auto& /*name*/) { return StartBehavior{.delay = 8s}; });
+  set_load(8);
+  run_traffic(5s);
+  replace_scheduler(1);
+  run_traffic(20s);
+  expect_stable_pool(11);
+  EXPECT_EQ(fleet.get_start_count(), 11);
+
+  control_plane.set_shards_paused(true);
+  set_load(1);
+  run_traffic(1min);
+  const std::size_t draining_count = state.node_settings.get_entries().size();
+  EXPECT_GE(draining_count, 5);  // The load needed 9 nodes. Any empty ones stop at once.
+  EXPECT_EQ(fleet.get_machine_count(), 4 + draining_count);
+  replace_scheduler(2);
+  control_plane.set_shards_paused(false);
+  run_traffic(3s);
+  expect_stable_pool(4);
+}
+
+TEST_F(AutoscalerTest, SuccessorWithoutSummariesKeepsThePool) {
+  set_load(8);
+  run_traffic(20s);
+
+  control_plane.elect_scheduler(1);
+  loop.run_for(5min);
+
+  expect_stable_pool(11);
+}
+
+TEST_F(AutoscalerTest, DeposedSchedulerStartsNothing) {
+  control_plane.elect_scheduler(1);
+  loop.run_for(1s);
+  control_plane.get_controller(1).service.reset();
+
+  set_load(8);
+  run_traffic(1min);
+
+  EXPECT_EQ(fleet.get_start_count(), 4);
+}
+
+TEST_F(AutoscalerTest, ReturnsDrainingNodesToServiceBeforeStartingOthers) {
+  set_load(8);
+  run_traffic(20s);
+  control_plane.set_shards_paused(true);
+  set_load(1);
+  run_traffic(1min);
+
+  ASSERT_EQ(create_tunnels(50, {.rate = {60'000'000, 1}}), 50);
+
+  EXPECT_LT(state.node_settings.get_entries().size(), 7);
+  EXPECT_EQ(fleet.get_start_count(), 11);
+}
+
+TEST_F(AutoscalerTest, ReplacesButDoesNotStopANodeThatTheOperatorDrains) {
+  ASSERT_EQ(format_outcome(run_request(make_set_draining({"node-1"}, true))), "ok");
+
+  run_traffic(5min);
+
+  EXPECT_EQ(fleet.get_machine_count(), 5);
+  EXPECT_TRUE(state.is_node_draining("node-1"));
+}
+
+TEST_F(AutoscalerTest, ReplacesAFailedNodeWithAnotherMachine) {
+  fleet.stop_node("node-2", [](const auto& /*outcome*/) {});
+
+  run_traffic(5s);
+
+  EXPECT_EQ(format_outcome(run_request(make_move_tunnel({"acme", "t0"}, "node-5"))), "ok");
+  EXPECT_EQ(fleet.get_machine_count(), 4);
+}
+
+class OvercommitTest : public AutoscalerTest {
+ protected:
+  OvercommitTest() : AutoscalerTest({.max_node_count = 11, .overcommit_ratio = 4}) {}
+};
+
+TEST_F(OvercommitTest, StoppedMachinesBackIdleCommitments) {
+  EXPECT_EQ(create_tunnels(200, {.rate = {90'000'000, 1}}), 108);  // 9.8 Gbit/s are free.
+  run_traffic(1min);
+  EXPECT_EQ(fleet.get_machine_count(), 4);
+
+  for (const auto& [index, entry] : state.tunnels.get_entries()) {
+    if (entry.record.uid() >= 200) utilizations[index] = 0.09;
+  }
+  run_traffic(1min);
+  EXPECT_EQ(fleet.get_machine_count(), 11);
+  EXPECT_LE(max_utilization, 1);
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,38 @@
+#include "control_plane/scheduler/liveness_tracker.h"
+
+namespace ipsecgw {
+
+LivenessTracker::LivenessTracker(ControllerContext& context)
+    : loop_(context.loop),
+      local_incarnation_(context.transport.get_local_member().incarnation),
+      expiry_timer_(context.loop) {
+  record_message(context.transport.get_local_member());
+  expiry_timer_.start_periodic(silence_timeout, [this] {
+    std::erase_if(senders_, [this](const auto& entry) { return !is_live(entry.first); });
+  });
+}
+
+void LivenessTracker::record_message(const Member& sender) {
+  const auto [iterator, is_new] = senders_.try_emplace(sender.incarnation);
+  if (is_new) iterator->second.member = sender;
+  iterator->second.last_message_time = loop_.get_time();
+}
+
+bool LivenessTracker::is_live(const IncarnationId& incarnation) const {
+  if (incarnation == local_incarnation_) return true;
+  const auto iterator = senders_.find(incarnation);
+  return iterator != senders_.end() &&
+         loop_.get_time() - iterator->second.last_message_time < silence_timeout;
+}
+
+std::vector<Member> LivenessTracker::list_live_controllers() const {
+  std::vector<Member> controllers;
+  for (const auto& [incarnation, sender] : senders_) {
+    if (sender.member.role == Role::controller && is_live(incarnation)) {
+      controllers.push_back(sender.member);
+    }
+  }
+  return controllers;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control_plane/store/controller_context.h"
+
+namespace ipsecgw {
+
+// Tracks which processes recently reported to this controller, so that status reports can tell a
+// live member from the record of a dead one. No eviction or takeover depends on it.
+class LivenessTracker {
+ public:
+  static constexpr Duration silence_timeout = 2s;
+
+  explicit LivenessTracker(ControllerContext& context);
+
+  void record_message(const Member& sender);
+
+  // The local controller is always live.
+  [[nodiscard]] bool is_live(const IncarnationId& incarnation) const;
+  [[nodiscard]] std::vector<Member> list_live_controllers() const;
+
+ private:
+  struct Sender {
+    Member member;
+    TimePoint last_message_time;
+  };
+
+  EventLoop& loop_;
+  IncarnationId local_incarnation_;
+  std::map<IncarnationId, Sender> senders_;
+  Timer expiry_timer_;
+};
+
+}  // namespace ipsecgw

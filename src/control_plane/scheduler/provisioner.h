@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "shared/common/error.h"
+
+namespace ipsecgw {
+
+// Starts and stops the machine or process of the data node with a given name. Both operations must
+// be idempotent, because a new scheduler repeats those that its predecessor may not have finished.
+//
+// A call does not block. Its callback runs later on the event loop, at most once: an operation may
+// hang, and a later call for the same name cancels it.
+class Provisioner {
+ public:
+  using Callback = std::function<void(const Expected<void>&)>;
+
+  virtual ~Provisioner() = default;
+
+  // May succeed before the node has joined.
+  virtual void start_node(const std::string& name, Callback callback) = 0;
+  // Succeeds once the node's process has ended.
+  virtual void stop_node(const std::string& name, Callback callback) = 0;
+};
+
+}  // namespace ipsecgw

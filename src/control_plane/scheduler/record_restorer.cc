@@ -1,0 +1,33 @@
+#include "control_plane/scheduler/record_restorer.h"
+
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+
+std::vector<Subscription> restore_overwritten_records(const ClusterState& state,
+                                                      CommitQueue& commits) {
+  const auto watch_table = [&](const auto& table) {
+    return table.add_listener([&state, &commits, &table](const auto& key, const auto* previous,
+                                                         const auto* /*current*/) {
+      if (previous == nullptr || previous->is_damaged || !table.get_damaged_keys().contains(key)) {
+        return;
+      }
+      // In these cases, previous may not be the latest valid value.
+      const std::string store_key = table.get_condition(key).key;
+      if (state.get_snapshot_revision() == state.get_revision() ||
+          commits.has_queued_write(store_key)) {
+        return;
+      }
+      log_warning("restoring the previous value of store record {key}", store_key);
+      Change change;
+      table.add_put(change.transaction, key, previous->record);
+      commits.enqueue_change(std::move(change));
+    });
+  };
+  return {watch_table(state.tenants),   watch_table(state.networks),
+          watch_table(state.tunnels),   watch_table(state.assignments),
+          watch_table(state.endpoints), watch_table(state.users),
+          watch_table(state.tokens),    watch_table(state.node_settings)};
+}
+
+}  // namespace ipsecgw

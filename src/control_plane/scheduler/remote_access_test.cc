@@ -1,0 +1,222 @@
+// Endpoints, users, leases and the admission of sessions.
+#include <gmock/gmock.h>
+
+#include "control_plane/scheduler/testing/admin_harness.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+using testing::Pair;
+using testing::SizeIs;
+
+constexpr std::string_view exhaustion_error =
+    "address_pools: no address of a requested family is free";
+
+class RemoteAccessTest : public testing::Test, public AdminHarness {
+ protected:
+  RemoteAccessTest() { add_nodes(4); }
+
+  std::string get_outcome(const proto::AdminRequest& request) {
+    return format_outcome(run_request(request));
+  }
+
+  std::string create_endpoint(const std::vector<std::string>& pools,
+                              std::uint64_t bits_per_second = 1'000'000) {
+    proto::AdminRequest request;
+    proto::RemoteEndpointRecord& endpoint = *request.mutable_create_endpoint();
+    endpoint.set_tenant("acme");
+    endpoint.set_name("prod");
+    for (const std::string& pool : pools) {
+      *endpoint.add_address_pools() = to_proto(IpPrefix::parse(pool).value());
+    }
+    proto::Rate& rate = *endpoint.mutable_tunnel_template()->mutable_committed_rate();
+    rate.set_bits_per_second(bits_per_second);
+    rate.set_packets_per_second(100);
+    return get_outcome(request);
+  }
+
+  std::string create_user(const std::string& name, std::uint32_t max_sessions = 32,
+                          const std::string& certificate_id = "") {
+    proto::AdminRequest request;
+    proto::UserRecord& user = *request.mutable_create_user();
+    user.set_tenant("acme");
+    user.set_name(name);
+    user.add_networks("prod");
+    user.set_max_sessions(max_sessions);
+    user.set_certificate_id(certificate_id);
+    return get_outcome(request);
+  }
+
+  // Sessions are named "s1", "s2" and so on.
+  proto::AdminRequest make_sign_in(const std::string& user,
+                                   const std::vector<std::string>& addresses = {"0.0.0.0"}) {
+    proto::AdminRequest request;
+    proto::OpenSessionRequest& opening = *request.mutable_open_session();
+    opening.set_tenant("acme");
+    opening.set_endpoint("prod");
+    opening.set_name(fmt::format("s{}", ++session_count_));
+    opening.set_tunnel_uid(random.generate_integer<std::uint64_t>());
+    opening.mutable_session()->set_user(user);
+    opening.mutable_session()->set_start_unix_milliseconds(session_count_);
+    for (const std::string& address : addresses) {
+      opening.add_requested_addresses(to_proto(IpAddress::parse(address).value()));
+    }
+    return request;
+  }
+
+  // Returns the session name and the address of each stored lease.
+  [[nodiscard]] std::multimap<std::string, std::string> list_leases() const {
+    std::multimap<std::string, std::string> leases;
+    for (const auto& [name, index] : state.get_tunnels_by_name()) {
+      for (const proto::IpPrefix& prefix : state.tunnels.find_record(index)->remote_prefixes()) {
+        leases.emplace(name.name, to_ip_prefix(prefix).to_string());
+      }
+    }
+    return leases;
+  }
+
+  void store_ike_state(const std::string& session_name, bool has_ike_sa) {
+    proto::SessionRecord record;
+    if (has_ike_sa) *record.mutable_peer() = to_proto(Endpoint::parse("203.0.113.9:4500").value());
+    control_plane.put_record(&ClusterState::sessions,
+                             state.get_tunnels_by_name().at({"acme", session_name}), record);
+  }
+
+ private:
+  int session_count_ = 0;
+};
+
+TEST_F(RemoteAccessTest, PoolsOverlapNoTunnelAndContainNoRoute) {
+  ASSERT_EQ(get_outcome(make_create_tunnel({.remote_prefix = "10.1.0.0/16"})), "ok");
+  EXPECT_EQ(create_endpoint({"10.1.2.0/24"}),
+            "address_pools: 10.1.2.0/24 overlaps 10.1.0.0/16 of tunnel 't0'");
+  EXPECT_THAT(create_endpoint({"192.168.0.0/16"}), HasSubstr("route 192.168.0.0/24"));
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  EXPECT_THAT(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "10.9.0.128/25"})),
+              HasSubstr("overlaps the address pool 10.9.0.0/24"));
+}
+
+TEST_F(RemoteAccessTest, RefusesDuplicatesAndDanglingReferences) {
+  ASSERT_EQ(create_user("alice", 1, "alice@acme.example"), "ok");
+  EXPECT_EQ(create_user("alice"), "name: user 'acme/alice' already exists");
+  EXPECT_THAT(create_user("bob", 1, "alice@acme.example"), HasSubstr("user 'alice' also has"));
+  EXPECT_THAT(get_outcome(make_delete_network({"acme", "prod"})), HasSubstr("has user 'alice'"));
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  EXPECT_EQ(create_endpoint({"10.8.0.0/24"}), "name: endpoint 'acme/prod' already exists");
+  EXPECT_THAT(get_outcome(make_delete_network({"acme", "prod"})), HasSubstr("has an endpoint"));
+}
+
+TEST_F(RemoteAccessTest, LeasesOneAddressOfEachRequestedFamily) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24", "fd09::/64"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7", "fd09::7"})), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"fd09::8"})), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"192.168.0.1"})), "ok");
+  EXPECT_THAT(list_leases(),
+              ElementsAre(Pair("s1", "10.9.0.7/32"), Pair("s1", "fd09::7/128"),
+                          Pair("s2", "fd09::8/128"), Pair("s3", testing::StartsWith("10.9.0."))));
+}
+
+TEST_F(RemoteAccessTest, LeasesStayUniqueAcrossTakeovers) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/28"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  int success_count = 0;
+  for (std::size_t round = 1; round <= 4; ++round) {
+    std::vector<proto::AdminRequest> requests(5);
+    std::ranges::generate(requests, [&] { return make_sign_in("alice"); });
+    loop.post_task([this, round] { control_plane.elect_scheduler(round % 3); });
+    success_count += count_successes(run_requests(requests));
+  }
+  std::set<std::string> addresses;
+  for (const auto& [name, address] : list_leases()) addresses.insert(address);
+  EXPECT_EQ(success_count, 14);
+  EXPECT_THAT(addresses, SizeIs(14));
+  EXPECT_FALSE(addresses.contains("10.9.0.0/32") || addresses.contains("10.9.0.15/32"));
+  EXPECT_EQ(get_outcome(make_sign_in("alice")), exhaustion_error);
+}
+
+TEST_F(RemoteAccessTest, AddressIsReusedOnlyAfterItsTunnelIsRemoved) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  EXPECT_EQ(get_outcome(make_sign_in("bob", {"10.9.0.1"})), exhaustion_error);
+
+  control_plane.set_shards_paused(true);
+  ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "s1"})), "ok");
+  control_plane.elect_scheduler(1);
+  EXPECT_EQ(get_outcome(make_sign_in("bob")), exhaustion_error);
+  control_plane.set_shards_paused(false);
+  EXPECT_EQ(get_outcome(make_sign_in("bob")), "ok");
+}
+
+TEST_F(RemoteAccessTest, FullPoolOfNodesRefusesSignInButNotReauthentication) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 400'000'000), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  while (run_request(make_sign_in("alice"))) ASSERT_LE(list_leases().size(), 8U);
+  EXPECT_THAT(list_violations(), IsEmpty());
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  EXPECT_FALSE(list_leases().contains("s1"));
+  EXPECT_THAT(list_leases(), testing::Contains(Pair(testing::_, "10.9.0.7/32")));
+}
+
+TEST_F(RemoteAccessTest, SessionAboveMaxSessionsReplacesOldest) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/30"}), "ok");
+  ASSERT_EQ(create_user("alice", 2), "ok");
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+}
+
+TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  for (const char* user : {"alice", "bob", "carol"}) {
+    ASSERT_EQ(create_user(user), "ok");
+    ASSERT_EQ(get_outcome(make_sign_in(user)), "ok");
+  }
+  control_plane.elect_scheduler(1);
+
+  proto::AdminRequest request;
+  proto::UserRecord& user = *request.mutable_update_user()->mutable_user();
+  user.set_tenant("acme");
+  user.set_name("alice");
+  user.set_is_revoked(true);
+  request.mutable_update_user()->add_paths("is_revoked");
+  ASSERT_EQ(get_outcome(request), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+  EXPECT_EQ(get_outcome(make_sign_in("alice")), "user 'alice' is revoked");
+
+  request.mutable_delete_user()->set_tenant("acme");
+  request.mutable_delete_user()->set_name("bob");
+  ASSERT_EQ(get_outcome(request), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s3")));
+
+  request.mutable_delete_endpoint()->set_tenant("acme");
+  request.mutable_delete_endpoint()->set_name("prod");
+  ASSERT_EQ(get_outcome(request), "ok");
+  EXPECT_THAT(list_leases(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, ReclaimsOnlySessionsWithoutIkeSa) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  store_ike_state("s1", /*has_ike_sa=*/true);
+  store_ike_state("s2", /*has_ike_sa=*/false);
+  loop.run_for(100ms);
+  control_plane.elect_scheduler(1);
+
+  loop.run_for(3 * SessionReaper::disconnection_delay);
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3")));
+  loop.run_for(SessionReaper::handshake_timeout);
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+}
+
+}  // namespace
+}  // namespace ipsecgw

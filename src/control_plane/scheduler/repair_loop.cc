@@ -1,0 +1,76 @@
+#include "control_plane/scheduler/repair_loop.h"
+
+namespace ipsecgw {
+namespace {
+
+// Shards fail over without the scheduler, so the delay lengthens no outage after one failure. It
+// leaves the store to them first, and lets nodes that start together share the unplaced tunnels.
+constexpr Duration debounce_delay = 250ms;
+constexpr Duration max_debounce_delay = 1s;
+
+}  // namespace
+
+RepairLoop::RepairLoop(EventLoop& loop, const ReservationTable& reservations,
+                       AssignmentPlanner& planner, CommitQueue& commits)
+    : loop_(loop),
+      reservations_(reservations),
+      planner_(planner),
+      commits_(commits),
+      debounce_timer_(loop),
+      job_(loop) {}
+
+void RepairLoop::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  debounce_timer_.cancel();
+  job_.cancel();
+  first_pool_change_time_.reset();
+  handle_pool_change();
+}
+
+void RepairLoop::handle_pool_change() {
+  if (is_paused_ || planner_.list_owners_to_repair().empty()) return;
+  const TimePoint current_time = loop_.get_time();
+  if (!first_pool_change_time_) first_pool_change_time_ = current_time;
+  const Duration max_delay = *first_pool_change_time_ + max_debounce_delay - current_time;
+  job_.cancel();
+  debounce_timer_.start_once(std::min(debounce_delay, max_delay), [this] { start_repair(); });
+}
+
+void RepairLoop::handle_capacity_release() {
+  has_new_capacity_ = true;
+  if (is_paused_ || debounce_timer_.is_pending() || job_.is_running()) return;
+  debounce_timer_.start_once(debounce_delay, [this] { start_repair(); });
+}
+
+void RepairLoop::start_repair() {
+  has_new_capacity_ = false;
+  const auto start_pass = [this] {
+    collect_tunnels();
+    return false;
+  };
+  const auto run_pass = [this] { return repair_next_tunnel(); };
+  // The first pass follows the failovers. Only then are the deficits known that the second
+  // relieves.
+  job_.start_phases({start_pass, run_pass, start_pass, run_pass}, [this] {
+    first_pool_change_time_.reset();
+    if (has_new_capacity_) handle_capacity_release();
+  });
+}
+
+void RepairLoop::collect_tunnels() {
+  for (const OwnerId& owner : planner_.list_owners_to_repair()) {
+    const auto& indexes = reservations_.get_tunnels_by_owner().at(owner);
+    pending_indexes_.insert(indexes.begin(), indexes.end());
+  }
+}
+
+bool RepairLoop::repair_next_tunnel() {
+  if (pending_indexes_.empty()) return false;
+  const TunnelIndex index = *pending_indexes_.begin();
+  pending_indexes_.erase(pending_indexes_.begin());
+  if (reservations_.find_tunnel(index) == nullptr) return true;
+  if (auto change = planner_.repair_tunnel(index)) commits_.enqueue_change(std::move(*change));
+  return true;
+}
+
+}  // namespace ipsecgw

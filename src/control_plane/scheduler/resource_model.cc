@@ -1,0 +1,171 @@
+#include "control_plane/scheduler/resource_model.h"
+
+#include <absl/algorithm/container.h>
+
+namespace ipsecgw {
+namespace {
+
+// As make_table_scan(), for the values of one tenant's names.
+template <typename Value, typename Visitor>
+IncrementalJob::Phase make_tenant_scan(const std::map<QualifiedName, Value>& values,
+                                       const std::string& tenant, Visitor visit_value) {
+  return [&values, visit_value, last_name = QualifiedName{tenant, ""}]() mutable {
+    const auto entry = values.upper_bound(last_name);
+    if (entry == values.end() || entry->first.tenant != last_name.tenant) return false;
+    last_name = entry->first;
+    visit_value(entry->second);
+    return true;
+  };
+}
+
+}  // namespace
+
+QualifiedName to_qualified_name(const proto::ResourceName& name) {
+  return {name.tenant(), name.name()};
+}
+
+ResourceModel::ResourceModel(ControllerContext& context, const PoolOptions& options,
+                             Callbacks callbacks)
+    : state_(context.state),
+      callbacks_(std::move(callbacks)),
+      tokens_(state_),
+      catalog_(state_, tokens_, {context.random, options.tunnel_index_bits}),
+      peer_address_filter_(state_, context.peer_address_rules),
+      remote_access_(state_, catalog_, std::bind_front(&ResourceModel::close_session, this)) {}
+
+std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::string& tenant) {
+  const auto load_token = [this](const auto& record) { tokens_.load_token(record); };
+  const auto load_tenant = [this](const auto& record) { catalog_.load_tenant(record); };
+  const auto load_network = [this](const auto& record) { catalog_.load_network(record); };
+  const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
+  const auto load_user = [this](const auto& record) { remote_access_.load_user(record); };
+  const auto load_tunnel = [this](const auto& record) {
+    catalog_.load_tunnel(record);
+    remote_access_.add_session(record);
+    callbacks_.on_tunnel_load(record);
+  };
+  if (tenant.empty()) {
+    return {make_table_scan(state_.tokens, load_token),
+            make_table_scan(state_.tenants, load_tenant),
+            make_table_scan(state_.networks, load_network),
+            make_table_scan(state_.endpoints, load_endpoint),
+            make_table_scan(state_.users, load_user),
+            make_table_scan(state_.tunnels, load_tunnel)};
+  }
+  if (const proto::TenantRecord* record = state_.tenants.find_record(tenant)) load_tenant(*record);
+  const auto scan_entries = [&](const auto& table, auto load_record) {
+    return make_tenant_scan(table.get_entries(), tenant,
+                            [=](const auto& entry) { load_record(entry.record); });
+  };
+  const auto scan_names = [&](const auto& keys_by_name, const auto& table, auto load_record) {
+    return make_tenant_scan(keys_by_name, tenant, [=, &table](std::uint32_t key) {
+      load_record(*table.find_record(key));
+    });
+  };
+  return {scan_entries(state_.tokens, load_token),
+          scan_names(state_.get_networks_by_name(), state_.networks, load_network),
+          scan_names(state_.get_endpoints_by_name(), state_.endpoints, load_endpoint),
+          scan_entries(state_.users, load_user),
+          scan_names(state_.get_tunnels_by_name(), state_.tunnels, load_tunnel)};
+}
+
+Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& request) {
+  switch (request.change_case()) {
+    case proto::AdminRequest::kCreateTenant:
+      return catalog_.create_tenant(request.create_tenant());
+    case proto::AdminRequest::kUpdateTenant:
+      return catalog_.update_tenant(request.update_tenant());
+    case proto::AdminRequest::kDeleteTenant:
+      RETURN_IF_ERROR(tokens_.check_has_no_tokens(request.delete_tenant()));
+      return catalog_.delete_tenant(request.delete_tenant());
+    case proto::AdminRequest::kCreateNetwork:
+      return catalog_.create_network(request.create_network());
+    case proto::AdminRequest::kUpdateNetwork:
+      RETURN_IF_ERROR(remote_access_.check_outside_pools(request.update_network().network()));
+      return catalog_.update_network(request.update_network());
+    case proto::AdminRequest::kDeleteNetwork:
+      RETURN_IF_ERROR(
+          remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
+      return catalog_.delete_network(to_qualified_name(request.delete_network()));
+    case proto::AdminRequest::kCreateTunnel:
+      return create_tunnel(request.create_tunnel());
+    case proto::AdminRequest::kUpdateTunnel:
+      return update_tunnel(request.update_tunnel());
+    case proto::AdminRequest::kDeleteTunnel:
+      return delete_tunnel(to_qualified_name(request.delete_tunnel()));
+    case proto::AdminRequest::kCreateEndpoint:
+      return remote_access_.create_endpoint(request.create_endpoint());
+    case proto::AdminRequest::kUpdateEndpoint:
+      return remote_access_.update_endpoint(request.update_endpoint());
+    case proto::AdminRequest::kDeleteEndpoint:
+      return remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint()));
+    case proto::AdminRequest::kCreateUser:
+      return remote_access_.create_user(request.create_user());
+    case proto::AdminRequest::kUpdateUser:
+      return remote_access_.update_user(request.update_user());
+    case proto::AdminRequest::kDeleteUser:
+      return remote_access_.delete_user(to_qualified_name(request.delete_user()));
+    case proto::AdminRequest::kOpenSession:
+      return open_session(request.open_session());
+    case proto::AdminRequest::kCreateToken:
+      RETURN_IF_ERROR(catalog_.check_token(request.create_token()));
+      return tokens_.create_token(request.create_token());
+    case proto::AdminRequest::kUpdateToken:
+      if (absl::c_linear_search(request.update_token().paths(), "is_read_only")) {
+        RETURN_IF_ERROR(catalog_.check_token(request.update_token().token()));
+      }
+      return tokens_.update_token(request.update_token());
+    case proto::AdminRequest::kDeleteToken:
+      return tokens_.delete_token(to_qualified_name(request.delete_token()));
+    case proto::AdminRequest::kRecordAuditEntry:
+      return Change{.kind = ChangeKind::creation};
+    default:
+      return make_error(ErrorCode::failed_precondition,
+                        "the scheduler runs a release that does not support this change");
+  }
+}
+
+void ResourceModel::close_session(const QualifiedName& name) {
+  if (auto deletion = delete_tunnel(name)) callbacks_.on_session_closure(std::move(*deletion));
+}
+
+Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& request) {
+  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
+  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
+  ASSIGN_OR_RETURN(const auto assignment,
+                   callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
+  Change change = catalog_.create_tunnel(tunnel);
+  remote_access_.add_session(tunnel);
+  state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
+  return change;
+}
+
+Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& request) {
+  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_update(request));
+  if (tunnel.has_remote_session()) {
+    return make_error(ErrorCode::failed_precondition, "session '{}' cannot be changed",
+                      tunnel.name());
+  }
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
+  RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
+  ASSIGN_OR_RETURN(const auto assignment,
+                   callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
+  Change change = catalog_.update_tunnel(tunnel);
+  state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
+  return change;
+}
+
+Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
+  ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
+  callbacks_.release_capacity(index);
+  remote_access_.remove_session(catalog_.get_tunnel(name));
+  return catalog_.delete_tunnel(name);
+}
+
+Expected<Change> ResourceModel::open_session(const proto::OpenSessionRequest& request) {
+  ASSIGN_OR_RETURN(const auto creation, remote_access_.prepare_session(request));
+  return create_tunnel(creation);
+}
+
+}  // namespace ipsecgw

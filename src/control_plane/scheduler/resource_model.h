@@ -1,0 +1,55 @@
+// Decides requests that create, update and delete resources.
+#pragma once
+
+#include "control_plane/catalog/catalog.h"
+#include "control_plane/catalog/remote_access_catalog.h"
+#include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/incremental_job.h"
+#include "control_plane/store/peer_address_filter.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] QualifiedName to_qualified_name(const proto::ResourceName& name);
+
+// It starts as a copy of the mirror and then runs ahead of it. The scheduler stores the changes
+// that it returns, and a dry run discards them.
+class ResourceModel {
+ public:
+  struct Callbacks {
+    std::function<void(const proto::TunnelRecord&)> on_tunnel_load;
+    // Admits a new tunnel, or the new commitment of an existing one.
+    std::function<Expected<proto::AssignmentRecord>(const proto::TunnelRecord&,
+                                                    const std::string& frontend_group)>
+        reserve_capacity;
+    std::function<void(TunnelIndex)> release_capacity;
+    // Takes the deletion of a session, which precedes the change that caused it.
+    std::function<void(Change)> on_session_closure;
+  };
+
+  ResourceModel(ControllerContext& context, const PoolOptions& options, Callbacks callbacks);
+
+  // These must have run before any other call. They load every tenant if tenant is empty.
+  [[nodiscard]] std::vector<IncrementalJob::Phase> list_load_phases(const std::string& tenant);
+
+  // A request that fails changes nothing.
+  [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
+  // Does nothing if the session has ended.
+  void close_session(const QualifiedName& name);
+
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+
+ private:
+  [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
+  [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
+  [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
+  [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
+
+  const ClusterState& state_;
+  Callbacks callbacks_;
+  TokenCatalog tokens_;
+  Catalog catalog_;
+  PeerAddressFilter peer_address_filter_;
+  RemoteAccessCatalog remote_access_;
+};
+
+}  // namespace ipsecgw

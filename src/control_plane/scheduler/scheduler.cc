@@ -1,0 +1,49 @@
+#include "control_plane/scheduler/scheduler.h"
+
+#include "control_plane/membership/membership.h"
+#include "control_plane/scheduler/admin_service.h"
+#include "control_plane/scheduler/load_publisher.h"
+#include "control_plane/scheduler/traffic_collector.h"
+
+namespace ipsecgw {
+
+struct Scheduler::Components {
+  Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
+             const PoolOptions& pool_options, Provisioner* provisioner)
+      : admin_service(context, lease, pool_options, provisioner),
+        membership(context, lease, failure_timeout),
+        traffic_collector(context, lease),
+        load_publisher(context, lease) {}
+
+  AdminService admin_service;
+  Membership membership;
+  TrafficCollector traffic_collector;
+  LoadPublisher load_publisher;
+};
+
+Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
+                     const PoolOptions& pool_options, Provisioner* provisioner)
+    : components_(std::make_unique<Components>(context, lease, failure_timeout, pool_options,
+                                               provisioner)) {}
+
+Scheduler::~Scheduler() = default;
+
+void Scheduler::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_admin_request()) {
+    components_->admin_service.handle_request(message.admin_request());
+  } else if (message.has_node_load()) {
+    components_->admin_service.handle_load(message.node_load());
+    components_->load_publisher.handle_load(message.node_load());
+    components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
+  } else if (message.has_traffic_response()) {
+    components_->traffic_collector.handle_response(message.traffic_response());
+  } else {
+    components_->membership.handle_message(sender, message);
+  }
+}
+
+std::size_t Scheduler::get_reservation_count() const {
+  return components_->admin_service.get_reservations().get_reservation_count();
+}
+
+}  // namespace ipsecgw

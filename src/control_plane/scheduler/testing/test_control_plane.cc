@@ -1,0 +1,126 @@
+#include "control_plane/scheduler/testing/test_control_plane.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_store,
+                                         MemoryNetwork& network, std::uint64_t seed)
+    : TestController(loop, shared_store, network, seed) {
+  transport->set_message_handler(
+      [this](const Member& sender, const proto::ControlMessage& message) {
+        client.handle_message(sender, message);
+        if (service && message.has_admin_request())
+          service->handle_request(message.admin_request());
+      });
+}
+
+TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
+                                   Provisioner* provisioner)
+    : observer_(loop, store_, network_, /*seed=*/controller_count), shard_timer_(loop) {
+  for (std::size_t index = 0; index < controller_count; ++index) {
+    Controller& controller = controllers_.emplace_back(loop, store_, network_, index);
+    const auto start_service = [=, this, &controller](std::uint32_t key, const auto* /*previous*/,
+                                                      const auto* current) {
+      const IncarnationId holder = to_incarnation_id(current->record.holder());
+      if (key != scheduler_lease_index ||
+          holder != controller.transport->get_local_member().incarnation) {
+        return;
+      }
+      const Lease lease{current->record.epoch(), controller.state.leases.get_condition(key)};
+      controller.context.loop.post_task(scope_.bind_callback([=, &controller] {
+        controller.service.emplace(controller.context, lease, options, provisioner);
+      }));
+    };
+    subscriptions_.push_back(controller.state.leases.add_listener(start_service));
+  }
+  const auto mark_changed = [this](TunnelIndex index, const auto*... /*entries*/) {
+    changed_tunnels_.insert(index);
+    schedule_reconciliation();
+  };
+  subscriptions_.push_back(get_state().tunnels.add_listener(mark_changed));
+  subscriptions_.push_back(get_state().assignments.add_listener(mark_changed));
+  elect_scheduler(0);
+}
+
+void TestControlPlane::elect_scheduler(std::size_t controller_index) {
+  const Member& member = get_controller(controller_index).transport->get_local_member();
+  proto::LeaseRecord lease;
+  *lease.mutable_holder() = to_proto(member.incarnation);
+  lease.set_epoch(++lease_epoch_);
+  put_record(&ClusterState::leases, scheduler_lease_index, lease);
+}
+
+OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
+  const OwnerId owner = OwnerId::generate(observer_.random);
+  proto::NodeRecord& record = node_records_[owner];
+  record.set_state(proto::OWNER_STATE_ACTIVE);
+  proto::NodeDescriptor& node = *record.mutable_node();
+  *node.mutable_incarnation() = to_proto(IncarnationId::generate(observer_.random));
+  node.set_name(options.name);
+  node.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
+  node.mutable_capacity()->set_bits_per_second(options.capacity.bits_per_second);
+  node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
+  while (node.workers_size() < options.worker_count) node.add_workers();
+  put_record(&ClusterState::nodes, owner, record);
+  return owner;
+}
+
+void TestControlPlane::fail_node(const OwnerId& owner) {
+  proto::NodeRecord& record = node_records_.at(owner);
+  record.set_state(proto::OWNER_STATE_FAILED);
+  put_record(&ClusterState::nodes, owner, record);
+}
+
+void TestControlPlane::remove_node(const OwnerId& owner) {
+  node_records_.erase(owner);
+  Transaction transaction;
+  get_state().nodes.add_delete(transaction, owner);
+  store_.apply_transaction({.writes = std::move(transaction.writes)});
+}
+
+void TestControlPlane::add_frontend(const std::string& group, const Rate& capacity) {
+  const auto incarnation = IncarnationId::generate(observer_.random);
+  proto::FrontendRecord record;
+  *record.mutable_incarnation() = to_proto(incarnation);
+  record.set_name(incarnation.to_string());
+  record.set_failure_domain(record.name());
+  record.mutable_group()->set_name(group);
+  record.mutable_capacity()->set_bits_per_second(capacity.bits_per_second);
+  record.mutable_capacity()->set_packets_per_second(capacity.packets_per_second);
+  put_record(&ClusterState::frontends, incarnation, record);
+}
+
+void TestControlPlane::set_shards_paused(bool is_paused) {
+  are_shards_paused_ = is_paused;
+  schedule_reconciliation();
+}
+
+void TestControlPlane::schedule_reconciliation() {
+  if (shard_timer_.is_pending() || changed_tunnels_.empty()) return;
+  shard_timer_.start_once(10ms, [this] {
+    if (are_shards_paused_) return;
+    for (const TunnelIndex index : std::exchange(changed_tunnels_, {})) reconcile_tunnel(index);
+    schedule_reconciliation();
+  });
+}
+
+void TestControlPlane::reconcile_tunnel(TunnelIndex index) {
+  const ClusterState& state = get_state();
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
+  if (tunnel == nullptr || state.tunnels.get_damaged_keys().contains(index)) return;
+  Transaction transaction;
+  if (tunnel->is_deleted()) {
+    state.tunnels.add_delete(transaction, index);
+    state.assignments.add_delete(transaction, index);
+    state.placements.add_delete(transaction, index);
+  } else {
+    proto::PlacementRecord placement;
+    *placement.mutable_worker() = state.assignments.find_record(index)->worker();
+    placement.set_is_active(true);
+    state.placements.add_put(transaction, index, placement);
+  }
+  if (!store_.apply_transaction(transaction)) changed_tunnels_.insert(index);
+}
+
+}  // namespace ipsecgw

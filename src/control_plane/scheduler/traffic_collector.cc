@@ -1,0 +1,168 @@
+#include "control_plane/scheduler/traffic_collector.h"
+
+#include "control_plane/store/traffic_records.h"
+#include "shared/capacity/tunnel_traffic.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// A deleted owner never has a record again, and its reports are ignored.
+template <typename Value>
+void erase_deleted_owners(std::map<OwnerId, Value>& values, const ClusterState& state) {
+  std::erase_if(values,
+                [&](const auto& entry) { return state.nodes.find_entry(entry.first) == nullptr; });
+}
+
+}  // namespace
+
+void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
+  if (!load.has_unstored_traffic()) return;
+  const OwnerId owner = to_owner_id(load.owner());
+  if (!sources_.contains(owner)) erase_deleted_owners(sources_, context_.state);
+  Source& source = sources_[owner];
+  if (context_.loop.get_time() < source.next_request_time) return;
+  source.next_request_time = context_.loop.get_time() + request_interval;
+
+  const Serial first_unstored_serial = find_first_unstored_serial();
+  source.stored_number += std::erase_if(
+      source.unstored_serials, [&](Serial serial) { return serial < first_unstored_serial; });
+  proto::ControlMessage message;
+  proto::TrafficRequest& request = *message.mutable_traffic_request();
+  *request.mutable_owner() = load.owner();
+  request.set_received_number(source.get_received_number());
+  request.set_stored_number(source.stored_number);
+  context_.transport.send_message(node, std::move(message));
+}
+
+void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
+  const OwnerId owner = to_owner_id(response.owner());
+  if (context_.state.nodes.find_entry(owner) == nullptr) return;
+  Source& source = sources_[owner];
+  // An earlier scheduler has stored these.
+  if (response.stored_number() > source.get_received_number()) {
+    source.stored_number = response.stored_number();
+    source.unstored_serials.clear();
+  }
+  std::uint64_t number = response.first_number();
+  proto::TrafficReport report;
+  for (const std::string& serialized_report : response.reports()) {
+    if (number == source.get_received_number() + 1) {
+      source.unstored_serials.push_back(++serial_);
+      if (report.ParseFromString(serialized_report)) add_report(owner, number, report);
+    }
+    ++number;
+  }
+  if (!is_writing_) write_oldest_chunks();
+}
+
+// A report is sorted by tunnel index, so each chunk's increments are adjacent.
+void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
+                                  const proto::TrafficReport& report) {
+  const WallTime time = context_.loop.get_wall_time();
+  for (auto begin = report.tunnels().begin(); begin != report.tunnels().end();) {
+    const std::uint32_t key = begin->tunnel_index() / traffic_chunk_size;
+    const auto end = std::find_if(begin, report.tunnels().end(), [key](const auto& increment) {
+      return increment.tunnel_index() / traffic_chunk_size != key;
+    });
+    Chunk& chunk = load_chunk(key);
+    if (std::uint64_t& last_number = chunk.report_numbers[owner]; number > last_number) {
+      last_number = number;
+      std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, time); });
+      chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
+      chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);
+    }
+    begin = end;
+  }
+}
+
+void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
+                                     WallTime time) const {
+  proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
+  if (totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid()) {
+    add_traffic(totals, increment);
+  } else if (is_present(increment)) {
+    totals = increment;
+  } else {
+    return;
+  }
+  totals.set_unix_milliseconds(time.time_since_epoch() / 1ms);
+}
+
+bool TrafficCollector::is_present(const proto::TunnelTraffic& traffic) const {
+  const proto::TunnelRecord* tunnel = context_.state.tunnels.find_record(traffic.tunnel_index());
+  return tunnel != nullptr && tunnel->uid() == traffic.tunnel_uid();
+}
+
+TrafficCollector::Chunk& TrafficCollector::load_chunk(std::uint32_t key) {
+  const auto [entry, is_new] = chunks_.try_emplace(key);
+  Chunk& chunk = entry->second;
+  if (!is_new) return chunk;
+  if (const proto::TrafficRecord* record = context_.state.traffic.find_record(key)) {
+    for (const proto::TunnelTraffic& totals : record->tunnels()) {
+      chunk.totals[totals.tunnel_index()] = totals;
+    }
+    for (const proto::TrafficCursor& cursor : record->cursors()) {
+      chunk.report_numbers[to_owner_id(cursor.owner())] = cursor.report_number();
+    }
+  }
+  return chunk;
+}
+
+TrafficCollector::Serial TrafficCollector::find_first_unstored_serial() const {
+  Serial serial = no_serial;
+  for (const auto& [key, chunk] : chunks_) serial = std::min(serial, chunk.first_unstored_serial);
+  return serial;
+}
+
+proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
+  proto::TrafficRecord record;
+  for (const auto& [index, totals] : chunk.totals) {
+    if (is_present(totals)) *record.add_tunnels() = totals;
+  }
+  erase_deleted_owners(chunk.report_numbers, context_.state);
+  for (const auto& [owner, number] : chunk.report_numbers) {
+    proto::TrafficCursor& cursor = *record.add_cursors();
+    *cursor.mutable_owner() = to_proto(owner);
+    cursor.set_report_number(number);
+  }
+  return record;
+}
+
+// A chunk includes every earlier write of it, so one with an unknown outcome is simply replaced.
+void TrafficCollector::write_oldest_chunks() {
+  constexpr auto max_batch_size =
+      static_cast<std::size_t>(max_written_bytes_per_second * min_write_interval / 1s);
+  std::multimap<Serial, std::uint32_t> keys_by_serial;
+  for (const auto& [key, chunk] : chunks_) {
+    if (chunk.first_unstored_serial != no_serial)
+      keys_by_serial.emplace(chunk.first_unstored_serial, key);
+  }
+  is_writing_ = !keys_by_serial.empty();
+  if (!is_writing_) return;
+  Transaction transaction = lease_.create_transaction();
+  std::vector<Chunk*> written_chunks;
+  for (const auto& [serial, key] : keys_by_serial) {
+    if (transaction.conditions.size() == Transaction::max_operation_count ||
+        get_byte_count(transaction) >= max_batch_size) {
+      break;
+    }
+    Chunk& chunk = *written_chunks.emplace_back(&chunks_.at(key));
+    chunk.first_unwritten_serial = no_serial;
+    context_.state.traffic.add_put(transaction, key, make_record(chunk));
+  }
+  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
+  const Duration pause =
+      std::max(min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second);
+  context_.store.commit_transaction(
+      std::move(transaction),
+      scope_.bind_callback([this, written_chunks, pause](CommitOutcome outcome) {
+        if (outcome == CommitOutcome::committed) {
+          for (Chunk* chunk : written_chunks)
+            chunk->first_unstored_serial = chunk->first_unwritten_serial;
+        }
+        write_timer_.start_once(pause, [this] { write_oldest_chunks(); });
+      }));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,2 @@
+ipsecgw_add_module(shard DEPENDS ipsecgw_ike ipsecgw_packet ipsecgw_store
+                   TEST_DEPENDS ipsecgw_ike_testing ipsecgw_store_testing TEST_SHARDS 6)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "shared/rpc/transport.h"
+
+namespace ipsecgw {
+
+// Collects the commands of many tunnels into one message per recipient.
+class CommandOutbox {
+ public:
+  explicit CommandOutbox(Transport& transport) : transport_(transport) {}
+
+  void add_acquire(const IncarnationId& node, proto::AcquireCommand command) {
+    acquire_byte_count_ += command.ByteSizeLong();
+    *messages_[node].mutable_tunnel_commands()->add_acquires() = std::move(command);
+    // An SA set can have hundreds of kilobytes. The other commands have a fixed size.
+    if (acquire_byte_count_ > Transport::max_message_size / 32) flush_messages();
+  }
+  void add_discard(const IncarnationId& node, proto::DiscardCommand command) {
+    *messages_[node].mutable_tunnel_commands()->add_discards() = std::move(command);
+  }
+  void add_steering_target(const IncarnationId& frontend, const proto::TunnelTarget& target) {
+    *messages_[frontend].mutable_steer_command()->add_targets() = target;
+  }
+
+  void flush_messages() {
+    for (auto& [recipient, message] : messages_) {
+      transport_.send_message(recipient, std::move(message));
+    }
+    messages_.clear();
+    acquire_byte_count_ = 0;
+  }
+
+ private:
+  Transport& transport_;
+  std::map<IncarnationId, proto::ControlMessage> messages_;
+  std::size_t acquire_byte_count_ = 0;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,109 @@
+#include "control_plane/shard/credential_checker.h"
+
+#include "control_plane/ike/signature_auth.h"
+#include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/store/tunnel_secrets.h"
+
+namespace ipsecgw {
+namespace {
+
+// It owns its data.
+class CredentialCheck {
+ public:
+  CredentialCheck(const ControllerContext& context, const ike::AuthRequest& request,
+                  const CandidateTunnels& candidates)
+      : master_key_(context.master_key), wall_time_(context.loop.get_wall_time()) {
+    const bool has_signature = ike::has_signature(request.payloads);
+    for (const proto::TunnelRecord* tunnel : candidates) {
+      if (tunnel->uses_certificates() != has_signature) continue;
+      if (!has_signature) {
+        keys_.push_back(
+            {tunnel->uid(), get_secret_context(psk_label, *tunnel), tunnel->encrypted_psk()});
+      } else if (auto& trust = trust_policies_[tunnel->tenant()]; !trust) {
+        trust = create_trust_policy(context.state, tunnel->tenant());
+      }
+    }
+  }
+
+  [[nodiscard]] CredentialVerdicts verify_request(const ike::HalfOpenSa& half_open_sa,
+                                                  const ike::AuthRequest& request) const {
+    CredentialVerdicts verdicts;
+    for (const auto& [name, trust] : trust_policies_) {
+      verdicts.certificates.emplace(
+          name, ike::verify_certificate_auth(*trust, half_open_sa.get_keys(),
+                                             half_open_sa.get_transcript(), request.payloads,
+                                             wall_time_));
+    }
+    for (const StoredKey& key : keys_) {
+      const Expected<SecretBytes> psk = master_key_.decrypt_secret(key.context, key.ciphertext);
+      if (!psk) {
+        verdicts.decryption_error = psk.error().message;
+      } else if (half_open_sa.verify_psk(request, *psk)) {
+        verdicts.psk_tunnel_uids.insert(key.tunnel_uid);
+      }
+    }
+    return verdicts;
+  }
+
+ private:
+  struct StoredKey {
+    std::uint64_t tunnel_uid;
+    std::string context;
+    std::string ciphertext;
+  };
+
+  MasterKey master_key_;
+  WallTime wall_time_;
+  std::map<std::string, std::shared_ptr<const ike::TrustPolicy>> trust_policies_;
+  std::vector<StoredKey> keys_;
+};
+
+}  // namespace
+
+std::optional<CredentialVerdicts> CredentialChecker::poll_verdicts(
+    const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
+    const CandidateTunnels& candidates, Task retry) {
+  if (candidates.size() <= (ike::has_signature(request.payloads) ? 0 : max_inline_key_count)) {
+    return CredentialCheck(context_, request, candidates).verify_request(half_open_sa, request);
+  }
+  const ike::IkeSpi spi = half_open_sa.get_local_spi();
+  if (auto finished = finished_checks_.extract(spi)) return std::move(finished.mapped());
+  if (running_spis_.contains(spi) || waiting_spis_.contains(spi)) return std::nullopt;
+  if (running_spis_.size() < max_running_count) {
+    start_check(half_open_sa, request, candidates, std::move(retry));
+  } else if (waiting_retries_.size() < max_waiting_count) {
+    waiting_spis_.insert(spi);
+    waiting_retries_.emplace_back(spi, std::move(retry));
+  }
+  return std::nullopt;
+}
+
+void CredentialChecker::start_check(const ike::HalfOpenSa& half_open_sa,
+                                    const ike::AuthRequest& request,
+                                    const CandidateTunnels& candidates, Task retry) {
+  const ike::IkeSpi spi = half_open_sa.get_local_spi();
+  const auto verdicts = std::make_shared<CredentialVerdicts>();
+  running_spis_.insert(spi);
+  context_.loop.post_background_task(
+      [verdicts, check = CredentialCheck(context_, request, candidates), half_open_sa, request] {
+        *verdicts = check.verify_request(half_open_sa, request);
+      },
+      scope_.bind_callback([this, spi, verdicts, retry = std::move(retry)] {
+        running_spis_.erase(spi);
+        finished_checks_.emplace(spi, std::move(*verdicts));
+        retry();
+        finished_checks_.clear();
+        retry_waiting_requests();
+      }));
+}
+
+void CredentialChecker::retry_waiting_requests() {
+  while (!waiting_retries_.empty() && running_spis_.size() < max_running_count) {
+    const auto [spi, retry] = std::move(waiting_retries_.front());
+    waiting_retries_.pop_front();
+    waiting_spis_.erase(spi);
+    retry();
+  }
+}
+
+}  // namespace ipsecgw

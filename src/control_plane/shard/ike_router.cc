@@ -1,0 +1,217 @@
+#include "control_plane/shard/ike_router.h"
+
+#include "control_plane/shard/ike_datagrams.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
+                     LocalHandler local_handler, AdminSubmitter submit_request)
+    : context_(context),
+      telemetry_(telemetry),
+      local_handler_(std::move(local_handler)),
+      directory_(context.state, context.master_key),
+      sign_in_services_{context, telemetry, std::move(submit_request),
+                        std::bind_front(&IkeRouter::send_to_shard, this)},
+      half_open_(context, telemetry) {
+  reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
+    reassembler_.discard_expired_requests(context_.loop.get_time());
+  });
+}
+
+void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
+  const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
+  if (!header) {
+    unknown_spi_responder_.handle_unparsed_datagram(datagram);
+    return telemetry_.count_refused_message("malformed");
+  }
+  if (header->is_sa_init_request()) {
+    return half_open_.handle_sa_init(to_incarnation_id(datagram.frontend()), *header,
+                                     to_ike_datagram(datagram));
+  }
+  const ike::IkeSpi spi = header->get_receiver_spi();
+  if (route_datagram(spi, datagram)) return;
+  if (header->exchange_type == ike::ExchangeType::ike_auth &&
+      deferred_count_ < max_deferred_count) {
+    // The front ends' choice of controller may have changed since IKE_SA_INIT, and then every
+    // retransmission arrives here too.
+    proto::ControlMessage message;
+    *message.mutable_shard_message()->mutable_datagram() = datagram;
+    context_.transport.send_to_controllers(message);
+  }
+  unknown_spi_responder_.handle_datagram(*header, datagram);
+  defer_attempt([this, spi, datagram] { return route_datagram(spi, datagram); }, min_retry_delay);
+}
+
+void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
+  if (message.has_password_failure()) {
+    return sign_in_services_.handle_password_failure(message.password_failure());
+  }
+  if (message.tunnel_index() == 0) return handle_broadcast_auth_request(message.datagram());
+  if (local_handler_(message)) return;
+  defer_attempt([this, message] { return local_handler_(message); }, min_retry_delay);
+}
+
+void IkeRouter::handle_broadcast_auth_request(const proto::IkeDatagram& datagram) {
+  const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
+  if (!header) return;
+  if (Handshake* handshake = half_open_.find_handshake(header->get_receiver_spi())) {
+    std::ignore = route_auth_request(*handshake, datagram);  // On failure, the peer retransmits.
+  }
+}
+
+bool IkeRouter::route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram) {
+  if (const std::optional<TunnelReference> tunnel = directory_.find_by_spi(local_spi)) {
+    return forward_datagram(*tunnel, datagram, /*half_open_sa=*/{});
+  }
+  Handshake* handshake = half_open_.find_handshake(local_spi);
+  return handshake != nullptr && route_auth_request(*handshake, datagram);
+}
+
+bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
+  const IncarnationId frontend_id = to_incarnation_id(datagram.frontend());
+  const proto::FrontendRecord* frontend = context_.state.frontends.find_record(frontend_id);
+  if (frontend == nullptr) return false;
+  if (ike::find_fragment_position(as_byte_span(datagram.payload()))) {
+    handle_fragment(handshake, datagram);
+    return true;
+  }
+  if (handshake.sign_in) {
+    handshake.sign_in->handle_request(datagram);
+    return true;
+  }
+  if (!handshake.tunnel && refuse_invalid_request(handshake, datagram)) return true;
+  const auto request = handshake.half_open_sa.read_auth_request(as_byte_span(datagram.payload()));
+  if (!request) {
+    telemetry_.report_refused_handshake("invalid_auth_request", to_endpoint(datagram.peer()),
+                                        request.error().to_string());
+    return true;
+  }
+  if (!handshake.tunnel && !handshake.failure_response) {
+    if (directory_.find_by_gateway_id(*request) == nullptr &&
+        sign_in_services_.is_sign_in(*request)) {
+      handshake.sign_in = std::make_shared<RemoteSignIn>(
+          sign_in_services_, handshake.half_open_sa, *request, datagram, frontend->group().name(),
+          handshake.source_address);
+      handshake.sign_in->handle_request(datagram);
+      return true;
+    }
+    const auto verdicts = credential_checker_.poll_verdicts(
+        handshake.half_open_sa, *request,
+        directory_.list_candidates(*request).value_or(CandidateTunnels()),
+        [this, datagram] { handle_datagram(datagram); });
+    if (!verdicts) return true;
+    const auto tunnel = directory_.authenticate_peer(*request, *verdicts, frontend->group().name());
+    if (tunnel) {
+      handshake.tunnel = *tunnel;
+    } else if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
+               handshake.half_open_sa.insert_cookie(half_open_.get_cookie_rule())) {
+      // Another controller may have asked for a cookie, in answer to an earlier transmission.
+      return route_auth_request(handshake, datagram);
+    } else {
+      handle_authentication_failure(
+          handshake, datagram, tunnel.error().message,
+          directory_.list_tenant_failures(*request, *verdicts, frontend->group().name()));
+    }
+  }
+  if (handshake.tunnel) {
+    return forward_datagram(*handshake.tunnel, datagram, handshake.half_open_sa.serialize_state());
+  }
+  if (handshake.failure_response) {
+    send_ike_datagram(context_.transport, frontend_id,
+                      {to_ike_datagram(datagram).path, *handshake.failure_response});
+  }
+  return true;
+}
+
+bool IkeRouter::refuse_invalid_request(Handshake& handshake, const proto::IkeDatagram& datagram) {
+  const ike::Datagram request = to_ike_datagram(datagram);
+  const std::optional<ike::Failure> failure = handshake.half_open_sa.find_request_error(request);
+  if (!failure) return false;
+  if (!handshake.failure_response) {
+    telemetry_.report_refused_handshake("invalid_auth_request", request.path.remote,
+                                        failure->to_string());
+    handshake.failure_response =
+        handshake.half_open_sa.make_auth_failure(context_.random, failure->notify);
+  }
+  send_ike_datagram(context_.transport, to_incarnation_id(datagram.frontend()),
+                    {request.path, *handshake.failure_response});
+  return true;
+}
+
+void IkeRouter::handle_fragment(Handshake& handshake, proto::IkeDatagram datagram) {
+  const auto request =
+      reassembler_.add_fragment(handshake.half_open_sa, as_byte_span(datagram.payload()),
+                                context_.loop.get_time(), context_.random);
+  if (!request) {
+    return telemetry_.report_refused_handshake("invalid_fragment", to_endpoint(datagram.peer()),
+                                               request.error().to_string());
+  }
+  if (!*request) return;
+  datagram.set_payload(copy_to_string(**request));
+  handle_datagram(datagram);
+}
+
+// Devices do not retry after AUTHENTICATION_FAILED, so it must not be sent merely because this
+// mirror lacks a tunnel whose creation the API has confirmed.
+void IkeRouter::handle_authentication_failure(
+    Handshake& handshake, const proto::IkeDatagram& datagram, const std::string& message,
+    const std::vector<AuthenticationFailure>& tenant_failures) {
+  using MirrorCheck = Handshake::MirrorCheck;
+  if (handshake.mirror_check == MirrorCheck::finished) {
+    telemetry_.report_refused_handshake("authentication_failed", to_endpoint(datagram.peer()),
+                                        message);
+    for (const AuthenticationFailure& failure : tenant_failures) {
+      const std::string peer_address = to_endpoint(datagram.peer()).address.to_string();
+      const std::string source = failure.may_show_peer ? " (from " + peer_address + ")" : "";
+      telemetry_.get_event_log().record_event(*failure.tunnel, failure.event_kind,
+                                              failure.event_message + source,
+                                              /*is_authenticated=*/false);
+    }
+    telemetry_.get_event_log().widen_next_write(tenant_failures.size());
+    handshake.failure_response = handshake.half_open_sa.make_auth_failure(context_.random);
+    return;
+  }
+  if (std::exchange(handshake.mirror_check, MirrorCheck::running) == MirrorCheck::running) return;
+  const ike::IkeSpi spi = handshake.half_open_sa.get_local_spi();
+  context_.store.synchronize_watch(
+      scope_.bind_callback([this, spi, datagram](bool is_synchronized) {
+        Handshake* pending = half_open_.find_handshake(spi);
+        if (pending == nullptr) return;
+        pending->mirror_check = is_synchronized ? MirrorCheck::finished : MirrorCheck::none;
+        if (is_synchronized) handle_datagram(datagram);
+      }));
+}
+
+bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::IkeDatagram& datagram,
+                                 ByteSpan half_open_sa) {
+  proto::ShardMessage body;
+  body.set_tunnel_index(tunnel.index);
+  body.set_tunnel_uid(tunnel.uid);
+  *body.mutable_datagram() = datagram;
+  body.set_half_open_sa(copy_to_string(half_open_sa));
+  return send_to_shard(std::move(body));
+}
+
+bool IkeRouter::send_to_shard(proto::ShardMessage body) {
+  const auto* lease = context_.state.leases.find_record(get_shard_index(body.tunnel_index()));
+  if (lease == nullptr) return false;
+  proto::ControlMessage message;
+  *message.mutable_shard_message() = std::move(body);
+  context_.transport.send_message(to_incarnation_id(lease->holder()), std::move(message));
+  return true;
+}
+
+void IkeRouter::defer_attempt(std::function<bool()> attempt, Duration delay) {
+  if (delay > max_retry_delay || deferred_count_ == max_deferred_count) {
+    return telemetry_.count_refused_message("no_session");
+  }
+  ++deferred_count_;
+  const auto repeat_attempt = [this, attempt = std::move(attempt), delay] {
+    --deferred_count_;
+    if (!attempt()) defer_attempt(attempt, 2 * delay);
+  };
+  context_.loop.post_delayed_task(delay, scope_.bind_callback(repeat_attempt));
+}
+
+}  // namespace ipsecgw

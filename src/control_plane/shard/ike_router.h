@@ -1,0 +1,68 @@
+// Brings each IKE message from the controller that a front end chose to its tunnel's shard.
+#pragma once
+
+#include "control_plane/ike/handshake_reassembler.h"
+#include "control_plane/shard/half_open_table.h"
+#include "control_plane/shard/remote_sign_in.h"
+#include "control_plane/shard/tunnel_directory.h"
+#include "control_plane/shard/unknown_spi_responder.h"
+
+namespace ipsecgw {
+
+// Mirrors lag by different amounts, so a message can name an SPI, a tunnel or a lease that this
+// controller does not know yet. It is then tried again for a short time, because a peer waits
+// seconds before it retransmits.
+class IkeRouter {
+ public:
+  static constexpr std::size_t max_deferred_count = 1'024;
+  // The delay doubles with each attempt.
+  static constexpr Duration min_retry_delay = 5ms;
+  static constexpr Duration max_retry_delay = 320ms;
+
+  // Gives the message to its tunnel. Returns false if that does not run on this controller.
+  using LocalHandler = std::function<bool(const proto::ShardMessage&)>;
+
+  IkeRouter(ControllerContext& context, ShardTelemetry& telemetry, LocalHandler local_handler,
+            AdminSubmitter submit_request);
+
+  void handle_datagram(const proto::IkeDatagram& datagram);
+  // Never forwards the message again, so controllers that disagree on a lease cannot loop it.
+  void handle_shard_message(const proto::ShardMessage& message);
+
+  [[nodiscard]] std::size_t get_half_open_count() const { return half_open_.get_entry_count(); }
+
+ private:
+  // A ShardMessage without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
+  void handle_broadcast_auth_request(const proto::IkeDatagram& datagram);
+
+  // Each returns false if a later revision of the mirror may give the datagram a destination.
+  [[nodiscard]] bool route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram);
+  [[nodiscard]] bool route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram);
+  [[nodiscard]] bool forward_datagram(const TunnelReference& tunnel,
+                                      const proto::IkeDatagram& datagram, ByteSpan half_open_sa);
+  bool send_to_shard(proto::ShardMessage body);
+
+  // Returns false, and sends nothing, if the request's credentials are to be checked.
+  [[nodiscard]] bool refuse_invalid_request(Handshake& handshake,
+                                            const proto::IkeDatagram& datagram);
+  void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
+  void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
+                                     const std::string& message,
+                                     const std::vector<AuthenticationFailure>& tenant_failures);
+  void defer_attempt(std::function<bool()> attempt, Duration delay);
+
+  ControllerContext& context_;
+  ShardTelemetry& telemetry_;
+  LocalHandler local_handler_;
+  TunnelDirectory directory_;
+  SignInServices sign_in_services_;
+  HalfOpenTable half_open_;
+  ike::HandshakeReassembler reassembler_;
+  Timer reassembly_timer_{context_.loop};
+  CredentialChecker credential_checker_{context_};
+  UnknownSpiResponder unknown_spi_responder_{context_, directory_};
+  std::size_t deferred_count_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

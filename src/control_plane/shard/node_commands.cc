@@ -1,0 +1,115 @@
+#include "control_plane/shard/node_commands.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/shard/session_record.h"
+#include "control_plane/store/tunnel_liveness.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+void fill_spec(const TunnelRecords& records, proto::TunnelSpec& spec) {
+  spec.set_revision(records.get_spec_revision());
+  *spec.mutable_network() = records.network.record;
+  *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
+  spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
+  spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
+  spec.set_mtu(records.tunnel.record.mtu());
+  spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
+}
+
+void fill_counter_source(const TunnelContext& context, const proto::WorkerId& worker,
+                         proto::CounterSource& source) {
+  *source.mutable_worker() = worker;
+  const OwnerId owner = to_owner_id(worker.owner());
+  const proto::OwnerState owner_state = get_owner_state(context.state, worker);
+  if (owner_state == proto::OWNER_STATE_ACTIVE) {
+    const proto::NodeDescriptor& node = context.state.nodes.find_record(owner)->node();
+    *source.mutable_incarnation() = node.incarnation();
+    *source.mutable_live() = node.workers().at(static_cast<int>(worker.index()));
+  } else if (owner_state == proto::OWNER_STATE_SEALED) {
+    proto::SealedLedgerRecord& sealed = *source.mutable_sealed();
+    for (const proto::ChildSaSummary& child : context.session.child_sas()) {
+      const auto* entry = context.services.index.find_sealed_entry(owner, child.sa_id());
+      if (entry != nullptr) *sealed.add_entries() = *entry;
+    }
+  } else if (owner_state == proto::OWNER_STATE_LOST) {
+    // Every SA that remains in sa_set is newer than this predecessor, which never had its keys.
+    source.mutable_sealed();
+  }
+}
+
+// Returns an epoch below which worker's state is obsolete, if the mirror proves that there is one.
+// A mirror that lags yields an epoch that is too low, which the worker ignores.
+std::optional<Epoch> find_discard_epoch(const ClusterState& state, TunnelIndex tunnel_index,
+                                        const WorkerId& worker) {
+  if (const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index)) {
+    if (absl::c_linear_search(list_holders(*placement), worker)) return std::nullopt;
+    return placement->epoch();
+  }
+  // The state is a deleted tunnel's. The index's next epoch is a TunnelRecord's create_revision.
+  const auto* tunnel = state.tunnels.find_entry(tunnel_index);
+  return tunnel != nullptr ? tunnel->create_revision - 1 : state.get_revision();
+}
+
+}  // namespace
+
+bool send_acquire(const TunnelContext& context, AcquireContent content) {
+  IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
+                context.index);
+  const proto::PlacementRecord& placement = *context.placement;
+  const auto* node = context.state.nodes.find_record(to_owner_id(placement.worker().owner()));
+  proto::AcquireCommand command;
+  command.set_tunnel_index(context.index);
+  command.set_shard_epoch(context.lease.epoch);
+  command.set_epoch(placement.epoch());
+  command.set_is_steered(content.is_steered);
+  *command.mutable_worker() = placement.worker();
+  command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
+  if (content.includes_spec) fill_spec(context, *command.mutable_spec());
+  if (content.includes_sa_set) {
+    auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
+    if (!sa_set) return false;
+    *command.mutable_sa_set() = std::move(*sa_set);
+  }
+  for (const proto::Predecessor& predecessor : placement.predecessors()) {
+    fill_counter_source(context, predecessor.worker(), *command.add_predecessors());
+  }
+  context.services.outbox.add_acquire(to_incarnation_id(node->node().incarnation()),
+                                      std::move(command));
+  return true;
+}
+
+void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+                  const WorkerId& worker, Epoch epoch) {
+  const ClusterState& state = services.controller.state;
+  if (!state.is_owner_active(worker.owner)) return;
+  const proto::NodeDescriptor& node = state.nodes.find_record(worker.owner)->node();
+  proto::DiscardCommand command;
+  command.set_tunnel_index(tunnel_index);
+  command.set_shard_epoch(lease.epoch);
+  command.set_epoch(epoch);
+  *command.mutable_worker() = to_proto(worker);
+  services.outbox.add_discard(to_incarnation_id(node.incarnation()), std::move(command));
+}
+
+void discard_if_obsolete(ShardServices& services, const Lease& lease,
+                         const proto::TunnelStatus& status) {
+  if (status.phase() == proto::TUNNEL_PHASE_DISCARDED) return;
+  const WorkerId worker = to_worker_id(status.worker());
+  const auto epoch = find_discard_epoch(services.controller.state, status.tunnel_index(), worker);
+  if (epoch && status.epoch() < *epoch) {
+    send_discard(services, lease, status.tunnel_index(), worker, *epoch);
+  }
+}
+
+std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement) {
+  std::vector<WorkerId> holders{to_worker_id(placement.worker())};
+  for (const proto::Predecessor& predecessor : placement.predecessors()) {
+    holders.push_back(to_worker_id(predecessor.worker()));
+  }
+  return holders;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,35 @@
+// Builds the commands to data nodes from the mirror.
+#pragma once
+
+#include "control_plane/shard/tunnel_context.h"
+
+namespace ipsecgw {
+
+// A part that the target already holds can be left out. It then has version 0, which a node
+// ignores.
+struct AcquireContent {
+  bool includes_spec = false;
+  bool includes_sa_set = false;
+  bool is_steered = false;  // Some front end has switched to the target.
+};
+
+// Sends the placement and content to the placement's target. All of it comes from one revision of
+// the store, so a target never gets an SA that was stored after a later acquire. Requires a
+// placement whose owner is active, and no stored SA whose counters are lost. Returns false, and
+// sends nothing, if content includes an SA set that is unreadable.
+[[nodiscard]] bool send_acquire(const TunnelContext& context, AcquireContent content);
+
+// Tells worker to discard what it holds of the tunnel for epochs below epoch. Does nothing unless
+// its owner is active, because a failed owner wipes all its keys.
+void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+                  const WorkerId& worker, Epoch epoch);
+
+// Sends a discard if the mirror proves that no acquire will need the counters of status.worker().
+// This is how a lost discard is repeated, and how one that an earlier controller owed is sent.
+void discard_if_obsolete(ShardServices& services, const Lease& lease,
+                         const proto::TunnelStatus& status);
+
+// Returns the target and the predecessors: every worker that may hold the tunnel's counters.
+[[nodiscard]] std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement);
+
+}  // namespace ipsecgw

@@ -1,0 +1,46 @@
+// The limits on guessing passwords.
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "shared/common/address.h"
+#include "shared/common/time.h"
+#include "shared/packet/rate_limiter.h"
+
+namespace ipsecgw {
+
+struct PasswordAttempt {
+  std::uint64_t endpoint_uid = 0;
+  std::uint64_t user_uid = 0;  // Zero if the user does not exist.
+  IpAddress source;
+};
+
+// Each limit is a leaky bucket of failures that drains by one per drain_interval. A user's limit is
+// above that of one source and drains as fast, so one source cannot lock the user out elsewhere.
+// All IPv6 addresses of a /64 are one source.
+class PasswordThrottle {
+ public:
+  static constexpr Duration drain_interval = 1min;
+  static constexpr int max_failures_per_user_and_source = 5;
+  static constexpr int max_failures_per_user = 20;
+  static constexpr int max_failures_per_endpoint_and_source = 50;
+
+  [[nodiscard]] bool is_allowed(const PasswordAttempt& attempt, TimePoint current_time) const;
+  void record_failure(const PasswordAttempt& attempt, TimePoint current_time);
+
+ private:
+  using Key = std::tuple<std::uint64_t, std::uint64_t, IpAddress>;
+  struct Bucket {
+    Key key;
+    int capacity;
+  };
+
+  [[nodiscard]] static std::vector<Bucket> list_buckets(const PasswordAttempt& attempt);
+
+  std::map<Key, RateLimiter> limiters_;
+  TimePoint cleanup_time_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,51 @@
+#include "control_plane/shard/password_throttle.h"
+
+#include <gtest/gtest.h>
+
+namespace ipsecgw {
+namespace {
+
+struct PasswordThrottleTest : testing::Test {
+  // Fails until the throttle refuses, and returns the number of allowed attempts.
+  int exhaust_attempts(std::uint64_t user_uid, const std::string& source,
+                       std::uint64_t endpoint_uid = 1) {
+    const PasswordAttempt attempt{endpoint_uid, user_uid, IpAddress::parse(source).value()};
+    int count = 0;
+    for (; throttle.is_allowed(attempt, current_time); ++count) {
+      throttle.record_failure(attempt, current_time);
+    }
+    return count;
+  }
+
+  PasswordThrottle throttle;
+  TimePoint current_time;
+};
+
+TEST_F(PasswordThrottleTest, OneSourceCannotLockUserOutElsewhere) {
+  EXPECT_EQ(exhaust_attempts(7, "2001:db8::1"), 5);
+  EXPECT_EQ(exhaust_attempts(7, "2001:db8::2"), 0);
+  for (int minute = 0; minute < 100; ++minute) {
+    current_time += 1min;
+    ASSERT_EQ(exhaust_attempts(7, "2001:db8::1"), 1);
+  }
+  EXPECT_EQ(exhaust_attempts(7, "203.0.113.9"), 5);
+}
+
+TEST_F(PasswordThrottleTest, LimitsOneUserOverAllSources) {
+  int count = 0;
+  for (int host = 1; host < 100; ++host) {
+    count += exhaust_attempts(7, fmt::format("203.0.113.{}", host));
+  }
+  EXPECT_EQ(count, 20);
+  EXPECT_EQ(exhaust_attempts(8, "203.0.113.1"), 5);
+}
+
+TEST_F(PasswordThrottleTest, LimitsOneSourceOverAllUsersOfEndpoint) {
+  int count = 0;
+  for (std::uint64_t uid = 1; uid < 100; ++uid) count += exhaust_attempts(uid, "203.0.113.9");
+  EXPECT_EQ(count, 50);
+  EXPECT_EQ(exhaust_attempts(0, "203.0.113.9", /*endpoint_uid=*/2), 50);
+}
+
+}  // namespace
+}  // namespace ipsecgw

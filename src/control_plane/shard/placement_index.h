@@ -1,0 +1,46 @@
+// Secondary indexes of the mirror, so that no event makes the shards scan every tunnel.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "control_plane/shard/secondary_index.h"
+#include "control_plane/store/cluster_state.h"
+
+namespace ipsecgw {
+
+// Covers every shard, running here or not, so that a takeover builds nothing.
+class PlacementIndex {
+ public:
+  explicit PlacementIndex(const ClusterState& state);
+
+  [[nodiscard]] const absl::btree_set<TunnelIndex>& get_shard_tunnels(
+      ShardIndex shard_index) const {
+    return tunnels_by_shard_.at(shard_index);
+  }
+  // Returns the tunnels whose placement has a worker of owner as its target.
+  [[nodiscard]] std::vector<TunnelIndex> list_owner_tunnels(const OwnerId& owner) const;
+  [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
+
+  // Returns null if owner never used the SA. owner must be SEALED. The first call for an owner
+  // indexes its whole ledger.
+  [[nodiscard]] const proto::LedgerEntry* find_sealed_entry(const OwnerId& owner, SaId sa_id);
+
+ private:
+  using SealedLedger = absl::flat_hash_map<SaId, proto::LedgerEntry>;
+
+  [[nodiscard]] SealedLedger read_sealed_ledger(const OwnerId& owner) const;
+
+  const ClusterState& state_;
+  std::array<absl::btree_set<TunnelIndex>, shard_count> tunnels_by_shard_;
+  SecondaryIndex<OwnerId, TunnelIndex> tunnels_by_owner_;
+  SecondaryIndex<std::string, IncarnationId> frontends_by_group_;
+  std::map<OwnerId, SealedLedger> sealed_ledgers_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace ipsecgw

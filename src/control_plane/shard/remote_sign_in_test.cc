@@ -1,0 +1,263 @@
+// Sign-ins with a password, and MOBIKE, through real shard hosts. The test plays the scheduler.
+#include <gmock/gmock.h>
+
+#include "control_plane/ike/testing/password_client.h"
+#include "control_plane/ike/testing/test_authority.h"
+#include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/store/certificate_secrets.h"
+#include "control_plane/store/remote_users.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/crypto/mschapv2.h"
+
+namespace ipsecgw {
+namespace {
+
+using ike::NotifyType;
+using ike::PasswordClient;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr TunnelIndex session_index = 2;
+constexpr Vni other_vni = 200;
+
+struct RemoteSignInTest : testing::Test, ShardCluster {
+  RemoteSignInTest() {
+    put_record(state.gateway_authority, std::string(),
+               encrypt_gateway_authority(observer.master_key, observer.random,
+                                         {ike::TestAuthority(loop.get_wall_time()).root,
+                                          ike::get_test_key(crypto::KeyType::rsa)}));
+    proto::NetworkRecord other_network = *state.networks.find_record(vni);
+    other_network.set_vni(other_vni);
+    put_record(state.networks, other_vni, other_network);
+    add_tenant("acme", vni);
+    add_tenant("globex", other_vni);
+    create_tunnel(1);
+    receiver = &add_peer(1);
+    receiver->is_paused = true;
+    path = {{receiver->address, 4500}, Endpoint::parse("192.0.2.1:4500").value(), true};
+    add_controller();
+    submit_admin_request = std::bind_front(&RemoteSignInTest::handle_admin_request, this);
+    loop.run_for(10ms);
+  }
+
+  // Every tenant has the same user with the same password.
+  void add_tenant(const std::string& tenant, Vni tenant_vni) {
+    proto::RemoteEndpointRecord endpoint;
+    endpoint.set_tenant(tenant);
+    endpoint.set_name("prod");
+    endpoint.set_uid(tenant_vni);
+    endpoint.set_vni(tenant_vni);
+    endpoint.set_gateway_id(tenant + ".ipsecgw.internal");
+    put_record(state.endpoints, tenant_vni, endpoint);
+    proto::UserRecord user;
+    user.set_tenant(tenant);
+    user.set_name("alice");
+    user.set_uid(tenant_vni);
+    user.add_networks("prod");
+    user.set_encrypted_password_hash(observer.master_key.encrypt_secret(
+        get_password_context(user), crypto::compute_nt_password_hash("correct").value(),
+        observer.random));
+    put_record(state.users, {tenant, "alice"}, user);
+  }
+
+  void handle_admin_request(const proto::AdminRequest& request,
+                            const std::function<void(const Expected<void>&)>& callback) {
+    const proto::OpenSessionRequest& opening = admin_requests.emplace_back(request).open_session();
+    if (admission_outcome) {
+      proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+      tunnel.set_index(session_index);
+      tunnel.set_uid(opening.tunnel_uid());
+      tunnel.set_name(opening.name());
+      *tunnel.mutable_remote_session() = opening.session();
+      *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
+      assign_tunnel(session_index, 0, 1);
+      put_record(state.tunnels, session_index, tunnel);
+    }
+    loop.post_delayed_task(10ms, [callback, outcome = admission_outcome] { callback(outcome); });
+  }
+
+  PasswordClient make_client(const std::string& user_name = "alice@acme.ipsecgw.internal",
+                             const std::string& password = "correct") {
+    return {++client_count, user_name, password};
+  }
+
+  // Each request arrives at another controller than the last. Returns the protected response.
+  Bytes send_request(const Bytes& request) {
+    ingress_controller = controllers.size() - 1 - ++request_count % 2;
+    receiver->received_datagrams.clear();
+    send_from_peer({path, request});
+    loop.run_for(1s);
+    for (const ike::Datagram& datagram : receiver->received_datagrams) {
+      constexpr std::size_t first_payload_offset = 16;
+      if (ike::PayloadType{datagram.payload[first_payload_offset]} != ike::PayloadType::notify) {
+        return datagram.payload;
+      }
+    }
+    return {};
+  }
+
+  // Sends each request twice, and returns whether the client gets a child SA.
+  bool sign_in(PasswordClient& client) {
+    std::optional<Bytes> request =
+        client.handle_response(send_request(client.make_sa_init_request(path)));
+    while (request) {
+      last_request = *request;
+      const Bytes response = send_request(*request);
+      if (response.empty()) return false;
+      EXPECT_EQ(send_request(*request), response);
+      request = client.handle_response(response);
+    }
+    return !client.responses.back().proposals.empty();
+  }
+
+  bool sign_in_as(const std::string& user_name, const std::string& password) {
+    PasswordClient client = make_client(user_name, password);
+    return sign_in(client);
+  }
+
+  const ike::Payloads& send_notifies(PasswordClient& client, std::vector<ike::Notify> notifies) {
+    std::ignore = client.handle_response(send_request(client.encrypt_request(
+        {.notifies = std::move(notifies)}, ike::ExchangeType::informational)));
+    return client.responses.back();
+  }
+
+  [[nodiscard]] std::vector<std::string> list_events(Vni endpoint_vni = vni) const {
+    std::vector<std::string> lines;
+    if (const auto* record = state.endpoint_events.find_record(endpoint_vni)) {
+      for (const auto& event : record->events())
+        lines.push_back(event.kind() + ": " + event.message());
+    }
+    return lines;
+  }
+
+  const proto::ChildSa& get_installed_child() {
+    return nodes[0].tunnels[session_index].command.sa_set().child_sas(0);
+  }
+
+  TestPeer* receiver = nullptr;  // Records the datagrams for the clients' address.
+  ike::Path path;
+  Bytes last_request;
+  std::uint64_t client_count = 100;
+  std::size_t request_count = 0;
+  Expected<void> admission_outcome;
+  std::vector<proto::AdminRequest> admin_requests;
+};
+
+TEST_F(RemoteSignInTest, RoundsAcrossControllersYieldChildForOnlyTheLease) {
+  PasswordClient client = make_client("Alice@ACME.ipsecgw.internal");
+  ASSERT_TRUE(sign_in(client));
+
+  EXPECT_EQ(admin_requests.size(), 1U);
+  EXPECT_FALSE(client.responses.back().configuration_body.empty());
+  const auto& selectors = get_installed_child().parameters().remote_selectors();
+  ASSERT_EQ(selectors.size(), 1);
+  EXPECT_EQ(to_ip_address(selectors[0].first_address()).to_string(), "10.9.0.7");
+  EXPECT_EQ(to_ip_address(selectors[0].last_address()).to_string(), "10.9.0.7");
+}
+
+TEST_F(RemoteSignInTest, OnlyGatewayIdSelectsTenant) {
+  EXPECT_FALSE(sign_in_as("alice", "correct"));
+  PasswordClient client = make_client("alice@globex.ipsecgw.internal");
+  client.first_request.responder_id_body =
+      ike::encode_identity(ike::Identity::parse("acme.ipsecgw.internal").value());
+  EXPECT_FALSE(sign_in(client));
+
+  EXPECT_THAT(admin_requests, IsEmpty());
+  EXPECT_THAT(list_events(other_vni), IsEmpty());
+  EXPECT_THAT(list_events(), ElementsAre(HasSubstr("unknown_user")));
+}
+
+TEST_F(RemoteSignInTest, UnknownUserAndWrongPasswordGetSameResponse) {
+  PasswordClient unknown = make_client("bob@acme.ipsecgw.internal");
+  PasswordClient wrong_password = make_client("alice@acme.ipsecgw.internal", "wrong");
+  EXPECT_FALSE(sign_in(unknown) || sign_in(wrong_password));
+  EXPECT_EQ(unknown.responses.size(), wrong_password.responses.size());
+  EXPECT_EQ(unknown.responses.back().eap_body, wrong_password.responses.back().eap_body);
+}
+
+TEST_F(RemoteSignInTest, FailuresOnAllControllersCountTowardOneLimit) {
+  for (int count = 0; count < 5; ++count) {
+    request_count = count;
+    ASSERT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "wrong"));
+  }
+  EXPECT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+  EXPECT_THAT(list_events(),
+              ElementsAre(HasSubstr("wrong_password"), HasSubstr("too_many_failures")));
+  loop.run_for(1min);
+  EXPECT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+}
+
+TEST_F(RemoteSignInTest, RefusesAuthPayloadThatDoesNotMatchEapKey) {
+  PasswordClient client = make_client();
+  std::optional<Bytes> request =
+      client.handle_response(send_request(client.make_sa_init_request(path)));
+  client.first_request.initiator_id_body.back() ^= 1U;  // The AUTH payload covers it.
+  while (request) request = client.handle_response(send_request(*request));
+
+  EXPECT_NE(client.responses.back().find_notify(NotifyType::authentication_failed), nullptr);
+  EXPECT_THAT(admin_requests, IsEmpty());
+}
+
+TEST_F(RemoteSignInTest, RefusalsNameCauseButNotProviderNodes) {
+  PasswordClient client = make_client();
+  client.first_request.configuration_body.clear();
+  EXPECT_FALSE(sign_in(client));
+  EXPECT_NE(client.responses.back().find_notify(NotifyType::failed_cp_required), nullptr);
+
+  admission_outcome = make_error(ErrorCode::resource_exhausted, "node 'n7' is full");
+  EXPECT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+  EXPECT_THAT(list_events(),
+              ElementsAre(HasSubstr("address_not_requested"),
+                          "session_refused: the gateway has no capacity for the committed_rate "
+                          "(user alice from 198.18.0.1)"));
+}
+
+TEST_F(RemoteSignInTest, RetransmissionRepeatsAdmissionWithSameRequestId) {
+  admission_outcome = make_error(ErrorCode::unavailable, "timeout");
+  ASSERT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+  admission_outcome = {};
+
+  EXPECT_FALSE(send_request(last_request).empty());
+  ASSERT_EQ(admin_requests.size(), 2U);
+  EXPECT_EQ(admin_requests[0].SerializeAsString(), admin_requests[1].SerializeAsString());
+}
+
+TEST_F(RemoteSignInTest, AfterTakeoverOnlyAddressUpdateMovesEspAndIsStored) {
+  PasswordClient client = make_client();
+  client.first_request.notifies.push_back({NotifyType::mobike_supported});
+  ASSERT_TRUE(sign_in(client));
+  ASSERT_NE(client.responses.back().find_notify(NotifyType::mobike_supported), nullptr);
+  controllers.front().reset();
+  grant_leases(add_controller());
+  loop.run_for(1s);
+  const Revision revision = state.sessions.get_condition(session_index).mod_revision;
+  path.local.port = 4501;
+
+  const ike::Payloads& test_response =
+      send_notifies(client, {{NotifyType::nat_detection_source_ip, Bytes(20)},
+                             {NotifyType::nat_detection_destination_ip, Bytes(20)},
+                             {NotifyType::cookie2, Bytes(8, 7)}});
+  ASSERT_EQ(test_response.notifies.size(), 3U);
+  EXPECT_EQ(test_response.find_notify(NotifyType::cookie2)->data, Bytes(8, 7));
+  EXPECT_EQ(state.sessions.get_condition(session_index).mod_revision, revision);
+
+  const ike::Payloads& refusal = send_notifies(
+      client, {{NotifyType::update_sa_addresses}, {NotifyType::no_nats_allowed, Bytes(12)}});
+  EXPECT_NE(refusal.find_notify(NotifyType::unexpected_nat_detected), nullptr);
+  EXPECT_EQ(get_installed_child().peer().port(), 4500U);
+
+  EXPECT_THAT(send_notifies(client, {{NotifyType::update_sa_addresses}}).notifies, IsEmpty());
+  EXPECT_EQ(get_installed_child().peer().port(), 4501U);
+}
+
+TEST_F(RemoteSignInTest, AnswersAMalformedEapRoundWithInvalidSyntax) {
+  PasswordClient client = make_client();
+  const auto request = client.handle_response(send_request(client.make_sa_init_request(path)));
+  ASSERT_TRUE(client.handle_response(send_request(request.value())));
+  std::ignore = client.handle_response(send_request(client.encrypt_request({.nonce = Bytes(1)})));
+  EXPECT_EQ(client.responses.at(1).notifies.at(0).type, NotifyType::invalid_syntax);
+}
+
+}  // namespace
+}  // namespace ipsecgw

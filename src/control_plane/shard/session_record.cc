@@ -1,0 +1,175 @@
+#include "control_plane/shard/session_record.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/shard/tunnel_policy.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/packet/datagram.h"
+
+namespace ipsecgw {
+namespace {
+
+// Above the usual skew between controllers, so that a takeover restores few sessions.
+constexpr Duration max_deadline_error = 1s;
+
+std::string encrypt_field(const TunnelContext& context, std::string_view label,
+                          ByteSpan plaintext) {
+  const ControllerContext& controller = context.services.controller;
+  return controller.master_key.encrypt_secret(get_secret_context(label, context.tunnel.record),
+                                              plaintext, controller.random);
+}
+
+Expected<SecretBytes> decrypt_field(const MasterKey& master_key, const TunnelRecords& records,
+                                    std::string_view label, std::string_view encrypted) {
+  return master_key.decrypt_secret(get_secret_context(label, records.tunnel.record), encrypted);
+}
+
+SecretBytes serialize_sa_set(const proto::SaSet& sa_set) {
+  SecretBytes serialized(sa_set.ByteSizeLong());
+  sa_set.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
+  return serialized;
+}
+
+const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
+  for (const proto::ChildSa& child : sa_set.child_sas()) {
+    if (child.parameters().sa_id() == sa_id) return &child;
+  }
+  return nullptr;
+}
+
+// first_epoch comes from the stored set, never from memory: of several attempts to store one child
+// SA under different placements, only the store knows which was applied.
+proto::SaSet create_sa_set(const TunnelRecords& records, const ike::Session& session,
+                           const proto::SaSet& stored_set) {
+  const ike::Policy policy = create_ike_policy(records);
+  proto::SaSet sa_set;
+  std::optional<ike::Path> path = session.get_path();
+  if (path && !session.uses_encapsulation()) path->remote.port = raw_esp_port;
+  for (proto::ChildSaParameters& parameters : session.get_children(&policy)) {
+    proto::ChildSa& child = *sa_set.add_child_sas();
+    if (const proto::ChildSa* stored_child = find_child_sa(stored_set, parameters.sa_id())) {
+      child = *stored_child;
+    } else {
+      child.set_first_epoch(records.get_new_sa_epoch());
+    }
+    *child.mutable_parameters() = std::move(parameters);
+    if (path) *child.mutable_peer() = to_proto(path->remote);
+  }
+  for (const Spi spi : session.get_pending_inbound_spis()) sa_set.add_pending_inbound_spis(spi);
+
+  sa_set.set_version(stored_set.version());
+  if (serialize_sa_set(sa_set) != serialize_sa_set(stored_set)) {
+    sa_set.set_version(stored_set.version() + 1);
+  }
+  return sa_set;
+}
+
+// Only an empty set may replace an unreadable one, whose children's first_epoch is unknown.
+Expected<proto::SaSet> read_replaced_sa_set(const TunnelContext& context,
+                                            const ike::Session& session) {
+  auto stored_set = decrypt_sa_set(context.services.controller.master_key, context);
+  if (stored_set || !session.get_children().empty()) return stored_set;
+  proto::SaSet empty_set;
+  empty_set.set_version(context.session.sa_set_version() + 1);
+  return empty_set;
+}
+
+void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) {
+  record.set_sa_set_version(sa_set.version());
+  for (const proto::ChildSa& child : sa_set.child_sas()) {
+    if (child.parameters().is_outbound_enabled()) {
+      record.set_child_sa_count(record.child_sa_count() + 1);
+    }
+    proto::ChildSaSummary& summary = *record.add_child_sas();
+    summary.set_sa_id(child.parameters().sa_id());
+    summary.set_first_epoch(child.first_epoch());
+  }
+}
+
+void summarize_session(const TunnelContext& context, const ike::Session& session,
+                       proto::SessionRecord& record) {
+  for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
+  for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
+  record.set_is_liveness_unconfirmed(session.is_liveness_unconfirmed());
+  if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
+  const WallTime wall_time = context.services.read_lifetime_clock();
+  record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);
+  if (const auto deadline = session.get_next_deadline(context.current_time, wall_time)) {
+    const Duration unix_time = wall_time.time_since_epoch() + (*deadline - context.current_time);
+    record.set_deadline_unix_milliseconds(unix_time / 1ms);
+  }
+}
+
+}  // namespace
+
+Expected<proto::SaSet> decrypt_sa_set(const MasterKey& master_key, const TunnelRecords& records) {
+  proto::SaSet sa_set;
+  if (records.session.sa_set_version() == 0) return sa_set;
+  ASSIGN_OR_RETURN(const SecretBytes plaintext, decrypt_field(master_key, records, sa_set_label,
+                                                              records.session.encrypted_sa_set()));
+  if (sa_set.ParseFromArray(plaintext.data(), static_cast<int>(plaintext.size()))) return sa_set;
+  return make_error(ErrorCode::internal, "the stored SA set is malformed");
+}
+
+Expected<ike::Session> decrypt_session(const MasterKey& master_key, const TunnelRecords& records) {
+  if (records.session.encrypted_state().empty()) return ike::Session();
+  ASSIGN_OR_RETURN(
+      const SecretBytes plaintext,
+      decrypt_field(master_key, records, session_state_label, records.session.encrypted_state()));
+  return ike::Session::restore_state(plaintext);
+}
+
+TimePoint get_stored_deadline(const TunnelContext& context) {
+  if (context.session.deadline_unix_milliseconds() == 0) return no_deadline;
+  const WallTime deadline(std::chrono::milliseconds(context.session.deadline_unix_milliseconds()));
+  const WallTime write_time(std::chrono::milliseconds(context.session.write_unix_milliseconds()));
+  const WallTime wall_time = context.services.read_lifetime_clock();
+  // The writer's clock was ahead. The session's first step moves its timers to this clock.
+  if (wall_time + max_deadline_error < write_time) return context.current_time;
+  return context.current_time + (deadline - wall_time);
+}
+
+Revision get_handshake_revision(const TunnelRecords& records) {
+  if (records.session.handshake_revision() != 0) return records.session.handshake_revision();
+  return records.state.sessions.get_condition(records.index).mod_revision;
+}
+
+Revision get_policy_revision(const TunnelRecords& records) {
+  if (records.session.policy_revision() != 0) return records.session.policy_revision();
+  const auto* entry = records.state.sessions.find_entry(records.index);
+  return entry == nullptr ? 0 : entry->mod_revision;
+}
+
+Expected<Transaction> create_session_write(const TunnelContext& context,
+                                           const ike::Session& session, std::uint64_t state_id,
+                                           bool has_new_handshake, Revision policy_revision) {
+  ASSIGN_OR_RETURN(const proto::SaSet stored_set, read_replaced_sa_set(context, session));
+  const proto::SaSet sa_set = create_sa_set(context, session, stored_set);
+
+  proto::SessionRecord record;
+  record.set_state_id(state_id);
+  record.set_policy_revision(policy_revision);
+  if (!has_new_handshake) record.set_handshake_revision(get_handshake_revision(context));
+  record.set_encrypted_state(
+      encrypt_field(context, session_state_label, session.serialize_state()));
+  record.set_encrypted_sa_set(encrypt_field(context, sa_set_label, serialize_sa_set(sa_set)));
+  summarize_session(context, session, record);
+  summarize_sa_set(sa_set, record);
+
+  Transaction transaction = context.create_transaction();
+  context.state.sessions.add_put(transaction, context.index, record);
+  const bool adds_child_sa = absl::c_any_of(sa_set.child_sas(), [&](const proto::ChildSa& child) {
+    return find_child_sa(stored_set, child.parameters().sa_id()) == nullptr;
+  });
+  // Only this side is conditional, so an acquire never conflicts with, or waits for, an exchange.
+  if (adds_child_sa) {
+    transaction.conditions.push_back(context.state.placements.get_condition(context.index));
+  }
+  const std::size_t byte_count = get_byte_count(transaction);
+  if (byte_count <= Transaction::max_byte_count) return transaction;
+  return make_error(ErrorCode::resource_exhausted, "it needs {} bytes, above the limit of {}",
+                    byte_count, Transaction::max_byte_count);
+}
+
+}  // namespace ipsecgw

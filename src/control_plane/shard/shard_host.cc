@@ -1,0 +1,279 @@
+#include "control_plane/shard/shard_host.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include <bit>
+
+#include "control_plane/shard/ike_router.h"
+#include "control_plane/shard/node_commands.h"
+#include "control_plane/shard/tunnel_lifecycle.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// The previous holder of a shard may have stored an SA set or spec without installing it, so its
+// successor queries the node of every tunnel, behind all other work. The time depends only on
+// the node, so that the queries of all shards to one node share a message.
+TimePoint get_audit_time(const TunnelRecords& records, TimePoint current_time) {
+  constexpr Duration time_per_tunnel = 4us;
+  const Duration audit_period =
+      std::bit_ceil(records.state.tunnels.get_entries().size()) * time_per_tunnel;
+  const Duration phase(records.placement->worker().owner().low() % audit_period.count());
+  return current_time +
+         (phase + audit_period - current_time.time_since_epoch() % audit_period) % audit_period;
+}
+
+}  // namespace
+
+class ShardHost::Implementation {
+ public:
+  Implementation(ControllerContext& context, AdminSubmitter submit_request)
+      : state_(context.state),
+        services_(context, [this](TunnelIndex index) { return reconcile_tunnel(index); }),
+        router_(
+            context, services_.telemetry,
+            [this](const proto::ShardMessage& message) { return deliver_message(message); },
+            std::move(submit_request)) {
+    subscribe_to_tables();
+  }
+
+  void start_shard(ShardIndex shard_index, Lease lease) {
+    shards_.at(shard_index) = Shard{std::move(lease)};
+    services_.lifetime_clock.mark_in_use();
+    const TimePoint current_time = services_.controller.loop.get_time();
+    for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
+      // In a listener, the index may still have a tunnel that the same update deletes.
+      const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
+      if (records && records->is_placement_converged()) {
+        services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
+      } else {
+        services_.work_queue.add_ready(index);
+      }
+    }
+  }
+
+  void stop_shard(ShardIndex shard_index) {
+    shards_.at(shard_index).reset();
+    for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
+      unconverged_tunnels_.erase(index);
+    }
+  }
+
+  void handle_message(const Member& sender, const proto::ControlMessage& message) {
+    if (message.has_tunnel_statuses()) {
+      for (const auto& status : message.tunnel_statuses().statuses()) handle_status(status);
+    } else if (message.has_steer_acknowledgement()) {
+      for (const auto& target : message.steer_acknowledgement().targets()) {
+        handle_steer_acknowledgement(sender.incarnation, target);
+      }
+    } else if (message.has_ike_datagram()) {
+      router_.handle_datagram(message.ike_datagram());
+    } else if (message.has_shard_message()) {
+      router_.handle_shard_message(message.shard_message());
+    } else if (const auto time = message.controller_heartbeat().lifetime_unix_nanoseconds();
+               time != 0) {
+      services_.lifetime_clock.adopt_time(services_.controller.loop.get_time(),
+                                          WallTime(Duration(time)));
+    }
+  }
+
+  void add_lifetime_clock(proto::ControllerHeartbeat& heartbeat) {
+    if (!services_.lifetime_clock.is_in_use()) return;
+    heartbeat.set_lifetime_unix_nanoseconds(services_.read_lifetime_clock().time_since_epoch() /
+                                            1ns);
+  }
+
+  [[nodiscard]] std::vector<Metric> collect_metrics() const {
+    std::size_t tunnel_count = 0;
+    for (const std::optional<Shard>& shard : shards_) {
+      if (shard) tunnel_count += shard->tunnels.size();
+    }
+    std::vector<Metric> metrics = services_.telemetry.collect_metrics();
+    metrics.push_back(
+        make_gauge("ipsecgw_shard_tunnels", "Tunnels in this controller's shards.", tunnel_count));
+    metrics.push_back(make_gauge("ipsecgw_shard_unconverged_tunnels",
+                                 "Of those, tunnels that are not active on their assigned worker.",
+                                 unconverged_tunnels_.size()));
+    metrics.push_back(make_gauge("ipsecgw_ike_half_open_sas", "Handshakes that are not yet stored.",
+                                 router_.get_half_open_count()));
+    return metrics;
+  }
+
+ private:
+  struct Shard {
+    Lease lease;
+    // An element is created on first use.
+    absl::node_hash_map<TunnelIndex, TunnelLifecycle> tunnels;
+  };
+
+  struct RunningTunnel {
+    TunnelLifecycle& lifecycle;
+    TunnelContext context;
+  };
+
+  std::optional<Shard>& find_shard(TunnelIndex index) { return shards_.at(get_shard_index(index)); }
+
+  std::optional<RunningTunnel> find_tunnel(TunnelIndex index) {
+    std::optional<Shard>& shard = find_shard(index);
+    if (!shard) return std::nullopt;
+    const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
+    if (!records) return std::nullopt;
+    return RunningTunnel{shard->tunnels[index],
+                         {*records, services_, shard->lease, services_.controller.loop.get_time()}};
+  }
+
+  void schedule_tunnel(TunnelIndex index) {
+    if (find_shard(index)) services_.work_queue.add_ready(index);
+  }
+
+  TimePoint reconcile_tunnel(TunnelIndex index) {
+    const std::optional<RunningTunnel> tunnel = find_tunnel(index);
+    if (tunnel && !tunnel->context.is_placement_converged()) {
+      unconverged_tunnels_.insert(index);
+    } else {
+      unconverged_tunnels_.erase(index);
+    }
+    return tunnel ? tunnel->lifecycle.reconcile_records(tunnel->context) : no_deadline;
+  }
+
+  void handle_status(const proto::TunnelStatus& status) {
+    const std::optional<Shard>& shard = find_shard(status.tunnel_index());
+    if (!shard) return;
+    discard_if_obsolete(services_, shard->lease, status);
+    if (const std::optional<RunningTunnel> tunnel = find_tunnel(status.tunnel_index())) {
+      tunnel->lifecycle.handle_status(tunnel->context, status);
+      if (status.has_observed_peer()) answer_peer_report(status.tunnel_index());
+    }
+    schedule_tunnel(status.tunnel_index());
+  }
+
+  // The answer tells the node that IKE can verify the peer's new address, which needs a write.
+  void answer_peer_report(TunnelIndex index) {
+    if (services_.controller.store.get_diagnosis().is_full) return;
+    services_.controller.store.synchronize_watch(
+        scope_.bind_callback([this, index](bool is_synchronized) {
+          const std::optional<RunningTunnel> tunnel = find_tunnel(index);
+          if (!is_synchronized || !tunnel) return;
+          tunnel->lifecycle.answer_peer_report(tunnel->context);
+          schedule_tunnel(index);
+        }));
+  }
+
+  void handle_steer_acknowledgement(const IncarnationId& frontend,
+                                    const proto::TunnelTarget& target) {
+    // It arrives once per front end, so it does not look up the tunnel's records.
+    std::optional<Shard>& shard = find_shard(target.tunnel_index());
+    if (!shard) return;
+    const auto tunnel = shard->tunnels.find(target.tunnel_index());
+    if (tunnel == shard->tunnels.end()) return;
+    tunnel->second.handle_steer_acknowledgement(frontend, target.epoch());
+    schedule_tunnel(target.tunnel_index());
+  }
+
+  bool deliver_message(const proto::ShardMessage& message) {
+    const std::optional<RunningTunnel> tunnel = find_tunnel(message.tunnel_index());
+    if (!tunnel || tunnel->context.tunnel.record.uid() != message.tunnel_uid()) return false;
+    tunnel->lifecycle.handle_ike_message(tunnel->context, message);
+    schedule_tunnel(message.tunnel_index());
+    return true;
+  }
+
+  void subscribe_to_tables() {
+    const auto schedule_key = [this](TunnelIndex key, const auto*... /*entries*/) {
+      schedule_tunnel(key);
+    };
+    subscriptions_ = {
+        state_.assignments.add_listener(schedule_key),
+        state_.placements.add_listener(schedule_key),
+        state_.sessions.add_listener(schedule_key),
+        state_.tunnels.add_listener(std::bind_front(&Implementation::handle_tunnel_change, this)),
+        state_.networks.add_listener(std::bind_front(&Implementation::handle_network_change, this)),
+        state_.tenants.add_listener([this](const std::string& tenant, const auto*... /*entries*/) {
+          schedule_tenant_tunnels(tenant, /*vni=*/std::nullopt);
+        }),
+        state_.endpoints.add_listener(
+            [this](Vni vni, const auto* /*previous*/, const auto* current) {
+              if (current != nullptr) schedule_tenant_tunnels(current->record.tenant(), vni);
+            }),
+        state_.nodes.add_listener(std::bind_front(&Implementation::handle_node_change, this)),
+        state_.frontends.add_listener([this](const auto&...) { schedule_unconverged_tunnels(); })};
+  }
+
+  void handle_tunnel_change(TunnelIndex index, const Stored<proto::TunnelRecord>* previous,
+                            const Stored<proto::TunnelRecord>* current) {
+    std::optional<Shard>& shard = find_shard(index);
+    if (!shard) return;
+    // One update can hold both a deletion and the creation of another tunnel with the same index.
+    if (previous != nullptr &&
+        (current == nullptr || current->record.uid() != previous->record.uid())) {
+      shard->tunnels.erase(index);
+    }
+    schedule_tunnel(index);
+  }
+
+  void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* previous,
+                             const Stored<proto::NetworkRecord>* current) {
+    if (previous == nullptr || current == nullptr) return;
+    schedule_tenant_tunnels(current->record.tenant(), vni);
+  }
+
+  // vni limits them to one network.
+  void schedule_tenant_tunnels(const std::string& tenant, std::optional<Vni> vni) {
+    const auto& tunnels = state_.get_tunnels_by_name();
+    for (auto iterator = tunnels.lower_bound({tenant, ""});
+         iterator != tunnels.end() && iterator->first.tenant == tenant; ++iterator) {
+      const TunnelIndex index = iterator->second;
+      if (!vni || state_.tunnels.find_record(index)->vni() == vni) schedule_tunnel(index);
+    }
+  }
+
+  // A converged tunnel depends on no node but its own.
+  void handle_node_change(const OwnerId& owner, const Stored<proto::NodeRecord>* previous,
+                          const Stored<proto::NodeRecord>* current) {
+    if (previous != nullptr && current != nullptr &&
+        previous->record.state() == current->record.state()) {
+      return;
+    }
+    for (const TunnelIndex index : services_.index.list_owner_tunnels(owner))
+      schedule_tunnel(index);
+    schedule_unconverged_tunnels();
+  }
+
+  void schedule_unconverged_tunnels() {
+    for (const TunnelIndex index : unconverged_tunnels_) schedule_tunnel(index);
+  }
+
+  const ClusterState& state_;
+  ShardServices services_;
+  IkeRouter router_;
+  std::array<std::optional<Shard>, shard_count> shards_;
+  absl::btree_set<TunnelIndex> unconverged_tunnels_;
+  std::vector<Subscription> subscriptions_;
+  CallbackScope scope_;
+};
+
+ShardHost::ShardHost(ControllerContext& context, AdminSubmitter submit_request)
+    : implementation_(std::make_unique<Implementation>(context, std::move(submit_request))) {}
+
+ShardHost::~ShardHost() = default;
+
+void ShardHost::start_shard(ShardIndex shard_index, Lease lease) {
+  implementation_->start_shard(shard_index, std::move(lease));
+}
+
+void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard(shard_index); }
+
+void ShardHost::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  implementation_->handle_message(sender, message);
+}
+
+void ShardHost::add_lifetime_clock(proto::ControllerHeartbeat& heartbeat) {
+  implementation_->add_lifetime_clock(heartbeat);
+}
+
+std::vector<Metric> ShardHost::collect_metrics() const {
+  return implementation_->collect_metrics();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,138 @@
+#include "control_plane/shard/testing/fake_node.h"
+
+#include <absl/algorithm/container.h>
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+void CommandChecker::check_command(const proto::AcquireCommand& command) {
+  std::set<SaId> sa_ids;
+  for (const proto::ChildSa& child : command.sa_set().child_sas()) {
+    const std::pair identity{child.parameters().sa_id(), child.first_epoch()};
+    const auto known =
+        identities_by_key_.emplace(child.parameters().outbound_key(), identity).first;
+    IPSECGW_CHECK(known->second == identity, "one key has two SA IDs or first epochs");
+    IPSECGW_CHECK(child.first_epoch() <= command.epoch(), "epoch {} gets an SA of epoch {}",
+                  command.epoch(), child.first_epoch());
+    sa_ids.insert(identity.first);
+  }
+
+  auto& versions = sa_ids_by_uid_and_version_[command.spec().tunnel_uid()];
+  const auto known = versions.emplace(command.sa_set().version(), sa_ids).first;
+  IPSECGW_CHECK(known->second == sa_ids, "SA set version {} has two values", known->first);
+  std::set<SaId> earlier_ids;
+  std::set<SaId> previous_ids;
+  for (const auto& [version, ids] : versions) {
+    for (const SaId id : ids) {
+      const bool is_new = earlier_ids.insert(id).second;
+      IPSECGW_CHECK(is_new || previous_ids.contains(id), "version {} restores an SA", version);
+    }
+    previous_ids = ids;
+  }
+}
+
+FakeNode::FakeNode(EventLoop& loop, std::unique_ptr<Transport> transport, CommandChecker& checker,
+                   NodeFinder find_node)
+    : transport_(std::move(transport)),
+      checker_(checker),
+      find_node_(std::move(find_node)),
+      repeat_timer_(loop) {
+  transport_->set_message_handler([this](const Member& sender, const auto& message) {
+    if (!is_paused) handle_commands(sender, message.tunnel_commands());
+  });
+  repeat_timer_.start_periodic(1s, [this] {
+    for (const auto& [index, tunnel] : tunnels) {
+      const proto::TunnelStatus status = get_status(index);
+      if (tunnel.phase == proto::TUNNEL_PHASE_RELEASED || !status.expiring_sa_ids().empty()) {
+        broadcast_status(status);
+      }
+    }
+  });
+}
+
+proto::TunnelStatus FakeNode::get_status(TunnelIndex index) const {
+  const auto& [command, phase, fence] = tunnels.at(index);
+  proto::TunnelStatus status;
+  status.set_tunnel_index(index);
+  status.set_epoch(phase == proto::TUNNEL_PHASE_DISCARDED ? fence : command.epoch());
+  *status.mutable_worker() = command.worker();
+  status.set_phase(phase);
+  status.set_sa_set_version(command.sa_set().version());
+  status.set_spec_revision(command.spec().revision());
+  for (const proto::ChildSa& child : command.sa_set().child_sas()) {
+    if (child.parameters().sa_id() == expiring_sa_id) status.add_expiring_sa_ids(expiring_sa_id);
+  }
+  return status;
+}
+
+void FakeNode::broadcast_status(const proto::TunnelStatus& status) {
+  proto::ControlMessage message;
+  *message.mutable_tunnel_statuses()->add_statuses() = status;
+  transport_->send_to_controllers(message);
+}
+
+void FakeNode::handle_commands(const Member& sender, const proto::TunnelCommands& commands) {
+  received_messages.push_back(commands);
+  proto::ControlMessage response;
+  proto::TunnelStatuses& statuses = *response.mutable_tunnel_statuses();
+  for (const proto::AcquireCommand& command : commands.acquires()) {
+    checker_.check_command(command);
+    if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
+    apply_acquire(command);
+    *statuses.add_statuses() = get_status(command.tunnel_index());
+  }
+  for (const proto::DiscardCommand& command : commands.discards()) {
+    if (!accept_shard_epoch(command.tunnel_index(), command.shard_epoch())) continue;
+    Tunnel& tunnel = tunnels[command.tunnel_index()];
+    if (tunnel.command.epoch() < command.epoch()) {
+      tunnel = {.fence = std::max(tunnel.fence, command.epoch())};
+      *tunnel.command.mutable_worker() = command.worker();
+    }
+    *statuses.add_statuses() = get_status(command.tunnel_index());
+  }
+  transport_->send_message(sender.incarnation, std::move(response));
+}
+
+bool FakeNode::accept_shard_epoch(TunnelIndex index, Epoch shard_epoch) {
+  Epoch& highest_epoch = shard_epochs_[get_shard_index(index)];
+  highest_epoch = std::max(highest_epoch, shard_epoch);
+  return shard_epoch == highest_epoch;
+}
+
+void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
+  Tunnel& tunnel = tunnels[command.tunnel_index()];
+  if (command.epoch() > tunnel.fence) {
+    tunnel = {command, proto::TUNNEL_PHASE_ACQUIRING, command.epoch()};
+  }
+  if (command.epoch() != tunnel.fence || tunnel.phase > proto::TUNNEL_PHASE_ACTIVE) return;
+  if (command.sa_set().version() > tunnel.command.sa_set().version()) {
+    *tunnel.command.mutable_sa_set() = command.sa_set();
+  }
+  if (command.spec().revision() > tunnel.command.spec().revision()) {
+    *tunnel.command.mutable_spec() = command.spec();
+  }
+  *tunnel.command.mutable_predecessors() = command.predecessors();
+  if (absl::c_all_of(command.predecessors(),
+                     [&](const auto& source) { return collect_counters(command, source); })) {
+    tunnel.phase = proto::TUNNEL_PHASE_ACTIVE;
+  }
+  if (tunnel.phase != proto::TUNNEL_PHASE_ACTIVE) return;
+  for (const proto::ChildSa& child : tunnel.command.sa_set().child_sas()) {
+    activation_epochs.emplace(child.parameters().inbound_spi(), command.epoch());
+  }
+}
+
+bool FakeNode::collect_counters(const proto::AcquireCommand& command,
+                                const proto::CounterSource& source) {
+  if (!source.has_live()) return source.has_sealed();
+  FakeNode& predecessor = find_node_(to_owner_id(source.worker().owner()));
+  if (predecessor.is_paused) return false;
+  Tunnel& tunnel = predecessor.tunnels[command.tunnel_index()];
+  if (tunnel.fence > command.epoch()) return false;
+  tunnel.fence = command.epoch();
+  tunnel.phase = std::max(tunnel.phase, proto::TUNNEL_PHASE_RELEASED);
+  return true;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,114 @@
+// Real shard hosts between fake nodes, fake front ends and IKE peers, on virtual time.
+#pragma once
+
+#include <deque>
+
+#include "control_plane/shard/shard_host.h"
+#include "control_plane/shard/testing/fake_frontend.h"
+#include "control_plane/shard/testing/fake_node.h"
+#include "control_plane/shard/testing/test_peer.h"
+#include "control_plane/store/testing/test_controller.h"
+#include "shared/common/testing/virtual_event_loop.h"
+
+namespace ipsecgw {
+
+struct ShardTunnelOptions {
+  std::size_t node = 0;
+  std::size_t fallback_node = 1;
+  std::string peer_id;  // The default is unique to the tunnel index.
+  std::string psk = "correct horse battery staple";
+  std::uint32_t child_lifetime_seconds = 3600;
+  std::uint32_t ike_lifetime_seconds = 14'400;
+  std::string tenant = "acme";
+};
+
+// It starts with three active nodes, two front ends, one network, and controller 0, which holds
+// every shard. The test plays the scheduler: its writes are applied to the store at once.
+//
+// It aborts if a peer learns of a child SA that it requested before that SA is stored and has been
+// active on a node to which every front end steered.
+class ShardCluster {
+ public:
+  static constexpr std::size_t node_count = 3;
+  static constexpr Vni vni = 100;
+
+  struct Controller : TestController {
+    using TestController::TestController;
+    std::optional<ShardHost> host;
+    Subscription lease_subscription;
+  };
+
+  ShardCluster();
+
+  // Returns the index of the new controller, which holds no shard.
+  std::size_t add_controller() { return add_controller(loop); }
+  // controller_loop must run its tasks on loop.
+  std::size_t add_controller(EventLoop& controller_loop);
+  void grant_leases(std::size_t controller);
+  // Kills the newest controller, and gives its shards and IKE ingress to a new one.
+  void replace_controller();
+  // Returns the sum over the running controllers of the samples that have label_value, if given.
+  [[nodiscard]] double get_metric(std::string_view name, std::string_view label_value = {}) const;
+
+  [[nodiscard]] static WorkerId get_worker(std::size_t node) { return {{1, node + 1}, 0}; }
+  void set_owner_state(std::size_t node, proto::OwnerState owner_state);
+  // Pauses the node and marks it FAILED.
+  void fail_node(std::size_t node);
+  // Stores one chunk per entry, and marks the node SEALED.
+  void seal_node(std::size_t node, const std::vector<proto::LedgerEntry>& entries = {});
+  void remove_frontend(std::size_t frontend);
+
+  void create_tunnel(TunnelIndex index, const ShardTunnelOptions& options = {});
+  void assign_tunnel(TunnelIndex index, std::size_t node, std::size_t fallback_node);
+  void mark_tunnel_deleted(TunnelIndex index);
+
+  // Returns a peer that is configured for the tunnel, and has not started its handshake.
+  TestPeer& add_peer(TunnelIndex index);
+  // Creates the tunnel and its peer, and runs until they agree.
+  TestPeer& connect_tunnel(TunnelIndex index, const ShardTunnelOptions& options = {});
+  // datagram has the path as the peer sees it. It goes through front end 0 to ingress_controller.
+  void send_from_peer(const ike::Datagram& datagram);
+
+  // Whether the store, the node and the front ends agree on that, and no other running node holds
+  // it.
+  [[nodiscard]] bool is_active_on(TunnelIndex index, std::size_t node);
+  [[nodiscard]] bool wait_until_active_on(TunnelIndex index, std::size_t node);
+  // Whether the peer and the tunnel's node have exactly one child SA, with the same keys.
+  [[nodiscard]] bool have_same_child(TunnelIndex index, const TestPeer& peer);
+  [[nodiscard]] bool wait_until_same_child(TunnelIndex index, const TestPeer& peer);
+
+  template <typename Key, typename Record>
+  void put_record(const Table<Key, Record>& table, const Key& key, const Record& record) {
+    Transaction transaction;
+    table.add_put(transaction, key, record);
+    apply_unconditionally(std::move(transaction));
+  }
+
+  VirtualEventLoop loop;
+  MemoryStore store;
+  MemoryNetwork network;
+  TestController observer{loop, store, network, /*seed=*/0};
+  const ClusterState& state = observer.state;  // It lags the store by no virtual time.
+
+  CommandChecker command_checker;
+  std::deque<FakeNode> nodes;
+  std::deque<FakeFrontend> frontends;
+  std::deque<TestPeer> peers;
+  std::vector<std::unique_ptr<Controller>> controllers;  // A killed one is null.
+
+  std::size_t ingress_controller = 0;
+  AdminSubmitter submit_admin_request;  // Required for the sign-in of a remote user.
+
+ private:
+  void apply_unconditionally(Transaction transaction);
+  void add_node();
+  void add_frontend();
+  void add_network();
+  void send_to_peer(const ike::Datagram& datagram);
+  void check_acknowledged_child(const proto::ChildSaParameters& peer_child);
+
+  std::map<IpAddress, TestPeer*> peers_by_address_;
+  Epoch lease_epoch_ = 0;
+};
+
+}  // namespace ipsecgw

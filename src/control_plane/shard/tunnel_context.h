@@ -1,0 +1,65 @@
+// What the state machines of a tunnel act on.
+#pragma once
+
+#include "control_plane/shard/command_outbox.h"
+#include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/shard/large_write_limiter.h"
+#include "control_plane/shard/lifetime_clock.h"
+#include "control_plane/shard/move_limiter.h"
+#include "control_plane/shard/pacing.h"
+#include "control_plane/shard/placement_index.h"
+#include "control_plane/shard/shard_telemetry.h"
+#include "control_plane/shard/tunnel_records.h"
+#include "control_plane/shard/work_queue.h"
+#include "control_plane/store/controller_context.h"
+#include "control_plane/store/peer_address_filter.h"
+
+namespace ipsecgw {
+
+// Shared by all the tunnels of one controller.
+struct ShardServices {
+  // Every exchange that the gateway starts begins in an IKE timeout. When all are due at once, as
+  // after a loss of counters or a long outage, this interval leaves the store room for failovers.
+  static constexpr Duration ike_timeout_interval = 500us;
+  static constexpr Duration liveness_check_interval = 2ms;
+
+  ShardServices(ControllerContext& context, WorkQueue::Handler reconcile_tunnel)
+      : controller(context),
+        index(context.state),
+        outbox(context.transport),
+        work_queue(context.loop, std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
+        telemetry(context) {}
+
+  [[nodiscard]] WallTime read_lifetime_clock() {
+    return lifetime_clock.advance_time(controller.loop.get_time(), controller.loop.get_wall_time());
+  }
+
+  ControllerContext& controller;
+  LifetimeClock lifetime_clock{controller.loop.get_time(), controller.loop.get_wall_time()};
+  PlacementIndex index;
+  CommandOutbox outbox;
+  WorkQueue work_queue;
+  MoveLimiter move_limiter{work_queue};
+  Pacer ike_timeout_pacer{ike_timeout_interval};
+  Pacer liveness_pacer{liveness_check_interval};
+  LargeWriteLimiter large_write_limiter;
+  PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
+  ShardTelemetry telemetry;
+  GatewayCredentials gateway_credentials{controller};
+};
+
+// Valid for one call, so that a tunnel keeps no reference and no copy of a record.
+struct TunnelContext : TunnelRecords {
+  // The result fails if the lease is lost, or if the tunnel is changed, deleted or replaced.
+  [[nodiscard]] Transaction create_transaction() const {
+    Transaction transaction = lease.create_transaction();
+    transaction.conditions.push_back(state.tunnels.get_condition(index));
+    return transaction;
+  }
+
+  ShardServices& services;
+  const Lease& lease;
+  TimePoint current_time;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,93 @@
+// Finds the tunnel of an IKE message, on any controller.
+#pragma once
+
+#include "control_plane/ike/half_open_sa.h"
+#include "control_plane/shard/credential_checker.h"
+#include "control_plane/shard/secondary_index.h"
+#include "control_plane/store/cluster_state.h"
+#include "shared/crypto/master_key.h"
+
+namespace ipsecgw {
+
+// Names one tunnel for all time, although its index is reused.
+struct TunnelReference {
+  TunnelIndex index = 0;
+  std::uint64_t uid = 0;
+};
+
+struct AuthenticationFailure {
+  std::string message;  // For the operator: it may name the tunnels of several tenants.
+
+  // The event for a tenant, if the failure concerns one tunnel. tunnel is null otherwise, and valid
+  // until the mirror's next update.
+  const proto::TunnelRecord* tunnel = nullptr;
+  std::string_view event_kind;
+  std::string event_message;
+  // Tenants choose their peer_id freely, so a peer that sent only that may be another tenant's
+  // device, whose address must not be shown.
+  bool may_show_peer = false;
+};
+
+class TunnelDirectory {
+ public:
+  // A request that names no gateway_id is tried against this many tunnels of each tenant, the
+  // oldest ones. A limit on the total would let one tenant's tunnels displace another's.
+  static constexpr std::size_t max_candidates_per_tenant = 32;
+  // Bounds the writes that one unauthenticated request causes.
+  static constexpr std::size_t max_notified_tenant_count = 64;
+
+  TunnelDirectory(const ClusterState& state, const MasterKey& master_key);
+
+  // Returns the tunnel that request names as the responder, or null.
+  [[nodiscard]] const proto::TunnelRecord* find_by_gateway_id(
+      const ike::AuthRequest& request) const;
+  // Searches the stored sessions.
+  [[nodiscard]] std::optional<TunnelReference> find_by_spi(ike::IkeSpi local_spi) const;
+
+  // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the
+  // candidates are the tunnels whose peer_id is IDi. One with certificates is then a candidate only
+  // if IDi or IDr is a verified identity of its tenant, because anybody can copy an authority.
+  [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> list_candidates(
+      const ike::AuthRequest& request) const;
+
+  // Succeeds if exactly one candidate belongs to frontend_group and has the PSK that the request
+  // was signed with, or a tenant that accepts its certificate.
+  [[nodiscard]] Expected<TunnelReference, AuthenticationFailure> authenticate_peer(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group) const;
+
+  // For a request that authenticate_peer() refused, returns the failure that each tenant would get
+  // if it were the only one, so that no tenant's events depend on another's tunnels.
+  [[nodiscard]] std::vector<AuthenticationFailure> list_tenant_failures(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group) const;
+
+ private:
+  // The create_revision and the index of a tunnel.
+  using Candidate = std::pair<Revision, TunnelIndex>;
+  // The lookup key of a tunnel's peer_id, and its tenant.
+  using PeerEntry = std::tuple<std::string, std::string, Candidate>;
+  using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
+
+  [[nodiscard]] CandidateTunnels list_by_peer_id(const std::string& peer_key) const;
+  // tunnels have the request's peer_id.
+  [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> filter_candidates(
+      const ike::AuthRequest& request, const CandidateTunnels& tunnels) const;
+  [[nodiscard]] Expected<TunnelReference, AuthenticationFailure> select_tunnel(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group, const CandidateTunnels& candidates) const;
+  [[nodiscard]] Match match_psk(const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+                                const CandidateTunnels& candidates) const;
+  [[nodiscard]] Match match_certificate(const ike::AuthRequest& request,
+                                        const CredentialVerdicts& verdicts,
+                                        const CandidateTunnels& candidates) const;
+
+  const ClusterState& state_;
+  const MasterKey& master_key_;
+  SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_spi_;
+  SecondaryIndex<std::string, Candidate> tunnels_by_gateway_id_;
+  absl::btree_set<PeerEntry> tunnels_by_peer_id_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,69 @@
+#include "control_plane/shard/tunnel_lifecycle.h"
+
+#include "control_plane/store/tunnel_liveness.h"
+
+namespace ipsecgw {
+namespace {
+
+void report_route_change(const TunnelContext& context, std::optional<bool>& was_withdrawn) {
+  const bool is_withdrawn = are_routes_withdrawn(context.tunnel.record, &context.session);
+  if (std::exchange(was_withdrawn, is_withdrawn).value_or(is_withdrawn) == is_withdrawn) return;
+  TunnelEventLog& log = context.services.telemetry.get_event_log();
+  if (is_withdrawn) {
+    log.record_event(context.tunnel.record, "routes_withdrawn",
+                     context.session.child_sa_count() == 0
+                         ? "the tunnel has no child SA"
+                         : "the peer does not answer a liveness check",
+                     /*is_authenticated=*/true);
+  } else if (log.has_events(context.index)) {
+    log.record_event(context.tunnel.record, "routes_restored",
+                     "the tunnel's routes are in use again", /*is_authenticated=*/true);
+  }
+}
+
+}  // namespace
+
+TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
+  auto* service = std::get_if<InService>(&stage_);
+  if (service == nullptr) return std::get<TunnelRemoval>(stage_).reconcile_records(context);
+  if (context.tunnel.record.is_deleted()) {
+    service->session.send_delete_requests(context);
+    return stage_.emplace<TunnelRemoval>().reconcile_records(context);
+  }
+  report_route_change(context, service->are_routes_withdrawn);
+  const TimePoint placement_deadline = service->placement.reconcile_records(context);
+  if (service->placement.take_sa_set_failure()) service->session.request_write(context);
+  const TimePoint session_deadline =
+      service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));
+  return std::min(placement_deadline, session_deadline);
+}
+
+void TunnelLifecycle::handle_status(const TunnelContext& context,
+                                    const proto::TunnelStatus& status) {
+  auto* service = std::get_if<InService>(&stage_);
+  if (service == nullptr) {
+    std::get<TunnelRemoval>(stage_).handle_status(context, status);
+  } else if (service->placement.handle_status(status)) {
+    service->session.handle_status(context, status);
+  }
+}
+
+void TunnelLifecycle::answer_peer_report(const TunnelContext& context) {
+  if (auto* service = std::get_if<InService>(&stage_))
+    service->placement.answer_peer_report(context);
+}
+
+void TunnelLifecycle::handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch) {
+  if (auto* service = std::get_if<InService>(&stage_)) {
+    service->placement.handle_steer_acknowledgement(frontend, epoch);
+  }
+}
+
+void TunnelLifecycle::handle_ike_message(const TunnelContext& context,
+                                         const proto::ShardMessage& message) {
+  if (auto* service = std::get_if<InService>(&stage_)) {
+    service->session.handle_message(context, message);
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <variant>
+
+#include "control_plane/shard/tunnel_placement.h"
+#include "control_plane/shard/tunnel_removal.h"
+#include "control_plane/shard/tunnel_session.h"
+
+namespace ipsecgw {
+
+// Everything that a shard remembers of one tunnel during one lease. After each handle_ call, and
+// each change of the tunnel's records, the caller schedules reconcile_records().
+class TunnelLifecycle {
+ public:
+  // Returns the time at which to call it again if nothing happens before, or no_deadline.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+
+  void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
+  void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
+  void answer_peer_report(const TunnelContext& context);
+  void handle_ike_message(const TunnelContext& context, const proto::ShardMessage& message);
+
+ private:
+  // The two communicate only through the stored records, except that the session's datagrams wait
+  // for the placement. The placement waits for the session only to remove SAs without counters.
+  struct InService {
+    TunnelPlacement placement;
+    TunnelSession session;
+    std::optional<bool> are_routes_withdrawn;  // When the records were last reconciled.
+  };
+
+  std::variant<InService, TunnelRemoval> stage_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,179 @@
+#include "control_plane/shard/tunnel_placement.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/shard/node_commands.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context) {
+  if (context.placement != nullptr) track_placement(context);
+  const TimePoint move_deadline = change_target(context);
+  if (!context.state.is_owner_active(progress_.target.owner)) return move_deadline;
+  return std::min({move_deadline, command_target(context), complete_acquire(context)});
+}
+
+bool TunnelPlacement::handle_status(const proto::TunnelStatus& status) {
+  if (status.epoch() != progress_.epoch || to_worker_id(status.worker()) != progress_.target) {
+    return false;
+  }
+  // RELEASED means that the store has a later acquire than the mirror. It supersedes ACTIVE.
+  progress_.phase = std::max(progress_.phase, status.phase());
+  if (status.phase() == proto::TUNNEL_PHASE_ACTIVE) {
+    progress_.active_sa_set_version =
+        std::max(progress_.active_sa_set_version, status.sa_set_version());
+  }
+  progress_.received_sa_set_version =
+      std::max(progress_.received_sa_set_version, status.sa_set_version());
+  progress_.received_spec_revision =
+      std::max(progress_.received_spec_revision, status.spec_revision());
+  return true;
+}
+
+void TunnelPlacement::handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch) {
+  if (epoch == progress_.epoch && !absl::c_linear_search(progress_.steered_frontends, frontend)) {
+    progress_.steered_frontends.push_back(frontend);
+  }
+}
+
+void TunnelPlacement::answer_peer_report(const TunnelContext& context) {
+  // The node reports once a second, and also in its reply to this command.
+  constexpr Duration min_answer_interval = 250ms;
+  if (context.placement == nullptr || !context.placement->is_active() ||
+      !context.state.is_owner_active(to_worker_id(context.placement->worker()).owner) ||
+      !context.list_lost_sa_ids().empty()) {
+    return;
+  }
+  if (context.current_time < progress_.next_answer_time) return;
+  progress_.next_answer_time = context.current_time + min_answer_interval;
+  std::ignore = send_acquire(context, AcquireContent{});
+}
+
+bool TunnelPlacement::is_sa_set_installed(const TunnelRecords& records) const {
+  return records.placement != nullptr && records.placement->is_active() &&
+         records.placement->epoch() == progress_.epoch &&
+         records.state.is_owner_active(progress_.target.owner) &&
+         progress_.phase == proto::TUNNEL_PHASE_ACTIVE &&
+         progress_.active_sa_set_version >= records.session.sa_set_version();
+}
+
+void TunnelPlacement::track_placement(const TunnelContext& context) {
+  const proto::PlacementRecord& placement = *context.placement;
+  if (placement.epoch() != progress_.epoch) {
+    progress_ = {.epoch = placement.epoch(),
+                 .target = to_worker_id(placement.worker()),
+                 .start_time = context.current_time};
+    for (const proto::Predecessor& predecessor : placement.predecessors()) {
+      progress_.undiscarded_workers.push_back(to_worker_id(predecessor.worker()));
+    }
+  }
+  if (!placement.is_active()) return;
+  for (const WorkerId& worker : std::exchange(progress_.undiscarded_workers, {})) {
+    send_discard(context.services, context.lease, context.index, worker, placement.epoch());
+  }
+  if (!writer_.is_busy()) move_permit_.reset();
+}
+
+TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
+  const std::optional<WorkerId> target = context.choose_target();
+  if (writer_.is_busy() || !target || *target == progress_.target) return no_deadline;
+
+  ShardTelemetry& telemetry = context.services.telemetry;
+  if (context.state.is_owner_active(progress_.target.owner)) {
+    // Packets stay in order only if the source of a planned move is the one that is steered to.
+    const TimePoint activation_deadline = progress_.start_time + activation_timeout;
+    if (!context.placement->is_active() && context.current_time < activation_deadline) {
+      return activation_deadline;
+    }
+    move_permit_ = context.services.move_limiter.acquire_permit(*target, context.index);
+    if (!move_permit_) return no_deadline;
+    telemetry.count_acquire("move");
+  } else {
+    move_permit_.reset();
+    telemetry.count_acquire(context.placement != nullptr ? "failover" : "first_placement");
+  }
+  commit_acquire(context, *target);
+  return no_deadline;
+}
+
+void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerId& target) {
+  Transaction transaction = context.create_transaction();
+  if (context.placement != nullptr) {
+    transaction.priority = move_permit_ ? CommitPriority::placement : CommitPriority::failover;
+  }
+  // The acquire precedes the target's failure in the store, so the scheduler sees it before it
+  // decides whether any placement still needs the target's record.
+  transaction.conditions.push_back(context.state.nodes.get_condition(target.owner));
+  context.state.placements.add_put(transaction, context.index, context.create_acquire(target));
+  writer_.commit_transaction(context, std::move(transaction));
+}
+
+TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
+  if (!context.list_lost_sa_ids().empty()) return no_deadline;  // The session removes them.
+
+  CommandVersion version{context.session.sa_set_version(), context.get_spec_revision()};
+  if (progress_.phase >= proto::TUNNEL_PHASE_ACTIVE &&
+      progress_.active_sa_set_version >= version.sa_set_version &&
+      progress_.received_spec_revision >= version.spec_revision) {
+    return no_deadline;
+  }
+  for (const proto::Predecessor& predecessor : context.placement->predecessors()) {
+    version.predecessor_state_sum += get_owner_state(context.state, predecessor.worker());
+  }
+  // After a takeover, an active target most likely holds everything, so ask before sending keys.
+  version.is_query =
+      context.placement->is_active() && progress_.phase == proto::TUNNEL_PHASE_UNSPECIFIED;
+  if (std::exchange(progress_.sent_version, version) != version) progress_.acquire_schedule = {};
+  if (progress_.acquire_schedule.start_attempt(context.current_time)) {
+    const AcquireContent missing_content{
+        .includes_spec = progress_.received_spec_revision < version.spec_revision,
+        .includes_sa_set = progress_.received_sa_set_version < version.sa_set_version,
+        .is_steered = !progress_.steered_frontends.empty()};
+    has_unreadable_sa_set_ =
+        !send_acquire(context, version.is_query ? AcquireContent{} : missing_content);
+  }
+  return progress_.acquire_schedule.get_deadline();
+}
+
+TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context) {
+  // Until the target confirms that it buffers, packets that are steered to it would be lost.
+  if (context.placement->is_active() || progress_.phase == proto::TUNNEL_PHASE_UNSPECIFIED) {
+    return no_deadline;
+  }
+  std::vector<IncarnationId> frontends =
+      context.services.index.list_group_frontends(context.network.record.frontend_group());
+  std::erase_if(frontends, [this](const IncarnationId& frontend) {
+    return absl::c_linear_search(progress_.steered_frontends, frontend);
+  });
+  if (frontends.empty()) {
+    if (progress_.phase == proto::TUNNEL_PHASE_ACTIVE && !writer_.is_busy()) {
+      commit_activation(context);
+    }
+    return no_deadline;
+  }
+  if (progress_.steer_schedule.start_attempt(context.current_time)) {
+    proto::TunnelTarget target;
+    target.set_tunnel_index(context.index);
+    target.set_tunnel_uid(context.tunnel.record.uid());
+    target.set_epoch(progress_.epoch);
+    *target.mutable_worker() = context.placement->worker();
+    for (const IncarnationId& frontend : frontends) {
+      context.services.outbox.add_steering_target(frontend, target);
+    }
+  }
+  return progress_.steer_schedule.get_deadline();
+}
+
+void TunnelPlacement::commit_activation(const TunnelContext& context) {
+  proto::PlacementRecord activation = *context.placement;
+  activation.set_is_active(true);
+  activation.clear_predecessors();
+  Transaction transaction = context.create_transaction();
+  // Packets flow already, so it yields to the remaining acquires of a failover.
+  if (!context.placement->predecessors().empty()) transaction.priority = CommitPriority::placement;
+  context.state.placements.add_put(transaction, context.index, activation);
+  writer_.commit_transaction(context, std::move(transaction));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,80 @@
+// The controller's side of the transfer protocol for one tunnel.
+#pragma once
+
+#include <vector>
+
+#include "control_plane/shard/record_writer.h"
+#include "control_plane/shard/tunnel_context.h"
+
+namespace ipsecgw {
+
+// First placement, planned move and failover are the same steps:
+//
+//   store the acquire -> command the target -> steer the front ends to it once it buffers
+//     -> store the activation -> discard on the predecessors
+//
+// Each step is chosen from the records. This object only remembers what nodes and front ends have
+// confirmed, which a successor learns again by repeating the commands.
+class TunnelPlacement {
+ public:
+  // A planned move waits this long at most for the previous acquire to be activated.
+  static constexpr Duration activation_timeout = 2s;
+
+  // Takes the next steps, and returns the time at which to resend or retry.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+
+  // Returns false, and ignores status, unless it is from the target of the current acquire.
+  bool handle_status(const proto::TunnelStatus& status);
+  void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
+  // Sends the active target a command that changes nothing.
+  void answer_peer_report(const TunnelContext& context);
+
+  // Returns true if the stored SA set is active on a node to which the front ends steer.
+  [[nodiscard]] bool is_sa_set_installed(const TunnelRecords& records) const;
+  // Returns true once for each command that was not sent because the stored SA set is unreadable.
+  [[nodiscard]] bool take_sa_set_failure() { return std::exchange(has_unreadable_sa_set_, false); }
+
+ private:
+  // Changes whenever the AcquireCommand of one epoch has something new for the target.
+  struct CommandVersion {
+    std::uint64_t sa_set_version = 0;
+    Revision spec_revision = 0;
+    int predecessor_state_sum = 0;  // Owner states only advance.
+    bool is_query = false;
+
+    bool operator==(const CommandVersion&) const = default;
+  };
+
+  // The progress of the stored acquire. Statuses may be reordered, so it only advances.
+  struct Progress {
+    Epoch epoch = 0;
+    WorkerId target;
+    TimePoint start_time;
+    TimePoint next_answer_time;
+    std::vector<WorkerId> undiscarded_workers;
+
+    CommandVersion sent_version;
+    ResendSchedule acquire_schedule;
+    proto::TunnelPhase phase = proto::TUNNEL_PHASE_UNSPECIFIED;
+    std::uint64_t active_sa_set_version = 0;
+    std::uint64_t received_sa_set_version = 0;
+    Revision received_spec_revision = 0;
+
+    ResendSchedule steer_schedule;
+    std::vector<IncarnationId> steered_frontends;
+  };
+
+  void track_placement(const TunnelContext& context);
+  [[nodiscard]] TimePoint change_target(const TunnelContext& context);
+  void commit_acquire(const TunnelContext& context, const WorkerId& target);
+  [[nodiscard]] TimePoint command_target(const TunnelContext& context);
+  [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context);
+  void commit_activation(const TunnelContext& context);
+
+  Progress progress_;
+  bool has_unreadable_sa_set_ = false;
+  RecordWriter writer_;
+  MoveLimiter::Permit move_permit_;
+};
+
+}  // namespace ipsecgw

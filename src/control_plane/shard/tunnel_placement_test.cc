@@ -1,0 +1,287 @@
+#include "control_plane/shard/tunnel_placement.h"
+
+#include <gmock/gmock.h>
+
+#include "control_plane/shard/testing/shard_cluster.h"
+
+namespace ipsecgw {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct TunnelPlacementTest : ::testing::Test, ShardCluster {
+  const proto::PlacementRecord& get_placement() { return *state.placements.find_record(1); }
+
+  std::vector<WorkerId> list_predecessors() {
+    std::vector<WorkerId> workers;
+    for (const auto& predecessor : get_placement().predecessors()) {
+      workers.push_back(to_worker_id(predecessor.worker()));
+    }
+    return workers;
+  }
+
+  void create_tunnels(TunnelIndex count) {
+    for (TunnelIndex index = 1; index <= count; ++index) create_tunnel(index);
+    loop.run_for(50ms);
+  }
+};
+
+proto::LedgerEntry make_ledger_entry(SaId sa_id, std::uint64_t outbound_limit) {
+  proto::LedgerEntry entry;
+  entry.set_sa_id(sa_id);
+  entry.set_outbound_limit(outbound_limit);
+  return entry;
+}
+
+TEST_F(TunnelPlacementTest, PlacesNewTunnelAndThenSendsNothing) {
+  create_tunnel(1);
+  ASSERT_TRUE(wait_until_active_on(1, 0));
+  EXPECT_EQ(get_placement().epoch(), state.tunnels.find_entry(1)->create_revision);
+  EXPECT_EQ(nodes[0].tunnels[1].command.spec().network().vni(), vni);
+
+  const Revision revision = state.get_revision();
+  loop.run_for(1min);
+  EXPECT_EQ(nodes[0].received_messages.size(), 1);
+  EXPECT_EQ(state.get_revision(), revision);
+  EXPECT_EQ(get_metric("ipsecgw_shard_unconverged_tunnels"), 0);
+}
+
+TEST_F(TunnelPlacementTest, WaitsForAnActiveNode) {
+  set_owner_state(0, proto::OWNER_STATE_JOINING);
+  fail_node(1);
+  create_tunnels(1);
+  EXPECT_EQ(state.placements.find_record(1), nullptr);
+  EXPECT_EQ(get_metric("ipsecgw_shard_unconverged_tunnels"), 1);
+
+  set_owner_state(0, proto::OWNER_STATE_ACTIVE);
+  EXPECT_TRUE(wait_until_active_on(1, 0));
+}
+
+TEST_F(TunnelPlacementTest, MoveSteersOnlyAfterTheTargetBuffers) {
+  create_tunnels(1);
+  nodes[2].is_paused = true;
+  assign_tunnel(1, 2, 1);
+  loop.run_for(1s);
+  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(0)));
+  EXPECT_EQ(to_worker_id(frontends[0].targets[1].worker()), get_worker(0));
+
+  nodes[2].is_paused = false;
+  ASSERT_TRUE(wait_until_active_on(1, 2));
+  EXPECT_THAT(list_predecessors(), ElementsAre());
+  const proto::CounterSource& source = nodes[2].tunnels[1].command.predecessors().at(0);
+  const proto::NodeDescriptor& node = state.nodes.find_record(get_worker(0).owner)->node();
+  EXPECT_EQ(source.live().ledger().port(), node.workers(0).ledger().port());
+  EXPECT_EQ(to_incarnation_id(source.incarnation()), to_incarnation_id(node.incarnation()));
+}
+
+TEST_F(TunnelPlacementTest, MoveWaitsForThePreviousActivationUntilATimeout) {
+  create_tunnels(1);
+  nodes[1].is_paused = true;
+  assign_tunnel(1, 1, 0);
+  loop.run_for(10ms);
+  assign_tunnel(1, 2, 0);
+  loop.run_for(TunnelPlacement::activation_timeout / 2);
+  EXPECT_EQ(to_worker_id(get_placement().worker()), get_worker(1));
+
+  loop.run_for(TunnelPlacement::activation_timeout);
+  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(0), get_worker(1)));
+  nodes[1].is_paused = false;
+  EXPECT_TRUE(wait_until_active_on(1, 2));
+}
+
+TEST_F(TunnelPlacementTest, BoundsConcurrentMovesToOneWorker) {
+  constexpr TunnelIndex tunnel_count = 400;
+  create_tunnels(tunnel_count);
+  nodes[2].is_paused = true;
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) assign_tunnel(index, 2, 1);
+  loop.run_for(1s);
+  EXPECT_EQ(get_metric("ipsecgw_acquire_attempts_total", "move"),
+            MoveLimiter::max_moves_per_worker);
+
+  // The first tunnels that wait no longer need their permits.
+  const auto is_cancelled = [](TunnelIndex index) { return index > 64 && index <= 200; };
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+    if (is_cancelled(index)) assign_tunnel(index, 0, 1);
+  }
+  nodes[2].is_paused = false;
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+    ASSERT_TRUE(wait_until_active_on(index, is_cancelled(index) ? 0 : 2)) << index;
+  }
+}
+
+TEST_F(TunnelPlacementTest, FailoverSendsKeysAndSteersBeforeTheSealAndCountersAfterIt) {
+  const TestPeer& peer = connect_tunnel(1);
+  fail_node(0);
+  loop.run_for(10ms);
+  const FakeNode::Tunnel& tunnel = nodes[1].tunnels[1];
+  EXPECT_EQ(tunnel.phase, proto::TUNNEL_PHASE_ACQUIRING);
+  EXPECT_EQ(to_worker_id(frontends[1].targets[1].worker()), get_worker(1));
+
+  const SaId sa_id = tunnel.command.sa_set().child_sas().at(0).parameters().sa_id();
+  seal_node(0, {make_ledger_entry(sa_id + 1, 11), make_ledger_entry(sa_id, 22)});
+  loop.run_for(10ms);
+  EXPECT_TRUE(is_active_on(1, 1));
+  EXPECT_TRUE(have_same_child(1, peer));
+  const proto::SealedLedgerRecord& sealed = tunnel.command.predecessors().at(0).sealed();
+  ASSERT_EQ(sealed.entries_size(), 1);
+  EXPECT_EQ(sealed.entries(0).outbound_limit(), 22);
+}
+
+TEST_F(TunnelPlacementTest, FailoverOfManyTunnelsIsBatchedAndNotLimited) {
+  constexpr TunnelIndex tunnel_count = 2000;
+  create_tunnels(tunnel_count);
+  fail_node(0);
+  seal_node(0);
+  loop.run_for(10ms);  // The store's latency allows two writes in sequence.
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) ASSERT_TRUE(is_active_on(index, 1));
+  EXPECT_LE(nodes[1].received_messages.size(), tunnel_count / WorkQueue::max_batch_size + 1);
+}
+
+TEST_F(TunnelPlacementTest, FailoverDoesNotWaitForAHungFrontend) {
+  create_tunnels(1);
+  frontends[1].is_paused = true;
+  for (const std::size_t node : {0, 1}) {
+    assign_tunnel(1, node, node + 1);
+    fail_node(node);
+    seal_node(node);
+    loop.run_for(10ms);
+    EXPECT_EQ(nodes[node + 1].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+    EXPECT_EQ(to_worker_id(frontends[0].targets[1].worker()), get_worker(node + 1));
+  }
+  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(0), get_worker(1)));
+
+  remove_frontend(1);
+  loop.run_for(10ms);
+  EXPECT_TRUE(is_active_on(1, 2));
+}
+
+TEST_F(TunnelPlacementTest, ReturnsToTheSourceIfTheTargetOfAMoveFails) {
+  create_tunnels(1);
+  nodes[2].is_paused = true;
+  assign_tunnel(1, 2, 1);
+  loop.run_for(10ms);
+  fail_node(2);
+  loop.run_for(10ms);
+  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(2)));
+  seal_node(2);
+  EXPECT_TRUE(wait_until_active_on(1, 0));
+}
+
+TEST_F(TunnelPlacementTest, DelayedAcquireNeverNamesAFailedTarget) {
+  create_tunnels(1);
+  const Epoch epoch = get_placement().epoch();
+  controllers[0]->store.set_call_policy([] { return MemoryStoreClient::CallBehavior{1s}; });
+  assign_tunnel(1, 2, 1);
+  loop.run_for(10ms);
+  fail_node(2);
+  loop.run_for(5s);
+  EXPECT_EQ(get_placement().epoch(), epoch);
+  EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
+}
+
+TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilTheActivationIsStored) {
+  create_tunnels(1);
+  frontends[1].is_paused = true;
+  assign_tunnel(1, 2, 1);
+  loop.run_for(5s);
+  EXPECT_EQ(nodes[2].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+  EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_RELEASED);
+}
+
+TEST_F(TunnelPlacementTest, ReportOfANewPeerAddressIsNotAnsweredWhileTheStoreIsFull) {
+  create_tunnels(1);
+  loop.run_for(1s);
+  proto::ControlMessage message;
+  proto::TunnelStatus& status = *message.mutable_tunnel_statuses()->add_statuses();
+  status.set_tunnel_index(1);
+  status.set_epoch(state.placements.find_record(1)->epoch());
+  *status.mutable_worker() = to_proto(get_worker(0));
+  *status.mutable_observed_peer() = to_proto(Endpoint::parse("203.0.113.9:4500").value());
+
+  for (const bool is_full : {true, false}) {
+    controllers[0]->store.set_diagnosis({.is_full = is_full});
+    nodes[0].received_messages.clear();
+    controllers[0]->host->handle_message({}, message);
+    loop.run_for(1s);
+    EXPECT_EQ(nodes[0].received_messages.empty(), is_full);
+  }
+}
+
+TEST_F(TunnelPlacementTest, ControllerThatLostItsLeaseWritesNothing) {
+  create_tunnels(1);
+  controllers[0]->lease_subscription.reset();
+  grant_leases(add_controller());
+  controllers[1].reset();
+  assign_tunnel(1, 2, 1);
+  loop.run_for(100ms);
+  EXPECT_TRUE(is_active_on(1, 0));
+  EXPECT_GT(get_metric("ipsecgw_shard_transactions_total", "conflict"), 0);
+}
+
+TEST_F(TunnelPlacementTest, SuccessorSendsKeysOnlyToANodeThatLacksThem) {
+  TestPeer& peer = connect_tunnel(1);
+  connect_tunnel(2);
+  nodes[0].is_paused = true;
+  peer.rekey_child();
+  loop.run_for(10ms);
+  nodes[0].is_paused = false;
+  nodes[0].received_messages.clear();
+  replace_controller();
+  loop.run_for(10ms);
+
+  std::vector<TunnelIndex> keyed_tunnels;
+  for (const proto::TunnelCommands& commands : nodes[0].received_messages) {
+    for (const proto::AcquireCommand& command : commands.acquires()) {
+      if (command.has_sa_set()) keyed_tunnels.push_back(command.tunnel_index());
+    }
+  }
+  EXPECT_THAT(keyed_tunnels, ElementsAre(1));
+}
+
+TEST_F(TunnelPlacementTest, SendsChangesOfTheTunnelAndOfItsNetwork) {
+  create_tunnels(1);
+  proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+  tunnel.mutable_committed_rate()->set_bits_per_second(5000);
+  put_record(state.tunnels, tunnel.index(), tunnel);
+  loop.run_for(10ms);
+  EXPECT_EQ(nodes[0].tunnels[1].command.spec().committed_rate().bits_per_second(), 5000);
+
+  proto::NetworkRecord record = *state.networks.find_record(vni);
+  *record.add_routes()->mutable_prefix() = to_proto(IpPrefix::parse("10.3.0.0/24").value());
+  put_record(state.networks, vni, record);
+  loop.run_for(10ms);
+  EXPECT_EQ(nodes[0].tunnels[1].command.spec().network().routes_size(), 2);
+}
+
+TEST_F(TunnelPlacementTest, DeletesRecordsOnlyAfterEveryHolderHasDiscarded) {
+  const TestPeer& peer = connect_tunnel(1);
+  nodes[0].is_paused = true;
+  assign_tunnel(1, 2, 1);
+  loop.run_for(10ms);
+  mark_tunnel_deleted(1);
+  loop.run_for(10s);
+  EXPECT_TRUE(peer.session.is_empty());
+  EXPECT_EQ(nodes[2].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+  EXPECT_NE(state.tunnels.find_record(1), nullptr);
+
+  nodes[0].is_paused = false;
+  loop.run_for(1s);
+  EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_DISCARDED);
+  EXPECT_EQ(state.tunnels.find_record(1), nullptr);
+  EXPECT_EQ(state.assignments.find_record(1), nullptr);
+  EXPECT_EQ(state.placements.find_record(1), nullptr);
+  EXPECT_EQ(state.sessions.find_record(1), nullptr);
+  EXPECT_EQ(get_metric("ipsecgw_shard_tunnels"), 0);
+}
+
+TEST_F(TunnelPlacementTest, ReusedIndexStartsAboveTheFenceOfTheDeletedTunnel) {
+  connect_tunnel(1);
+  mark_tunnel_deleted(1);
+  ASSERT_TRUE(loop.run_until([&] { return state.tunnels.get_entries().empty(); }, 1s));
+  const Epoch fence = nodes[0].tunnels[1].fence;
+  connect_tunnel(1);
+  EXPECT_GT(get_placement().epoch(), fence);
+}
+
+}  // namespace
+}  // namespace ipsecgw

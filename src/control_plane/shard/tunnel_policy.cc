@@ -1,0 +1,69 @@
+#include "control_plane/shard/tunnel_policy.h"
+
+#include "control_plane/ike/algorithm_policy.h"
+#include "control_plane/ike/network_selectors.h"
+#include "control_plane/shard/remote_session.h"
+#include "control_plane/store/tunnel_liveness.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
+  const proto::TunnelRecord& tunnel = records.tunnel.record;
+  policy.initiates_handshakes = !tunnel.peer_address().empty();
+  const proto::FrontendGroupRecord* group =
+      records.state.frontend_groups.find_record(records.network.record.frontend_group());
+  policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
+  policy.requests_missing_children =
+      !tunnel.has_remote_session();  // A laptop accepts only one child.
+  policy.confirms_liveness = tunnel.route_priority() != 0;
+  if (tunnel.dpd_timeout_seconds() != 0) {
+    policy.set_request_timeout(std::chrono::seconds(tunnel.dpd_timeout_seconds()));
+  }
+  if (tunnel.reauth_lifetime_seconds() != 0) {
+    policy.authentication_lifetime = std::chrono::seconds(tunnel.reauth_lifetime_seconds());
+  }
+}
+
+}  // namespace
+
+ike::Policy create_ike_policy(const TunnelRecords& records) {
+  const proto::TunnelRecord& tunnel = records.tunnel.record;
+  ike::Policy policy{.ike = ike::make_ike_policy(tunnel), .esp = ike::make_esp_policy(tunnel)};
+  policy.local_prefixes = list_split_routes(records);
+  if (policy.local_prefixes.empty()) {
+    policy.local_prefixes = ike::list_selector_prefixes(records.network.record);
+  }
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    policy.remote_prefixes.push_back(to_ip_prefix(prefix));
+  }
+  set_session_policy(records, policy);
+  policy.inbound_spis = {make_inbound_spi(records.index, 0), spi_slot_count};
+  if (tunnel.child_lifetime_seconds() != 0) {
+    policy.child_lifetime = std::chrono::seconds(tunnel.child_lifetime_seconds());
+  }
+  if (tunnel.ike_lifetime_seconds() != 0) {
+    policy.ike_lifetime = std::chrono::seconds(tunnel.ike_lifetime_seconds());
+  }
+  return policy;
+}
+
+Expected<ike::Policy> create_handshake_policy(const TunnelContext& context) {
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
+  ike::Policy policy = create_ike_policy(context);
+  ASSIGN_OR_RETURN(policy.local_id, ike::Identity::parse(tunnel.gateway_id()));
+  ASSIGN_OR_RETURN(policy.remote_id, ike::Identity::parse(tunnel.peer_id()));
+  if (tunnel.uses_certificates()) {
+    policy.trust = create_trust_policy(context.state, tunnel.tenant());
+    ASSIGN_OR_RETURN(policy.select_credential, context.services.gateway_credentials.create_selector(
+                                                   tunnel.tenant(), tunnel.gateway_id(),
+                                                   context.network.record.frontend_group()));
+  } else {
+    ASSIGN_OR_RETURN(policy.psk, decrypt_psk(context.services.controller.master_key, tunnel));
+  }
+  return policy;
+}
+
+}  // namespace ipsecgw

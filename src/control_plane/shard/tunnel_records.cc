@@ -1,0 +1,102 @@
+#include "control_plane/shard/tunnel_records.h"
+
+#include "control_plane/store/target_worker.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, TunnelIndex index) {
+  static const Stored<proto::NetworkRecord> empty_network{};
+  const auto* tunnel = state.tunnels.find_entry(index);
+  if (tunnel == nullptr || tunnel->is_damaged) return std::nullopt;
+  const auto* network = state.networks.find_entry(tunnel->record.vni());
+  const auto* session = state.sessions.find_record(index);
+  return TunnelRecords{
+      .state = state,
+      .index = index,
+      .tunnel = *tunnel,
+      .network = network != nullptr ? *network : empty_network,
+      .session = session != nullptr ? *session : proto::SessionRecord::default_instance(),
+      .assignment = state.assignments.find_record(index),
+      .placement = state.placements.find_record(index)};
+}
+
+Epoch TunnelRecords::get_epoch() const {
+  return placement != nullptr ? placement->epoch() : static_cast<Epoch>(tunnel.create_revision);
+}
+
+Epoch TunnelRecords::get_new_sa_epoch() const {
+  // Every mirror that has the SA also has the earlier failure, and no failed owner gets a command.
+  const bool has_target_failed =
+      placement != nullptr &&
+      get_owner_state(state, placement->worker()) != proto::OWNER_STATE_ACTIVE;
+  return get_epoch() + (has_target_failed ? 1 : 0);
+}
+
+Revision TunnelRecords::get_spec_revision() const {
+  const auto* endpoint = find_endpoint();
+  return std::max({tunnel.mod_revision, network.mod_revision,
+                   endpoint != nullptr ? endpoint->mod_revision : 0});
+}
+
+const Stored<proto::RemoteEndpointRecord>* TunnelRecords::find_endpoint() const {
+  return tunnel.record.has_remote_session() ? state.endpoints.find_entry(tunnel.record.vni())
+                                            : nullptr;
+}
+
+std::optional<WorkerId> TunnelRecords::choose_target() const {
+  if (assignment == nullptr) return std::nullopt;
+  return select_target_worker(state, *assignment, placement);
+}
+
+proto::PlacementRecord TunnelRecords::create_acquire(const WorkerId& target) const {
+  proto::PlacementRecord acquire;
+  *acquire.mutable_worker() = to_proto(target);
+  if (placement == nullptr) {
+    acquire.set_epoch(get_epoch());
+    return acquire;
+  }
+  acquire.set_epoch(placement->epoch() + 1);
+  for (const proto::Predecessor& predecessor : placement->predecessors()) {
+    // A target that was a predecessor still has its own counters.
+    if (to_worker_id(predecessor.worker()) != target) *acquire.add_predecessors() = predecessor;
+  }
+  proto::Predecessor& latest = *acquire.add_predecessors();
+  *latest.mutable_worker() = placement->worker();
+  latest.set_epoch(placement->epoch());
+  return acquire;
+}
+
+bool TunnelRecords::is_placement_converged() const {
+  return !tunnel.record.is_deleted() && assignment != nullptr && placement != nullptr &&
+         placement->is_active() &&
+         to_worker_id(placement->worker()) == to_worker_id(assignment->worker()) &&
+         state.is_owner_active(to_owner_id(placement->worker().owner()));
+}
+
+std::vector<SaId> TunnelRecords::list_lost_sa_ids() const {
+  if (placement == nullptr) return {};
+  Epoch lost_epoch = 0;
+  for (const proto::Predecessor& predecessor : placement->predecessors()) {
+    if (get_owner_state(state, predecessor.worker()) == proto::OWNER_STATE_LOST) {
+      lost_epoch = std::max(lost_epoch, predecessor.epoch());
+    }
+  }
+  std::vector<SaId> lost_ids;
+  for (const proto::ChildSaSummary& child : session.child_sas()) {
+    if (child.first_epoch() <= lost_epoch) lost_ids.push_back(child.sa_id());
+  }
+  return lost_ids;
+}
+
+proto::OwnerState get_owner_state(const ClusterState& state, const proto::WorkerId& worker) {
+  const OwnerId owner = to_owner_id(worker.owner());
+  const proto::NodeRecord* node = state.nodes.find_record(owner);
+  if (node == nullptr) return proto::OWNER_STATE_LOST;
+  for (std::uint32_t index = 0; index < node->sealed_chunk_count(); ++index) {
+    if (state.sealed_ledgers.find_entry({owner, index}) == nullptr) return proto::OWNER_STATE_LOST;
+  }
+  return node->state();
+}
+
+}  // namespace ipsecgw

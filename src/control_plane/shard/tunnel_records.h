@@ -1,0 +1,50 @@
+// The stored records of one tunnel, and the placement decisions that follow from them alone.
+#pragma once
+
+#include <optional>
+
+#include "control_plane/store/cluster_state.h"
+
+namespace ipsecgw {
+
+// A view of the mirror that is valid until its next update. An absent record is null.
+struct TunnelRecords {
+  [[nodiscard]] static std::optional<TunnelRecords> find(const ClusterState& state,
+                                                         TunnelIndex index);
+
+  // Returns the epoch of the placement, or that which the first placement will have.
+  [[nodiscard]] Epoch get_epoch() const;
+  // Returns the lowest epoch whose target can get an SA that is stored under this placement.
+  [[nodiscard]] Epoch get_new_sa_epoch() const;
+  [[nodiscard]] Revision get_spec_revision() const;
+  // Returns null unless the tunnel is a remote user's. A deleted one can outlive its endpoint.
+  [[nodiscard]] const Stored<proto::RemoteEndpointRecord>* find_endpoint() const;
+
+  // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
+  [[nodiscard]] std::optional<WorkerId> choose_target() const;
+
+  // Returns the next placement. Its predecessors are all other workers that may have been active
+  // since the last recorded activation.
+  [[nodiscard]] proto::PlacementRecord create_acquire(const WorkerId& target) const;
+
+  // Returns true if the tunnel is active on its assigned worker, whose owner is active.
+  [[nodiscard]] bool is_placement_converged() const;
+
+  // Returns the stored child SAs that a predecessor whose counters are lost may have used.
+  [[nodiscard]] std::vector<SaId> list_lost_sa_ids() const;
+
+  const ClusterState& state;
+  TunnelIndex index;
+  const Stored<proto::TunnelRecord>& tunnel;
+  // An empty record stands in for the network of a deleted tunnel, and for an absent session.
+  const Stored<proto::NetworkRecord>& network;
+  const proto::SessionRecord& session;
+  const proto::AssignmentRecord* assignment;
+  const proto::PlacementRecord* placement;
+};
+
+// Returns LOST if the record of the owner or a chunk of its sealed ledger is absent or damaged.
+[[nodiscard]] proto::OwnerState get_owner_state(const ClusterState& state,
+                                                const proto::WorkerId& worker);
+
+}  // namespace ipsecgw

@@ -1,0 +1,47 @@
+#include "control_plane/shard/tunnel_removal.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/shard/node_commands.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context) {
+  std::vector<WorkerId> holders;
+  if (context.placement != nullptr) holders = list_holders(*context.placement);
+  std::erase_if(holders, [&](const WorkerId& worker) {
+    return !context.state.is_owner_active(worker.owner) ||
+           absl::c_linear_search(discarded_workers_, worker);
+  });
+  if (holders.empty()) {
+    if (!writer_.is_busy()) delete_records(context);
+    return no_deadline;
+  }
+  if (discard_schedule_.start_attempt(context.current_time)) {
+    for (const WorkerId& worker : holders) {
+      send_discard(context.services, context.lease, context.index, worker, context.get_epoch() + 1);
+    }
+  }
+  return discard_schedule_.get_deadline();
+}
+
+void TunnelRemoval::handle_status(const TunnelRecords& records, const proto::TunnelStatus& status) {
+  const WorkerId worker = to_worker_id(status.worker());
+  if (status.phase() == proto::TUNNEL_PHASE_DISCARDED && status.epoch() > records.get_epoch() &&
+      !absl::c_linear_search(discarded_workers_, worker)) {
+    discarded_workers_.push_back(worker);
+  }
+}
+
+void TunnelRemoval::delete_records(const TunnelContext& context) {
+  Transaction transaction = context.lease.create_transaction();
+  context.state.tunnels.add_delete(transaction, context.index);
+  context.state.assignments.add_delete(transaction, context.index);
+  context.state.placements.add_delete(transaction, context.index);
+  context.state.sessions.add_delete(transaction, context.index);
+  context.state.tunnel_events.add_delete(transaction, context.index);
+  writer_.commit_transaction(context, std::move(transaction));
+}
+
+}  // namespace ipsecgw

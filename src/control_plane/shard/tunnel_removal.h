@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "control_plane/shard/record_writer.h"
+#include "control_plane/shard/tunnel_context.h"
+
+namespace ipsecgw {
+
+// Removes a tunnel that is marked deleted from the nodes, and then deletes its records. The mark
+// fails every transaction that is in flight for the tunnel, so its placement is final.
+class TunnelRemoval {
+ public:
+  // Takes the next step, and returns the time at which to resend.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+  void handle_status(const TunnelRecords& records, const proto::TunnelStatus& status);
+
+ private:
+  void delete_records(const TunnelContext& context);
+
+  std::vector<WorkerId> discarded_workers_;
+  ResendSchedule discard_schedule_;
+  RecordWriter writer_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,357 @@
+#include "control_plane/shard/tunnel_session.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/shard/ike_datagrams.h"
+#include "control_plane/shard/remote_session.h"
+#include "control_plane/shard/session_record.h"
+#include "control_plane/shard/tunnel_policy.h"
+#include "control_plane/store/tunnel_liveness.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+bool is_response(const ike::Datagram& datagram) {
+  return ike::parse_header(datagram.payload).value().is_response;
+}
+
+std::uint64_t generate_state_id(const TunnelContext& context) {
+  return context.services.controller.random.generate_integer<std::uint64_t>();
+}
+
+void report_discarded_session(const TunnelContext& context, const Error& error) {
+  context.services.telemetry.report_ike_event(
+      context.tunnel.record, {.kind = ike::EventKind::ike_sa_deleted,
+                              .initiator = ike::Side::local,
+                              .reason = "the session's record is unusable: " + error.message});
+}
+
+}  // namespace
+
+void TunnelSession::handle_message(const TunnelContext& context,
+                                   const proto::ShardMessage& message) {
+  Expected<Step> step = create_message_step(context, message);
+  if (!step) {
+    context.services.telemetry.report_ike_event(context.tunnel.record,
+                                                {.kind = ike::EventKind::negotiation_failed,
+                                                 .initiator = ike::Side::peer,
+                                                 .reason = step.error().message});
+    return;
+  }
+  last_ingress_frontend_ = to_incarnation_id(message.datagram().frontend());
+  queue_step(context, std::move(*step));
+}
+
+Expected<TunnelSession::Step> TunnelSession::create_message_step(
+    const TunnelContext& context, const proto::ShardMessage& message) {
+  ike::Datagram datagram = to_ike_datagram(message.datagram());
+  Step step;
+  if (message.half_open_sa().empty()) {
+    ASSIGN_OR_RETURN(const ike::Header header, ike::parse_header(datagram.payload));
+    step.may_need_key_exchange = header.may_need_key_exchange();
+    if (header.is_response && header.exchange_type <= ike::ExchangeType::ike_auth) {
+      ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+      step.may_need_key_exchange = true;  // A signature costs as much.
+    }
+    step.is_fragment = ike::find_fragment_position(datagram.payload).has_value();
+    step.function = [datagram = std::move(datagram)](auto& session, const auto& step_context) {
+      return session.handle_datagram(step_context, datagram);
+    };
+    return step;
+  }
+  ASSIGN_OR_RETURN(auto half_open_sa,
+                   ike::HalfOpenSa::restore_state(as_byte_span(message.half_open_sa())));
+  step.sa_init_revision = half_open_sa.get_store_revision();
+  if (!message.completed_sign_in().empty()) {
+    step.policy = create_ike_policy(context);
+    ASSIGN_OR_RETURN(step.function, create_sign_in_step(context, message, std::move(half_open_sa)));
+    return step;
+  }
+  ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+  step.may_need_key_exchange = static_cast<bool>(step.policy->select_credential);
+  // A peer that stays on the IKE port has found no NAT in the response, whatever its own hashes
+  // said. OpenIKED hashes the wildcard address to which its socket is bound.
+  if (!datagram.path.is_nat_t_port && !step.policy->ike.forces_encapsulation) {
+    half_open_sa.disable_encapsulation();
+  }
+  step.function = [half_open_sa = std::move(half_open_sa), datagram = std::move(datagram)](
+                      auto& session, const auto& step_context) {
+    return session.accept_handshake(step_context, half_open_sa, datagram);
+  };
+  return step;
+}
+
+void TunnelSession::handle_status(const TunnelContext& context, const proto::TunnelStatus& status) {
+  if (!status.expiring_sa_ids().empty()) {
+    const std::vector<SaId> expiring_ids(status.expiring_sa_ids().begin(),
+                                         status.expiring_sa_ids().end());
+    const std::vector<SaId> expired_ids(status.expired_sa_ids().begin(),
+                                        status.expired_sa_ids().end());
+    queue_step(context, {[expiring_ids, expired_ids](auto& session, const auto& step_context) {
+                 return session.apply_usage_limits(step_context, expiring_ids, expired_ids);
+               }});
+  }
+  if (status.has_observed_peer()) {
+    const Endpoint peer = to_endpoint(status.observed_peer());
+    queue_step(context, {[peer](auto& session, const auto& step_context) {
+                 return session.set_peer_endpoint(step_context, peer);
+               }});
+  }
+  if (status.is_peer_silent()) {
+    liveness_.record_silence(context.current_time,
+                             get_dpd_delay_seconds(context.tunnel.record) * 1s);
+  }
+}
+
+TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is_sa_set_installed) {
+  if (unstored_state_id_ == context.session.state_id()) {
+    unstored_state_id_.reset();
+    has_unstored_handshake_ = false;
+  }
+  queue_lost_child_removal(context);
+  queue_distrusted_sa_removal(context);
+  queue_policy_change(context);
+  if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
+    queue_step(context, {&ike::Session::check_liveness});
+  }
+  queue_timeout_if_due(context);
+
+  while (true) {
+    // Before each step, because the step may put the session ahead of the mirror again.
+    release_datagrams(context, is_sa_set_installed);
+    if (unapplied_effects_) {
+      apply_effects(context, *std::exchange(unapplied_effects_, std::nullopt));
+    } else if (!is_step_running_ && !queued_steps_.empty()) {
+      run_step(context, std::move(queued_steps_.front()));
+      queued_steps_.pop_front();
+    } else {
+      break;
+    }
+  }
+
+  const bool is_write_delayed = unstored_state_id_ && context.current_time < next_write_time_;
+  if (unstored_state_id_ && !writer_.is_busy() && !is_write_delayed) store_session(context);
+  schedule_handshake(context);
+  return std::min(is_write_delayed ? next_write_time_ : get_timeout_deadline(context),
+                  liveness_.get_deadline());
+}
+
+void TunnelSession::send_delete_requests(const TunnelContext& context) {
+  run_step(context, {&ike::Session::delete_all_sas});
+  for (const ike::Datagram& datagram : unapplied_effects_->datagrams) {
+    send_datagram(context, datagram);
+  }
+}
+
+void TunnelSession::queue_step(const TunnelContext& context, Step step) {
+  const std::size_t allowance = step.is_fragment ? ike::FragmentBuffer::max_fragment_count : 0;
+  if (queued_steps_.size() + held_datagrams_.size() >= max_backlog_size + allowance) {
+    context.services.telemetry.count_refused_message("session_backlog");
+    return;
+  }
+  queued_steps_.push_back(std::move(step));
+}
+
+void TunnelSession::queue_lost_child_removal(const TunnelContext& context) {
+  const std::vector<SaId> lost_ids = context.list_lost_sa_ids();
+  // The end of a running step reconciles the tunnel again.
+  if (lost_ids.empty() || is_step_running_) return;
+  // It bypasses the backlog limit, because the held datagrams wait for it.
+  queued_steps_.push_front({[lost_ids](auto& session, const auto& step_context) {
+    return session.discard_children(step_context, lost_ids);
+  }});
+}
+
+// It bypasses the backlog limit, so that the peer cannot delay it.
+void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
+  const std::string& tenant = context.tunnel.record.tenant();
+  if (is_step_running_ || !has_distrusted_certificate(context.state, tenant, context.session)) {
+    return;
+  }
+  ike::Policy policy = create_ike_policy(context);
+  policy.trust = create_trust_policy(context.state, tenant);
+  queued_steps_.push_front(
+      {.function = &ike::Session::delete_distrusted_sas, .policy = std::move(policy)});
+}
+
+// The step precedes every other one, and so every write with the new policy_revision_.
+void TunnelSession::queue_policy_change(const TunnelContext& context) {
+  if (policy_revision_ == 0) policy_revision_ = get_policy_revision(context);
+  if (policy_revision_ >= context.get_spec_revision() || is_step_running_) return;
+  policy_revision_ = context.get_spec_revision();
+  initiation_.reset_backoff();
+  if (!session_ && context.session.local_ike_spis().empty()) return;
+  queued_steps_.push_front({&ike::Session::apply_policy});
+}
+
+void TunnelSession::schedule_handshake(const TunnelContext& context) {
+  if (context.tunnel.record.peer_address().empty()) return initiation_.cancel_attempt();
+  if (!session_) restore_session(context);
+  if (!session_->needs_handshake()) return initiation_.cancel_attempt();
+  initiation_.schedule_attempt(context.current_time, context.services.controller.random);
+}
+
+void TunnelSession::queue_handshake(const TunnelContext& context) {
+  initiation_.start_attempt(context.current_time);
+  if (context.tunnel.record.peer_address().empty()) return;
+  const Expected<InitiationPaths> paths = get_initiation_paths(context);
+  if (!paths) {
+    return context.services.telemetry.get_event_log().record_event(
+        context.tunnel.record, "unusable_peer_address", paths.error().message,
+        /*is_authenticated=*/true);
+  }
+  const auto start_handshake = [paths = *paths](auto& session, const auto& step_context) {
+    return session.needs_handshake() ? session.start_handshake(step_context, paths.ike, paths.nat_t)
+                                     : ike::Effects{};
+  };
+  queued_steps_.push_back({.function = start_handshake, .may_need_key_exchange = true});
+}
+
+void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
+  if (get_timeout_deadline(context) > context.current_time) return;
+  if (!paced_timeout_time_) {
+    paced_timeout_time_ =
+        context.services.ike_timeout_pacer.reserve_start_time(context.current_time);
+    if (*paced_timeout_time_ > context.current_time) return;
+  }
+  paced_timeout_time_.reset();
+  if (initiation_.get_start_time() <= context.current_time) return queue_handshake(context);
+  queued_steps_.push_back(
+      {.function = &ike::Session::handle_timeout, .may_need_key_exchange = true});
+}
+
+TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
+  // While the store or the node delays a request, the peer must not be declared dead for it.
+  if (is_step_running_ || unstored_state_id_ || !held_datagrams_.empty()) return no_deadline;
+  if (paced_timeout_time_) return *paced_timeout_time_;
+  if (!session_) return get_stored_deadline(context);
+  const WallTime wall_time = context.services.read_lifetime_clock();
+  return std::min(
+      initiation_.get_start_time(),
+      session_->get_next_deadline(context.current_time, wall_time).value_or(no_deadline));
+}
+
+void TunnelSession::restore_session(const TunnelContext& context) {
+  iv_allocator_ = std::make_shared<ike::IvAllocator>(context.lease.epoch);
+  auto session = decrypt_session(context.services.controller.master_key, context);
+  if (!session) {
+    report_discarded_session(context, session.error());
+    session = ike::Session::replace_lost_state(
+        context.state.sessions.get_condition(context.index).mod_revision);
+    unstored_state_id_ = generate_state_id(context);
+    context.services.work_queue.add_ready(context.index);
+  }
+  session_ = std::make_unique<ike::Session>(std::move(*session));
+}
+
+void TunnelSession::request_write(const TunnelContext& context) {
+  if (!session_) restore_session(context);
+  if (!unstored_state_id_) unstored_state_id_ = generate_state_id(context);
+}
+
+void TunnelSession::store_session(const TunnelContext& context) {
+  auto transaction = create_session_write(context, *session_, *unstored_state_id_,
+                                          has_unstored_handshake_, policy_revision_);
+  if (transaction) {
+    next_write_time_ = context.services.large_write_limiter.charge_write(
+        context.tunnel.record.tenant(), get_byte_count(*transaction), context.current_time);
+    return writer_.commit_transaction(context, std::move(*transaction));
+  }
+  if (is_step_running_) return;  // Its end reconciles the tunnel again.
+  report_discarded_session(context, transaction.error());
+  held_datagrams_.clear();
+  queued_steps_.push_front({&ike::Session::delete_all_sas});
+  context.services.work_queue.add_ready(context.index);
+}
+
+void TunnelSession::run_step(const TunnelContext& context, Step step) {
+  if (!session_) restore_session(context);
+  if (step.sa_init_revision) {
+    step.policy->may_be_abandoned =
+        has_unstored_handshake_ || *step.sa_init_revision < get_handshake_revision(context);
+  }
+  ControllerContext& controller = context.services.controller;
+  auto advance_session =
+      [function = std::move(step.function),
+       policy = step.policy ? std::move(*step.policy) : create_ike_policy(context),
+       current_time = context.current_time, wall_time = context.services.read_lifetime_clock(),
+       &random = controller.random, iv_allocator = iv_allocator_](ike::Session& session) {
+        return function(session, {policy, current_time, wall_time, random, *iv_allocator});
+      };
+  if (!step.may_need_key_exchange) {
+    unapplied_effects_ = advance_session(*session_);
+    return;
+  }
+
+  // The pool works on a copy, so session_ can still be stored meanwhile.
+  const auto result =
+      std::make_shared<std::pair<ike::Session, ike::Effects>>(*session_, ike::Effects{});
+  const auto finish_step = [this, result, &work_queue = context.services.work_queue,
+                            tunnel_index = context.index] {
+    std::tie(*session_, unapplied_effects_) = std::move(*result);
+    is_step_running_ = false;
+    work_queue.add_ready(tunnel_index);
+  };
+  is_step_running_ = true;
+  // The scope also covers the work, which must not use the random source of a killed controller.
+  controller.loop.post_background_task(
+      scope_.bind_callback([result, advance_session = std::move(advance_session)] {
+        result->second = advance_session(result->first);
+      }),
+      scope_.bind_callback(finish_step));
+}
+
+void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects effects) {
+  for (const ike::Event& event : effects.events) {
+    context.services.telemetry.report_ike_event(context.tunnel.record, event);
+    if (event.kind == ike::EventKind::ike_sa_established) {
+      has_unstored_handshake_ = true;
+      initiation_.reset_backoff();
+    }
+  }
+  if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
+  if (effects.must_store) unstored_state_id_ = generate_state_id(context);
+  for (ike::Datagram& datagram : effects.datagrams) {
+    const bool is_already_held = absl::c_any_of(held_datagrams_, [&](const HeldDatagram& held) {
+      return held.datagram.payload == datagram.payload;
+    });
+    if (is_already_held) continue;
+    if (effects.must_store || effects.must_install) {
+      held_datagrams_.push_back({std::move(datagram), effects.must_install});
+    } else {
+      // It repeats a datagram that has left, or answers a liveness check. Holding it behind a later
+      // change would make the peer drop a working tunnel while the store is unavailable.
+      send_datagram(context, datagram);
+    }
+  }
+}
+
+void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_set_installed) {
+  if (unstored_state_id_) return;
+  for (HeldDatagram& held : std::exchange(held_datagrams_, {})) {
+    if (held.must_install && !is_sa_set_installed) {
+      held_datagrams_.push_back(std::move(held));
+    } else {
+      send_datagram(context, held.datagram);
+    }
+  }
+}
+
+void TunnelSession::send_datagram(const TunnelContext& context,
+                                  const ike::Datagram& datagram) const {
+  const ControllerContext& controller = context.services.controller;
+  if (is_response(datagram) &&
+      context.state.frontends.find_entry(last_ingress_frontend_) != nullptr) {
+    send_ike_datagram(controller.transport, last_ingress_frontend_, datagram);
+    return;
+  }
+  // A random choice lets a retransmission avoid a front end that hangs.
+  const std::vector<IncarnationId> frontends =
+      context.services.index.list_group_frontends(context.network.record.frontend_group());
+  if (frontends.empty()) return;
+  const std::size_t index = controller.random.generate_integer<std::uint32_t>() % frontends.size();
+  send_ike_datagram(controller.transport, frontends[index], datagram);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,97 @@
+// Runs one tunnel's IKE session so that the peer learns nothing that a successor would not know.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "control_plane/ike/session.h"
+#include "control_plane/shard/liveness_schedule.h"
+#include "control_plane/shard/record_writer.h"
+#include "control_plane/shard/tunnel_context.h"
+#include "control_plane/shard/tunnel_initiation.h"
+
+namespace ipsecgw {
+
+// The session in memory runs ahead of the stored one, and its datagrams are held until the mirror
+// has caught up. Under one lease nobody else writes the record, so the session is never rolled
+// back: a write that conflicts or has an unknown outcome is repeated with the latest state.
+//
+// At most one object may exist for a tunnel during one lease, because it counts the IKE IVs.
+class TunnelSession {
+ public:
+  // Input is dropped while this many steps and datagrams wait. Its sender repeats it.
+  // Fragments may exceed the limit by those of one message.
+  static constexpr std::size_t max_backlog_size = 32;
+
+  // Each queues steps for reconcile_records().
+  void handle_message(const TunnelContext& context, const proto::ShardMessage& message);
+  void handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
+  // Makes reconcile_records() store the session, which also replaces an unreadable record.
+  void request_write(const TunnelContext& context);
+
+  // Runs the queued steps and the timeout, stores the result, and sends the datagrams that may
+  // leave. Returns the time of the next timeout.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
+
+  // Tells the peer, once and without storing anything, that the tunnel is deleted. The session
+  // must not be used afterwards.
+  void send_delete_requests(const TunnelContext& context);
+
+ private:
+  struct Step {
+    std::function<ike::Effects(ike::Session&, const ike::StepContext&)> function;
+    bool may_need_key_exchange = false;        // Or a signature: it runs on the thread pool.
+    std::optional<ike::Policy> policy;         // The default is create_ike_policy().
+    std::optional<Revision> sa_init_revision;  // Set, with policy, if it accepts a handshake.
+    bool is_fragment = false;
+  };
+
+  struct HeldDatagram {
+    ike::Datagram datagram;
+    bool must_install = false;
+  };
+
+  [[nodiscard]] static Expected<Step> create_message_step(const TunnelContext& context,
+                                                          const proto::ShardMessage& message);
+  void queue_step(const TunnelContext& context, Step step);
+  void queue_lost_child_removal(const TunnelContext& context);
+  void queue_distrusted_sa_removal(const TunnelContext& context);
+  void queue_policy_change(const TunnelContext& context);
+  void queue_handshake(const TunnelContext& context);
+  void schedule_handshake(const TunnelContext& context);
+  void queue_timeout_if_due(const TunnelContext& context);
+  [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
+
+  void restore_session(const TunnelContext& context);
+  void store_session(const TunnelContext& context);
+  void run_step(const TunnelContext& context, Step step);
+  void apply_effects(const TunnelContext& context, ike::Effects effects);
+  void release_datagrams(const TunnelContext& context, bool is_sa_set_installed);
+  void send_datagram(const TunnelContext& context, const ike::Datagram& datagram) const;
+
+  // Both are null until the first step, so a takeover decrypts no IKE state.
+  std::unique_ptr<ike::Session> session_;
+  std::shared_ptr<ike::IvAllocator> iv_allocator_;
+
+  std::list<Step> queued_steps_;
+  bool is_step_running_ = false;
+  std::optional<ike::Effects> unapplied_effects_;
+
+  std::optional<std::uint64_t> unstored_state_id_;  // Set while session_ is ahead of the mirror.
+  bool has_unstored_handshake_ = false;
+  std::vector<HeldDatagram> held_datagrams_;
+  RecordWriter writer_;
+  TimePoint next_write_time_;
+
+  Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
+  InitiationSchedule initiation_;
+  LivenessSchedule liveness_;
+
+  IncarnationId last_ingress_frontend_;
+  std::optional<TimePoint> paced_timeout_time_;
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,293 @@
+#include <gmock/gmock.h>
+
+#include "control_plane/shard/testing/shard_cluster.h"
+#include "control_plane/shard/tunnel_context.h"
+
+namespace ipsecgw {
+namespace {
+
+using ike::EventKind;
+
+struct TunnelSessionTest : ::testing::Test, ShardCluster {
+  void set_store_available(bool is_available) {
+    controllers.back()->store.set_call_policy([is_available] {
+      using Behavior = MemoryStoreClient::CallBehavior;
+      return is_available ? Behavior{} : Behavior{.is_request_lost = true, .timeout = 250ms};
+    });
+  }
+
+  const proto::SaSet& get_sa_set(std::size_t node) {
+    return nodes[node].tunnels[1].command.sa_set();
+  }
+
+  // Returns the response, or no bytes.
+  Bytes check_liveness(TestPeer& peer) {
+    peer.received_datagrams.clear();
+    peer.run_step(&ike::Session::check_liveness);
+    loop.run_for(10ms);
+    return peer.received_datagrams.empty() ? Bytes() : peer.received_datagrams.back().payload;
+  }
+};
+
+TEST_F(TunnelSessionTest, LateAuthRequestOfAbandonedHandshakeSparesTheAcknowledgedSa) {
+  create_tunnel(1);
+  proto::ControlMessage hand_off;
+  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
+    const bool is_held = !hand_off.has_shard_message() && message.has_shard_message();
+    if (is_held) hand_off = message;
+    return std::vector<Duration>(is_held ? 0 : 1, 100us);
+  });
+  TestPeer& peer = add_peer(1);
+  peer.start_handshake();
+  ASSERT_TRUE(loop.run_until([&] { return hand_off.has_shard_message(); }, 500ms));
+  peer.session = {};
+  peer.start_handshake();
+  ASSERT_TRUE(wait_until_same_child(1, peer));
+  replace_controller();
+
+  observer.transport->send_to_controllers(hand_off);
+  loop.run_for(3min);
+
+  EXPECT_TRUE(have_same_child(1, peer));
+}
+
+TEST_F(TunnelSessionTest, NegotiatesTheTunnelsPrefixesAndStoresNoKeyInCleartext) {
+  const TestPeer& peer = connect_tunnel(1);
+  const proto::ChildSa& child = get_sa_set(0).child_sas(0);
+  const proto::ChildSaParameters& parameters = child.parameters();
+  EXPECT_EQ(get_tunnel_index(parameters.inbound_spi()), 1);
+  EXPECT_EQ(to_ip_address(parameters.local_selectors(0).last_address()).to_string(), "10.2.0.255");
+  EXPECT_EQ(to_ip_address(parameters.remote_selectors(0).last_address()).to_string(), "10.1.0.255");
+  EXPECT_EQ(to_endpoint(child.peer()), (Endpoint{peer.address, 4500}));
+  EXPECT_EQ(child.first_epoch(), state.placements.find_record(1)->epoch());
+
+  const proto::SessionRecord& record = *state.sessions.find_record(1);
+  EXPECT_EQ(record.child_sa_count(), 1);
+  EXPECT_EQ(record.SerializeAsString().find(parameters.inbound_key()), std::string::npos);
+}
+
+TEST_F(TunnelSessionTest, AcknowledgesOnlyWhenStoredActiveAndSteered) {
+  create_tunnel(1);
+  set_store_available(false);
+  nodes[0].is_paused = true;
+  frontends[1].is_paused = true;
+  TestPeer& peer = add_peer(1);
+  peer.start_handshake();
+
+  loop.run_for(2s);
+  set_store_available(true);
+  loop.run_for(2s);
+  EXPECT_NE(state.sessions.find_record(1), nullptr);
+  nodes[0].is_paused = false;
+  loop.run_for(4s);
+  EXPECT_EQ(nodes[0].tunnels[1].phase, proto::TUNNEL_PHASE_ACTIVE);
+  EXPECT_EQ(peer.received_datagrams.size(), 1);
+
+  frontends[1].is_paused = false;
+  EXPECT_TRUE(wait_until_same_child(1, peer));
+  EXPECT_EQ(peer.received_datagrams.size(), 2);
+}
+
+TEST_F(TunnelSessionTest, SuccessorRepeatsTheResponseUnderTheSameCondition) {
+  const TestPeer& peer = connect_tunnel(1);
+  nodes[0].is_paused = true;
+  replace_controller();
+  send_from_peer(peer.sent_datagrams.back());
+  loop.run_for(1s);
+  ASSERT_EQ(peer.received_datagrams.size(), 2);
+
+  nodes[0].is_paused = false;
+  loop.run_for(1s);
+  ASSERT_EQ(peer.received_datagrams.size(), 3);
+  EXPECT_EQ(peer.received_datagrams[2].payload, peer.received_datagrams[1].payload);
+}
+
+TEST_F(TunnelSessionTest, SurvivesTakeoversAfterUnstoredLivenessChecksWithUniqueIvs) {
+  TestPeer& peer = connect_tunnel(1);
+  const Revision revision = state.sessions.find_entry(1)->mod_revision;
+  std::set<std::uint64_t> ivs;
+  for (int index = 1; index <= 600; ++index) {
+    const Bytes response = check_liveness(peer);
+    constexpr std::size_t iv_offset = ike::Header::size + 4;
+    ASSERT_GT(response.size(), iv_offset + sizeof(std::uint64_t)) << index;
+    ASSERT_TRUE(ivs.insert(read_big_endian<std::uint64_t>(&response[iv_offset])).second) << index;
+    if (index % 200 == 0) replace_controller();
+  }
+  EXPECT_EQ(state.sessions.find_entry(1)->mod_revision, revision);
+
+  peer.rekey_child();
+  loop.run_for(100ms);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+  EXPECT_TRUE(wait_until_same_child(1, peer));
+}
+
+TEST_F(TunnelSessionTest, SuccessorRekeysAtTheStoredLifetimesWithoutAnyMessage) {
+  const TestPeer& peer =
+      connect_tunnel(1, {.child_lifetime_seconds = 100, .ike_lifetime_seconds = 150});
+  loop.run_for(80s);
+  replace_controller();
+  loop.run_for(5s);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
+  loop.run_for(75s);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_rekeyed), 1);
+  loop.run_for(50s);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 2);
+  EXPECT_TRUE(have_same_child(1, peer));
+}
+
+TEST_F(TunnelSessionTest, RekeysAnExpiringSaAfterTheNodeKnowsThePendingSpi) {
+  TestPeer& peer = connect_tunnel(1);
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.add_expiring_sa_ids(get_sa_set(0).child_sas(0).parameters().sa_id());
+  nodes[0].broadcast_status(status);
+  nodes[0].is_paused = peer.is_paused = true;
+  loop.run_for(1s);
+  EXPECT_EQ(peer.received_datagrams.size(), 2);
+
+  nodes[0].is_paused = false;
+  ASSERT_TRUE(loop.run_until([&] { return peer.received_datagrams.size() > 2; }, 1s));
+  EXPECT_EQ(get_sa_set(0).pending_inbound_spis_size(), 1);
+
+  peer.is_paused = false;
+  nodes[0].broadcast_status(status);
+  loop.run_for(1min);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+  EXPECT_TRUE(have_same_child(1, peer));
+}
+
+TEST_F(TunnelSessionTest, StoreOutageNeitherStopsLivenessResponsesNorTimesOutThePeer) {
+  TestPeer& peer = connect_tunnel(1, {.child_lifetime_seconds = 100});
+  set_store_available(false);
+  loop.run_for(10min);
+  EXPECT_FALSE(check_liveness(peer).empty());
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 0);
+
+  set_store_available(true);
+  loop.run_for(10s);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
+  EXPECT_TRUE(have_same_child(1, peer));
+}
+
+TEST_F(TunnelSessionTest, FollowsThePeerEndpointThatTheNodeObserves) {
+  const Endpoint endpoint{connect_tunnel(1).address, 61'000};
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  *status.mutable_observed_peer() = to_proto(endpoint);
+  nodes[0].broadcast_status(status);
+  loop.run_for(10ms);
+  EXPECT_EQ(to_endpoint(state.sessions.find_record(1)->peer()), endpoint);
+  EXPECT_EQ(to_endpoint(get_sa_set(0).child_sas(0).peer()), endpoint);
+}
+
+TEST_F(TunnelSessionTest, ChecksASilentPeerAndRemovesItsSasOnlyIfItIsDead) {
+  TestPeer& peer = connect_tunnel(1);
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.set_is_peer_silent(true);
+  nodes[0].broadcast_status(status);
+  loop.run_for(5min);
+  EXPECT_EQ(peer.received_datagrams.size(), 3);
+  EXPECT_TRUE(have_same_child(1, peer));
+
+  peer.is_paused = true;
+  nodes[0].broadcast_status(status);
+  loop.run_for(5min);
+  EXPECT_EQ(get_sa_set(0).child_sas_size(), 0);
+  EXPECT_EQ(get_metric("ipsecgw_ike_events_total", "peer_unresponsive"), 1);
+}
+
+TEST_F(TunnelSessionTest, FailoverDoesNotWaitForASessionWriteAndTheNewSaGoesOnlyToItsTarget) {
+  TestPeer& peer = connect_tunnel(1);
+  controllers[0]->store.set_call_policy([delay = Duration(500ms)]() mutable {
+    return MemoryStoreClient::CallBehavior{std::exchange(delay, 1ms)};
+  });
+  peer.rekey_child();
+  loop.run_for(10ms);
+  fail_node(0);
+  seal_node(0);
+  loop.run_for(10ms);
+  EXPECT_TRUE(is_active_on(1, 1));
+
+  loop.run_for(1s);
+  const Epoch epoch = state.placements.find_record(1)->epoch();
+  ASSERT_EQ(get_sa_set(1).child_sas_size(), 2);
+  EXPECT_EQ(get_sa_set(1).child_sas(0).first_epoch(), epoch - 1);
+  EXPECT_EQ(get_sa_set(1).child_sas(1).first_epoch(), epoch);
+}
+
+TEST_F(TunnelSessionTest, ReplacesChildrenWithLostCountersAndNeverActivatesThemAgain) {
+  const TestPeer& peer = connect_tunnel(1);
+  const Spi lost_spi = get_sa_set(0).child_sas(0).parameters().inbound_spi();
+  fail_node(0);
+  loop.run_for(10ms);
+  set_store_available(false);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(1s);
+  EXPECT_EQ(nodes[1].tunnels[1].phase, proto::TUNNEL_PHASE_ACQUIRING);
+
+  set_store_available(true);
+  ASSERT_TRUE(wait_until_same_child(1, peer));
+  EXPECT_FALSE(nodes[1].activation_epochs.contains(lost_spi));
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
+}
+
+TEST_F(TunnelSessionTest, KeepsAChildThatIsNewerThanTheLostPredecessor) {
+  create_tunnel(1);
+  ASSERT_TRUE(wait_until_active_on(1, 0));
+  fail_node(0);
+  loop.run_for(10ms);
+  TestPeer& peer = add_peer(1);
+  peer.start_handshake();
+  loop.run_for(10ms);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(1min);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.received_datagrams.size(), 2);
+}
+
+TEST_F(TunnelSessionTest, KeepsAChildThatIsStoredBetweenALossAndTheNextAcquire) {
+  create_tunnel(1);
+  ASSERT_TRUE(wait_until_active_on(1, 0));
+  set_owner_state(1, proto::OWNER_STATE_JOINING);
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  TestPeer& peer = add_peer(1);
+  peer.start_handshake();
+  ASSERT_TRUE(loop.run_until([&] { return state.sessions.find_record(1) != nullptr; }, 1s));
+  set_owner_state(1, proto::OWNER_STATE_ACTIVE);
+  loop.run_for(1min);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.received_datagrams.size(), 2);
+}
+
+TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
+  constexpr TunnelIndex tunnel_count = 100;
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) connect_tunnel(index);
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(ShardServices::ike_timeout_interval * tunnel_count / 2);
+  const auto started_count = std::count_if(peers.begin(), peers.end(), [](const TestPeer& peer) {
+    return peer.received_datagrams.size() > 2;
+  });
+  EXPECT_GT(started_count, 0);
+  EXPECT_LE(started_count, tunnel_count / 2);
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+    ASSERT_TRUE(wait_until_same_child(index, peers[index - 1])) << index;
+  }
+}
+
+TEST_F(TunnelSessionTest, ClosesTheSasIfThePeerRefusesTheRekeyOfAnExpiredOne) {
+  TestPeer& peer = connect_tunnel(1);
+  peer.policy.esp.ciphers = {ike::Cipher::aes_128_cbc};
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.add_expiring_sa_ids(get_sa_set(0).child_sas(0).parameters().sa_id());
+  nodes[0].broadcast_status(status);
+  loop.run_for(1s);
+  EXPECT_TRUE(have_same_child(1, peer));
+  status.add_expired_sa_ids(status.expiring_sa_ids(0));
+  nodes[0].broadcast_status(status);
+  loop.run_for(1s);
+  EXPECT_TRUE(peer.session.is_empty());
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,83 @@
+#include "control_plane/shard/work_queue.h"
+
+#include <algorithm>
+
+namespace ipsecgw {
+namespace {
+
+// Deadlines that are closer together than this share a batch, and so their messages.
+constexpr Duration min_timer_delay = 2ms;
+// The event loop keeps a cancelled timer until it expires, so a long one would accumulate.
+constexpr Duration max_timer_delay = 1s;
+
+}  // namespace
+
+WorkQueue::WorkQueue(EventLoop& loop, Handler handler, Task on_batch_end)
+    : loop_(loop),
+      handler_(std::move(handler)),
+      on_batch_end_(std::move(on_batch_end)),
+      timer_(loop) {}
+
+void WorkQueue::add_ready(TunnelIndex tunnel_index) {
+  if (ready_set_.insert(tunnel_index).second) ready_queue_.push_back(tunnel_index);
+  schedule_batch();
+}
+
+void WorkQueue::set_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
+  store_deadline(tunnel_index, deadline);
+  schedule_batch();
+}
+
+void WorkQueue::store_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
+  if (const auto previous = deadlines_.extract(tunnel_index)) {
+    deadline_queue_.erase({previous.mapped(), tunnel_index});
+  }
+  if (deadline == no_deadline) return;
+  deadlines_.emplace(tunnel_index, deadline);
+  deadline_queue_.emplace(deadline, tunnel_index);
+}
+
+std::optional<TunnelIndex> WorkQueue::take_next_tunnel(TimePoint current_time) {
+  if (!ready_queue_.empty()) {
+    const TunnelIndex tunnel_index = ready_queue_.front();
+    ready_queue_.pop_front();
+    ready_set_.erase(tunnel_index);
+    return tunnel_index;
+  }
+  if (deadline_queue_.empty() || deadline_queue_.begin()->first > current_time) return std::nullopt;
+  return deadline_queue_.begin()->second;
+}
+
+void WorkQueue::run_batch() {
+  is_batch_posted_ = true;  // Keeps the handler's calls from scheduling another batch.
+  const TimePoint start_time = loop_.get_time();
+  for (std::size_t count = 0; count < max_batch_size; ++count) {
+    const std::optional<TunnelIndex> tunnel_index = take_next_tunnel(start_time);
+    if (!tunnel_index) break;
+    // A deadline that has already passed waits for the timer, so it cannot cause a busy loop.
+    store_deadline(*tunnel_index, std::max(handler_(*tunnel_index), start_time + 1ns));
+  }
+  on_batch_end_();
+  is_batch_posted_ = false;
+  schedule_batch();
+}
+
+void WorkQueue::schedule_batch() {
+  if (is_batch_posted_) return;
+  if (!ready_queue_.empty()) {
+    is_batch_posted_ = true;
+    loop_.post_task(scope_.bind_callback([this] { run_batch(); }));
+    return;
+  }
+  if (deadline_queue_.empty()) return;
+  const TimePoint current_time = loop_.get_time();
+  const Duration delay =
+      std::clamp(deadline_queue_.begin()->first - current_time, min_timer_delay, max_timer_delay);
+  if (timer_.is_pending() && timer_deadline_ <= current_time + delay) return;
+  timer_deadline_ = current_time + delay;
+  timer_.start_once(delay, [this] {
+    if (!is_batch_posted_) run_batch();
+  });
+}
+
+}  // namespace ipsecgw

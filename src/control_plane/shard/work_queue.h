@@ -1,0 +1,55 @@
+// Decides when each tunnel is reconciled.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <optional>
+
+#include "shared/common/event_loop.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+inline constexpr TimePoint no_deadline = TimePoint::max();
+
+// A FIFO of ready tunnels and one deadline per tunnel, behind a single timer of the event loop.
+// Ready tunnels run before overdue ones. Work runs in bounded batches, so that messages and store
+// updates are handled between them.
+class WorkQueue {
+ public:
+  static constexpr std::size_t max_batch_size = 256;
+
+  // Returns the tunnel's next deadline, which replaces the earlier one, or no_deadline.
+  using Handler = std::function<TimePoint(TunnelIndex)>;
+
+  WorkQueue(EventLoop& loop, Handler handler, Task on_batch_end);
+
+  // Runs the handler once for any number of calls that precede it.
+  void add_ready(TunnelIndex tunnel_index);
+  void set_deadline(TunnelIndex tunnel_index, TimePoint deadline);
+
+ private:
+  void store_deadline(TunnelIndex tunnel_index, TimePoint deadline);
+  [[nodiscard]] std::optional<TunnelIndex> take_next_tunnel(TimePoint current_time);
+  void run_batch();
+  void schedule_batch();
+
+  EventLoop& loop_;
+  Handler handler_;
+  Task on_batch_end_;
+
+  std::deque<TunnelIndex> ready_queue_;
+  absl::flat_hash_set<TunnelIndex> ready_set_;
+  absl::btree_set<std::pair<TimePoint, TunnelIndex>> deadline_queue_;
+  absl::flat_hash_map<TunnelIndex, TimePoint> deadlines_;
+
+  bool is_batch_posted_ = false;
+  Timer timer_;
+  TimePoint timer_deadline_;
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,85 @@
+#include "control_plane/store/cluster_record.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/store/table.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::string_view key_check_context = "master_key_check";
+constexpr std::string_view retired_key_context = "retired_master_key";
+
+Expected<std::size_t> find_key_version(const proto::ClusterRecord& cluster,
+                                       const MasterKey& master_key) {
+  for (std::size_t index = master_key.get_version_count(); index-- > 0;) {
+    const MasterKey version(copy_to_secret(master_key.get_version(index)));
+    if (version.decrypt_secret(key_check_context, cluster.master_key_check())) return index;
+  }
+  return make_field_error(ErrorCode::failed_precondition, "master_key_file",
+                          "the key differs from the one that encrypts the stored secrets");
+}
+
+}  // namespace
+
+std::string encode_cluster_record(const proto::ClusterRecord& cluster) {
+  return record_format_version + cluster.SerializeAsString();
+}
+
+std::optional<proto::ClusterRecord> decode_cluster_record(const std::string& value) {
+  proto::ClusterRecord cluster;
+  if (!value.starts_with(record_format_version) || !cluster.ParseFromString(value.substr(1))) {
+    return std::nullopt;
+  }
+  return cluster;
+}
+
+std::uint64_t generate_cluster_generation(RandomSource& random) {
+  return random.generate_integer<std::uint64_t>() | 1U;
+}
+
+void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
+                    RandomSource& random) {
+  cluster.set_master_key_check(master_key.encrypt_secret(key_check_context, {}, random));
+}
+
+Expected<void> select_master_key(const proto::ClusterRecord& cluster, MasterKey& master_key) {
+  ASSIGN_OR_RETURN(const std::size_t index, find_key_version(cluster, master_key));
+  master_key.select_version(index);
+  return {};
+}
+
+Expected<void> open_master_key(const proto::ClusterRecord& cluster, MasterKey& master_key) {
+  RETURN_IF_ERROR(select_master_key(cluster, master_key));
+  for (const std::string& encrypted_key : cluster.encrypted_retired_keys()) {
+    ASSIGN_OR_RETURN(const auto key, master_key.decrypt_secret(retired_key_context, encrypted_key));
+    master_key.add_retired_key(key);
+  }
+  return {};
+}
+
+Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cluster,
+                                                  const SecretBytes& versions,
+                                                  RandomSource& random) {
+  const MasterKey master_key(versions);
+  ASSIGN_OR_RETURN(const std::size_t index, find_key_version(cluster, master_key));
+  proto::ClusterRecord replacement = cluster;
+  if (index + 1 == master_key.get_version_count()) return replacement;
+  for (std::string& encrypted_key : *replacement.mutable_encrypted_retired_keys()) {
+    ASSIGN_OR_RETURN(const auto key, master_key.decrypt_secret(retired_key_context, encrypted_key));
+    encrypted_key = master_key.encrypt_secret(retired_key_context, key, random);
+  }
+  replacement.add_encrypted_retired_keys(
+      master_key.encrypt_secret(retired_key_context, master_key.get_version(index), random));
+  set_master_key(replacement, master_key, random);
+  return replacement;
+}
+
+StoreWrite make_key_announcement(std::string_view controller_name, const IncarnationId& incarnation,
+                                 const MasterKey& master_key) {
+  const auto proofs = master_key.derive_keys("announcement/" + incarnation.to_string());
+  return {fmt::format("{}{}/master_key", get_table_prefix("clients"), controller_name),
+          copy_to_string(proofs.back())};
+}
+
+}  // namespace ipsecgw

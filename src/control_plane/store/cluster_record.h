@@ -1,0 +1,38 @@
+// The record that identifies a cluster's generation and master key.
+#pragma once
+
+#include <optional>
+
+#include "control_plane/store/store.h"
+#include "proto/controller.pb.h"
+#include "shared/crypto/master_key.h"
+
+namespace ipsecgw {
+
+// Convert to and from the stored value, for code that has no ClusterState.
+[[nodiscard]] std::string encode_cluster_record(const proto::ClusterRecord& cluster);
+[[nodiscard]] std::optional<proto::ClusterRecord> decode_cluster_record(const std::string& value);
+
+// Never zero, which means unknown.
+[[nodiscard]] std::uint64_t generate_cluster_generation(RandomSource& random);
+
+void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
+                    RandomSource& random);
+
+// Makes current the version of master_key that cluster names. Fails if master_key lacks it.
+[[nodiscard]] Expected<void> select_master_key(const proto::ClusterRecord& cluster,
+                                               MasterKey& master_key);
+// As select_master_key(), and also adds the retired keys. No other thread may be using master_key.
+[[nodiscard]] Expected<void> open_master_key(const proto::ClusterRecord& cluster,
+                                             MasterKey& master_key);
+// Returns cluster with the last of versions as its master key, and its present one as retired.
+[[nodiscard]] Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cluster,
+                                                                const SecretBytes& versions,
+                                                                RandomSource& random);
+
+// Returns the write by which a controller tells a rotation which is its newest master key.
+[[nodiscard]] StoreWrite make_key_announcement(std::string_view controller_name,
+                                               const IncarnationId& incarnation,
+                                               const MasterKey& master_key);
+
+}  // namespace ipsecgw

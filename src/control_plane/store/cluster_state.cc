@@ -1,0 +1,170 @@
+#include "control_plane/store/cluster_state.h"
+
+#include <algorithm>
+
+#include "control_plane/store/damaged_records.h"
+#include "shared/common/log.h"
+#include "shared/common/text.h"
+
+namespace ipsecgw {
+namespace {
+
+bool is_named(const proto::NetworkRecord& network) { return !network.tenant().empty(); }
+bool is_named(const proto::RemoteEndpointRecord& /*endpoint*/) { return true; }
+bool is_named(const proto::TunnelRecord& tunnel) { return !tunnel.is_deleted(); }
+
+auto make_name_indexer(std::map<QualifiedName, std::uint32_t>& index) {
+  return [&index](std::uint32_t key, const auto* previous, const auto* current) {
+    if (previous != nullptr) {
+      // An earlier event of the same update may have given the name to another key.
+      const auto iterator = index.find({previous->record.tenant(), previous->record.name()});
+      if (iterator != index.end() && iterator->second == key) index.erase(iterator);
+    }
+    if (current != nullptr && is_named(current->record)) {
+      index[{current->record.tenant(), current->record.name()}] = key;
+    }
+  };
+}
+
+}  // namespace
+
+std::string format_key(const QualifiedName& key) { return key.tenant + '/' + key.name; }
+
+bool parse_key(std::string_view text, QualifiedName& key) {
+  const std::size_t slash_index = text.find('/');
+  if (slash_index == std::string_view::npos) return false;
+  key = {std::string(text.substr(0, slash_index)), std::string(text.substr(slash_index + 1))};
+  return true;
+}
+
+template <typename Key, typename Record>
+Table<Key, Record>::Table(std::string_view name, Listener indexer)
+    : prefix_(get_table_prefix(name)), indexer_(std::move(indexer)) {}
+
+template <typename Key, typename Record>
+auto Table<Key, Record>::read_entry(const Key& key, const StoreEvent& event)
+    -> Expected<std::optional<Entry>> {
+  damaged_keys_.erase(key);
+  if (!event.value) return std::nullopt;
+  const std::string& value = *event.value;
+  Entry entry{Record(), event.create_revision, event.mod_revision};
+  if (value[0] == record_format_version &&
+      entry.record.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1)) &&
+      is_usable_record(key, entry.record)) {
+    return entry;
+  }
+  if (value[0] == record_format_version + 1) {
+    return make_error(ErrorCode::internal, "record '{}' has format version {:d}, expected {:d}",
+                      event.key, value[0], record_format_version);
+  }
+  if (event.key == cluster_record_key) {
+    return make_error(ErrorCode::internal, "record '{}' is damaged; run `ipsecgw store restore`",
+                      event.key);
+  }
+  log_error("store record {key} of revision {revision} is damaged, and is not used",
+            quote_text(event.key), event.mod_revision);
+  damaged_keys_[key] = event.mod_revision;
+  entry.record.Clear();
+  entry.is_damaged = true;
+  if (fill_substitute(key, event.mod_revision, entry.record)) return entry;
+  return std::nullopt;
+}
+
+template <typename Key, typename Record>
+Expected<void> Table<Key, Record>::apply_event(const StoreEvent& event) {
+  Key key{};
+  if (!parse_key(std::string_view(event.key).substr(prefix_.size()), key)) {
+    log_warning("ignoring the malformed store key {key}", quote_text(event.key));
+    return {};
+  }
+  ASSIGN_OR_RETURN(std::optional<Entry> current, read_entry(key, event));
+  auto previous = entries_.extract(key);
+  if (!current && previous.empty()) return {};
+  const Change& change = changes_.emplace_back(Change{key, std::move(previous)});
+  if (current) {
+    const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
+    if constexpr (has_hash_index) hash_index_[key] = &entry;
+  } else if constexpr (has_hash_index) {
+    hash_index_.erase(key);
+  }
+  if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
+  return {};
+}
+
+template <typename Key, typename Record>
+void Table<Key, Record>::plan_damage_removal(std::vector<Transaction>& transactions) const {
+  for (const auto& [key, revision] : damaged_keys_) {
+    if (const Record* substitute = find_record(key)) {
+      add_put(transactions.emplace_back(), key, *substitute);
+    } else {
+      add_delete(transactions.emplace_back(), key);
+    }
+  }
+}
+
+ClusterState::ClusterState()
+    : networks("networks", make_name_indexer(networks_by_name_)),
+      tunnels("tunnels", make_name_indexer(tunnels_by_name_)),
+      endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
+  tables_ = {&cluster,
+             &leases,
+             &nodes,
+             &deleted_owners,
+             &node_settings,
+             &sealed_ledgers,
+             &frontend_groups,
+             &frontends,
+             &gateway_authority,
+             &tenants,
+             &networks,
+             &tunnels,
+             &assignments,
+             &placements,
+             &sessions,
+             &tunnel_events,
+             &endpoints,
+             &endpoint_events,
+             &users,
+             &scheduler_commits,
+             &tokens,
+             &audit_log,
+             &traffic,
+             &pool_load};
+}
+
+Revision ClusterState::find_revision(std::string_view store_key) const {
+  for (const TableUpdater* table : tables_) {
+    if (store_key.starts_with(table->get_prefix())) return table->find_revision(store_key);
+  }
+  return 0;
+}
+
+Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
+  for (const StoreEvent& event : update.events) {
+    for (TableUpdater* table : tables_) {
+      if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
+    }
+  }
+  if (update.revision != revision_ + 1) snapshot_revision_ = update.revision;
+  revision_ = update.revision;
+  for (TableUpdater* table : tables_) table->notify_listeners();
+  return {};
+}
+
+std::vector<Transaction> ClusterState::plan_damage_removal() const {
+  std::vector<Transaction> transactions;
+  for (const TableUpdater* table : tables_) table->plan_damage_removal(transactions);
+  return transactions;
+}
+
+bool ClusterState::is_owner_active(const OwnerId& owner) const {
+  const proto::NodeRecord* node = nodes.find_record(owner);
+  return node != nullptr && node->state() == proto::OWNER_STATE_ACTIVE;
+}
+
+bool ClusterState::is_node_draining(const std::string& node_name) const {
+  const proto::NodeSettingsRecord* settings = node_settings.find_record(node_name);
+  return settings != nullptr && settings->is_draining();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,113 @@
+// Each controller's in-memory copy of the whole store, as typed tables at one revision.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+
+#include "control_plane/store/table.h"
+#include "proto/admin.pb.h"
+#include "proto/configuration.pb.h"
+#include "proto/controller.pb.h"
+#include "proto/membership.pb.h"
+#include "proto/placement.pb.h"
+#include "proto/remote_access.pb.h"
+#include "proto/session.pb.h"
+#include "proto/traffic.pb.h"
+
+namespace ipsecgw {
+
+// A network's or tunnel's name within its tenant.
+struct QualifiedName {
+  std::string tenant;
+  std::string name;
+
+  auto operator<=>(const QualifiedName&) const = default;
+};
+
+// The store key is "tenant/name".
+[[nodiscard]] std::string format_key(const QualifiedName& key);
+[[nodiscard]] bool parse_key(std::string_view text, QualifiedName& key);
+
+// The tables that describe running processes and SAs. A backup omits them, and a new cluster
+// generation starts without them. "clients" holds the keys of the store client itself.
+inline constexpr auto generation_table_names = std::to_array<std::string_view>(
+    {"clients", "deleted_owners", "endpoint_events", "frontends", "leases", "nodes", "placements",
+     "pool_load", "scheduler_commits", "sealed_ledgers", "sessions", "tunnel_events"});
+
+// Code reads this copy, and changes it only by committing a transaction whose conditions name the
+// records that the decision depends on. The copy may lag, and then the transaction conflicts.
+class ClusterState {
+ public:
+  ClusterState();
+  ClusterState(const ClusterState&) = delete;
+  ClusterState& operator=(const ClusterState&) = delete;
+
+  // Applies every event and then calls the listeners. Ignores keys of unknown tables, which a later
+  // release may add. It fails, and the state is then unusable, only if the cluster record is
+  // damaged or a record has the next format version.
+  [[nodiscard]] Expected<void> apply_update(const StoreUpdate& update);
+
+  // Returns one transaction for each damaged record, which deletes it or stores its substitute.
+  [[nodiscard]] std::vector<Transaction> plan_damage_removal() const;
+
+  // Zero until the first update.
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  // Listeners have seen each revision after this one separately, so they have missed no change.
+  [[nodiscard]] Revision get_snapshot_revision() const { return snapshot_revision_; }
+  // Returns the revision of the last write of store_key, or zero if it is absent.
+  [[nodiscard]] Revision find_revision(std::string_view store_key) const;
+
+  [[nodiscard]] const std::map<QualifiedName, Vni>& get_networks_by_name() const {
+    return networks_by_name_;
+  }
+  // Omits tunnels that are marked deleted. Includes the sessions of remote users.
+  [[nodiscard]] const std::map<QualifiedName, TunnelIndex>& get_tunnels_by_name() const {
+    return tunnels_by_name_;
+  }
+  [[nodiscard]] const std::map<QualifiedName, Vni>& get_endpoints_by_name() const {
+    return endpoints_by_name_;
+  }
+
+  [[nodiscard]] bool is_owner_active(const OwnerId& owner) const;
+  [[nodiscard]] bool is_node_draining(const std::string& node_name) const;
+
+  Table<std::string, proto::ClusterRecord> cluster{"cluster"};  // One record, with an empty key.
+  Table<std::uint32_t, proto::LeaseRecord> leases{"leases"};
+  Table<OwnerId, proto::NodeRecord> nodes{"nodes"};
+  // By node name, the last owner whose record was deleted. "The record is absent" is true again
+  // after a deletion, so an admission also compares this key, or a late copy would revive the
+  // owner.
+  Table<std::string, proto::Id128> deleted_owners{"deleted_owners"};
+  Table<std::string, proto::NodeSettingsRecord> node_settings{"node_settings"};
+  Table<SealedChunkKey, proto::SealedLedgerRecord> sealed_ledgers{"sealed_ledgers"};
+  Table<std::string, proto::FrontendGroupRecord> frontend_groups{"frontend_groups"};
+  Table<IncarnationId, proto::FrontendRecord> frontends{"frontends"};
+  Table<std::string, proto::GatewayAuthorityRecord> gateway_authority{"gateway_authority"};
+  Table<std::string, proto::TenantRecord> tenants{"tenants"};
+  Table<Vni, proto::NetworkRecord> networks;
+  Table<TunnelIndex, proto::TunnelRecord> tunnels;
+  Table<TunnelIndex, proto::AssignmentRecord> assignments{"assignments"};
+  Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
+  Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
+  Table<TunnelIndex, proto::TunnelEventsRecord> tunnel_events{"tunnel_events"};
+  Table<Vni, proto::RemoteEndpointRecord> endpoints;
+  Table<Vni, proto::TunnelEventsRecord> endpoint_events{"endpoint_events"};
+  Table<QualifiedName, proto::UserRecord> users{"users"};
+  Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
+  Table<QualifiedName, proto::TokenRecord> tokens{"tokens"};
+  Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
+  Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};
+  Table<std::string, proto::PoolLoadRecord> pool_load{"pool_load"};
+
+ private:
+  std::vector<TableUpdater*> tables_;
+  Revision revision_ = 0;
+  Revision snapshot_revision_ = 0;
+  std::map<QualifiedName, Vni> networks_by_name_;
+  std::map<QualifiedName, TunnelIndex> tunnels_by_name_;
+  std::map<QualifiedName, Vni> endpoints_by_name_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,37 @@
+// The environment of all logic that runs in a controller, real or simulated.
+#pragma once
+
+#include "control_plane/store/cluster_state.h"
+#include "control_plane/store/peer_address_rules.h"
+#include "control_plane/store/store.h"
+#include "shared/common/event_loop.h"
+#include "shared/common/random.h"
+#include "shared/crypto/master_key.h"
+#include "shared/rpc/transport.h"
+
+namespace ipsecgw {
+
+// Every member outlives the logic, and is used only on loop.
+struct ControllerContext {
+  EventLoop& loop;
+  RandomSource& random;  // Background tasks use it too.
+  Transport& transport;
+  Store& store;
+  const ClusterState& state;  // Fed by the watch of store.
+  const MasterKey& master_key;
+  PeerAddressRules peer_address_rules{};
+};
+
+// The right to run one shard or the scheduler. When the holder's logic is constructed, the state
+// includes the takeover, and so every write of earlier holders. The lease can be lost at any time
+// without the holder knowing, so each of its transactions must include condition.
+struct Lease {
+  Epoch epoch = 0;  // From 1.
+  StoreCondition condition;
+
+  [[nodiscard]] Transaction create_transaction() const { return {.conditions = {condition}}; }
+};
+
+inline constexpr std::uint32_t scheduler_lease_index = shard_count;
+
+}  // namespace ipsecgw

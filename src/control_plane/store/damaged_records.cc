@@ -1,0 +1,66 @@
+#include "control_plane/store/damaged_records.h"
+
+#include "shared/common/message_validation.h"
+
+namespace ipsecgw {
+
+bool is_usable_record(TunnelIndex index, const proto::TunnelRecord& tunnel) {
+  return tunnel.index() == index && has_valid_addresses(tunnel);
+}
+
+bool is_usable_record(Vni vni, const proto::NetworkRecord& network) {
+  return network.vni() == vni && has_valid_addresses(network);
+}
+
+bool is_usable_record(Vni vni, const proto::RemoteEndpointRecord& endpoint) {
+  return endpoint.vni() == vni && has_valid_addresses(endpoint);
+}
+
+// The lease is vacant. Each earlier epoch took one revision.
+bool fill_substitute(std::uint32_t /*index*/, Revision revision, proto::LeaseRecord& lease) {
+  lease.set_epoch(revision);
+  return true;
+}
+
+// The tenant trusts no authority and can add no tunnel.
+bool fill_substitute(const std::string& name, Revision /*revision*/, proto::TenantRecord& tenant) {
+  tenant.set_name(name);
+  tenant.set_max_tunnels(0);
+  return true;
+}
+
+// The network has no tenant, and no front-end group steers it.
+bool fill_substitute(Vni vni, Revision /*revision*/, proto::NetworkRecord& network) {
+  network.set_vni(vni);
+  return true;
+}
+
+// The index stays taken, because a shard ignores a damaged tunnel.
+bool fill_substitute(TunnelIndex index, Revision /*revision*/, proto::TunnelRecord& tunnel) {
+  tunnel.set_index(index);
+  tunnel.set_is_deleted(true);
+  return true;
+}
+
+// The tunnel stays where it is placed until the scheduler assigns it again.
+bool fill_substitute(TunnelIndex /*index*/, Revision /*revision*/,
+                     proto::AssignmentRecord& /*assignment*/) {
+  return true;
+}
+
+// The worker has no node record, so its counters are lost. No epoch exceeds revision, so every
+// stored child SA is discarded.
+bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::PlacementRecord& placement) {
+  placement.set_epoch(revision);
+  return true;
+}
+
+// The session is due at once and does not decrypt, so its shard replaces it.
+bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::SessionRecord& session) {
+  session.set_encrypted_state("malformed");
+  session.set_deadline_unix_milliseconds(1);
+  session.set_sa_set_version(revision);  // Each earlier version took one revision.
+  return true;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,332 @@
+#include "control_plane/store/etcd_store.h"
+
+#include <array>
+#include <list>
+
+#include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/etcd_watcher.h"
+#include "control_plane/store/record_key.h"
+#include "control_plane/store/transaction_batch.h"
+#include "shared/common/log.h"
+#include "shared/packet/rate_limiter.h"
+
+namespace ipsecgw {
+namespace {
+
+// Batches in flight. Transactions that arrive while every slot is busy form the next batch.
+constexpr std::size_t slot_count = 4;
+// Bounds the work of filling one batch when many queued transactions name the same key.
+constexpr std::size_t max_skipped_transaction_count = 256;
+// A request costs etcd's members milliseconds of CPU time, however little it holds. Under sustained
+// load, a batch that is neither urgent nor large therefore starts only at this interval.
+constexpr Duration small_batch_interval = 15ms;
+constexpr std::int64_t small_batch_burst_count = 64;
+constexpr std::size_t large_batch_write_count = 48;
+constexpr Duration tick_interval = 50ms;
+constexpr Duration retry_interval = 250ms;
+constexpr Duration commit_timeout = 2s;
+constexpr Duration read_timeout = 1500ms;
+// The revision is read at least this often, because a silent watch looks like an idle store.
+constexpr Duration max_read_interval = 250ms;
+constexpr Duration status_interval = 500ms;
+constexpr Duration warning_interval = 5s;
+
+// The retry state of a request that is sent to one member after another until its effect is seen.
+struct Attempts {
+  TimePoint deadline;
+  TimePoint retry_time;
+  std::optional<std::size_t> member_index;
+  bool has_failed = false;
+  CallbackScope scope;
+};
+
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(EventLoop& loop, RandomSource& random, const EtcdOptions& options)
+      : loop_(loop),
+        random_(random),
+        client_name_(options.client_name),
+        on_history_lost_(options.on_history_lost),
+        connection_(EtcdConnection::create(loop, options)),
+        flush_timer_(loop),
+        tick_timer_(loop),
+        status_timer_(loop) {}
+
+  void start_watch(WatchHandler handler) override {
+    watcher_.emplace(
+        loop_, *connection_, random_.generate_integer<std::uint16_t>(),
+        [this, handler = std::move(handler)](const StoreUpdate& update, bool is_snapshot) {
+          track_cluster_record(update);
+          handler(update);
+          settle_batches(update, is_snapshot);
+          settle_read();
+        });
+    tick_timer_.start_periodic(tick_interval, [this] { handle_tick(); });
+    status_timer_.start_periodic(
+        status_interval, [this] { refresh_space_alarm(watcher_->get_member_index(), [] {}); });
+  }
+
+  void commit_transaction(Transaction transaction, CommitCallback callback) override {
+    IPSECGW_CHECK(watcher_, "start_watch() must precede commit_transaction()");
+    check_transaction_limits(transaction);
+    const CommitPriority priority = transaction.priority;
+    const auto position =
+        priority == CommitPriority::normal
+            ? queued_commits_.end()
+            : std::ranges::find_if(queued_commits_, [priority](const QueuedCommit& commit) {
+                return commit.transaction.priority < priority;
+              });
+    queued_commits_.insert(position, {std::move(transaction), std::move(callback)});
+    schedule_flush();
+  }
+
+  void synchronize_watch(SynchronizeCallback callback) override {
+    IPSECGW_CHECK(watcher_, "start_watch() must precede synchronize_watch()");
+    queued_reads_.push_back(std::move(callback));
+    schedule_flush();
+  }
+
+  [[nodiscard]] StoreDiagnosis get_diagnosis() const override {
+    return {is_full_, is_full_ ? std::string(store_full_message) : standby_reason_};
+  }
+
+ private:
+  struct QueuedCommit {
+    Transaction transaction;
+    CommitCallback callback;
+  };
+
+  struct PendingBatch {
+    explicit PendingBatch(TransactionBatch empty_batch) : batch(std::move(empty_batch)) {}
+
+    TransactionBatch batch;
+    std::vector<CommitCallback> callbacks;
+    Attempts attempts;
+  };
+
+  // A linearizable read of the store's revision, which the watch must then reach.
+  struct PendingRead {
+    std::vector<SynchronizeCallback> callbacks;
+    std::optional<Revision> revision;
+    Attempts attempts;
+  };
+
+  void track_cluster_record(const StoreUpdate& update) {
+    for (const StoreEvent& event : update.events) {
+      if (event.key == cluster_record_key && event.value) cluster_record_ = *event.value;
+    }
+  }
+
+  void refresh_space_alarm(std::size_t member_index, Task on_refresh) {
+    connection_->call_status(member_index,
+                             [this, on_refresh = std::move(on_refresh)](const auto& status) {
+                               is_full_ = status && has_space_alarm(*status);
+                               on_refresh();
+                             });
+  }
+
+  void schedule_flush() {
+    if (!flush_timer_.is_pending()) flush_timer_.start_once(0s, [this] { flush_queues(); });
+  }
+
+  void flush_queues() {
+    for (std::size_t index = 0; index < slot_count && !queued_commits_.empty(); ++index) {
+      if (!slots_[index] && admit_batch()) start_batch(index);
+    }
+    if (!read_ && !queued_reads_.empty()) start_read();
+  }
+
+  // Returns false, and schedules another flush, if the queued transactions should wait for more.
+  bool admit_batch() {
+    std::size_t write_count = 0;
+    for (const auto& [transaction, callback] : queued_commits_) {
+      write_count += transaction.writes.size();
+      if (transaction.priority != CommitPriority::normal ||
+          write_count >= large_batch_write_count) {
+        return true;
+      }
+    }
+    if (small_batch_limiter_.take_tokens(loop_.get_time())) return true;
+    if (!batch_timer_.is_pending()) {
+      batch_timer_.start_once(small_batch_limiter_.get_available_time() - loop_.get_time(),
+                              [this] { flush_queues(); });
+    }
+    return false;
+  }
+
+  void start_batch(std::size_t slot_index) {
+    slots_[slot_index] = std::make_unique<PendingBatch>(
+        TransactionBatch(fmt::format("ipsecgw/clients/{}/{}", client_name_, slot_index),
+                         std::to_string(random_.generate_integer<std::uint64_t>())));
+    PendingBatch& pending = *slots_[slot_index];
+    std::size_t skipped_count = 0;
+    for (auto commit = queued_commits_.begin(); commit != queued_commits_.end();) {
+      if (pending.batch.add_transaction(commit->transaction)) {
+        pending.callbacks.push_back(std::move(commit->callback));
+        commit = queued_commits_.erase(commit);
+      } else if (pending.batch.is_full() || ++skipped_count == max_skipped_transaction_count) {
+        break;
+      } else {
+        ++commit;
+      }
+    }
+    pending.attempts.deadline = loop_.get_time() + commit_timeout;
+    send_batch(pending);
+  }
+
+  void send_batch(PendingBatch& pending) {
+    connection_->call_txn(
+        start_attempt(pending.attempts),
+        pending.batch.prepare_request(watcher_->get_revision(), cluster_record_),
+        pending.attempts.scope.bind_callback([this, &pending](const auto& response) {
+          if (!response) fail_attempt(pending.attempts, response.error());
+        }));
+  }
+
+  void settle_batches(const StoreUpdate& update, bool is_snapshot) {
+    for (std::unique_ptr<PendingBatch>& slot : slots_) {
+      const auto outcomes = slot ? slot->batch.find_outcomes(update, is_snapshot) : std::nullopt;
+      if (!outcomes) continue;
+      const std::unique_ptr<PendingBatch> settled = std::move(slot);
+      for (std::size_t index = 0; index < outcomes->size(); ++index) {
+        settled->callbacks[index]((*outcomes)[index]);
+      }
+      schedule_flush();
+    }
+  }
+
+  // The queued transactions fail too, so that an outage of the store builds no backlog.
+  void expire_batch(std::unique_ptr<PendingBatch> expired) {
+    log_timeout();
+    const std::list<QueuedCommit> unsent_commits = std::exchange(queued_commits_, {});
+    for (const CommitCallback& callback : expired->callbacks) callback(CommitOutcome::unknown);
+    for (const QueuedCommit& commit : unsent_commits) commit.callback(CommitOutcome::unknown);
+  }
+
+  void start_read() {
+    last_read_time_ = loop_.get_time();
+    read_ = std::make_unique<PendingRead>();
+    read_->callbacks = std::exchange(queued_reads_, {});
+    read_->attempts.deadline = last_read_time_ + read_timeout;
+    send_read();
+  }
+
+  void send_read() {
+    proto::etcd::RangeRequest request;
+    request.set_key(std::string(cluster_record_key));
+    const auto handle_response = [this,
+                                  known_revision = watcher_->get_revision()](const auto& response) {
+      if (!response) return fail_attempt(read_->attempts, response.error());
+      if (contradicts_watch(*response, known_revision)) return on_history_lost_();
+      standby_reason_.clear();
+      watcher_->record_store_revision(response->header().revision());
+      const auto accept_revision = [this, revision = response->header().revision()] {
+        if (!read_->revision) read_->revision = revision;
+        settle_read();
+      };
+      if (!is_full_) return accept_revision();
+      // A change that follows a repair must not be refused for an alarm that the repair cleared.
+      refresh_space_alarm(*read_->attempts.member_index,
+                          read_->attempts.scope.bind_callback(accept_revision));
+    };
+    connection_->call_range(start_attempt(read_->attempts), request,
+                            read_->attempts.scope.bind_callback(handle_response));
+  }
+
+  // The read is linearizable, so a member that merely lags never answers with less than
+  // known_revision, which the watch had reached when the read was sent.
+  [[nodiscard]] bool contradicts_watch(const proto::etcd::RangeResponse& response,
+                                       Revision known_revision) const {
+    const Revision revision = response.header().revision();
+    if (revision < known_revision) return true;
+    return !response.kvs().empty() && response.kvs(0).mod_revision() <= watcher_->get_revision() &&
+           watcher_->get_revision() <= revision && response.kvs(0).value() != cluster_record_;
+  }
+
+  void settle_read() {
+    if (read_ && read_->revision && *read_->revision <= watcher_->get_revision()) finish_read(true);
+  }
+
+  void finish_read(bool is_synchronized) {
+    if (!is_synchronized) log_timeout();
+    const std::unique_ptr<PendingRead> finished = std::move(read_);
+    for (const SynchronizeCallback& callback : finished->callbacks) callback(is_synchronized);
+    schedule_flush();
+  }
+
+  // Returns the index of the member to call.
+  std::size_t start_attempt(Attempts& attempts) {
+    attempts.retry_time = loop_.get_time() + retry_interval;
+    attempts.member_index =
+        attempts.member_index ? *attempts.member_index + 1 : watcher_->get_member_index();
+    return *attempts.member_index;
+  }
+
+  void fail_attempt(Attempts& attempts, const Error& error) {
+    attempts.has_failed = true;
+    last_error_ = error.message;
+    if (error.code == ErrorCode::failed_precondition) standby_reason_ = error.message;
+  }
+
+  // An overdue request may also mean that the member which serves the watch is stalled.
+  bool prepare_retry(Attempts& attempts) {
+    const bool is_overdue = loop_.get_time() >= attempts.retry_time;
+    if (is_overdue) watcher_->replace_silent_member(retry_interval);
+    return std::exchange(attempts.has_failed, false) || is_overdue;
+  }
+
+  void handle_tick() {
+    const TimePoint current_time = loop_.get_time();
+    for (std::unique_ptr<PendingBatch>& slot : slots_) {
+      if (slot && current_time >= slot->attempts.deadline) {
+        expire_batch(std::move(slot));
+      } else if (slot && prepare_retry(slot->attempts)) {
+        send_batch(*slot);
+      }
+    }
+    if (!read_) {
+      if (current_time - last_read_time_ >= max_read_interval) start_read();
+    } else if (current_time >= read_->attempts.deadline) {
+      finish_read(false);
+    } else if (prepare_retry(read_->attempts)) {
+      send_read();
+    }
+  }
+
+  void log_timeout() {
+    if (loop_.get_time() < next_warning_time_) return;
+    next_warning_time_ = loop_.get_time() + warning_interval;
+    log_warning("store request timed out; last error: {}", std::exchange(last_error_, "none"));
+  }
+
+  EventLoop& loop_;
+  RandomSource& random_;
+  std::string client_name_;
+  Task on_history_lost_;
+  std::unique_ptr<EtcdConnection> connection_;
+  std::optional<EtcdWatcher> watcher_;
+  std::list<QueuedCommit> queued_commits_;
+  std::array<std::unique_ptr<PendingBatch>, slot_count> slots_;
+  std::vector<SynchronizeCallback> queued_reads_;
+  std::unique_ptr<PendingRead> read_;
+  std::string cluster_record_;  // Its value at the revision of the watch.
+  bool is_full_ = false;
+  std::string standby_reason_;
+  TimePoint last_read_time_;
+  std::string last_error_ = "none";
+  TimePoint next_warning_time_;
+  RateLimiter small_batch_limiter_{small_batch_interval, small_batch_burst_count};
+  Timer batch_timer_{loop_};
+  Timer flush_timer_;
+  Timer tick_timer_;
+  Timer status_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> create_etcd_store(EventLoop& loop, RandomSource& random,
+                                         const EtcdOptions& options) {
+  return std::make_unique<EtcdStore>(loop, random, options);
+}
+
+}  // namespace ipsecgw

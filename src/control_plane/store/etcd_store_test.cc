@@ -1,0 +1,201 @@
+// Runs the store client against a real three-member etcd cluster.
+#include "control_plane/store/etcd_store.h"
+
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <map>
+
+#include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/transaction_batch.h"
+#include "shared/common/testing/temporary_directory.h"
+#include "shared/rpc/testing/loopback.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint16_t member_count = 3;
+constexpr std::uint16_t first_client_port = 7410;
+
+Transaction make_creation(const std::string& key, const std::string& value = "value") {
+  return {.conditions = {{key, 0}}, .writes = {{key, value}}};
+}
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  EtcdStoreTest() {
+    const TlsCredentials credentials = issue_credentials(authority_, "store");
+    directory_.write_file("ca.pem", credentials.ca_certificate);
+    directory_.write_file("store.pem", credentials.certificate);
+    directory_.write_file("store.key", credentials.private_key);
+    for (std::uint16_t index = 0; index < member_count; ++index) start_member(index);
+    connect_store();
+  }
+
+  ~EtcdStoreTest() override {
+    for (const pid_t pid : pids_) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
+  }
+
+  void start_member(std::uint16_t index) {
+    options_.endpoints.push_back({address_, static_cast<std::uint16_t>(first_client_port + index)});
+    const std::string command = fmt::format(
+        "cd '{0}' && exec etcd --name m{2} --pre-vote --heartbeat-interval 25 "
+        "--election-timeout 250 --client-cert-auth --trusted-ca-file ca.pem --cert-file store.pem "
+        "--key-file store.key --listen-client-urls https://{3} --advertise-client-urls https://{3} "
+        "--listen-peer-urls http://{1}:742{2} --initial-advertise-peer-urls http://{1}:742{2} "
+        "--initial-cluster m0=http://{1}:7420,m1=http://{1}:7421,m2=http://{1}:7422 2>m{2}.log",
+        directory_.get_path().string(), address_.to_string(), index,
+        options_.endpoints.back().to_string());
+    const pid_t pid = fork();
+    if (pid == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
+    }
+    ASSERT_GT(pid, 0);
+    pids_.push_back(pid);
+  }
+
+  void connect_store() {
+    values_.clear();
+    revision_ = 0;
+    store_ = create_etcd_store(loop_, random_, options_);
+    store_->start_watch([this](const StoreUpdate& update) {
+      EXPECT_TRUE(revision_ == 0 || update.revision == revision_ + 1);
+      revision_ = update.revision;
+      for (const StoreEvent& event : update.events) {
+        values_.erase(event.key);
+        if (event.value && event.key.starts_with("key")) values_[event.key] = *event.value;
+      }
+    });
+    synchronize_watch();
+  }
+
+  void synchronize_watch() {
+    const auto is_synchronized = std::make_shared<bool>(false);
+    ASSERT_TRUE(run_until(loop_, [&] {
+      store_->synchronize_watch([=](bool is_success) { *is_synchronized |= is_success; });
+      return *is_synchronized;
+    }));
+  }
+
+  std::vector<CommitOutcome> commit_transactions(const std::vector<Transaction>& transactions) {
+    std::vector<CommitOutcome> outcomes(transactions.size());
+    std::size_t pending_count = transactions.size();
+    for (std::size_t index = 0; index < transactions.size(); ++index) {
+      store_->commit_transaction(transactions[index], [&, index](CommitOutcome outcome) {
+        outcomes[index] = outcome;
+        --pending_count;
+      });
+    }
+    EXPECT_TRUE(run_until(loop_, [&] { return pending_count == 0; }));
+    return outcomes;
+  }
+
+  TemporaryDirectory directory_;
+  TlsAuthority authority_{"test"};
+  IpAddress address_ = generate_loopback_address();
+  EtcdOptions options_{.tls = issue_credentials(authority_, "controller"), .client_name = "test"};
+  std::vector<pid_t> pids_;
+  SecureRandom random_;
+  AsioEventLoop loop_;
+  std::map<std::string, std::string> values_;
+  Revision revision_ = 0;
+  std::unique_ptr<Store> store_;
+};
+
+TEST_F(EtcdStoreTest, ReportsOutcomeOfEachConcurrentTransaction) {
+  using enum CommitOutcome;
+  EXPECT_THAT(commit_transactions({make_creation("key1"),
+                                   {.conditions = {{"key2", 99}}, .writes = {{"key2", "value"}}},
+                                   {.conditions = {{"key3", 0}}}}),
+              ElementsAre(committed, conflict, committed));
+  EXPECT_THAT(commit_transactions({make_creation("key4"), make_creation("key4")}),
+              testing::UnorderedElementsAre(committed, conflict));
+  EXPECT_THAT(commit_transactions({{.writes = {{"key1", std::nullopt}}}}), ElementsAre(committed));
+  EXPECT_THAT(values_, ElementsAre(testing::Key("key4")));
+}
+
+TEST_F(EtcdStoreTest, TransactionWithPriorityOvertakesTheBacklog) {
+  std::vector<Transaction> transactions(1000);
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    transactions[index] = make_creation(fmt::format("key{}", index));
+  }
+  transactions.emplace_back(make_creation("key600")).priority = CommitPriority::failover;
+
+  const std::vector<CommitOutcome> outcomes = commit_transactions(transactions);
+
+  EXPECT_EQ(outcomes.back(), CommitOutcome::committed);
+  EXPECT_EQ(outcomes[600], CommitOutcome::conflict);
+}
+
+TEST_F(EtcdStoreTest, LargestTransactionsFitDefaultLimitsAndLoadInPages) {
+  std::vector<Transaction> transactions(100);
+  std::size_t key_count = 0;
+  for (Transaction& transaction : transactions) {
+    while (transaction.writes.size() < Transaction::max_operation_count) {
+      transaction.conditions.push_back({fmt::format("key{}", ++key_count), 0});
+      transaction.writes.push_back({transaction.conditions.back().key, "value"});
+    }
+  }
+  transactions.push_back(make_creation("key", std::string(Transaction::max_byte_count - 6, 'x')));
+  ASSERT_THAT(commit_transactions(transactions), testing::Each(CommitOutcome::committed));
+
+  connect_store();
+
+  EXPECT_EQ(values_.size(), key_count + 1);
+}
+
+TEST_F(EtcdStoreTest, CommitsWhileAnyOneMemberIsPaused) {
+  for (const pid_t pid : pids_) {
+    kill(pid, SIGSTOP);
+    synchronize_watch();
+    EXPECT_THAT(commit_transactions({make_creation(fmt::format("key{}", pid))}),
+                ElementsAre(CommitOutcome::committed));
+    kill(pid, SIGCONT);
+  }
+}
+
+TEST_F(EtcdStoreTest, ReportsUnknownOutcomeWithoutQuorumAndRecovers) {
+  for (const pid_t pid : {pids_[0], pids_[1]}) {
+    kill(pid, SIGSTOP);
+    waitpid(pid, nullptr, WUNTRACED);
+  }
+  EXPECT_THAT(commit_transactions({make_creation("key1")}), ElementsAre(CommitOutcome::unknown));
+
+  kill(pids_[0], SIGCONT);
+  synchronize_watch();
+
+  EXPECT_THAT(commit_transactions({make_creation("key2")}), ElementsAre(CommitOutcome::committed));
+}
+
+TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
+  TransactionBatch batch("slot", "batch-1");
+  ASSERT_TRUE(batch.add_transaction(make_creation("key1")));
+  const proto::etcd::TxnRequest request = batch.prepare_request(revision_);
+  const auto connection = EtcdConnection::create(loop_, options_);
+  const auto send_request = [&] {
+    const auto is_answered = std::make_shared<bool>(false);
+    ASSERT_TRUE(run_until(loop_, [&] {
+      connection->call_txn(0, request, [=](const auto& reply) { *is_answered |= bool(reply); });
+      return *is_answered;
+    }));
+    synchronize_watch();
+  };
+  send_request();
+  ASSERT_TRUE(values_.contains("key1"));
+  commit_transactions({{.writes = {{"key1", std::nullopt}}}});
+
+  send_request();
+
+  EXPECT_FALSE(values_.contains("key1"));
+}
+
+}  // namespace
+}  // namespace ipsecgw

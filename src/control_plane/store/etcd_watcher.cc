@@ -1,0 +1,139 @@
+#include "control_plane/store/etcd_watcher.h"
+
+namespace ipsecgw {
+namespace {
+
+namespace etcd = proto::etcd;
+
+// Two of five members may be down, which must not lengthen the timeout.
+constexpr int max_failed_member_count = 2;
+constexpr int max_timeout_exponent = 7;
+constexpr Duration retry_delay = 20ms;
+
+// As a first key it precedes every key, and as a range end it means no upper bound.
+const std::string zero_key(1, '\0');
+
+StoreEvent to_store_event(etcd::KeyValue& entry, bool is_deleted) {
+  StoreEvent event{std::move(*entry.mutable_key()), std::nullopt, entry.create_revision(),
+                   entry.mod_revision()};
+  if (!is_deleted) event.value = std::move(*entry.mutable_value());
+  return event;
+}
+
+}  // namespace
+
+EtcdWatcher::EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
+                         Handler handler)
+    : loop_(loop),
+      connection_(connection),
+      member_index_(member_index),
+      handler_(std::move(handler)),
+      retry_timer_(loop) {
+  request_snapshot_page(zero_key);
+}
+
+void EtcdWatcher::replace_silent_member(Duration timeout) {
+  timeout *=
+      1 << std::clamp(stalled_stream_count_ - max_failed_member_count, 0, max_timeout_exponent);
+  if (partial_snapshot_ || loop_.get_time() - last_progress_time_ < timeout) return;
+  if (std::exchange(is_store_ahead_, false)) ++stalled_stream_count_;
+  ++member_index_;
+  start_stream();
+}
+
+void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
+  if (first_key == zero_key) partial_snapshot_.emplace();
+  etcd::RangeRequest request;
+  request.set_key(first_key);
+  request.set_range_end(zero_key);
+  request.set_limit(page_size_.get_key_count());
+  request.set_revision(partial_snapshot_->revision);
+  connection_.call_range(member_index_, request,
+                         [this, first_key](Expected<etcd::RangeResponse> response) {
+                           if (response) return handle_snapshot_page(*response);
+                           retry_snapshot_page(first_key);
+                         });
+}
+
+// If even the smallest page fails, the snapshot's revision may have been compacted.
+void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
+  ++member_index_;
+  retry_timer_.start_once(retry_delay,
+                          [this, key = page_size_.record_failure() ? first_key : zero_key] {
+                            request_snapshot_page(key);
+                          });
+}
+
+void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
+  StoreUpdate& snapshot = *partial_snapshot_;
+  if (snapshot.revision == 0) snapshot.revision = response.header().revision();
+  for (etcd::KeyValue& entry : *response.mutable_kvs()) {
+    snapshot.events.push_back(to_store_event(entry, /*is_deleted=*/false));
+  }
+  page_size_.record_success();
+  if (response.more()) return request_snapshot_page(snapshot.events.back().key + '\0');
+
+  const StoreUpdate update = compute_difference(std::move(snapshot));
+  partial_snapshot_.reset();
+  deliver_update(update, /*is_snapshot=*/true);
+  start_stream();
+}
+
+StoreUpdate EtcdWatcher::compute_difference(StoreUpdate snapshot) const {
+  auto deleted_keys = mod_revisions_;
+  std::erase_if(snapshot.events, [&](const StoreEvent& event) {
+    const auto known = deleted_keys.extract(event.key);
+    return !known.empty() && known.mapped() == event.mod_revision;
+  });
+  for (const auto& [key, mod_revision] : deleted_keys) {
+    snapshot.events.push_back({.key = key, .mod_revision = snapshot.revision});
+  }
+  return snapshot;
+}
+
+void EtcdWatcher::start_stream() {
+  retry_timer_.cancel();
+  last_progress_time_ = loop_.get_time();
+  etcd::WatchRequest request;
+  request.mutable_create_request()->set_key(zero_key);
+  request.mutable_create_request()->set_range_end(zero_key);
+  // Compaction at revision_ + 1 discards that revision's deletions, yet a watch may start there.
+  // Starting one revision earlier turns this case into a compaction error.
+  request.mutable_create_request()->set_start_revision(revision_);
+  connection_.start_watch(member_index_, request, [this](Expected<etcd::WatchResponse> response) {
+    if (response && !response->canceled()) return handle_watch_response(*response);
+    connection_.cancel_watch();
+    if (response && response->compact_revision() != 0) return request_snapshot_page(zero_key);
+    ++member_index_;
+    retry_timer_.start_once(retry_delay, [this] { start_stream(); });
+  });
+}
+
+// etcd orders events by revision and never splits one revision between responses.
+void EtcdWatcher::handle_watch_response(etcd::WatchResponse& response) {
+  std::vector<StoreUpdate> updates;
+  for (etcd::Event& event : *response.mutable_events()) {
+    const Revision revision = event.kv().mod_revision();
+    if (revision <= revision_) continue;
+    if (updates.empty() || updates.back().revision != revision) updates.push_back({revision});
+    updates.back().events.push_back(
+        to_store_event(*event.mutable_kv(), event.type() == etcd::Event::DELETE));
+  }
+  for (const StoreUpdate& update : updates) deliver_update(update, /*is_snapshot=*/false);
+}
+
+void EtcdWatcher::deliver_update(const StoreUpdate& update, bool is_snapshot) {
+  for (const StoreEvent& event : update.events) {
+    if (event.value) {
+      mod_revisions_[event.key] = event.mod_revision;
+    } else {
+      mod_revisions_.erase(event.key);
+    }
+  }
+  revision_ = update.revision;
+  stalled_stream_count_ = 0;
+  handler_(update, is_snapshot);
+  last_progress_time_ = loop_.get_time();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,54 @@
+// Turns etcd's ranges and watch streams into one gapless sequence of StoreUpdates.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/range_page_size.h"
+
+namespace ipsecgw {
+
+// Watches the whole key space, so every revision of the store arrives as an update.
+class EtcdWatcher {
+ public:
+  // is_snapshot: update may span many revisions, because it is the first or follows a compaction.
+  using Handler = std::function<void(const StoreUpdate& update, bool is_snapshot)>;
+
+  EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
+              Handler handler);
+
+  // Zero until the first update.
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  [[nodiscard]] std::size_t get_member_index() const { return member_index_; }
+
+  // Moves to the next member if the current one has delivered nothing for timeout. Call it while an
+  // update is overdue. etcd sends up to 1,000 revisions as one response of any size, so the timeout
+  // doubles while streams stay silent although the store is known to be ahead.
+  void replace_silent_member(Duration timeout);
+  // Takes the result of a linearizable read.
+  void record_store_revision(Revision revision) { is_store_ahead_ = revision > revision_; }
+
+ private:
+  void request_snapshot_page(const std::string& first_key);
+  void retry_snapshot_page(const std::string& first_key);
+  void handle_snapshot_page(proto::etcd::RangeResponse& response);
+  [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
+  void start_stream();
+  void handle_watch_response(proto::etcd::WatchResponse& response);
+  void deliver_update(const StoreUpdate& update, bool is_snapshot);
+
+  EventLoop& loop_;
+  EtcdConnection& connection_;
+  std::size_t member_index_;
+  Handler handler_;
+  Revision revision_ = 0;
+  absl::btree_map<std::string, Revision> mod_revisions_;  // Of every key that exists at revision_.
+  std::optional<StoreUpdate> partial_snapshot_;
+  RangePageSize page_size_;
+  bool is_store_ahead_ = false;   // By a read since the stream started.
+  int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.
+  TimePoint last_progress_time_;
+  Timer retry_timer_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,120 @@
+#include "control_plane/store/etcd_watcher.h"
+
+#include <gmock/gmock.h>
+
+#include "shared/common/testing/virtual_event_loop.h"
+
+namespace ipsecgw {
+namespace {
+
+namespace etcd = proto::etcd;
+
+struct FakeConnection final : EtcdConnection {
+  void call_range(std::size_t /*member_index*/, const etcd::RangeRequest& request,
+                  Callback<etcd::RangeResponse> callback) override {
+    range_request = request;
+    range_callback = std::move(callback);
+  }
+  void call_txn(std::size_t /*member_index*/, const etcd::TxnRequest& /*request*/,
+                Callback<etcd::TxnResponse> /*callback*/) override {
+    FAIL() << "a watcher must not write";
+  }
+  void call_status(std::size_t /*member_index*/,
+                   Callback<etcd::StatusResponse> /*callback*/) override {}
+  void start_watch(std::size_t /*member_index*/, const etcd::WatchRequest& /*request*/,
+                   Callback<etcd::WatchResponse> callback) override {
+    watch_callback = std::move(callback);
+  }
+  void cancel_watch() override {}
+
+  void answer_range(Revision revision, const std::map<std::string, Revision>& mod_revisions) {
+    etcd::RangeResponse response;
+    response.mutable_header()->set_revision(revision);
+    for (const auto& [key, mod_revision] : mod_revisions) {
+      etcd::KeyValue& entry = *response.add_kvs();
+      entry.set_key(key);
+      entry.set_mod_revision(mod_revision);
+    }
+    std::exchange(range_callback, {})(response);
+  }
+
+  etcd::RangeRequest range_request;
+  Callback<etcd::RangeResponse> range_callback;
+  Callback<etcd::WatchResponse> watch_callback;
+};
+
+TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
+  VirtualEventLoop loop;
+  FakeConnection connection;
+  std::vector<std::string> changes;
+  EtcdWatcher watcher(loop, connection, 0, [&](const StoreUpdate& update, bool is_snapshot) {
+    EXPECT_TRUE(is_snapshot);
+    changes.clear();
+    for (const StoreEvent& event : update.events) {
+      changes.push_back((event.value ? "put " : "delete ") + event.key);
+    }
+  });
+  connection.answer_range(5, {{"changed", 2}, {"deleted", 3}, {"unchanged", 4}});
+
+  etcd::WatchResponse compaction;
+  compaction.set_canceled(true);
+  compaction.set_compact_revision(8);
+  connection.watch_callback(compaction);
+  connection.answer_range(9, {{"changed", 6}, {"created", 7}, {"unchanged", 4}});
+
+  EXPECT_THAT(changes, testing::ElementsAre("put changed", "put created", "delete deleted"));
+  EXPECT_EQ(watcher.get_revision(), 9);
+}
+
+TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {
+  for (const Revision store_revision : {5, 6}) {
+    VirtualEventLoop loop;
+    FakeConnection connection;
+    EtcdWatcher watcher(loop, connection, 0, [](const auto&...) {});
+    connection.answer_range(5, {});
+    std::map<std::size_t, Duration> stream_durations;
+
+    for (Duration elapsed{}; elapsed < 20s; elapsed += 50ms) {
+      loop.run_for(50ms);
+      stream_durations[watcher.get_member_index()] += 50ms;
+      watcher.record_store_revision(store_revision);
+      watcher.replace_silent_member(250ms);
+    }
+
+    EXPECT_EQ(stream_durations[2], 250ms);
+    EXPECT_EQ(stream_durations[7], store_revision == 5 ? 250ms : 8000ms);
+  }
+}
+
+TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
+  constexpr std::int64_t max_timely_key_count = 100;
+  std::set<std::string> keys;
+  while (keys.size() < 2000) keys.insert(std::to_string(keys.size()));
+  VirtualEventLoop loop;
+  FakeConnection connection;
+  std::size_t event_count = 0;
+  const EtcdWatcher watcher(
+      loop, connection, 0,
+      [&](const StoreUpdate& update, bool /*is_snapshot*/) { event_count = update.events.size(); });
+
+  for (int call_count = 0; call_count < 200 && connection.range_callback; ++call_count) {
+    const etcd::RangeRequest& request = connection.range_request;
+    Expected<etcd::RangeResponse> response;
+    response->mutable_header()->set_revision(5);
+    auto key = keys.lower_bound(request.key());
+    while (key != keys.end() && response->kvs_size() < request.limit()) {
+      response->add_kvs()->set_key(*key++);
+    }
+    response->set_more(key != keys.end());
+    if (response->kvs_size() > max_timely_key_count) {
+      response = make_error(ErrorCode::unavailable, "deadline exceeded");
+    }
+    std::exchange(connection.range_callback, {})(response);
+    loop.run_for(1s);
+  }
+
+  EXPECT_EQ(event_count, keys.size());
+}
+
+}  // namespace
+}  // namespace ipsecgw

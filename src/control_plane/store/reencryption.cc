@@ -1,0 +1,94 @@
+#include "control_plane/store/reencryption.h"
+
+#include "control_plane/store/certificate_secrets.h"
+#include "control_plane/store/remote_users.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+struct SecretField {
+  std::string context;
+  std::string* encrypted;  // Empty if the record has no such secret.
+};
+
+using SecretFields = std::vector<SecretField>;
+
+class ReencryptionPlan {
+ public:
+  ReencryptionPlan(const MasterKey& master_key, RandomSource& random)
+      : all_keys_(master_key),
+        new_key_(copy_to_secret(master_key.get_version(master_key.get_version_count() - 1))),
+        random_(random) {}
+
+  // list_secrets(key, record) returns the SecretFields of a mutable record.
+  template <typename Key, typename Record, typename Lister>
+  void add_table(const Table<Key, Record>& table, Lister list_secrets) {
+    for (const auto& [key, entry] : table.get_entries()) {
+      Record record = entry.record;
+      if (reencrypt_fields(table.get_condition(key).key, list_secrets(key, record))) {
+        table.add_put(transactions_.emplace_back(), key, record);
+      }
+    }
+  }
+
+  std::vector<Transaction> take_transactions() { return std::move(transactions_); }
+
+ private:
+  bool reencrypt_fields(const std::string& store_key, const SecretFields& fields) {
+    bool is_changed = false;
+    for (const SecretField& field : fields) {
+      if (field.encrypted->empty() || new_key_.decrypt_secret(field.context, *field.encrypted))
+        continue;
+      const auto secret = all_keys_.decrypt_secret(field.context, *field.encrypted);
+      if (!secret) {
+        log_warning("skipping a secret of store record {key}, which no key decrypts", store_key);
+        continue;
+      }
+      *field.encrypted = new_key_.encrypt_secret(field.context, *secret, random_);
+      is_changed = true;
+    }
+    return is_changed;
+  }
+
+  const MasterKey& all_keys_;
+  const MasterKey new_key_;
+  RandomSource& random_;
+  std::vector<Transaction> transactions_;
+};
+
+}  // namespace
+
+std::vector<Transaction> plan_reencryption(const ClusterState& state, const MasterKey& master_key,
+                                           RandomSource& random) {
+  ReencryptionPlan plan(master_key, random);
+  plan.add_table(state.tunnels, [](TunnelIndex /*index*/, auto& tunnel) {
+    return SecretFields{{get_secret_context(psk_label, tunnel), tunnel.mutable_encrypted_psk()}};
+  });
+  plan.add_table(state.sessions, [&](TunnelIndex index, auto& session) {
+    const proto::TunnelRecord& tunnel = state.tunnels.get_entries().at(index).record;
+    if (session.handshake_revision() == 0) {
+      session.set_handshake_revision(state.sessions.get_condition(index).mod_revision);
+    }
+    return SecretFields{
+        {get_secret_context(session_state_label, tunnel), session.mutable_encrypted_state()},
+        {get_secret_context(sa_set_label, tunnel), session.mutable_encrypted_sa_set()}};
+  });
+  plan.add_table(state.users, [](const QualifiedName& /*name*/, auto& user) {
+    return SecretFields{{get_password_context(user), user.mutable_encrypted_password_hash()}};
+  });
+  plan.add_table(state.tenants, [](const std::string& /*name*/, auto& tenant) {
+    if (!tenant.has_gateway_certificate()) return SecretFields{};
+    return SecretFields{{get_uploaded_key_context(tenant),
+                         tenant.mutable_gateway_certificate()->mutable_encrypted_private_key()}};
+  });
+  plan.add_table(state.gateway_authority, [](const auto& /*key*/, auto& authority) {
+    return SecretFields{
+        {std::string(authority_key_context), authority.mutable_encrypted_authority_key()},
+        {std::string(gateway_key_context), authority.mutable_encrypted_gateway_key()}};
+  });
+  return plan.take_transactions();
+}
+
+}  // namespace ipsecgw

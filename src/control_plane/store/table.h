@@ -1,0 +1,163 @@
+// The in-memory copy of all stored records of one kind.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "control_plane/store/record_key.h"
+#include "control_plane/store/store.h"
+#include "shared/common/error.h"
+
+namespace ipsecgw {
+
+// A stored value is this byte followed by the serialized record.
+inline constexpr char record_format_version = 1;
+
+template <typename Record>
+struct Stored {
+  Record record;
+  Revision create_revision = 0;
+  Revision mod_revision = 0;
+  bool is_damaged = false;  // The stored value is unreadable, and record is a substitute.
+};
+
+// Keeps a listener registered until it is destroyed.
+using Subscription = std::shared_ptr<void>;
+
+// What ClusterState calls on each of its tables.
+class TableUpdater {
+ public:
+  virtual ~TableUpdater() = default;
+  [[nodiscard]] virtual const std::string& get_prefix() const = 0;
+  [[nodiscard]] virtual Expected<void> apply_event(const StoreEvent& event) = 0;
+  virtual void notify_listeners() = 0;
+  // Appends, for each damaged record, a transaction that stores what this table has instead.
+  virtual void plan_damage_removal(std::vector<Transaction>& transactions) const = 0;
+  // store_key starts with get_prefix(). Returns zero if it is absent.
+  [[nodiscard]] virtual Revision find_revision(std::string_view store_key) const = 0;
+};
+
+template <typename Key, typename Record>
+class Table final : public TableUpdater {
+ public:
+  using Entry = Stored<Record>;
+  // previous is null for a creation and current for a deletion. Both are valid only in the call.
+  using Listener = std::function<void(const Key& key, const Entry* previous, const Entry* current)>;
+
+  // indexer runs as each event is applied, so before any listener.
+  // It is defined in cluster_state.cc, so that no other file instantiates the virtual methods.
+  explicit Table(std::string_view name, Listener indexer = {});
+
+  // Each returns null if key is absent. The result is valid until the next update.
+  [[nodiscard]] const Entry* find_entry(const Key& key) const {
+    if constexpr (has_hash_index) {
+      const auto iterator = hash_index_.find(key);
+      return iterator == hash_index_.end() ? nullptr : iterator->second;
+    } else {
+      const auto iterator = entries_.find(key);
+      return iterator == entries_.end() ? nullptr : &iterator->second;
+    }
+  }
+  [[nodiscard]] const Record* find_record(const Key& key) const {
+    const Entry* entry = find_entry(key);
+    return entry == nullptr ? nullptr : &entry->record;
+  }
+  [[nodiscard]] const std::map<Key, Entry>& get_entries() const { return entries_; }
+
+  // The mod_revision of each unreadable record. Each is absent from the entries or has a
+  // substitute there (damaged_records.h).
+  [[nodiscard]] const std::map<Key, Revision>& get_damaged_keys() const { return damaged_keys_; }
+
+  // Calls listener for each later change, after every table has applied the whole update.
+  // A listener must not call this method, because its scan would count the pending changes twice.
+  [[nodiscard]] Subscription add_listener(Listener listener) const {
+    auto subscription = std::make_shared<Listener>(std::move(listener));
+    listeners_.push_back(subscription);
+    return subscription;
+  }
+
+  // As add_listener(), after calling listener for each present entry as for a creation.
+  [[nodiscard]] Subscription watch_entries(Listener listener) const {
+    for (const auto& [key, entry] : entries_) listener(key, nullptr, &entry);
+    return add_listener(std::move(listener));
+  }
+
+  // Returns the condition that key is as this table has it now, or is still absent.
+  [[nodiscard]] StoreCondition get_condition(const Key& key) const {
+    StoreCondition condition{prefix_ + format_key(key)};
+    if (const Entry* entry = find_entry(key)) {
+      condition.mod_revision = entry->mod_revision;
+    } else if (const auto damaged = damaged_keys_.find(key); damaged != damaged_keys_.end()) {
+      condition.mod_revision = damaged->second;
+    }
+    return condition;
+  }
+
+  // Each adds the write and get_condition(key) to transaction.
+  void add_put(Transaction& transaction, const Key& key, const Record& record) const {
+    add_write(transaction, key, record_format_version + record.SerializeAsString());
+  }
+  void add_delete(Transaction& transaction, const Key& key) const {
+    add_write(transaction, key, std::nullopt);
+  }
+
+  [[nodiscard]] const std::string& get_prefix() const override { return prefix_; }
+
+  [[nodiscard]] Revision find_revision(std::string_view store_key) const override {
+    Key key{};
+    return parse_key(store_key.substr(prefix_.size()), key) ? get_condition(key).mod_revision : 0;
+  }
+
+  [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override;
+  void plan_damage_removal(std::vector<Transaction>& transactions) const override;
+
+  void notify_listeners() override {
+    if (changes_.empty()) return;
+    std::erase_if(listeners_, [](const auto& listener) { return listener.expired(); });
+    const auto listeners = listeners_;
+    for (const Change& change : std::exchange(changes_, {})) {
+      for (const auto& weak_listener : listeners) {
+        if (const auto listener = weak_listener.lock()) {
+          (*listener)(change.key, change.get_previous(), find_entry(change.key));
+        }
+      }
+    }
+  }
+
+ private:
+  // Each step of a tunnel looks up five records, and a tree costs a cache miss per level.
+  static constexpr bool has_hash_index = std::is_same_v<Key, std::uint32_t>;
+  using HashIndex = absl::flat_hash_map<std::uint32_t, const Entry*>;
+
+  struct Change {
+    Key key;
+    typename std::map<Key, Entry>::node_type previous;
+
+    [[nodiscard]] const Entry* get_previous() const {
+      return previous.empty() ? nullptr : &previous.mapped();
+    }
+  };
+
+  void add_write(Transaction& transaction, const Key& key, std::optional<std::string> value) const {
+    transaction.conditions.push_back(get_condition(key));
+    transaction.writes.push_back({transaction.conditions.back().key, std::move(value)});
+  }
+
+  // Returns nullopt for a deletion, and for a damaged record that has no substitute.
+  [[nodiscard]] Expected<std::optional<Entry>> read_entry(const Key& key, const StoreEvent& event);
+
+  std::string prefix_;
+  Listener indexer_;
+  std::map<Key, Entry> entries_;
+  std::conditional_t<has_hash_index, HashIndex, std::monostate> hash_index_;
+  std::map<Key, Revision> damaged_keys_;
+  std::vector<Change> changes_;
+  mutable std::vector<std::weak_ptr<Listener>> listeners_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,60 @@
+#include "control_plane/store_admin/key_range.h"
+
+#include <algorithm>
+
+#include "control_plane/store/range_page_size.h"
+
+namespace ipsecgw {
+
+namespace etcd = proto::etcd;
+
+KeyRange get_prefix_range(std::string_view prefix) {
+  KeyRange range{std::string(prefix), std::string(prefix)};
+  ++range.end_key.back();
+  return range;
+}
+
+Expected<std::vector<etcd::KeyValue>> read_key_range(StoreClient& client, const Endpoint& endpoint,
+                                                     const KeyRange& range, Revision revision) {
+  const auto read_page = [&](const etcd::RangeRequest& request) {
+    return client.call_method(endpoint, etcd_methods::range, request);
+  };
+  return read_key_pages(read_page, range, revision);
+}
+
+Expected<std::vector<etcd::KeyValue>> read_key_pages(const PageReader& read_page,
+                                                     const KeyRange& range, Revision revision) {
+  RangePageSize page_size;
+  etcd::RangeRequest request;
+  request.set_key(range.first_key);
+  request.set_range_end(range.end_key);
+  request.set_revision(revision);
+  std::vector<etcd::KeyValue> entries;
+  while (true) {
+    request.set_limit(page_size.get_key_count());
+    Expected<etcd::RangeResponse> page = read_page(request);
+    if (!page && page_size.record_failure()) continue;
+    if (!page) return make_unexpected(page.error());
+    page_size.record_success();
+    std::ranges::move(*page->mutable_kvs(), std::back_inserter(entries));
+    if (!page->more()) return entries;
+    if (request.revision() == 0) request.set_revision(page->header().revision());
+    request.set_key(entries.back().key() + '\0');
+  }
+}
+
+void add_put_operation(etcd::TxnRequest& request, std::string_view key, const std::string& value) {
+  etcd::PutRequest& put = *request.add_success()->mutable_put();
+  put.set_key(std::string(key));
+  put.set_value(value);
+}
+
+void add_revision_comparison(etcd::TxnRequest& request, std::string_view key,
+                             Revision mod_revision) {
+  etcd::Compare& comparison = *request.add_compare();
+  comparison.set_key(std::string(key));
+  comparison.set_target(etcd::Compare::MOD);
+  comparison.set_mod_revision(mod_revision);
+}
+
+}  // namespace ipsecgw

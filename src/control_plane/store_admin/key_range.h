@@ -1,0 +1,37 @@
+// Reads and writes of raw store keys, for commands that have no Store.
+#pragma once
+
+#include <functional>
+
+#include "control_plane/store_admin/store_client.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+struct KeyRange {
+  std::string first_key;
+  std::string end_key;  // Exclusive.
+
+  auto operator<=>(const KeyRange&) const = default;
+};
+
+[[nodiscard]] KeyRange get_prefix_range(std::string_view prefix);
+
+// Returns the keys of range as they were at revision, or at the first read if that is zero.
+[[nodiscard]] Expected<std::vector<proto::etcd::KeyValue>> read_key_range(StoreClient& client,
+                                                                          const Endpoint& endpoint,
+                                                                          const KeyRange& range,
+                                                                          Revision revision = 0);
+
+using PageReader =
+    std::function<Expected<proto::etcd::RangeResponse>(const proto::etcd::RangeRequest&)>;
+// As read_key_range(). A page that fails is requested again with fewer keys.
+[[nodiscard]] Expected<std::vector<proto::etcd::KeyValue>> read_key_pages(
+    const PageReader& read_page, const KeyRange& range, Revision revision);
+
+void add_put_operation(proto::etcd::TxnRequest& request, std::string_view key,
+                       const std::string& value);
+void add_revision_comparison(proto::etcd::TxnRequest& request, std::string_view key,
+                             Revision mod_revision);
+
+}  // namespace ipsecgw

@@ -1,0 +1,42 @@
+// Inspection and repair of the store. endpoints are the client endpoints of all its members.
+#pragma once
+
+#include <optional>
+
+#include "control_plane/store_admin/store_client.h"
+
+namespace ipsecgw {
+
+enum class StoreMemberState { leader, follower, learner, no_quorum, standby, unreachable };
+
+[[nodiscard]] std::string_view get_state_name(StoreMemberState state);
+
+struct StoreMemberReport {
+  Endpoint endpoint;
+  std::string name;  // Empty if the member is unreachable.
+  StoreMemberState state = StoreMemberState::unreachable;
+  std::string problem;
+  bool needs_operator = false;  // The member is in standby and will not leave it by itself.
+  std::optional<proto::etcd::StatusResponse> etcd_status;
+
+  [[nodiscard]] bool is_in_quorum() const { return state <= StoreMemberState::follower; }
+};
+
+[[nodiscard]] StoreMemberReport inspect_store_member(StoreClient& client, const Endpoint& endpoint);
+
+// Lets the members in standby start without lost_members, and returns when they have a quorum.
+[[nodiscard]] Expected<void> recover_quorum(StoreClient& client,
+                                            const std::vector<Endpoint>& endpoints,
+                                            const std::vector<std::string>& lost_members);
+
+// Removes a stopped member, so that it no longer counts toward the size of a quorum.
+[[nodiscard]] Expected<void> remove_store_member(StoreClient& client,
+                                                 const std::vector<Endpoint>& endpoints,
+                                                 const std::string& name);
+
+// Discards old revisions, shrinks the database of each running member in turn, and clears the alarm
+// with which a full store refuses writes.
+[[nodiscard]] Expected<void> reclaim_store_space(StoreClient& client,
+                                                 const std::vector<Endpoint>& endpoints);
+
+}  // namespace ipsecgw

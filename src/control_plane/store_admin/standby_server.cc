@@ -1,0 +1,107 @@
+#include "control_plane/store_admin/standby_server.h"
+
+#include <grpc/grpc.h>
+#include <grpcpp/generic/async_generic_service.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+
+#include <mutex>
+
+#include "shared/rpc/grpc_channel.h"
+
+namespace ipsecgw {
+namespace {
+
+// One unary call. It deletes itself when gRPC has finished with it.
+class UnaryReactor final : public grpc::ServerGenericBidiReactor {
+ public:
+  // Replaces the request in buffer with the response.
+  using Handler = std::function<grpc::Status(grpc::ByteBuffer& buffer)>;
+
+  explicit UnaryReactor(Handler handler) : handler_(std::move(handler)) { StartRead(&buffer_); }
+
+ private:
+  void OnReadDone(bool is_ok) override {
+    const grpc::Status status = is_ok ? handler_(buffer_) : grpc::Status::CANCELLED;
+    if (!status.ok()) return Finish(status);
+    StartWriteAndFinish(&buffer_, {}, status);
+  }
+  void OnDone() override { delete this; }
+
+  Handler handler_;
+  grpc::ByteBuffer buffer_;
+};
+
+class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGenericService {
+ public:
+  explicit GrpcStandbyServer(proto::StandbyStatus status) : status_(std::move(status)) {}
+  ~GrpcStandbyServer() override {
+    if (server_) server_->Shutdown(std::chrono::system_clock::now());
+  }
+
+  Expected<void> start_listening(const StoreConfig& config) {
+    const std::string endpoint = config.local_member.client_endpoint.to_string();
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(endpoint, create_server_credentials(config.tls.credentials));
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    builder.RegisterCallbackGenericService(this);
+    server_ = builder.BuildAndStart();
+    if (server_) return {};
+    return make_field_error(ErrorCode::unavailable, "client_endpoint", "cannot listen on {}",
+                            endpoint);
+  }
+
+  void set_status(proto::StandbyStatus status) override {
+    const std::scoped_lock lock(mutex_);
+    status_ = std::move(status);
+  }
+
+  std::set<std::string> get_lost_members() override {
+    const std::scoped_lock lock(mutex_);
+    return Clock::now() < expiry_time_ ? lost_members_ : std::set<std::string>();
+  }
+
+ private:
+  grpc::ServerGenericBidiReactor* CreateReactor(
+      grpc::GenericCallbackServerContext* context) override {
+    return new UnaryReactor([this, method = context->method()](grpc::ByteBuffer& buffer) {
+      return handle_call(method, buffer);
+    });
+  }
+
+  grpc::Status handle_call(const std::string& method, grpc::ByteBuffer& buffer) {
+    const std::scoped_lock lock(mutex_);
+    if (method != standby_method.path) {
+      return {grpc::StatusCode::FAILED_PRECONDITION,
+              fmt::format("{} is in standby: {}", status_.name(), status_.wait_reason())};
+    }
+    proto::StandbyRequest request;
+    grpc::Status status =
+        grpc::SerializationTraits<proto::StandbyRequest>::Deserialize(&buffer, &request);
+    if (status.ok() && !request.lost_members().empty()) {
+      lost_members_ = {request.lost_members().begin(), request.lost_members().end()};
+      expiry_time_ = Clock::now() + lost_members_lifetime;
+    }
+    const grpc::Slice response(status_.SerializeAsString());
+    buffer = grpc::ByteBuffer(&response, 1);
+    return status;
+  }
+
+  std::mutex mutex_;
+  proto::StandbyStatus status_;
+  std::set<std::string> lost_members_;
+  TimePoint expiry_time_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+}  // namespace
+
+Expected<std::unique_ptr<StandbyServer>> StandbyServer::start(const StoreConfig& config,
+                                                              proto::StandbyStatus status) {
+  auto server = std::make_unique<GrpcStandbyServer>(std::move(status));
+  RETURN_IF_ERROR(server->start_listening(config));
+  return server;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,73 @@
+// Blocking calls to store members, for commands that have no event loop.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "proto/etcd.pb.h"
+#include "shared/common/address.h"
+#include "shared/common/time.h"
+#include "shared/rpc/tls_credentials.h"
+
+namespace grpc {
+class Channel;
+}
+
+namespace ipsecgw {
+
+template <typename Request, typename Response>
+struct StoreMethod {
+  const char* path;
+  Duration timeout = 10s;
+};
+
+namespace etcd_methods {
+
+using namespace proto::etcd;
+
+inline constexpr StoreMethod<RangeRequest, RangeResponse> range{"/etcdserverpb.KV/Range"};
+inline constexpr StoreMethod<TxnRequest, TxnResponse> txn{"/etcdserverpb.KV/Txn"};
+inline constexpr StoreMethod<CompactionRequest, Empty> compact{"/etcdserverpb.KV/Compact", 5min};
+inline constexpr StoreMethod<Empty, StatusResponse> status{"/etcdserverpb.Maintenance/Status", 1s};
+inline constexpr StoreMethod<AlarmRequest, AlarmResponse> alarm{"/etcdserverpb.Maintenance/Alarm"};
+inline constexpr StoreMethod<Empty, Empty> defragment{"/etcdserverpb.Maintenance/Defragment", 5min};
+inline constexpr StoreMethod<Empty, MemberListResponse> list_members{
+    "/etcdserverpb.Cluster/MemberList", 2s};
+inline constexpr StoreMethod<MemberAddRequest, MemberAddResponse> add_member{
+    "/etcdserverpb.Cluster/MemberAdd", 2s};
+inline constexpr StoreMethod<MemberRequest, Empty> remove_member{
+    "/etcdserverpb.Cluster/MemberRemove", 2s};
+inline constexpr StoreMethod<MemberRequest, Empty> promote_member{
+    "/etcdserverpb.Cluster/MemberPromote", 2s};
+
+}  // namespace etcd_methods
+
+class StoreClient {
+ public:
+  explicit StoreClient(TlsCredentials tls) : tls_(std::move(tls)) {}
+
+  // Sends request once. An error names endpoint.
+  template <typename Request, typename Response>
+  Expected<Response> call_method(const Endpoint& endpoint, StoreMethod<Request, Response> method,
+                                 const Request& request = {}) {
+    Response response;
+    RETURN_IF_ERROR(exchange_messages(endpoint, method.path, method.timeout, request, response));
+    return response;
+  }
+
+  // Succeeds if the member answers a linearizable read: it votes, has a quorum and has caught up.
+  [[nodiscard]] Expected<void> check_quorum(const Endpoint& endpoint);
+  // Returns the first of endpoints that passes check_quorum().
+  [[nodiscard]] Expected<Endpoint> find_quorum_member(const std::vector<Endpoint>& endpoints);
+
+ private:
+  Expected<void> exchange_messages(const Endpoint& endpoint, const std::string& path,
+                                   Duration timeout, const google::protobuf::Message& request,
+                                   google::protobuf::Message& response);
+
+  TlsCredentials tls_;
+  std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
+};
+
+}  // namespace ipsecgw

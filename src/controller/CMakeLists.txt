@@ -1,3 +1,0 @@
-ipsecgw_add_module(controller
-  DEPENDS ipsecgw_packet_io ipsecgw_scheduler ipsecgw_shard ipsecgw_steering ipsecgw_store
-  TEST_DEPENDS ipsecgw_store_testing)

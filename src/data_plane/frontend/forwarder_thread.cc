@@ -1,0 +1,163 @@
+#include "data_plane/frontend/forwarder_thread.h"
+
+#include <sys/prctl.h>
+
+#include "data_plane/frontend/socket_edge.h"
+#include "data_plane/frontend/xdp_edge.h"
+#include "data_plane/packet_io/cpu_throttle.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration edge_maintenance_interval = 200ms;
+constexpr Duration output_retry_interval = 100us;
+// By then, other front ends have delivered later packets of the same flows.
+constexpr Duration stall_timeout = 2s;
+
+Expected<std::unique_ptr<Edge>> create_edge(const EdgeConfig& config,
+                                            const XdpInterfaces& xdp_interfaces,
+                                            DropCounters& drops) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Edge> socket_edge, SocketEdge::open(config, drops));
+  if (!config.xdp) return socket_edge;
+  return open_xdp_edge(config, xdp_interfaces, std::move(socket_edge), drops);
+}
+
+Metric make_packet_metric(std::string name, std::string help, const Counter& peer_counter,
+                          const Counter& tenant_counter) {
+  return {.name = std::move(name),
+          .help = std::move(help),
+          .samples = {{{{"side", "peer"}}, static_cast<double>(peer_counter.get_value())},
+                      {{{"side", "tenant"}}, static_cast<double>(tenant_counter.get_value())}}};
+}
+
+}  // namespace
+
+Expected<std::unique_ptr<ForwarderThread>> ForwarderThread::start(EventLoop& loop,
+                                                                  const FrontendConfig& config,
+                                                                  const IncarnationId& incarnation,
+                                                                  double cpu_share,
+                                                                  Handlers handlers) {
+  std::unique_ptr<ForwarderThread> result(
+      new ForwarderThread(loop, config.edge, std::move(handlers)));
+  RETURN_IF_ERROR(result->start_thread(config, incarnation, cpu_share));
+  return result;
+}
+
+ForwarderThread::~ForwarderThread() {
+  if (thread_) thread_->stop();
+}
+
+Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
+                                             const IncarnationId& incarnation, double cpu_share) {
+  if (config.edge.xdp) {
+    ASSIGN_OR_RETURN(xdp_interfaces_, XdpInterfaces::attach(config.edge));
+  }
+  ASSIGN_OR_RETURN(link_socket_, UdpSocket::open({.local_endpoint = {config.address},
+                                                  .kernel_buffer_size = link_kernel_buffer_size,
+                                                  .has_receive_timestamps = true},
+                                                 counters_.drops));
+  ASSIGN_OR_RETURN(thread_, PacketThread::create(config.batch_interval));
+  const auto read_busy_time = [cpu_share] {
+    return std::chrono::duration_cast<Duration>(read_thread_cpu_time() / cpu_share);
+  };
+  forwarder_.emplace(
+      ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout, read_busy_time},
+      *link_socket_, counters_, Clock::now());
+  thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
+    forwarder_->get_packet_router().handle_link_segments(datagrams);
+  });
+  thread_->discard_input_after_stall(stall_timeout, counters_.drops);
+  thread_->start("forwarder",
+                 [this](TimePoint current_time) { return finish_iteration(current_time); });
+  if (config.forwarder_core) return thread_->pin_to_core(*config.forwarder_core, "forwarder_core");
+  return {};
+}
+
+void ForwarderThread::post_message(const IncarnationId& controller,
+                                   const proto::ControlMessage& message) {
+  thread_->post_task([this, controller, message] {
+    forwarder_->handle_message(controller, message, Clock::now());
+  });
+}
+
+void ForwarderThread::set_standby(bool is_standby) {
+  thread_->post_task(
+      [this, is_standby] { forwarder_->get_packet_router().set_standby(is_standby); });
+}
+
+void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
+  thread_->post_task([this, is_withdrawn] {
+    if (is_withdrawn && edge_) {
+      log_warning("closing the edge, and leaving its traffic to other front ends");
+      thread_->remove_inputs_after(*link_socket_);
+      forwarder_->get_packet_router().close_edge();
+      edge_closer_ = std::jthread(
+          [edge = std::move(edge_), previous_closer = std::move(edge_closer_)]() mutable {
+            prctl(PR_SET_NAME, "edge_closer");
+            edge.reset();
+          });
+      is_edge_open_ = false;
+      is_edge_withdrawn_ = true;
+    } else if (!is_withdrawn && std::exchange(is_edge_withdrawn_, false)) {
+      open_edge();
+    }
+  });
+}
+
+std::vector<Metric> ForwarderThread::collect_metrics() const {
+  return {make_packet_metric("ipsecgw_frontend_received_packets_total",
+                             "Datagrams received at the edge.", counters_.received_from_peers,
+                             counters_.received_from_tenants),
+          make_packet_metric("ipsecgw_frontend_sent_packets_total", "Datagrams passed to the edge.",
+                             counters_.sent_to_peers, counters_.sent_to_tenants),
+          make_gauge("ipsecgw_frontend_edge_open", "1 once the front end accepts traffic.",
+                     is_edge_open_ ? 1 : 0),
+          make_gauge("ipsecgw_frontend_tunnels", "Tunnels in the steering table.", tunnel_count_)};
+}
+
+TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
+  const bool was_ready = forwarder_->is_ready();
+  const TimePoint deadline = forwarder_->finish_iteration(current_time);
+  if (!was_ready && forwarder_->is_ready()) thread_->post_task([this] { open_edge(); });
+  tunnel_count_.store(forwarder_->get_table().get_tunnel_count(), std::memory_order_relaxed);
+  post_events();
+  if (!edge_) return deadline;
+  if (current_time >= edge_maintenance_time_) {
+    edge_maintenance_time_ = current_time + edge_maintenance_interval;
+    thread_->post_task([this] { maintain_edge(); });
+  }
+  return edge_->retry_output() ? std::min(deadline, current_time + output_retry_interval)
+                               : deadline;
+}
+
+void ForwarderThread::maintain_edge() {
+  if (edge_) edge_->run_maintenance(*thread_, forwarder_->get_packet_router());
+}
+
+void ForwarderThread::open_edge() {
+  const Expected<void> result =
+      create_edge(edge_config_, xdp_interfaces_, counters_.drops)
+          .map([this](std::unique_ptr<Edge>&& edge) {
+            edge_ = std::move(edge);
+            forwarder_->get_packet_router().open_edge(edge_->get_outputs());
+            edge_->add_inputs(*thread_, forwarder_->get_packet_router());
+            maintain_edge();
+            is_edge_open_ = true;
+          });
+  loop_.post_task([this, result] { handlers_.handle_edge_opened(result); });
+}
+
+void ForwarderThread::post_events() {
+  // While the loop is busy, events wait in the forwarder, which bounds them.
+  if (are_events_in_flight_) return;
+  ForwarderEvents events = forwarder_->take_events();
+  if (events.is_empty()) return;
+  are_events_in_flight_ = true;
+  loop_.post_task([this, events = std::move(events)]() mutable {
+    handlers_.handle_events(std::move(events));
+    thread_->post_task([this] { are_events_in_flight_ = false; });
+  });
+}
+
+}  // namespace ipsecgw

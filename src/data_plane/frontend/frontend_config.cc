@@ -1,0 +1,101 @@
+#include "data_plane/frontend/frontend_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include "shared/common/field_reader.h"
+#include "shared/packet/ip_packet.h"
+
+namespace ipsecgw {
+namespace {
+
+// Other hosts are told these addresses, so a wildcard cannot work.
+void reject_wildcard(FieldReader& reader, std::string_view name, const IpAddress& address) {
+  if (is_unspecified(address)) {
+    reader.reject_field(name,
+                        fmt::format("expected a specific address, got {}", address.to_string()));
+  }
+}
+
+std::optional<IpAddress> read_advertised_address(FieldReader& reader, std::string_view name) {
+  const std::optional<IpAddress> address = reader.read_optional(name, IpAddress::parse);
+  if (address) reject_wildcard(reader, name, *address);
+  return address;
+}
+
+Endpoint read_edge_endpoint(FieldReader& reader, std::string_view name) {
+  const Endpoint endpoint = reader.read_required(name, Endpoint::parse);
+  reject_wildcard(reader, name, endpoint.address);
+  if (endpoint.port == 0) reader.reject_field(name, "expected a port from 1 to 65535, got 0");
+  return endpoint;
+}
+
+XdpConfig read_xdp_section(FieldReader& reader) {
+  using QueueParser = IntegerParser<std::uint32_t>;
+  return {
+      .peer_interface = reader.read_optional("peer_interface", parse_string).value_or(""),
+      .tenant_interface = reader.read_optional("tenant_interface", parse_string).value_or(""),
+      .mode = reader.read_optional("mode", EnumParser<XdpMode>{{"native", "generic"}})
+                  .value_or(XdpMode::native),
+      .first_queue =
+          reader.read_optional("first_queue", QueueParser{0, xdp_max_queue_count - 1}).value_or(0),
+      .queue_stride =
+          reader.read_optional("queue_stride", QueueParser{1, xdp_max_queue_count}).value_or(1)};
+}
+
+std::optional<XdpConfig> read_xdp_config(FieldReader& reader, bool has_virtual_addresses) {
+  if (!reader.read_optional("edge", EnumParser<bool>{{"sockets", "xdp"}}).value_or(false)) {
+    if (reader.has_field("xdp")) reader.reject_field("xdp", "needs `edge: xdp`");
+    return std::nullopt;
+  }
+  XdpConfig xdp = reader.read_optional("xdp", read_xdp_section).value_or(XdpConfig{});
+  if (has_virtual_addresses && (xdp.peer_interface.empty() || xdp.tenant_interface.empty())) {
+    reader.reject_field("xdp", "needs peer_interface and tenant_interface with virtual_addresses");
+  }
+  return xdp;
+}
+
+EdgeConfig read_edge_config(FieldReader& reader) {
+  EdgeConfig edge{
+      .ike_endpoint = read_edge_endpoint(reader, "ike_endpoint"),
+      .nat_t_endpoint = read_edge_endpoint(reader, "nat_t_endpoint"),
+      .vxlan_endpoint = read_edge_endpoint(reader, "vxlan_endpoint"),
+      .uses_vxlan_gro = reader.read_optional("vxlan_gro", parse_boolean).value_or(false),
+      .has_virtual_addresses =
+          reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
+      .accepts_raw_esp = reader.read_optional("raw_esp", parse_boolean).value_or(false)};
+  edge.xdp = read_xdp_config(reader, edge.has_virtual_addresses);
+  // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
+  if (edge.nat_t_endpoint == edge.ike_endpoint) {
+    reader.reject_field("nat_t_endpoint", "must differ from ike_endpoint");
+  }
+  if (edge.vxlan_endpoint == edge.ike_endpoint || edge.vxlan_endpoint == edge.nat_t_endpoint) {
+    reader.reject_field("vxlan_endpoint", "must differ from ike_endpoint and nat_t_endpoint");
+  }
+  return edge;
+}
+
+}  // namespace
+
+Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
+  ASSIGN_OR_RETURN(MemberConfig member, read_member_config(reader));
+  FrontendConfig config{
+      .member = std::move(member),
+      .address = reader.read_required("address", IpAddress::parse),
+      .group =
+          absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
+      .batch_interval = reader.read_optional("batch_interval", parse_batch_interval)
+                            .value_or(default_batch_interval),
+      .forwarder_core =
+          reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),
+      .mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_link_mtu, max_link_mtu})
+                 .value_or(default_link_mtu),
+      .edge = read_edge_config(reader),
+      .capacity = read_capacity_override(reader),
+      .advertised_gateway_address = read_advertised_address(reader, "advertised_gateway_address"),
+      .advertised_vxlan_address = read_advertised_address(reader, "advertised_vxlan_address")};
+  reject_wildcard(reader, "address", config.address);
+  RETURN_IF_ERROR(reader.get_status());
+  return config;
+}
+
+}  // namespace ipsecgw

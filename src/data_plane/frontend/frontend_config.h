@@ -1,0 +1,68 @@
+// The configuration file of a front end.
+#pragma once
+
+#include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/packet_io/packet_thread.h"
+#include "data_plane/packet_io/xdp/xdp_filter.h"
+#include "shared/capacity/capacity_override.h"
+#include "shared/rpc/member_config.h"
+
+namespace ipsecgw {
+
+// The section `xdp`.
+struct XdpConfig {
+  // If empty, the interface that has the address of that side.
+  std::string peer_interface;
+  std::string tenant_interface;
+  // mode: generic leaves GRO aggregates whole for the sockets, which with vxlan_gro halves the cost
+  // of receiving bulk traffic. It is off because it rules out zero-copy, and lets a single packet
+  // overtake an aggregate. Turn it on if the driver lacks XDP, or for bulk traffic if it lacks
+  // zero-copy. See journal/af-xdp-edge.md.
+  XdpMode mode = XdpMode::native;
+  // The front end has the queues first_queue, first_queue + queue_stride, and so on, of each
+  // interface. first_queue wraps around at the interface's number of queues.
+  std::uint32_t first_queue = 0;
+  std::uint32_t queue_stride = 1;
+};
+
+// The front ends of one group have the same endpoints.
+struct EdgeConfig {
+  Endpoint ike_endpoint;
+  Endpoint nat_t_endpoint;
+  Endpoint vxlan_endpoint;
+  // vxlan_gro: receives a tenant's bulk traffic with less CPU. It is off because the kernel reports
+  // a tenant's own UDP aggregate in the same way, so part of its payload would be read as a VXLAN
+  // header. Turn it on if every VTEP is behind a physical network card. See
+  // journal/kernel-vxlan-offloads.md.
+  bool uses_vxlan_gro = false;
+  // virtual_addresses: lets the front end start and send while another machine holds the addresses.
+  // It is off because it needs CAP_NET_RAW and hides a mistyped address. Turn it on with
+  // keepalived. See journal/front-end-loss.md.
+  bool has_virtual_addresses = false;
+  // raw_esp: lets a peer that is not behind a NAT send ESP without UDP. It needs CAP_NET_RAW.
+  bool accepts_raw_esp = false;
+  // Set by `edge: xdp`, which carries about four times the sockets' packets. It is off because it
+  // needs privileges and Ethernet interfaces, and bypasses the machine's firewall. Turn it on for
+  // any front end that has a machine to itself. See journal/af-xdp-edge.md.
+  std::optional<XdpConfig> xdp;
+};
+
+struct FrontendConfig {
+  MemberConfig member;
+  IpAddress address;  // On the internal network. The port is ephemeral.
+  std::string group;  // In lower case.
+  Duration batch_interval = default_batch_interval;
+  std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
+  std::size_t mtu = default_link_mtu;  // Of the internal network.
+  EdgeConfig edge;
+  CapacityOverride capacity;
+  // The group's addresses, if a NAT or a load balancer translates them to those of edge. The front
+  // ends of the group then share only these and the ports.
+  std::optional<IpAddress> advertised_gateway_address;
+  std::optional<IpAddress> advertised_vxlan_address;
+};
+
+// `address`, the three endpoints and the required fields of MemberConfig have no default.
+[[nodiscard]] Expected<FrontendConfig> read_frontend_config(FieldReader& reader);
+
+}  // namespace ipsecgw

@@ -1,0 +1,81 @@
+#include "data_plane/frontend/frontend_config.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "shared/common/field_reader.h"
+#include "shared/common/testing/temporary_directory.h"
+#include "shared/rpc/testing/loopback.h"
+
+namespace ipsecgw {
+namespace {
+
+// fields add to or replace those of a minimal file.
+Expected<FrontendConfig> read_config(std::map<std::string, std::string> fields) {
+  const TemporaryDirectory directory;
+  const TlsCredentials tls = issue_credentials(TlsAuthority("test"), "frontend");
+  directory.write_file("ca.pem", tls.ca_certificate);
+  directory.write_file("own.pem", tls.certificate + tls.private_key);
+  fields.insert({{"name", "frontend-1"},
+                 {"controllers", "10.0.0.1:7000"},
+                 {"tls", "{ca_file: ca.pem, certificate_file: own.pem, key_file: own.pem}"},
+                 {"address", "10.0.0.2"},
+                 {"ike_endpoint", "192.0.2.1:500"},
+                 {"nat_t_endpoint", "192.0.2.1:4500"},
+                 {"vxlan_endpoint", "198.51.100.1:4789"}});
+  std::string text;
+  for (const auto& [name, value] : fields) text += fmt::format("{}: {}\n", name, value);
+  ASSIGN_OR_RETURN(FieldReader reader, FieldReader::parse_yaml(text, directory.get_path()));
+  return read_frontend_config(reader);
+}
+
+TEST(FrontendConfigTest, HasDefaults) {
+  const FrontendConfig config = read_config({}).value();
+
+  EXPECT_EQ(config.group, "default");
+  EXPECT_EQ(config.mtu, 1500U);
+  EXPECT_FALSE(config.edge.uses_vxlan_gro);
+  EXPECT_FALSE(config.edge.accepts_raw_esp);
+  EXPECT_FALSE(config.edge.xdp);
+}
+
+TEST(FrontendConfigTest, ReadsXdpSection) {
+  const XdpConfig xdp =
+      read_config(
+          {{"edge", "XDP"}, {"xdp", "{peer_interface: eth0, mode: Generic, queue_stride: 4}"}})
+          .value()
+          .edge.xdp.value();
+
+  EXPECT_EQ(xdp.peer_interface, "eth0");
+  EXPECT_EQ(xdp.mode, XdpMode::generic);
+  EXPECT_EQ(xdp.queue_stride, 4U);
+  EXPECT_EQ(read_config({{"edge", "xdp"}, {"xdp", "{queue_stride: 0}"}}).error().field,
+            "xdp.queue_stride");
+  EXPECT_EQ(read_config({{"edge", "xdp"}, {"virtual_addresses", "true"}}).error().field, "xdp");
+}
+
+TEST(FrontendConfigTest, IgnoresTheCaseOfTheGroup) {
+  EXPECT_EQ(read_config({{"group", "West"}}).value().group, "west");
+}
+
+TEST(FrontendConfigTest, NamesTheInvalidField) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"address", "0.0.0.0"},
+      {"mtu", "575"},
+      {"edge", "dpdk"},
+      {"xdp", "{mode: native}"},
+      {"ike_endpoint", "192.0.2.1:0"},
+      {"ike_endpoint", "'[::]:500'"},
+      {"nat_t_endpoint", "192.0.2.1:500"},
+      {"vxlan_endpoint", "192.0.2.1:4500"},
+      {"vxlan_endpoint", "null"}};
+  for (const auto& [field, value] : cases) {
+    const auto config = read_config({{field, value}});
+    ASSERT_FALSE(config) << value;
+    EXPECT_EQ(config.error().field, field);
+  }
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,41 @@
+#include "data_plane/frontend/health_checks.h"
+
+namespace ipsecgw {
+
+void HealthChecks::set_status(const Status& status, TimePoint current_time) {
+  const std::scoped_lock lock(mutex_);
+  // Nodes that have just joined answer sooner. A table seems current if its publisher is cut off
+  // too.
+  const bool was_cut_off =
+      minority_start_time_ &&
+      (!status_.has_current_table || current_time >= *minority_start_time_ + status_lifetime_);
+  if (status.node_count == 0 || status.reaches_most_nodes() || !status.is_edge_open) {
+    minority_start_time_.reset();
+  } else if (!minority_start_time_) {
+    minority_start_time_ = current_time;
+  }
+  const bool was_interrupted =
+      status_.is_edge_open && (current_time >= expiry_time_ || was_cut_off);
+  const bool awaits_table =
+      current_time < recovery_time_ && status.has_controller && !status.has_current_table;
+  if (was_interrupted || awaits_table) recovery_time_ = current_time + status_lifetime_;
+  status_ = status;
+  expiry_time_ = current_time + status_lifetime_;
+}
+
+Metric HealthChecks::make_metric(TimePoint current_time) const {
+  const std::scoped_lock lock(mutex_);
+  const bool is_forwarding = status_.is_edge_open && current_time < expiry_time_;
+  const auto make_sample = [is_forwarding](const char* check, bool condition) {
+    return MetricSample{{{"check", check}}, is_forwarding && condition ? 1.0 : 0.0};
+  };
+  return {
+      "ipsecgw_frontend_health",
+      "1 while the check passes.",
+      MetricType::gauge,
+      {make_sample("forwarding", true), make_sample("controller", status_.has_controller),
+       make_sample("most_nodes", status_.reaches_most_nodes() && current_time >= recovery_time_),
+       make_sample("all_nodes", status_.responsive_node_count == status_.node_count)}};
+}
+
+}  // namespace ipsecgw

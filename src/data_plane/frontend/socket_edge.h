@@ -1,0 +1,39 @@
+#pragma once
+
+#include "data_plane/frontend/edge.h"
+#include "data_plane/packet_io/udp_socket.h"
+#include "shared/common/file_descriptor.h"
+
+namespace ipsecgw {
+
+// Three UDP sockets, which the front ends of one machine share. Without raw ESP, it needs no
+// privilege beyond that for its ports.
+class SocketEdge final : public Edge {
+ public:
+  // drops must outlive the result.
+  [[nodiscard]] static Expected<std::unique_ptr<SocketEdge>> open(const EdgeConfig& config,
+                                                                  DropCounters& drops);
+
+  [[nodiscard]] EdgeOutputs get_outputs() override;
+  void add_inputs(PacketThread& thread, PacketRouter& router) override;
+  void run_maintenance(PacketThread& thread, PacketRouter& router) override;
+
+ private:
+  SocketEdge(const EdgeConfig& config, DropCounters& drops)
+      : is_transparent_(config.has_virtual_addresses), drops_(drops) {}
+
+  [[nodiscard]] UdpSocketOptions make_options(const Endpoint& endpoint, bool uses_gro) const;
+
+  bool is_transparent_;
+  DropCounters& drops_;
+  std::unique_ptr<UdpSocket> ike_;
+  std::unique_ptr<UdpSocket> nat_t_;
+  std::unique_ptr<UdpSocket> vxlan_;
+  std::unique_ptr<UdpSocket> raw_esp_sender_;
+  // The kernel does not divide packets between raw sockets, so only the lock's holder receives.
+  std::optional<FileDescriptor> raw_esp_lock_;
+  std::unique_ptr<UdpSocket> raw_esp_receiver_;
+  std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
+};
+
+}  // namespace ipsecgw

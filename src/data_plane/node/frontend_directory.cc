@@ -1,0 +1,106 @@
+#include "data_plane/node/frontend_directory.h"
+
+#include "proto/membership.pb.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/packet/rendezvous_hash.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr int idle_probes_per_interval = 2;
+constexpr std::uint64_t min_packets_per_probe = 8;  // Of a worker that is not idle.
+
+}  // namespace
+
+void EgressSelector::update_selection() {
+  version_ = frontends_->version;
+  const std::optional<LinkMemberId> previous = std::exchange(selection_, std::nullopt);
+  if (frontends_->incarnations.empty()) return;
+  selection_ =
+      make_link_member_id(*select_by_rendezvous_hash(tunnel_index_, frontends_->incarnations));
+  if (previous && previous != selection_ && std::ranges::count(frontends_->links, *previous) > 0) {
+    previous_selection_ = previous;
+  }
+}
+
+FrontendDirectory::FrontendDirectory(LinkPort& link, Duration failure_timeout)
+    : link_(link), probe_interval_(failure_timeout / max_unanswered_probe_count) {}
+
+void FrontendDirectory::set_frontends(const proto::NodeDirective& directive) {
+  std::map<LinkMemberId, Frontend> previous_frontends = std::exchange(frontends_, {});
+  for (const proto::FrontendRecord& record : directive.frontends()) {
+    const IncarnationId incarnation = to_incarnation_id(record.incarnation());
+    const LinkMemberId member = make_link_member_id(incarnation);
+    frontends_.insert(previous_frontends.extract(member));
+    frontends_.try_emplace(member, Frontend{incarnation, record.group().name()});
+    link_.add_member(member, to_endpoint(record.link_endpoint()));
+  }
+  for (const auto& [member, frontend] : previous_frontends) link_.remove_member(member);
+  update_groups();
+}
+
+const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group_name) {
+  const auto [group, is_new] = monitored_groups_.try_emplace(group_name);
+  if (!is_new) return group->second;
+  update_groups();
+  // The responses arrive before the first tunnel of the group is active.
+  for (const LinkMemberId member : group->second.links) {
+    link_.write_record(member, {.type = LinkRecordType::probe_request});
+  }
+  if (monitored_groups_.size() == 1) probe_time_ = idle_probe_time_ = {};
+  return group->second;
+}
+
+void FrontendDirectory::handle_probe_response(LinkMemberId sender) {
+  Frontend& frontend = frontends_.at(sender);
+  const bool was_responsive = frontend.is_responsive();
+  if (was_responsive && frontend.unanswered_probe_count > 0) --awaited_response_count_;
+  frontend.unanswered_probe_count = 0;
+  if (!was_responsive) update_groups();
+}
+
+void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
+                                    std::uint64_t packet_count) {
+  if (current_time < (packet_count >= busy_packet_count_ ? probe_time_ : get_deadline())) return;
+  int probe_count = 0;
+  awaited_response_count_ = 0;
+  for (auto& [member, frontend] : frontends_) {
+    if (!monitored_groups_.contains(frontend.group_name)) continue;
+    ++probe_count;
+    link_.write_record(member, {.type = LinkRecordType::probe_request});
+    if (has_quorum && frontend.unanswered_probe_count == 0) {
+      link_.write_record(member, {.type = LinkRecordType::probe_response});
+    }
+    if (!frontend.is_responsive()) continue;
+    ++frontend.unanswered_probe_count;
+    if (frontend.is_responsive()) {
+      ++awaited_response_count_;
+    } else {
+      update_groups();
+    }
+  }
+  const int idle_interval_count =
+      std::clamp(probe_count / idle_probes_per_interval, 1, max_unanswered_probe_count);
+  probe_time_ = current_time + probe_interval_;
+  idle_probe_time_ = current_time + idle_interval_count * probe_interval_;
+  busy_packet_count_ = packet_count + min_packets_per_probe * probe_count;
+}
+
+void FrontendDirectory::update_groups() {
+  for (auto& [group_name, group] : monitored_groups_) {
+    std::vector<IncarnationId> members;
+    std::vector<IncarnationId> responsive_members;
+    for (const auto& [member, frontend] : frontends_) {
+      if (frontend.group_name != group_name) continue;
+      members.push_back(frontend.incarnation);
+      if (frontend.is_responsive()) responsive_members.push_back(frontend.incarnation);
+    }
+    group = {.version = group.version + 1,
+             .incarnations = responsive_members.empty() ? members : responsive_members};
+    for (const IncarnationId& incarnation : group.incarnations) {
+      group.links.push_back(make_link_member_id(incarnation));
+    }
+  }
+}
+
+}  // namespace ipsecgw

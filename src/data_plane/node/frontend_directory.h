@@ -1,0 +1,103 @@
+// The front ends that a worker knows, which of them answer its probes, and each tunnel's egress.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "data_plane/packet_io/link/link_port.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw {
+namespace proto {
+class NodeDirective;
+}
+
+// The front ends of a group that can carry packets: the responsive ones, or all if none is.
+struct UsableFrontends {
+  std::uint32_t version = 0;  // Increases with each change.
+  std::vector<IncarnationId> incarnations;
+  std::vector<LinkMemberId> links;
+};
+
+// All packets of a tunnel leave by one front end, which keeps their order. Workers that agree on
+// which front ends are responsive select the same one, which keeps the order across a move.
+class EgressSelector {
+ public:
+  // frontends must outlive this object.
+  EgressSelector(const UsableFrontends& frontends, TunnelIndex tunnel_index)
+      : frontends_(&frontends), tunnel_index_(tunnel_index) {}
+
+  // Returns nullopt if the group has no front end.
+  [[nodiscard]] std::optional<LinkMemberId> select_frontend() {
+    if (version_ != frontends_->version) update_selection();
+    return selection_;
+  }
+  [[nodiscard]] std::span<const LinkMemberId> get_candidates() const { return frontends_->links; }
+
+  // Returns the front end that the selection has left although it is usable, and so may still hold
+  // packets of the tunnel. Returns it only once.
+  [[nodiscard]] std::optional<LinkMemberId> take_previous_frontend() {
+    return previous_selection_ ? std::exchange(previous_selection_, std::nullopt) : std::nullopt;
+  }
+
+ private:
+  void update_selection();
+
+  const UsableFrontends* frontends_;
+  TunnelIndex tunnel_index_;
+  std::uint32_t version_ = 0;
+  std::optional<LinkMemberId> selection_;
+  std::optional<LinkMemberId> previous_selection_;
+};
+
+class FrontendDirectory {
+ public:
+  // link must outlive this object, which manages its members.
+  FrontendDirectory(LinkPort& link, Duration failure_timeout);
+
+  void set_frontends(const proto::NodeDirective& directive);
+  // The result is valid and current for the lifetime of this object. Only the groups that were ever
+  // passed here are probed, so an idle worker's cost does not grow with the cluster.
+  [[nodiscard]] const UsableFrontends& monitor_group(const std::string& group_name);
+
+  void handle_probe_response(LinkMemberId sender);
+  // Writes the probes that are due to the link. If has_quorum, a probe also carries a response to a
+  // front end that answered the previous one, which then knows that both directions work.
+  //
+  // packet_count is the total that the worker has forwarded. While that grows slowly and many front
+  // ends all answer, probes would be most of the worker's cost, so they are up to 4 times rarer.
+  void send_probes(TimePoint current_time, bool has_quorum, std::uint64_t packet_count);
+  [[nodiscard]] TimePoint get_deadline() const {
+    return awaited_response_count_ > 0 ? probe_time_ : idle_probe_time_;
+  }
+
+ private:
+  // Counting probes instead of time means that a worker that was itself stalled suspects no front
+  // end.
+  static constexpr int max_unanswered_probe_count = 4;
+
+  struct Frontend {
+    IncarnationId incarnation;
+    std::string group_name;
+    int unanswered_probe_count = max_unanswered_probe_count;
+
+    [[nodiscard]] bool is_responsive() const {
+      return unanswered_probe_count < max_unanswered_probe_count;
+    }
+  };
+
+  void update_groups();
+
+  LinkPort& link_;
+  Duration probe_interval_;
+  TimePoint probe_time_ = TimePoint::max();
+  TimePoint idle_probe_time_ = TimePoint::max();
+  std::uint64_t busy_packet_count_ = 0;  // The packet_count from which probe_time_ applies.
+  int awaited_response_count_ = 0;       // From responsive front ends.
+  std::map<LinkMemberId, Frontend> frontends_;
+  std::map<std::string, UsableFrontends> monitored_groups_;
+};
+
+}  // namespace ipsecgw

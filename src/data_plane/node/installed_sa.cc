@@ -1,0 +1,185 @@
+#include "data_plane/node/installed_sa.h"
+
+#include "proto/transfer.pb.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/ledger/outbound_block.h"
+#include "shared/packet/datagram.h"
+#include "shared/packet/icmp_error.h"
+#include "shared/packet/prefetch.h"
+
+namespace ipsecgw {
+namespace {
+
+DropReason to_drop_reason(esp::DecryptError error) {
+  switch (error) {
+    case esp::DecryptError::authentication_failed:
+      return DropReason::authentication_failed;
+    case esp::DecryptError::dummy_packet:
+      return DropReason::dummy_packet;
+    case esp::DecryptError::invalid_inner_packet:
+      return DropReason::malformed_ip_packet;
+    case esp::DecryptError::truncated:
+    case esp::DecryptError::invalid_padding:
+      break;
+  }
+  return DropReason::malformed_esp;
+}
+
+IpPacketInfo remove_ports(IpPacketInfo packet) {
+  packet.has_ports = false;
+  return packet;
+}
+
+bool admit_fragment(const IpPacketInfo& fragment, esp::FragmentTracker& tracker,
+                    const auto& matches_selectors) {
+  if (!matches_selectors(fragment)) return tracker.continues_datagram(fragment);
+  if (!matches_selectors(remove_ports(fragment))) tracker.add_first_fragment(fragment);
+  return true;
+}
+
+}  // namespace
+
+InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
+    : selectors_(child_sa.parameters()),
+      first_epoch_(child_sa.first_epoch()),
+      is_outbound_enabled_(child_sa.parameters().is_outbound_enabled()),
+      ike_peer_(to_endpoint(child_sa.peer())),
+      id_(child_sa.parameters().sa_id()),
+      inbound_(esp::Transform::create_inbound(child_sa.parameters())),
+      outbound_(esp::Transform::create_outbound(child_sa.parameters())) {}
+
+void InstalledSa::update_settings(const proto::ChildSa& child_sa, LedgerReplicator& ledger) {
+  selectors_ = esp::SelectorMatcher(child_sa.parameters());
+  is_outbound_enabled_ = child_sa.parameters().is_outbound_enabled();
+  const Endpoint ike_peer = to_endpoint(child_sa.peer());
+  if (std::exchange(ike_peer_, ike_peer) == ike_peer) return;
+  counters_.observed_peer = {};
+  if (epoch_ != 0) ledger.clear_peer(ledger_handle_);
+}
+
+LedgerRound InstalledSa::register_counters(Epoch epoch, LedgerReplicator& ledger) {
+  if (std::exchange(epoch_, epoch) == epoch) return registration_round_;
+  ledger_handle_ = ledger.open_entry(id_, epoch);
+  ledger.raise_inbound_mark(ledger_handle_, counters_.window.get_highest_number(),
+                            counters_.observed_peer);
+  first_number_ = counters_.next_outbound_number;
+  reserve_outbound_numbers(ledger);
+  registration_round_ = ledger.get_required_round();
+  return registration_round_;
+}
+
+Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
+    const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
+    const esp::ExpectedIcv* icv, LedgerReplicator& ledger) {
+  ReplayWindow& window = counters_.window;
+  const esp::SequenceNumber number = infer_number(header);
+  // This check only saves the decryption. The one that counts follows the authentication.
+  if (window.is_seen(number)) return make_unexpected(DropReason::replayed);
+  ledger.prefetch_entry(ledger_handle_);
+  const auto inner_packet = inbound_.decrypt_packet(number, packet, output, icv);
+  if (inner_packet || esp::is_authentic(inner_packet.error())) {
+    if (!window.accept_number(number)) return make_unexpected(DropReason::replayed);
+    counters_.inbound_byte_count += packet.size();
+    if (number == window.get_highest_number()) {
+      // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
+      if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
+        counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
+        if (counters_.observed_peer.port != 0) [[unlikely]] {
+          unverified_credit_ = std::min(
+              unverified_credit_ + max_amplification_factor * packet.size(), max_unverified_credit);
+        }
+      }
+      ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
+    }
+  }
+  if (!inner_packet) return make_unexpected(to_drop_reason(inner_packet.error()));
+  const IpPacketInfo& info = inner_packet->info;
+  if (!(info.is_fragment ? admit_inbound_fragment(info) : selectors_.matches_inbound(info))) {
+    const auto reply = parse_reversed_quote(inner_packet->bytes, info);
+    if (!reply || !selectors_.matches_inbound(*reply)) {
+      return make_unexpected(DropReason::selector_mismatch);
+    }
+  }
+  return *inner_packet;
+}
+
+bool InstalledSa::requires_ports(const IpPacketInfo& packet) const {
+  return !selectors_.matches_outbound(remove_ports(packet));
+}
+
+bool InstalledSa::admit_outbound_fragment(const IpPacketInfo& fragment) {
+  return admit_fragment(fragment, outbound_fragments_,
+                        [this](const auto& packet) { return selectors_.matches_outbound(packet); });
+}
+
+bool InstalledSa::admit_inbound_fragment(const IpPacketInfo& fragment) {
+  return admit_fragment(fragment, inbound_fragments_,
+                        [this](const auto& packet) { return selectors_.matches_inbound(packet); });
+}
+
+bool InstalledSa::queue_icv(const esp::Header& header, ByteSpan packet, esp::ExpectedIcv& icv,
+                            esp::JobBatch& batch) const {
+  const esp::SequenceNumber number = infer_number(header);
+  return !counters_.window.is_seen(number) && inbound_.queue_icv(number, packet, icv, batch);
+}
+
+OutboundState InstalledSa::prepare_outbound(LedgerReplicator& ledger) {
+  const esp::SequenceNumber number = counters_.next_outbound_number;
+  if (number > esp::get_max_sequence_number(outbound_.uses_esn()) ||
+      epoch_ - first_epoch_ > esp::max_epoch_offset) {
+    return OutboundState::exhausted;
+  }
+  if (reservation_round_ <= ledger.get_committed_round()) {
+    committed_limit_ = requested_limit_;
+    reserve_outbound_numbers(ledger);
+  }
+  return number < committed_limit_ ? OutboundState::ready : OutboundState::awaiting_commit;
+}
+
+void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,
+                                 esp::JobBatch& batch) {
+  const esp::SequenceNumber number = counters_.next_outbound_number++;
+  IPSECGW_CHECK(number < committed_limit_, "sequence_number={} is not below committed_limit={}",
+                number, committed_limit_);
+  counters_.outbound_byte_count += output.size();
+  outbound_.encrypt_packet(number, esp::make_iv(epoch_ - first_epoch_, number), inner_packet,
+                           output, &batch);
+}
+
+void InstalledSa::reserve_outbound_numbers(LedgerReplicator& ledger) {
+  const esp::SequenceNumber limit =
+      plan_outbound_limit(first_number_, counters_.next_outbound_number, requested_limit_);
+  if (limit == requested_limit_) return;
+  requested_limit_ = limit;
+  ledger.raise_outbound_limit(ledger_handle_, limit);
+  reservation_round_ = ledger.get_required_round();
+}
+
+void InstalledSa::prefetch_inbound() const {
+  prefetch_state();
+  inbound_.prefetch_key();
+}
+
+void InstalledSa::prefetch_outbound() const {
+  prefetch_state();
+  outbound_.prefetch_key();
+}
+
+void InstalledSa::prefetch_state() const { prefetch_range(this, &counters_.window); }
+
+bool InstalledSa::has_expired(std::uint64_t lifetime_bytes) const {
+  return lifetime_bytes != 0 && get_max_byte_count() >= lifetime_bytes / 10 * 11;
+}
+
+bool InstalledSa::is_expiring(std::uint64_t lifetime_bytes) const {
+  if (lifetime_bytes != 0 &&
+      (!counters_.are_byte_counts_exact || get_max_byte_count() >= lifetime_bytes / 10 * 9)) {
+    return true;
+  }
+  const esp::SequenceNumber highest_number =
+      std::max(counters_.next_outbound_number, counters_.window.get_highest_number());
+  return highest_number > esp::get_max_sequence_number(outbound_.uses_esn()) / 4 * 3 ||
+         epoch_ - first_epoch_ >= max_sa_epoch_count;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,132 @@
+// One child SA pair on a worker. Every use of its keys goes through this class, which ties the use
+// to the counter ledger.
+#pragma once
+
+#include "data_plane/esp/fragment_tracker.h"
+#include "data_plane/esp/selector_matcher.h"
+#include "data_plane/esp/transform.h"
+#include "data_plane/transfer/sa_counters.h"
+#include "shared/ledger/ledger_replicator.h"
+
+namespace ipsecgw {
+namespace proto {
+class ChildSa;
+}
+
+enum class OutboundState : std::uint8_t {
+  ready,
+  awaiting_commit,  // The next number is usable once get_reservation_round() has committed.
+  exhausted,        // The sequence number or the IV would wrap.
+};
+
+class InstalledSa {
+ public:
+  // The bytes that may go to an address which IKE has not verified: an initial amount, and a
+  // multiple of the bytes that came from such addresses, with a limit on the unused amount.
+  static constexpr std::size_t initial_unverified_credit = 8 << 10;
+  static constexpr std::size_t max_amplification_factor = 3;
+  static constexpr std::size_t max_unverified_credit = 256 << 10;
+
+  explicit InstalledSa(const proto::ChildSa& child_sa);
+  InstalledSa(const InstalledSa&) = delete;  // A copy would reuse sequence numbers.
+  InstalledSa& operator=(const InstalledSa&) = delete;
+
+  // Applies the fields that a later SA set can change. Keys and counters stay.
+  void update_settings(const proto::ChildSa& child_sa, LedgerReplicator& ledger);
+
+  // Raises the ledger to the counters and reserves outbound numbers, once per epoch. Returns the
+  // round that must commit before the tunnel activates. It precedes every use of the keys.
+  LedgerRound register_counters(Epoch epoch, LedgerReplicator& ledger);
+
+  // Checks packet for replay, decrypts it into output, which has packet.size() bytes, and checks
+  // the selectors. The result may be delivered only after ledger.get_required_round() has
+  // committed. icv is null, or the finished result of queue_icv().
+  [[nodiscard]] Expected<esp::InnerPacket, DropReason> decrypt_packet(
+      const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
+      const esp::ExpectedIcv* icv, LedgerReplicator& ledger);
+  [[nodiscard]] bool uses_cbc() const { return inbound_.uses_cbc(); }
+  // As Transform::queue_icv(). Also returns false for a replay.
+  [[nodiscard]] bool queue_icv(const esp::Header& header, ByteSpan packet, esp::ExpectedIcv& icv,
+                               esp::JobBatch& batch) const;
+
+  // Reserves further numbers before the committed ones run out. Call it before each packet.
+  [[nodiscard]] OutboundState prepare_outbound(LedgerReplicator& ledger);
+  // Requires that prepare_outbound() returned ready. output has get_esp_size() bytes, and must
+  // not be sent until batch has run.
+  void encrypt_packet(ByteSpan inner_packet, MutableByteSpan output, esp::JobBatch& batch);
+  [[nodiscard]] std::size_t get_esp_size(std::size_t inner_size) const {
+    return outbound_.get_packet_size(inner_size);
+  }
+  [[nodiscard]] LedgerRound get_reservation_round() const { return reservation_round_; }
+  [[nodiscard]] bool can_send(const IpPacketInfo& packet) {
+    return is_outbound_enabled_ && (packet.is_fragment ? admit_outbound_fragment(packet)
+                                                       : selectors_.matches_outbound(packet));
+  }
+  // Whether an outbound packet matches the selectors only because of its ports.
+  [[nodiscard]] bool requires_ports(const IpPacketInfo& packet) const;
+  [[nodiscard]] Spi get_outbound_spi() const { return outbound_.get_spi(); }
+  [[nodiscard]] std::size_t get_max_inner_size(std::size_t max_esp_size) const {
+    return outbound_.get_max_inner_size(max_esp_size);
+  }
+
+  // Each starts loading what one packet of that direction reads.
+  void prefetch_inbound() const;
+  void prefetch_outbound() const;
+
+  [[nodiscard]] SaId get_id() const { return id_; }
+  [[nodiscard]] const Endpoint& get_peer() const {
+    return counters_.observed_peer.port != 0 ? counters_.observed_peer : ike_peer_;
+  }
+  // Returns get_peer(), or IKE's endpoint if esp_size exceeds the credit of an unverified address.
+  [[nodiscard]] const Endpoint& select_destination(std::size_t esp_size) {
+    if (counters_.observed_peer.port != 0 && counters_.observed_peer.address != ike_peer_.address)
+        [[unlikely]] {
+      if (esp_size > unverified_credit_) return ike_peer_;
+      unverified_credit_ -= esp_size;
+    }
+    return get_peer();
+  }
+  [[nodiscard]] bool has_peer_moved() const { return get_peer() != ike_peer_; }
+  // Whether it must be rekeyed: it is near a sequence number or epoch limit, or may have carried
+  // 0.9 times lifetime_bytes in one direction. A lifetime_bytes of zero means unlimited.
+  [[nodiscard]] bool is_expiring(std::uint64_t lifetime_bytes) const;
+  // Whether it has carried 1.1 times lifetime_bytes in one direction.
+  [[nodiscard]] bool has_expired(std::uint64_t lifetime_bytes) const;
+  // For the transfer protocol, which changes them only before register_counters().
+  [[nodiscard]] SaCounters& get_counters() { return counters_; }
+
+ private:
+  [[nodiscard]] esp::SequenceNumber infer_number(const esp::Header& header) const {
+    return inbound_.uses_esn() ? counters_.window.infer_extended_number(header.low_sequence_number)
+                               : header.low_sequence_number;
+  }
+  [[nodiscard]] std::uint64_t get_max_byte_count() const {
+    return std::max(counters_.inbound_byte_count, counters_.outbound_byte_count);
+  }
+  [[nodiscard]] bool admit_outbound_fragment(const IpPacketInfo& fragment);
+  [[nodiscard]] bool admit_inbound_fragment(const IpPacketInfo& fragment);
+  void reserve_outbound_numbers(LedgerReplicator& ledger);
+  void prefetch_state() const;
+
+  // The members up to counters_ are contiguous because every packet reads them.
+  esp::SelectorMatcher selectors_;
+  esp::SequenceNumber first_number_ = 0;     // The next outbound number at the registration.
+  esp::SequenceNumber requested_limit_ = 0;  // It commits in reservation_round_.
+  esp::SequenceNumber committed_limit_ = 0;
+  LedgerRound reservation_round_ = 0;
+  Epoch first_epoch_;
+  Epoch epoch_ = 0;  // Of the latest registration.
+  LedgerHandle ledger_handle_{};
+  bool is_outbound_enabled_ = false;
+  Endpoint ike_peer_;
+  SaCounters counters_;
+  SaId id_;
+  LedgerRound registration_round_ = 0;
+  std::size_t unverified_credit_ = initial_unverified_credit;
+  esp::FragmentTracker inbound_fragments_;
+  esp::FragmentTracker outbound_fragments_;
+  esp::Transform inbound_;
+  esp::Transform outbound_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,256 @@
+#include "data_plane/node/node_agent.h"
+
+#include <set>
+
+#include "shared/common/log.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/rpc/status_interval.h"
+
+namespace ipsecgw {
+namespace {
+
+// The status interval of an owner that is not yet active, which bounds the time to join, and of a
+// witness that accuses an owner, which a new scheduler must learn quickly.
+constexpr Duration urgent_status_interval = 50ms;
+// Groups the last counts of tunnels that leave. A drained node must have sent them when it stops.
+constexpr Duration departure_report_interval = 100ms;
+
+}  // namespace
+
+template <typename Argument, typename Handler>
+std::function<void(Argument)> NodeAgent::bind_to_loop(Handler handler) {
+  return [&loop = loop_, handler = scope_.bind_callback(std::move(handler))](Argument argument) {
+    loop.post_task([handler = handler, argument = std::move(argument)]() mutable {
+      handler(std::move(argument));
+    });
+  };
+}
+
+NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
+                     proto::NodeDescriptor descriptor, Duration failure_timeout,
+                     std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness)
+    : loop_(loop),
+      transport_(transport),
+      random_(random),
+      descriptor_(std::move(descriptor)),
+      failure_timeout_(failure_timeout),
+      workers_(std::move(workers)),
+      witness_(std::move(witness)),
+      status_timer_(loop) {
+  for (const HostBinding<WorkerHost>& worker : workers_) {
+    worker.host->set_report_handler(bind_to_loop<WorkerReport>(
+        [this](WorkerReport report) { handle_worker_report(std::move(report)); }));
+  }
+  witness_.host->set_report_handler(bind_to_loop<WitnessReport>(
+      [this](WitnessReport report) { handle_witness_report(std::move(report)); }));
+  transport_.set_message_handler(
+      scope_.bind_callback([this](const Member& sender, const proto::ControlMessage& message) {
+        handle_message(sender, message);
+      }));
+  start_owner();
+}
+
+void NodeAgent::start_owner() {
+  owner_ = {.id = OwnerId::generate(random_),
+            .worker_healths = std::vector<LedgerHealth>(workers_.size())};
+  send_node_status();
+}
+
+void NodeAgent::replace_failed_owner() {
+  log_warning("owner {owner} of node {node} is marked failed: wiping its keys and rejoining",
+              owner_.id.to_string(), descriptor_.name());
+  for (const HostBinding<WorkerHost>& worker : workers_) {
+    worker.post_task([host = worker.host] { host->stop_owner(); });
+  }
+  start_owner();
+}
+
+void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_node_directive()) {
+    handle_directive(sender.incarnation, message.node_directive());
+  } else if (message.has_tunnel_commands()) {
+    handle_commands(sender.incarnation, message.tunnel_commands());
+  } else if (message.has_seal_request()) {
+    handle_seal_request(sender.incarnation, message.seal_request());
+  } else if (message.has_traffic_request() &&
+             to_owner_id(message.traffic_request().owner()) == owner_.id) {
+    owner_.traffic.handle_request(message.traffic_request());
+    send_traffic(sender.incarnation);
+  }
+}
+
+void NodeAgent::handle_directive(const IncarnationId& scheduler,
+                                 const proto::NodeDirective& directive) {
+  if (to_owner_id(directive.owner()) != owner_.id ||
+      directive.revision() < owner_.directive_revision) {
+    return;
+  }
+  scheduler_ = scheduler;
+  const bool is_newer =
+      std::exchange(owner_.directive_revision, directive.revision()) < directive.revision();
+  const auto shared_directive = std::make_shared<const proto::NodeDirective>(directive);
+  witness_.post_task(
+      [host = witness_.host, shared_directive] { host->handle_directive(*shared_directive); });
+
+  if (!directive.has_record() && owner_.state == proto::OWNER_STATE_UNSPECIFIED) {
+    if (is_newer) send_node_status();  // The scheduler admits the owner on this status.
+    return;
+  }
+  const proto::OwnerState state = directive.record().state();
+  if (!directive.has_record() || state >= proto::OWNER_STATE_FAILED) return replace_failed_owner();
+
+  if (std::exchange(owner_.state, state) != state && state == proto::OWNER_STATE_ACTIVE) {
+    log_info("node {node} is active as owner {owner}", descriptor_.name(), owner_.id.to_string());
+  }
+  for (const HostBinding<WorkerHost>& worker : workers_) {
+    worker.post_task(
+        [host = worker.host, shared_directive] { host->set_directive(shared_directive); });
+  }
+}
+
+template <typename Command>
+bool NodeAgent::accept_command(const IncarnationId& controller, const Command& command) {
+  ShardHolder& holder = shard_holders_[get_shard_index(command.tunnel_index())];
+  if (command.shard_epoch() < holder.shard_epoch) return false;
+  holder = {command.shard_epoch(), controller};
+  const WorkerId worker = to_worker_id(command.worker());
+  return worker.owner == owner_.id && worker.index < workers_.size();
+}
+
+void NodeAgent::handle_commands(const IncarnationId& controller,
+                                const proto::TunnelCommands& commands) {
+  std::map<WorkerIndex, proto::TunnelCommands> batches;
+  for (const proto::AcquireCommand& command : commands.acquires()) {
+    if (!accept_command(controller, command)) continue;
+    *batches[command.worker().index()].add_acquires() = command;
+  }
+  for (const proto::DiscardCommand& command : commands.discards()) {
+    if (!accept_command(controller, command)) continue;
+    *batches[command.worker().index()].add_discards() = command;
+  }
+  for (auto& [worker_index, batch] : batches) {
+    const HostBinding<WorkerHost>& worker = workers_[worker_index];
+    const auto shared_batch = std::make_shared<proto::TunnelCommands>(std::move(batch));
+    worker.post_task([host = worker.host, shared_batch] { host->queue_commands(shared_batch); });
+  }
+}
+
+void NodeAgent::handle_seal_request(const IncarnationId& controller,
+                                    const proto::SealRequest& request) {
+  auto send_response =
+      bind_to_loop<proto::SealResponse>([this, controller](proto::SealResponse response) {
+        proto::ControlMessage message;
+        *message.mutable_seal_response() = std::move(response);
+        transport_.send_message(controller, std::move(message));
+      });
+  witness_.post_task([host = witness_.host, owner = to_owner_id(request.owner()), send_response] {
+    send_response(host->seal_ledger(owner));
+  });
+}
+
+void NodeAgent::handle_worker_report(WorkerReport report) {
+  if (report.worker.owner != owner_.id) return;
+  if (report.ledger_health.is_sealed) return replace_failed_owner();
+  collect_traffic(report.traffic);
+  send_tunnel_statuses(std::move(report.statuses));
+  if (report.load) collect_load(report.worker.index, std::move(*report.load));
+  LedgerHealth& health = owner_.worker_healths[report.worker.index];
+  if (health == report.ledger_health) return;
+  health = std::move(report.ledger_health);
+  send_node_status();
+}
+
+void NodeAgent::handle_witness_report(WitnessReport report) {
+  const bool is_urgent = report.silent_owners != witness_report_.silent_owners;
+  witness_report_ = std::move(report);
+  if (is_urgent) send_node_status();
+}
+
+void NodeAgent::send_node_status() {
+  proto::ControlMessage message;
+  proto::NodeStatus& status = *message.mutable_node_status();
+  *status.mutable_node() = descriptor_;
+  *status.mutable_owner() = to_proto(owner_.id);
+  status.set_directive_revision(owner_.directive_revision);
+  status.set_sequence_number(++status_count_);
+
+  std::set<std::uint64_t> ready_generations;
+  std::set<IncarnationId> silent_witnesses;
+  for (const LedgerHealth& health : owner_.worker_healths) {
+    ready_generations.insert(health.ready_witness_generation);
+    silent_witnesses.insert(health.silent_witnesses.begin(), health.silent_witnesses.end());
+  }
+  if (ready_generations.size() == 1)
+    status.set_ready_witness_generation(*ready_generations.begin());
+  for (const IncarnationId& id : silent_witnesses) *status.add_silent_witnesses() = to_proto(id);
+  for (const OwnerId& id : witness_report_.silent_owners) {
+    *status.add_silent_owners() = to_proto(id);
+  }
+  for (const OwnerId& id : witness_report_.witnessed_owners) {
+    *status.add_witnessed_owners() = to_proto(id);
+  }
+  transport_.send_to_controllers(message);
+  send_load();
+
+  const Duration interval = get_node_status_interval(failure_timeout_);
+  const bool is_urgent =
+      owner_.state != proto::OWNER_STATE_ACTIVE || !witness_report_.silent_owners.empty();
+  status_timer_.start_once(is_urgent ? std::min(interval, urgent_status_interval) : interval,
+                           [this] { send_node_status(); });
+}
+
+void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {
+  owner_.unsent_loads[index] = std::move(load);
+  // Otherwise the next status precedes the next summary, and this one shares its write.
+  if (get_node_status_interval(failure_timeout_) >= LoadMeter::interval) send_load();
+}
+
+void NodeAgent::send_load() {
+  if (owner_.unsent_loads.size() < workers_.size()) return;
+  proto::ControlMessage message;
+  proto::NodeLoad& node_load = *message.mutable_node_load();
+  *node_load.mutable_owner() = to_proto(owner_.id);
+  node_load.set_sequence_number(++owner_.load_count);
+  node_load.set_has_unstored_traffic(!owner_.traffic.is_empty());
+  for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
+    *node_load.add_workers() = std::move(entry.second);
+  }
+  transport_.send_message(scheduler_, std::move(message));
+}
+
+void NodeAgent::collect_traffic(const TrafficBatch& batch) {
+  for (const TrafficIncrement& increment : batch.increments)
+    owner_.traffic.add_increment(increment);
+  if (batch.has_departure && !departure_timer_.is_pending()) {
+    departure_timer_.start_once(departure_report_interval, [this] { send_traffic(scheduler_); });
+  }
+}
+
+void NodeAgent::send_traffic(const IncarnationId& controller) {
+  proto::ControlMessage message;
+  proto::TrafficResponse& response = *message.mutable_traffic_response();
+  response = owner_.traffic.take_response();
+  if (response.reports().empty()) return;
+  *response.mutable_owner() = to_proto(owner_.id);
+  transport_.send_message(controller, std::move(message));
+}
+
+void NodeAgent::send_tunnel_statuses(StatusBatch statuses) {
+  std::map<IncarnationId, proto::ControlMessage> messages;
+  for (proto::TunnelStatus& status : statuses.answers) {
+    const ShardHolder& holder = shard_holders_[get_shard_index(status.tunnel_index())];
+    *messages[holder.controller].mutable_tunnel_statuses()->add_statuses() = std::move(status);
+  }
+  for (auto& [controller, message] : messages) {
+    transport_.send_message(controller, std::move(message));
+  }
+
+  if (statuses.alerts.empty()) return;
+  proto::ControlMessage message;
+  for (proto::TunnelStatus& status : statuses.alerts) {
+    *message.mutable_tunnel_statuses()->add_statuses() = std::move(status);
+  }
+  transport_.send_to_controllers(message);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,92 @@
+// A data node's side of the control RPC: it joins the cluster, passes commands to the workers and
+// seal requests to the witness, and reports what they observe.
+#pragma once
+
+#include <array>
+
+#include "data_plane/node/traffic_outbox.h"
+#include "data_plane/node/witness_host.h"
+#include "data_plane/node/worker_host.h"
+#include "shared/common/event_loop.h"
+#include "shared/rpc/transport.h"
+
+namespace ipsecgw {
+
+// A host, and the only way in which the agent may reach it once its thread runs.
+template <typename Host>
+struct HostBinding {
+  Host* host = nullptr;
+  // Runs tasks in order on the host's thread, each followed by an iteration of the host.
+  std::function<void(Task)> post_task;
+};
+
+// Sans-I/O. Used on one event loop.
+class NodeAgent {
+ public:
+  // Sets the message handler of transport and the report handler of each host, so the hosts'
+  // threads must start afterwards. Every reference and host must outlive this object.
+  NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
+            proto::NodeDescriptor descriptor, Duration failure_timeout,
+            std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness);
+
+  [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
+  [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
+
+ private:
+  // What starts afresh when the node rejoins.
+  struct Owner {
+    OwnerId id;
+    Revision directive_revision = 0;
+    proto::OwnerState state = proto::OWNER_STATE_UNSPECIFIED;  // Until it has seen its record.
+    std::vector<LedgerHealth> worker_healths;
+    std::map<WorkerIndex, proto::WorkerLoad> unsent_loads;
+    std::uint64_t load_count = 0;
+    TrafficOutbox traffic;
+  };
+
+  struct ShardHolder {
+    Epoch shard_epoch = 0;
+    IncarnationId controller;
+  };
+
+  // Returns a function that any thread may call, and that runs handler on the event loop.
+  template <typename Argument, typename Handler>
+  [[nodiscard]] std::function<void(Argument)> bind_to_loop(Handler handler);
+
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+  void handle_directive(const IncarnationId& scheduler, const proto::NodeDirective& directive);
+  void handle_commands(const IncarnationId& controller, const proto::TunnelCommands& commands);
+  template <typename Command>
+  [[nodiscard]] bool accept_command(const IncarnationId& controller, const Command& command);
+  void handle_seal_request(const IncarnationId& controller, const proto::SealRequest& request);
+  void handle_worker_report(WorkerReport report);
+  void handle_witness_report(WitnessReport report);
+
+  void start_owner();
+  void replace_failed_owner();
+  void send_node_status();
+  void collect_load(WorkerIndex index, proto::WorkerLoad load);
+  void send_load();
+  void collect_traffic(const TrafficBatch& batch);
+  void send_traffic(const IncarnationId& controller);
+  void send_tunnel_statuses(StatusBatch statuses);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  RandomSource& random_;
+  const proto::NodeDescriptor descriptor_;
+  const Duration failure_timeout_;
+  const std::vector<HostBinding<WorkerHost>> workers_;
+  const HostBinding<WitnessHost> witness_;
+
+  Owner owner_;
+  IncarnationId scheduler_;  // The sender of the newest directive. Each new scheduler sends one.
+  WitnessReport witness_report_;
+  std::array<ShardHolder, shard_count> shard_holders_;
+  std::uint64_t status_count_ = 0;
+  Timer status_timer_;
+  Timer departure_timer_{loop_};
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

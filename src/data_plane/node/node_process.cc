@@ -1,0 +1,228 @@
+#include "data_plane/node/node_process.h"
+
+#include "data_plane/node/node_agent.h"
+#include "data_plane/node/worker_calibration.h"
+#include "data_plane/packet_io/packet_thread.h"
+#include "data_plane/packet_io/udp_socket.h"
+#include "shared/capacity/cpu_quota.h"
+#include "shared/common/asio_event_loop.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/log.h"
+#include "shared/common/process.h"
+#include "shared/common/process_monitor.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/rpc/grpc_transport.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::uint32_t max_worker_count = 256;
+// Each iteration costs a ledger round and a send per front end, so a backlog is read in few of
+// them.
+constexpr std::size_t link_messages_per_iteration = 512;
+// The time in which idle witnesses answer. A worker that waits this long wakes up once for all.
+constexpr Duration acknowledgement_delay = 200us;
+
+// The sockets, the core and the thread of one worker.
+struct WorkerThread {
+  WorkerCounters counters;
+  std::unique_ptr<UdpSocket> link_socket;
+  std::unique_ptr<UdpSocket> ledger_socket;
+  std::unique_ptr<WorkerHost> host;
+  std::unique_ptr<PacketThread> thread;
+};
+
+// The packet threads of a node. The witness shares the first worker's thread: under load that
+// thread is awake at each batch anyway, and a thread of its own would wake up for every round.
+class DataPlane {
+ public:
+  explicit DataPlane(const NodeOptions& options) : options_(options) {}
+  DataPlane(const DataPlane&) = delete;
+  DataPlane& operator=(const DataPlane&) = delete;
+  ~DataPlane() {
+    for (WorkerThread& worker : workers_) worker.thread.reset();
+  }
+
+  Expected<void> open_sockets(const NodeConfig& config) {
+    const UdpSocketOptions socket_options{.local_endpoint = {config.address, 0}};
+    UdpSocketOptions link_options = socket_options;
+    link_options.kernel_buffer_size = link_kernel_buffer_size;
+    link_options.has_receive_timestamps = true;
+    link_options.receive_message_count = link_messages_per_iteration;
+    for (WorkerIndex index = 0; index < config.worker_count; ++index) {
+      WorkerThread& worker = workers_.emplace_back();
+      ASSIGN_OR_RETURN(worker.link_socket, UdpSocket::open(link_options, worker.counters.drops));
+      ASSIGN_OR_RETURN(worker.ledger_socket,
+                       UdpSocket::open(socket_options, worker.counters.drops));
+      ASSIGN_OR_RETURN(worker.thread,
+                       PacketThread::create(config.batch_interval, config.cpu_limit));
+      worker.host = std::make_unique<WorkerHost>(WorkerContext{
+          index, options_, *worker.link_socket, *worker.ledger_socket, random_, worker.counters});
+    }
+    DropCounters& drops = workers_.front().counters.drops;
+    ASSIGN_OR_RETURN(witness_socket_, UdpSocket::open(socket_options, drops));
+    witness_ =
+        std::make_unique<WitnessHost>(options_, *witness_socket_, random_, drops, Clock::now());
+    return {};
+  }
+
+  // A thread reads its inputs in order. Ledger traffic comes last, so that the rounds and answers
+  // that arrive while it processes packets do not wait for the next iteration.
+  void start_threads(Duration batch_interval) {
+    for (WorkerIndex index = 0; index < workers_.size(); ++index) {
+      WorkerThread& worker = workers_[index];
+      WorkerHost* host = worker.host.get();
+      PacketThread* thread = worker.thread.get();  // worker.thread is null while the thread stops.
+      WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
+      worker.thread->add_input(*worker.link_socket,
+                               std::bind_front(&WorkerHost::handle_link_datagrams, host));
+      if (witness != nullptr) {
+        worker.thread->add_input(*witness_socket_,
+                                 std::bind_front(&WitnessHost::handle_datagrams, witness));
+      }
+      worker.thread->add_input(*worker.ledger_socket,
+                               std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
+      worker.thread->start(fmt::format("worker-{}", index), [=, &worker](TimePoint current_time) {
+        const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
+        const std::uint64_t previous_update_count = sent_updates.get_value();
+        const TimePoint deadline = host->run_iteration(current_time);
+        if (sent_updates.get_value() != previous_update_count) {
+          thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
+        }
+        if (witness == nullptr) return deadline;
+        return std::min(deadline, witness->run_iteration(current_time));
+      });
+    }
+  }
+
+  Expected<void> pin_threads(std::span<const int> cores) {
+    for (std::size_t index = 0; index < cores.size(); ++index) {
+      RETURN_IF_ERROR(workers_[index].thread->pin_to_core(cores[index], "worker_cores"));
+    }
+    return {};
+  }
+
+  void add_endpoints(proto::NodeDescriptor& descriptor) const {
+    for (const WorkerThread& worker : workers_) {
+      proto::WorkerEndpoints& endpoints = *descriptor.add_workers();
+      *endpoints.mutable_link() = to_proto(worker.link_socket->get_local_endpoint());
+      *endpoints.mutable_ledger() = to_proto(worker.ledger_socket->get_local_endpoint());
+    }
+    *descriptor.mutable_witness_endpoint() = to_proto(witness_socket_->get_local_endpoint());
+  }
+
+  [[nodiscard]] std::vector<HostBinding<WorkerHost>> bind_workers() const {
+    std::vector<HostBinding<WorkerHost>> bindings;
+    bindings.reserve(workers_.size());
+    for (const WorkerThread& worker : workers_) bindings.push_back(bind_host(*worker.host, worker));
+    return bindings;
+  }
+
+  [[nodiscard]] HostBinding<WitnessHost> bind_witness() const {
+    return bind_host(*witness_, workers_.front());
+  }
+
+  // Thread-safe.
+  [[nodiscard]] std::vector<Metric> collect_metrics() const {
+    std::vector<const WorkerCounters*> counters;
+    counters.reserve(workers_.size());
+    for (const WorkerThread& worker : workers_) counters.push_back(&worker.counters);
+    return collect_worker_metrics(counters);
+  }
+
+ private:
+  template <typename Host>
+  static HostBinding<Host> bind_host(Host& host, const WorkerThread& worker) {
+    return {&host, std::bind_front(&PacketThread::post_task, worker.thread.get())};
+  }
+
+  NodeOptions options_;
+  SecureRandom random_;
+  std::deque<WorkerThread> workers_;
+  std::unique_ptr<UdpSocket> witness_socket_;
+  std::unique_ptr<WitnessHost> witness_;
+};
+
+proto::NodeDescriptor make_descriptor(const NodeConfig& config, const IncarnationId& incarnation,
+                                      const proto::CostModel& cost_model,
+                                      const DataPlane& data_plane) {
+  proto::NodeDescriptor descriptor;
+  *descriptor.mutable_incarnation() = to_proto(incarnation);
+  descriptor.set_name(config.member.name);
+  descriptor.set_failure_domain(config.member.failure_domain);
+  advertise_capacity(cost_model, config.worker_count, config.capacity, descriptor);
+  data_plane.add_endpoints(descriptor);
+  return descriptor;
+}
+
+}  // namespace
+
+Expected<NodeConfig> read_node_config(FieldReader& reader) {
+  NodeConfig config;
+  ASSIGN_OR_RETURN(config.member, read_member_config(reader));
+  config.address = reader.read_required("address", IpAddress::parse);
+  if (config.address == config.address.fill_host_bits(0, false)) {
+    reader.reject_field("address", "must be an address that other members can reach, not " +
+                                       config.address.to_string());
+  }
+  config.worker_count =
+      reader.read_optional("workers", IntegerParser<std::uint32_t>{1, max_worker_count})
+          .value_or(config.worker_count);
+  config.worker_cores =
+      reader.read_optional_list("worker_cores", IntegerParser<int>{0, max_core_index});
+  if (!config.worker_cores.empty() && config.worker_cores.size() != config.worker_count) {
+    reader.reject_field("worker_cores",
+                        fmt::format("expected one core for each of {} workers, got {}",
+                                    config.worker_count, config.worker_cores.size()));
+  }
+  config.mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_node_mtu, max_link_mtu})
+                   .value_or(config.mtu);
+  config.cpu_limit = reader.read_optional("cpu_limit", parse_cpu_limit).value_or(config.cpu_limit);
+  config.batch_interval =
+      reader.read_optional("batch_interval", parse_batch_interval).value_or(config.batch_interval);
+  config.ledger = {
+      .failure_timeout = config.member.failure_timeout,
+      .min_round_interval = reader.read_optional("ledger_interval", parse_batch_interval)
+                                .value_or(config.ledger.min_round_interval),
+      .uses_hedging = reader.read_optional("ledger_hedging", parse_boolean)
+                          .value_or(config.ledger.uses_hedging)};
+  config.capacity = read_capacity_override(reader);
+  RETURN_IF_ERROR(reader.get_status());
+  return config;
+}
+
+Expected<void> run_node(const NodeConfig& config) {
+  const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
+  ASSIGN_OR_RETURN(const proto::CostModel cost_model,
+                   calibrate_worker(config.address, config.mtu, cpu_share));
+  release_free_memory();
+  SecureRandom random;
+  AsioEventLoop loop;
+  const IncarnationId incarnation = IncarnationId::generate(random);
+  DataPlane data_plane({.incarnation = incarnation,
+                        .mtu = config.mtu,
+                        .ledger = config.ledger,
+                        .measured_capacity = CapacityModel(cost_model)});
+  RETURN_IF_ERROR(data_plane.open_sockets(config));
+
+  ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
+                   create_grpc_transport(loop, {Role::node, incarnation, config.member}));
+  NodeAgent agent(
+      loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
+      config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
+  data_plane.start_threads(config.batch_interval);
+  RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));
+  log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
+           incarnation.to_string(), config.worker_count);
+  ProcessProbes probes{[&] { return data_plane.collect_metrics(); },
+                       [&](const CheckCallback& callback) {
+                         callback(agent.is_active() ? "" : "the node has not joined the cluster");
+                       }};
+  for (const auto& worker : data_plane.bind_workers()) probes.threads.push_back(worker.post_task);
+  ASSIGN_OR_RETURN(const auto monitor,
+                   start_process_monitor(loop, config.member.metrics_endpoint, std::move(probes)));
+  loop.run_until_signal();
+  return {};
+}
+
+}  // namespace ipsecgw

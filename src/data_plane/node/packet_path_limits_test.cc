@@ -1,0 +1,168 @@
+#include <gmock/gmock.h>
+
+#include "data_plane/node/testing/node_cluster.h"
+#include "shared/packet/icmp_error.h"
+#include "shared/packet/ipv4_fragmentation.h"
+#include "shared/packet/testing/test_packets.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::size_t test_mtu = 1300;
+
+// Clears DF, and sets the identification.
+Bytes make_fragmentable(Bytes packet, std::uint16_t id) {
+  write_big_endian<std::uint32_t>(&packet[4], id << 16U);
+  return packet;
+}
+
+std::vector<Bytes> make_fragments(const Bytes& packet) {
+  std::vector<Bytes> fragments;
+  fragment_ipv4_packet(packet, parse_ip_packet(packet).value(), 1100, [&](std::size_t size) {
+    return MutableByteSpan(fragments.emplace_back(size));
+  });
+  return fragments;
+}
+
+class PacketPathLimitsTest : public testing::Test, public NodeCluster {
+ public:
+  PacketPathLimitsTest() { command.mutable_spec()->set_mtu(test_mtu); }
+
+  void restrict_selectors_to_dns() {
+    proto::TrafficSelector& selector = *sa.mutable_parameters()->mutable_local_selectors(0);
+    selector.set_ip_protocol(ip_protocol_udp);
+    selector.set_first_port(53);
+    selector.set_last_port(53);
+  }
+  void send_from_peer(ByteSpan packet) {
+    frontends[0].steer_packet(make_esp_record(), make_esp_packet(sa, ++sequence_number, packet));
+  }
+  void send_from_tenant(ByteSpan packet) {
+    frontends[0].steer_packet(make_tenant_record(), packet);
+  }
+
+  const WorkerId worker = get_worker(0);
+  proto::ChildSa& sa = *command.mutable_sa_set()->mutable_child_sas(0);
+  esp::SequenceNumber sequence_number = 0;
+};
+
+TEST_F(PacketPathLimitsTest, LaterFragmentsPassPortSelectorsOnlyAfterMatchingFirstFragment) {
+  restrict_selectors_to_dns();
+  place_tunnel(worker);
+  for (const std::uint16_t port : std::array<std::uint16_t, 2>{53, 54}) {
+    const std::string server = "10.2.0.1:" + std::to_string(port);
+    for (const Bytes& fragment :
+         make_fragments(make_fragmentable(make_udp_packet("10.1.0.1:9", server, 3000), port))) {
+      send_from_peer(fragment);
+    }
+    for (const Bytes& fragment :
+         make_fragments(make_fragmentable(make_udp_packet(server, "10.1.0.1:9", 3000), port))) {
+      send_from_tenant(fragment);
+    }
+    loop.run_for(settle_time);
+    EXPECT_THAT(edge.vtep_datagrams, SizeIs(3));
+    EXPECT_THAT(edge.peer_datagrams, SizeIs(3));
+  }
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 6);
+}
+
+TEST_F(PacketPathLimitsTest, SaWithPortSelectorsCarriesLargePacketsWhole) {
+  restrict_selectors_to_dns();
+  place_tunnel(worker);
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 3000));
+  send_from_tenant(make_fragmentable(make_udp_packet("10.2.0.1:53", "10.1.0.1:9", 3000), 1));
+  EXPECT_THAT(collect_sent_packets(), SizeIs(1));
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
+}
+
+TEST_F(PacketPathLimitsTest, LimitsTheRateOfIcmpErrors) {
+  place_tunnel(worker);
+  for (int count = 0; count < 150; ++count) {
+    send_from_tenant(make_udp_packet("10.2.0.1:1", "10.1.0.1:2", test_mtu));
+  }
+  EXPECT_THAT(collect_sent_packets(), IsEmpty());
+  EXPECT_EQ(edge.vtep_datagrams.size(), 100);
+  EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 150);
+}
+
+TEST_F(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
+  place_tunnel(worker);
+  const IpHeader header{make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_icmp,
+                        /*hop_limit=*/1};
+  send_from_tenant(make_ip_packet(header, decode_hex("0303 fcfc 00000000")));
+  EXPECT_THAT(collect_delivered_ids(), IsEmpty());
+  send_from_tenant(make_ip_packet(header, decode_hex("0800 f7ff 00000000")));
+  EXPECT_THAT(collect_delivered_ids(), SizeIs(1));
+}
+
+TEST_F(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
+  proto::ChildSaParameters& parameters = *sa.mutable_parameters();
+  parameters.set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
+  parameters.set_inbound_key(std::string(64, 'i'));
+  parameters.set_outbound_key(std::string(64, 'o'));
+  place_tunnel(worker);
+  send_from_peer(make_udp_packet("10.1.0.1:1", "10.2.0.1:2", test_mtu));
+  loop.run_for(settle_time);
+  ASSERT_THAT(edge.peer_datagrams, SizeIs(1));
+  const auto error = esp::Transform::create_outbound(parameters)
+                         .decrypt_in_place(1, edge.peer_datagrams[0].payload);
+  ASSERT_TRUE(error.has_value());
+  EXPECT_EQ(error->info.source_port,
+            get_icmp_type_and_code(IcmpErrorKind::too_big, AddressFamily::ipv4));
+}
+
+TEST_F(PacketPathLimitsTest, SegmentsTcpAggregateAgainInsteadOfRejectingIt) {
+  place_tunnel(worker);
+  Bytes segment = decode_hex("0001 0002 00000001 00000001 5018 ffff 0000 0000");
+  segment.resize(1380);
+  LinkRecord record = make_tenant_record();
+  record.is_from_aggregate = true;
+  frontends[0].steer_packet(
+      record, make_ip_packet({make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_tcp},
+                             segment));
+  EXPECT_THAT(collect_sent_packets(), SizeIs(2));
+  EXPECT_THAT(edge.vtep_datagrams, IsEmpty());
+}
+
+// Returns a router's error that quotes only the IP and UDP headers of a packet.
+Bytes make_router_error(std::string_view recipient, std::string_view source,
+                        std::string_view destination) {
+  const IpAddress address = make_address(recipient);
+  const bool is_ipv4 = address.is_ipv4();
+  Bytes message = decode_hex(is_ipv4 ? "0304 0000 00000500" : "0200 0000 00000500");
+  std::copy_n(make_udp_packet(source, destination, 1400).begin(),
+              get_ip_header_size(address.get_family()) + udp_header_size,
+              std::back_inserter(message));
+  return make_ip_packet({make_address(is_ipv4 ? "172.16.0.1" : "fd09::1"), address,
+                         is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6},
+                        message);
+}
+
+TEST_F(PacketPathLimitsTest, IcmpErrorFromOutsideTheSelectorsPassesIfItsQuoteMatchesThem) {
+  restrict_selectors_to_dns();
+  place_tunnel(worker);
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:54", "10.1.0.1:9"));
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:53", "10.9.0.1:9"));
+  send_from_peer(make_router_error("10.2.0.2", "10.2.0.1:53", "10.1.0.1:9"));
+  send_from_tenant(make_router_error("10.1.0.1", "10.1.0.1:9", "10.9.0.1:53"));
+  loop.run_for(settle_time);
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 4);
+  send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:53", "10.1.0.1:9"));
+  send_from_tenant(make_router_error("10.1.0.1", "10.1.0.1:9", "10.2.0.1:53"));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
+}
+
+TEST(IcmpQuoteTest, ReversesATruncatedIpv6Packet) {
+  const Bytes error = make_router_error("fd01::1", "[fd01::1]:9", "[fd02::1]:53");
+  const IpPacketInfo reply = parse_reversed_quote(error, parse_ip_packet(error).value()).value();
+  EXPECT_EQ(reply.source, make_address("fd02::1"));
+  EXPECT_EQ(reply.source_port, 53);
+}
+
+}  // namespace
+}  // namespace ipsecgw

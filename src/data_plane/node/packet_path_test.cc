@@ -1,0 +1,415 @@
+#include <gmock/gmock.h>
+
+#include "data_plane/node/installed_sa.h"
+#include "data_plane/node/testing/node_cluster.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/ledger/outbound_block.h"
+#include "shared/packet/testing/test_packets.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PacketPathTest : public testing::Test, public NodeCluster {
+ public:
+  // Places the tunnel as if a failed owner had left these counters for SA 1.
+  void place_with_counters(std::uint64_t inbound_mark, std::uint64_t outbound_limit) {
+    *command.mutable_worker() = to_proto(worker);
+    proto::AcquireCommand acquire = command;
+    proto::LedgerEntry& entry = *acquire.add_predecessors()->mutable_sealed()->add_entries();
+    entry.set_sa_id(1);
+    entry.set_inbound_mark(inbound_mark);
+    entry.set_outbound_limit(outbound_limit);
+    send_command(acquire);
+    wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+    steer_tunnel();
+  }
+
+  void send_esp(esp::SequenceNumber number, ByteSpan inner_packet,
+                std::string_view source = test_peer) {
+    frontends[0].steer_packet(make_esp_record(source),
+                              make_esp_packet(command.sa_set().child_sas(0), number, inner_packet));
+  }
+
+  Endpoint probe_peer_endpoint() {
+    loop.run_for(settle_time);
+    send_outbound(0);
+    loop.run_for(settle_time);
+    return edge.peer_datagrams.back().destination;
+  }
+
+  proto::ChildSa& get_first_sa() { return *command.mutable_sa_set()->mutable_child_sas(0); }
+  const proto::TunnelStatus& get_status() { return tunnel_statuses[worker][test_tunnel_index]; }
+
+  const WorkerId worker = get_worker(0);
+};
+
+TEST_F(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
+  place_tunnel(worker);
+  send_inbound(1);
+  loop.run_for(settle_time);
+  Bytes expected_packet = make_inbound_packet(1);
+  write_ip_header(expected_packet, {make_address("10.1.0.1"), make_address("10.2.0.1"),
+                                    ip_protocol_udp, /*hop_limit=*/63});
+  const Bytes expected_payload = make_vxlan_datagram({.vni = test_vni,
+                                                      .destination_mac = {{2, 0, 0, 0, 0, 2}},
+                                                      .source_mac = {{2, 0, 0, 0, 0, 1}}},
+                                                     expected_packet);
+  EXPECT_THAT(edge.vtep_datagrams,
+              ElementsAre(RecordedDatagram{make_endpoint(test_vtep), expected_payload}));
+}
+
+TEST_F(PacketPathTest, IvHoldsEpochOffsetAndSequenceNumber) {
+  command.set_epoch(test_first_epoch + 3);
+  place_tunnel(worker);
+  send_outbound(41);
+  send_outbound(42);
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 1, 0x000003'0000000001, 41),
+                                                  FieldsAre(1, 2, 0x000003'0000000002, 42)));
+  EXPECT_EQ(edge.peer_datagrams[0].destination, make_endpoint(test_peer));
+}
+
+TEST_F(PacketPathTest, CbcBatchesKeepOrderAndRejectReplaysAndForgeries) {
+  proto::ChildSaParameters& parameters = *get_first_sa().mutable_parameters();
+  parameters.set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
+  parameters.set_uses_esn(true);
+  parameters.set_inbound_key(std::string(64, 'i'));
+  parameters.set_outbound_key(std::string(64, 'o'));
+  place_tunnel(worker);
+  std::vector<std::uint64_t> expected_ids;
+  for (std::uint64_t number = 1; number <= 50; ++number) {
+    Bytes packet = make_esp_packet(get_first_sa(), number, make_inbound_packet(number));
+    if (number == 20) {
+      packet.back() ^= 1U;
+    } else {
+      expected_ids.push_back(number);
+    }
+    for (int copy = 0; copy < 2; ++copy)
+      frontends[0].steer_packet(make_esp_record(test_peer), packet);
+  }
+  EXPECT_THAT(collect_delivered_ids(), testing::ElementsAreArray(expected_ids));
+}
+
+TEST_F(PacketPathTest, AcceptsReorderedPacketsAndRejectsReplays) {
+  place_tunnel(worker);
+  for (const int number : {5, 3, 5, 3, 4}) send_inbound(number);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(5, 3, 4));
+  EXPECT_EQ(get_drop_count(worker, DropReason::replayed), 2);
+}
+
+TEST_F(PacketPathTest, ForgedPacketDoesNotAdvanceTheWindow) {
+  place_tunnel(worker);
+  Bytes forged_packet = make_esp_packet(get_first_sa(), 100'000, make_inbound_packet(0));
+  forged_packet.back() ^= 1U;
+  frontends[0].steer_packet(make_esp_record("203.0.113.1:1"), forged_packet);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+  send_inbound(1);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+  EXPECT_EQ(get_drop_count(worker, DropReason::authentication_failed), 1);
+}
+
+TEST_F(PacketPathTest, CountsEachRefusedPacketUnderItsReason) {
+  place_tunnel(worker);
+  send_esp(1, make_inner_packet(0, "10.9.0.1", "10.2.0.1"));
+  send_esp(2, make_inner_packet(0, "10.1.0.1", "10.9.0.1"));
+  send_esp(3, make_inner_packet(0, "10.1.0.1", "10.2.0.200"));
+  send_esp(4, {});
+  send_inbound(5, /*sa_id=*/2);
+  FakeLinkFrontend& frontend = frontends[0];
+  frontend.steer_packet(make_tenant_record(), make_inner_packet(0, "10.9.0.1", "10.1.0.1"));
+  frontend.steer_packet(make_tenant_record(), make_inner_packet(0, "10.2.0.1", "10.9.0.1"));
+  frontend.steer_packet(make_tenant_record(test_vni + 1), make_outbound_packet(0));
+  frontend.steer_packet(make_tenant_record(), Bytes(10, 0x45));
+  frontend.send_record(worker, make_esp_record(), Bytes(3));
+  frontend.send_record(worker, make_esp_record(), Bytes(60, 1));
+  frontend.send_record(worker, {.type = LinkRecordType::echo_request});
+
+  EXPECT_THAT(collect_delivered_ids(), IsEmpty());
+  EXPECT_THAT(collect_sent_packets(), IsEmpty());
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 4);
+  for (const DropReason reason :
+       {DropReason::no_route, DropReason::dummy_packet, DropReason::unknown_spi,
+        DropReason::vni_mismatch, DropReason::malformed_ip_packet, DropReason::malformed_esp,
+        DropReason::unknown_tunnel, DropReason::unexpected_record}) {
+    EXPECT_EQ(get_drop_count(worker, reason), 1) << to_string(reason);
+  }
+}
+
+TEST_F(PacketPathTest, HoldsInboundPacketsUntilTheirMarkCommits) {
+  place_tunnel(worker);
+  isolate_from_nodes(0);
+  send_inbound(2);
+  loop.run_for(10ms);
+  send_inbound(1);
+  loop.run_for(10ms);
+  EXPECT_THAT(collect_delivered_ids(), IsEmpty());
+  heal_network();
+  loop.run_for(50ms);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(2, 1));
+}
+
+TEST_F(PacketPathTest, DeliversWithOneWitnessUnreachable) {
+  place_tunnel(worker);
+  isolate_from_nodes(1);
+  send_inbound(1);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+}
+
+TEST_F(PacketPathTest, SendsOnlyBelowTheCommittedLimit) {
+  place_tunnel(worker);
+  isolate_from_nodes(0);
+  const Bytes packet = make_outbound_packet(0);
+  for (std::size_t count = 0; count < min_outbound_block_size; ++count) {
+    frontends[1].steer_packet(make_tenant_record(), packet);
+  }
+  send_outbound(1);
+  send_outbound(2);
+  loop.run_for(10ms);
+  EXPECT_THAT(std::exchange(edge.peer_datagrams, {}).size(), min_outbound_block_size);
+
+  heal_network();
+  loop.run_for(50ms);
+  constexpr std::uint64_t number = min_outbound_block_size + 1;
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, number, number, 1),
+                                                  FieldsAre(1, number + 1, number + 1, 2)));
+}
+
+TEST_F(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
+  place_with_counters(/*inbound_mark=*/0, /*outbound_limit=*/0xffff'ffff);
+  send_outbound(1);
+  send_outbound(2);
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 0xffff'ffff, 0xffff'ffff, 1)));
+  EXPECT_EQ(get_drop_count(worker, DropReason::sequence_range_exhausted), 1);
+  tunnel_statuses.clear();
+  loop.run_for(status_scan_interval);
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+}
+
+TEST_F(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
+  command.set_epoch(test_first_epoch + esp::max_epoch_offset + 1);
+  place_tunnel(worker);
+  send_outbound(1);
+  EXPECT_THAT(collect_sent_packets(), IsEmpty());
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+}
+
+TEST_F(PacketPathTest, ByteLifetimeCountsEachDirectionAcrossAMove) {
+  const std::size_t esp_size = make_esp_packet(get_first_sa(), 1, make_inbound_packet(1)).size();
+  command.mutable_spec()->set_child_lifetime_bytes(10 * esp_size);
+  place_tunnel(get_worker(1));
+  for (PacketId id = 1; id <= 8; ++id) {
+    send_inbound(id);
+    send_inbound(id);  // A replay must not count.
+    send_outbound(id);
+  }
+  loop.run_for(settle_time);
+  move_tunnel(worker);
+  EXPECT_THAT(get_status().expiring_sa_ids(), IsEmpty());
+  send_inbound(9);
+  loop.run_for(2 * status_scan_interval);
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+  EXPECT_THAT(get_status().expired_sa_ids(), IsEmpty());
+  for (PacketId id = 9; id <= 11; ++id) send_outbound(id);
+  loop.run_for(2 * status_scan_interval);
+  EXPECT_THAT(get_status().expired_sa_ids(), ElementsAre(1));
+}
+
+TEST_F(PacketPathTest, FailoverRequestsTheRekeyOfAnSaWithAByteLifetime) {
+  command.mutable_spec()->set_child_lifetime_bytes(1'000'000'000);
+  place_with_counters(/*inbound_mark=*/1, /*outbound_limit=*/1);
+  EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+  EXPECT_THAT(get_status().expired_sa_ids(), IsEmpty());
+}
+
+TEST_F(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
+  get_first_sa().mutable_parameters()->set_uses_esn(true);
+  place_with_counters(/*inbound_mark=*/0xffff'fffe, /*outbound_limit=*/0x1'0000'0000);
+  for (const std::uint64_t number : {0x1'0000'0001UL, 0xffff'ffffUL, 0xffff'fffeUL}) {
+    send_esp(number, make_inbound_packet(number));
+  }
+  send_outbound(1);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(0x1'0000'0001, 0xffff'ffff));
+  ASSERT_THAT(edge.peer_datagrams, SizeIs(1));
+  EXPECT_EQ(decrypt_esp_packet(edge.peer_datagrams[0].payload, /*high_bits=*/1).iv, 0x1'0000'0000);
+  EXPECT_THAT(get_status().expiring_sa_ids(), IsEmpty());
+}
+
+TEST_F(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
+  place_tunnel(worker);
+  send_esp(5, make_inbound_packet(5), "203.0.113.1:1000");
+  send_esp(4, make_inbound_packet(4), "203.0.113.2:1000");
+  send_esp(5, make_inbound_packet(5), "203.0.113.3:1000");
+  const Endpoint expected_peer = make_endpoint("203.0.113.1:1000");
+  EXPECT_EQ(probe_peer_endpoint(), expected_peer);
+  loop.run_for(status_scan_interval);
+  EXPECT_EQ(to_endpoint(get_status().observed_peer()), expected_peer);
+}
+
+TEST_F(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
+  place_tunnel(worker);
+  const std::string_view source = "198.51.100.77:1000";
+  send_esp(1, make_inbound_packet(1), source);
+  std::size_t byte_count = 0;
+  while (probe_peer_endpoint() == make_endpoint(source)) {
+    byte_count += edge.peer_datagrams.back().payload.size();
+    ASSERT_LT(byte_count, 2 * InstalledSa::initial_unverified_credit);
+  }
+  EXPECT_GT(byte_count, InstalledSa::initial_unverified_credit);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+
+  send_esp(2, make_inbound_packet(2), source);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
+}
+
+TEST_F(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
+  place_tunnel(worker);
+  const std::string_view source = "198.51.100.77:1000";
+  send_esp(1, make_inbound_packet(1), source);
+  for (int count = 0; probe_peer_endpoint() == make_endpoint(source); ++count)
+    ASSERT_LT(count, 500);
+  for (int count = 0; count < 5; ++count) {
+    send_command();
+    loop.run_for(900ms);
+    EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+  }
+
+  loop.run_for(1200ms);
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
+
+  send_command();
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+}
+
+TEST_F(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
+  place_tunnel(worker);
+  send_esp(1, make_inbound_packet(1), "203.0.113.1:1000");
+  move_tunnel(get_worker(1));
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint("203.0.113.1:1000"));
+  seal_owner(get_worker(1).owner);
+  move_tunnel(get_worker(2));
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint("203.0.113.1:1000"));
+
+  *get_first_sa().mutable_peer() = to_proto(make_endpoint("203.0.113.2:2000"));
+  command.mutable_sa_set()->set_version(2);
+  send_command();
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint("203.0.113.2:2000"));
+}
+
+TEST_F(PacketPathTest, BuffersPendingSpiUntilItsKeysArrive) {
+  command.mutable_sa_set()->add_pending_inbound_spis(make_test_sa(2).parameters().inbound_spi());
+  place_tunnel(worker);
+  for (const int number : {1, 2, 1}) send_inbound(number, /*sa_id=*/2);
+  send_inbound(9);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(9));
+
+  add_sa(2);
+  command.mutable_sa_set()->clear_pending_inbound_spis();
+  send_command();
+  loop.run_for(100us);
+  send_inbound(3, /*sa_id=*/2);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(9, 1, 2, 3));
+}
+
+TEST_F(PacketPathTest, DropsPacketsOfAbandonedPendingSpi) {
+  command.mutable_sa_set()->add_pending_inbound_spis(make_test_sa(2).parameters().inbound_spi());
+  place_tunnel(worker);
+  send_inbound(1, /*sa_id=*/2);
+  command.mutable_sa_set()->set_version(2);
+  command.mutable_sa_set()->clear_pending_inbound_spis();
+  send_command();
+  EXPECT_THAT(collect_delivered_ids(), IsEmpty());
+  EXPECT_EQ(get_drop_count(worker, DropReason::unknown_spi), 1);
+}
+
+TEST_F(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
+  place_tunnel(worker);
+  send_outbound(1);
+  isolate_from_nodes(0);
+  get_first_sa().mutable_parameters()->set_is_outbound_enabled(false);
+  add_sa(2);
+  send_command();
+  loop.run_for(settle_time);
+  send_outbound(2);
+  EXPECT_THAT(collect_sent_packets(), SizeIs(1));
+  EXPECT_EQ(get_status().sa_set_version(), 1);
+
+  heal_network();
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 1, 1, 1), FieldsAre(2, 1, 1, 2)));
+}
+
+TEST_F(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
+  place_tunnel(worker);
+  const proto::AcquireCommand first_command = command;
+  send_inbound(1);
+  add_sa(2);
+  send_command();
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+  send_inbound(1);
+  send_outbound(1);
+
+  command.mutable_sa_set()->mutable_child_sas()->DeleteSubrange(0, 1);
+  command.mutable_sa_set()->set_version(3);
+  send_command();
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+  send_command(first_command);
+  loop.run_for(settle_time);
+  send_inbound(1);
+  send_outbound(2);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(2, 1, 1, 1), FieldsAre(2, 2, 2, 2)));
+  EXPECT_EQ(get_counters(worker).ledger_entry_count, 1);
+}
+
+TEST_F(PacketPathTest, UsesTheLongestPrefixOfTheLatestRoutes) {
+  place_tunnel(worker);
+  const proto::AcquireCommand first_command = command;
+  const Endpoint expected_vtep = make_endpoint("198.51.100.3:4789");
+  command.mutable_spec()->set_revision(2);
+  proto::VxlanRoute& route = *command.mutable_spec()->mutable_network()->add_routes();
+  *route.mutable_prefix() = to_proto(make_prefix("10.2.0.0/30"));
+  *route.mutable_vtep() = to_proto(expected_vtep);
+  send_command();
+  send_command(first_command);
+  loop.run_for(settle_time);
+  send_inbound(1);
+  ASSERT_THAT(collect_delivered_ids(), SizeIs(1));
+  EXPECT_EQ(edge.vtep_datagrams[0].destination, expected_vtep);
+}
+
+TEST_F(PacketPathTest, ReportsOnlyPeerThatDoesNotAnswer) {
+  place_tunnel(worker);
+  const auto is_peer_silent = [&] { return get_status().is_peer_silent(); };
+  send_outbound(1);
+  send_inbound(1);
+  EXPECT_FALSE(loop.run_until(is_peer_silent, peer_silence_timeout + status_scan_interval));
+  send_outbound(2);
+  EXPECT_TRUE(loop.run_until(is_peer_silent, peer_silence_timeout + status_scan_interval));
+}
+
+TEST_F(PacketPathTest, SwitchesEgressWhileItsFrontendIsSilent) {
+  place_tunnel(worker);
+  send_outbound(1);
+  loop.run_for(settle_time);
+  const std::size_t egress_index = frontends[0].get_egress_count() == 1 ? 0 : 1;
+  FakeLinkFrontend& other_frontend = frontends[1 - egress_index];
+
+  isolate_address(get_frontend_address(egress_index));
+  loop.run_for(ReplicatorOptions{}.failure_timeout);
+  other_frontend.steer_packet(make_tenant_record(), make_outbound_packet(2));
+  loop.run_for(settle_time);
+  EXPECT_EQ(other_frontend.get_egress_count(), 1);
+
+  heal_network();
+  loop.run_for(100ms);
+  send_outbound(3);
+  loop.run_for(settle_time);
+  EXPECT_EQ(frontends[egress_index].get_egress_count(), 2);
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,69 @@
+#include "data_plane/node/path_mtu_table.h"
+
+#include "shared/packet/icmp_error.h"
+#include "shared/packet/offload.h"
+#include "shared/packet/path_mtu_report.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::size_t max_report_count = 16'384;
+constexpr std::size_t ethernet_mtu = 1500;
+
+}  // namespace
+
+void PathMtuTable::advance_time(TimePoint current_time) {
+  current_time_ = current_time;
+  while (!expiry_queue_.empty() && expiry_queue_.front().first <= current_time) {
+    remove_oldest_report();
+  }
+}
+
+void PathMtuTable::add_reports(ByteSpan payload) {
+  while (const std::optional<PathMtuReport> report = read_path_mtu_report(payload)) {
+    const Key key{report->peer, report->outbound_spi};
+    Entry& entry = entries_[key];
+    if (report->mtu > entry.mtu) continue;  // Only its expiry raises a path MTU (RFC 1191).
+    entry = {report->mtu, current_time_ + path_mtu_report_lifetime};
+    expiry_queue_.emplace_back(entry.expiry_time, key);
+    ++version_;
+    if (expiry_queue_.size() > max_report_count) remove_oldest_report();
+  }
+}
+
+std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
+  const std::size_t mtu = get_outbound_mtu(tunnel, sa);
+  if (tunnel.mtu.configured_mtu != TunnelMtu::unlimited) return mtu;
+  return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, ethernet_mtu)});
+}
+
+std::size_t PathMtuTable::get_inner_mtu(const InstalledSa& sa, std::size_t path_mtu) {
+  const Endpoint& peer = sa.get_peer();
+  const std::size_t max_esp_size = path_mtu - get_ip_header_size(peer.address.get_family()) -
+                                   (peer.port == raw_esp_port ? 0 : udp_header_size);
+  return sa.get_max_inner_size(max_esp_size);
+}
+
+void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {
+  tunnel.mtu.table_version = version_;
+  if (tunnel.icmp.path_mtu_expiry_time <= current_time_) tunnel.mtu.path_mtu = TunnelMtu::unlimited;
+  for (const HostedTunnel::Child& child : tunnel.children) {
+    const auto position =
+        entries_.find(Key{child.sa->get_peer().address, child.sa->get_outbound_spi()});
+    if (position == entries_.end() || position->second.mtu > tunnel.mtu.path_mtu) continue;
+    tunnel.mtu.path_mtu = position->second.mtu;
+    tunnel.icmp.path_mtu_expiry_time = position->second.expiry_time;
+  }
+}
+
+void PathMtuTable::remove_oldest_report() {
+  const auto& [expiry_time, key] = expiry_queue_.front();
+  const auto position = entries_.find(key);
+  if (position != entries_.end() && position->second.expiry_time == expiry_time) {
+    entries_.erase(position);
+  }
+  expiry_queue_.pop_front();
+  ++version_;
+}
+
+}  // namespace ipsecgw

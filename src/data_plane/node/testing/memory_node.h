@@ -1,0 +1,64 @@
+#pragma once
+
+#include "data_plane/node/node_agent.h"
+#include "shared/packet/testing/memory_datagram_network.h"
+#include "shared/rpc/testing/memory_network.h"
+
+namespace ipsecgw {
+
+struct MemoryNodeConfig {
+  IpAddress address;
+  std::size_t worker_count = 1;
+  // The node sets the incarnation of both, and the endpoints of the descriptor.
+  proto::NodeDescriptor descriptor;
+  NodeOptions options;
+};
+
+// The production cores of one data node process, on one event loop and on simulated networks.
+// Destroying it models a crash.
+class MemoryNode {
+ public:
+  static constexpr std::uint16_t witness_port = 1000;
+  static constexpr std::uint16_t first_link_port = 2000;
+  static constexpr std::uint16_t first_ledger_port = 3000;
+
+  // Every reference must outlive this object.
+  MemoryNode(EventLoop& loop, MemoryNetwork& control_network, MemoryDatagramNetwork& network,
+             RandomSource& random, const MemoryNodeConfig& config);
+
+  [[nodiscard]] const proto::NodeDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const IncarnationId& get_incarnation() const { return options_.incarnation; }
+  [[nodiscard]] const OwnerId& get_owner_id() const { return agent_->get_owner_id(); }
+  [[nodiscard]] const WorkerCounters& get_counters(WorkerIndex index) const {
+    return threads_[index].counters;
+  }
+  [[nodiscard]] const WitnessHost& get_witness() const { return *witness_; }
+
+ private:
+  struct Thread {
+    explicit Thread(EventLoop& loop) : timer(loop) {}
+
+    WorkerCounters counters;
+    std::unique_ptr<DatagramOutput> link_socket;
+    std::unique_ptr<DatagramOutput> ledger_socket;
+    std::unique_ptr<WorkerHost> host;
+    Timer timer;
+    TimePoint deadline;
+  };
+
+  void add_thread(MemoryDatagramNetwork& network, RandomSource& random, const IpAddress& address);
+  [[nodiscard]] std::function<void(Task)> bind_thread(Thread& thread);
+  void run_iteration(Thread& thread);
+
+  EventLoop& loop_;
+  NodeOptions options_;
+  proto::NodeDescriptor descriptor_;
+  std::deque<Thread> threads_;
+  std::unique_ptr<DatagramOutput> witness_socket_;
+  std::unique_ptr<WitnessHost> witness_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<NodeAgent> agent_;
+  CallbackScope scope_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,56 @@
+#include "data_plane/node/traffic_outbox.h"
+
+#include <algorithm>
+
+#include "shared/capacity/tunnel_traffic.h"
+
+namespace ipsecgw {
+
+void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
+  proto::TunnelTraffic traffic;
+  traffic.set_tunnel_index(increment.tunnel_index);
+  traffic.set_tunnel_uid(increment.tunnel_uid);
+  traffic.set_inbound_packets(increment.inbound.packets);
+  traffic.set_inbound_bytes(increment.inbound.bytes);
+  traffic.set_outbound_packets(increment.outbound.packets);
+  traffic.set_outbound_bytes(increment.outbound.bytes);
+  for (const auto& [reason, packet_count] : increment.drops.entries) {
+    proto::DropCount& drop = *traffic.add_drops();
+    drop.set_reason(std::string(to_string(reason)));
+    drop.set_packet_count(packet_count);
+  }
+  const auto [sum, is_new] =
+      open_sums_.try_emplace({increment.tunnel_index, increment.tunnel_uid}, traffic);
+  if (!is_new) add_traffic(sum->second, traffic);
+}
+
+void TrafficOutbox::handle_request(const proto::TrafficRequest& request) {
+  for (; stored_number_ < request.stored_number() && !reports_.empty(); ++stored_number_) {
+    unstored_size_ -= reports_.front().size();
+    reports_.pop_front();
+  }
+  sent_number_ = std::clamp(request.received_number(), stored_number_, get_last_number());
+}
+
+proto::TrafficResponse TrafficOutbox::take_response() {
+  proto::TrafficResponse response;
+  response.set_stored_number(stored_number_);
+  response.set_first_number(sent_number_ + 1);
+  std::size_t size = 0;
+  while (size < max_response_size && (sent_number_ < get_last_number() || close_report())) {
+    const std::string& report = reports_[sent_number_++ - stored_number_];
+    response.add_reports(report);
+    size += report.size();
+  }
+  return response;
+}
+
+bool TrafficOutbox::close_report() {
+  if (open_sums_.empty() || unstored_size_ > max_unstored_size) return false;
+  proto::TrafficReport report;
+  for (auto& [key, sum] : std::exchange(open_sums_, {})) *report.add_tunnels() = std::move(sum);
+  unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
+  return true;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "data_plane/node/traffic_increment.h"
+#include "proto/traffic.pb.h"
+
+namespace ipsecgw {
+
+// Turns one owner's increments into numbered reports, and keeps each until it is stored.
+class TrafficOutbox {
+ public:
+  // A response ends with the report that reaches this size, which paces a new scheduler's backlog.
+  static constexpr std::size_t max_response_size = 16 * 1024;
+  // Above this size of unstored reports, increments are summed instead of starting another one.
+  static constexpr std::size_t max_unstored_size = std::size_t{8} << 20U;
+
+  void add_increment(const TrafficIncrement& increment);
+  [[nodiscard]] bool is_empty() const { return open_sums_.empty() && reports_.empty(); }
+
+  // Frees the stored reports, and makes take_response() continue where request says.
+  void handle_request(const proto::TrafficRequest& request);
+  // Returns the next reports, if there are any, without the field `owner`.
+  [[nodiscard]] proto::TrafficResponse take_response();
+
+ private:
+  [[nodiscard]] std::uint64_t get_last_number() const { return stored_number_ + reports_.size(); }
+  // Returns whether it has appended open_sums_ to reports_.
+  bool close_report();
+
+  std::map<std::pair<TunnelIndex, std::uint64_t>, proto::TunnelTraffic> open_sums_;
+  std::deque<std::string> reports_;  // The first has the number stored_number_ + 1.
+  std::size_t unstored_size_ = 0;
+  std::uint64_t stored_number_ = 0;
+  std::uint64_t sent_number_ = 0;
+};
+
+}  // namespace ipsecgw

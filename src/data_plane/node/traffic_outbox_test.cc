@@ -1,0 +1,211 @@
+// TrafficOutbox together with the scheduler's TrafficCollector.
+#include "data_plane/node/traffic_outbox.h"
+
+#include <gtest/gtest.h>
+
+#include "control_plane/scheduler/traffic_collector.h"
+#include "control_plane/store/testing/test_controller.h"
+#include "control_plane/store/traffic_records.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/common/testing/virtual_event_loop.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration step_duration = 500ms;
+constexpr std::uint64_t packet_size = 1400;
+
+class TrafficTotalsTest : public testing::Test {
+ protected:
+  struct Node {
+    OwnerId owner;
+    TrafficOutbox outbox;
+    std::unique_ptr<Transport> transport;
+  };
+
+  void start_cluster(std::size_t node_count, TunnelIndex tunnel_count) {
+    while (nodes_.size() < node_count) add_node();
+    for (TunnelIndex index = 1; index <= tunnel_count; ++index) put_tunnel(index, /*uid=*/index);
+    replace_scheduler();
+  }
+
+  void put_tunnel(TunnelIndex index, std::uint64_t uid) {
+    proto::TunnelRecord tunnel;
+    tunnel.set_index(index);
+    tunnel.set_uid(uid);
+    put_record(state_.tunnels, index, tunnel);
+  }
+
+  void replace_scheduler() {
+    collector_.reset();
+    put_record(state_.leases, scheduler_lease_index, proto::LeaseRecord());
+    loop_.run_for(10ms);
+    collector_.emplace(controller_.context,
+                       Lease{1, state_.leases.get_condition(scheduler_lease_index)});
+  }
+
+  static void count_packets(Node& node, TunnelIndex index, std::uint64_t uid, std::uint64_t count) {
+    const ForwardedCount forwarded{count, count * packet_size};
+    node.outbox.add_increment(
+        {index, uid, forwarded, forwarded, {{{DropReason::replayed, count}}}});
+  }
+
+  // With faults, a response may be lost, or delivered again at any later step.
+  void run_step() {
+    for (const Node& node : nodes_) {
+      proto::NodeLoad load;
+      *load.mutable_owner() = to_proto(node.owner);
+      load.set_has_unstored_traffic(!node.outbox.is_empty());
+      collector_->handle_load(node.transport->get_local_member().incarnation, load);
+    }
+    loop_.run_for(step_duration);
+    for (const proto::TrafficResponse& response : std::exchange(responses_, {})) {
+      if (!draw_fault()) collector_->handle_response(response);
+      if (!draw_fault()) continue;
+      old_responses_.push_back(response);
+      collector_->handle_response(old_responses_[draw_below(old_responses_.size())]);
+    }
+  }
+
+  void wait_until_stored() {
+    has_faults_ = false;
+    const auto is_empty = [](const Node& node) { return node.outbox.is_empty(); };
+    for (int count = 0; !std::all_of(nodes_.begin(), nodes_.end(), is_empty); ++count) {
+      ASSERT_LT(count, 200);
+      run_step();
+    }
+  }
+
+  const proto::TunnelTraffic& get_totals(TunnelIndex index) const {
+    return get_traffic_totals(state_, *state_.tunnels.find_record(index));
+  }
+  std::size_t draw_below(std::size_t end) {
+    return random_.generate_integer<std::uint32_t>() % end;
+  }
+  bool draw_fault() { return has_faults_ && draw_below(4) == 0; }
+
+  VirtualEventLoop loop_;
+  SeededRandom random_{1};
+  MemoryStore store_;
+  MemoryNetwork network_;
+  TestController controller_{loop_, store_, network_, 2};
+  const ClusterState& state_ = controller_.state;
+  std::deque<Node> nodes_;
+  bool has_faults_ = false;
+
+ private:
+  void put_record(const auto& table, const auto& key, const auto& record) {
+    Transaction transaction;
+    table.add_put(transaction, key, record);
+    store_.apply_transaction({.writes = std::move(transaction.writes)});
+  }
+
+  void add_node() {
+    Node& node = nodes_.emplace_back();
+    node.owner = OwnerId::generate(random_);
+    node.transport = network_.create_transport(loop_, {IncarnationId::generate(random_)});
+    node.transport->set_message_handler([this, &node](const Member&, const auto& message) {
+      node.outbox.handle_request(message.traffic_request());
+      *responses_.emplace_back(node.outbox.take_response()).mutable_owner() = to_proto(node.owner);
+    });
+    put_record(state_.nodes, node.owner, proto::NodeRecord());
+  }
+
+  std::optional<TrafficCollector> collector_;
+  std::vector<proto::TrafficResponse> responses_;
+  std::vector<proto::TrafficResponse> old_responses_;
+};
+
+TEST_F(TrafficTotalsTest, AreExactAndMonotonicDespiteTakeoversAndFaults) {
+  start_cluster(/*node_count=*/4, 5 * traffic_chunk_size);
+  has_faults_ = true;
+  controller_.store.set_call_policy([this]() -> MemoryStoreClient::CallBehavior {
+    if (!draw_fault()) return {};
+    return {
+        .request_delay = 1ms * draw_below(3000), .is_request_lost = draw_fault(), .timeout = 1ms};
+  });
+  std::map<TunnelIndex, std::uint64_t> expected_counts;
+  std::map<TunnelIndex, std::uint64_t> previous_counts;
+
+  for (int step = 0; step < 3000; ++step) {
+    const auto index = static_cast<TunnelIndex>(1 + draw_below(10) * traffic_chunk_size / 2);
+    count_packets(nodes_[draw_below(nodes_.size())], index, /*uid=*/index, /*count=*/3);
+    expected_counts[index] += 3;
+    if (draw_below(12) == 0) replace_scheduler();
+    run_step();
+    for (const auto& [other_index, expected_count] : expected_counts) {
+      const std::uint64_t count = get_totals(other_index).inbound_packets();
+      ASSERT_LE(count, expected_count);
+      ASSERT_GE(count, std::exchange(previous_counts[other_index], count));
+    }
+  }
+  wait_until_stored();
+
+  for (const auto& [index, expected_count] : expected_counts) {
+    EXPECT_EQ(get_totals(index).inbound_packets(), expected_count);
+    EXPECT_EQ(get_totals(index).outbound_bytes(), expected_count * packet_size);
+    ASSERT_EQ(get_totals(index).drops_size(), 1);
+    EXPECT_EQ(get_totals(index).drops(0).packet_count(), expected_count);
+  }
+}
+
+TEST_F(TrafficTotalsTest, StartAtZeroWhenAnIndexIsReused) {
+  start_cluster(/*node_count=*/1, /*tunnel_count=*/1);
+  count_packets(nodes_[0], 1, /*uid=*/1, /*count=*/100);
+  wait_until_stored();
+  put_tunnel(1, /*uid=*/2);
+  run_step();
+  EXPECT_EQ(get_totals(1).inbound_packets(), 0);
+
+  for (const std::uint64_t uid : {2, 1}) {
+    count_packets(nodes_[0], 1, uid, /*count=*/5);
+    wait_until_stored();
+    EXPECT_EQ(get_totals(1).inbound_packets(), 5);
+  }
+}
+
+TEST_F(TrafficTotalsTest, IgnoreAResentReportOfADeletedOwner) {
+  start_cluster(/*node_count=*/2, /*tunnel_count=*/1);
+  count_packets(nodes_[0], 1, /*uid=*/1, /*count=*/100);
+  const TrafficOutbox unacknowledged_outbox = nodes_[0].outbox;
+  wait_until_stored();
+  Transaction deletion;
+  state_.nodes.add_delete(deletion, nodes_[0].owner);
+  ASSERT_TRUE(store_.apply_transaction(deletion));
+  count_packets(nodes_[1], 1, /*uid=*/1, /*count=*/1);
+  wait_until_stored();
+  ASSERT_EQ(state_.traffic.find_record(0)->cursors_size(), 1);
+
+  nodes_[0].outbox = unacknowledged_outbox;
+  replace_scheduler();
+  for (int step = 0; step < 10; ++step) run_step();
+
+  EXPECT_EQ(get_totals(1).inbound_packets(), 101);
+}
+
+TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
+  constexpr TunnelIndex tunnel_count = 60'000;
+  constexpr std::uint64_t packet_count = 1'000'000'000;
+  start_cluster(/*node_count=*/400, tunnel_count);
+  std::size_t byte_count = 0;
+  std::size_t write_count = 0;
+  controller_.store.set_commit_observer([&](const Transaction& transaction) {
+    byte_count += get_byte_count(transaction);
+    ++write_count;
+  });
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+    count_packets(nodes_[index % nodes_.size()], index, /*uid=*/index, packet_count);
+  }
+
+  const TimePoint start_time = loop_.get_time();
+  wait_until_stored();
+
+  const std::int64_t seconds = (loop_.get_time() - start_time) / 1s;
+  EXPECT_LE(seconds, 40);
+  EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
+  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + 2);
+  EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), packet_count);
+}
+
+}  // namespace
+}  // namespace ipsecgw

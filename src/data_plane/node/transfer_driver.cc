@@ -1,0 +1,314 @@
+#include "data_plane/node/transfer_driver.h"
+
+#include "data_plane/transfer/transfer_relay.h"
+#include "shared/common/message_validation.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// A release request is resent at the longer interval until packets wait, and from then on with an
+// exponential backoff that starts at the shorter one.
+constexpr Duration min_request_interval = 2ms;
+constexpr Duration max_request_interval = 50ms;
+// Longer than a source that can be reached takes to answer.
+constexpr Duration relay_delay = 2 * (end_marker_timeout + echo_timeout);
+constexpr Duration backlog_poll_interval = 200us;
+
+// A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
+// So the target of a planned move takes those page faults before it is steered to.
+void prefault_move_buffers(const proto::AcquireCommand& command) {
+  constexpr std::uint64_t max_byte_count = 4U << 20U;
+  constexpr std::uint64_t pauses_per_second = 32;  // Covers 16 ms in both directions.
+  if (command.predecessors().empty() || !command.predecessors(0).has_live()) return;
+  const std::uint64_t bytes_per_second = command.spec().committed_rate().bits_per_second() / 8;
+  PacketBuffer::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
+}
+
+void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source) {
+  const WorkerId predecessor = to_worker_id(source.worker());
+  if (!tunnel.ownership.is_pending(epoch, predecessor)) return;
+  if (source.has_live()) {
+    tunnel.ownership.set_predecessor_address(predecessor, {to_incarnation_id(source.incarnation()),
+                                                           to_endpoint(source.live().ledger())});
+  } else if (source.has_sealed()) {
+    for (const proto::LedgerEntry& entry : source.sealed().entries()) {
+      InstalledSa* sa = tunnel.find_sa(entry.sa_id());
+      if (sa != nullptr) sa->get_counters().merge_sealed_entry(entry);
+    }
+    tunnel.ownership.record_collection(predecessor);
+  }
+}
+
+}  // namespace
+
+TransferDriver::TransferDriver(const WorkerId& worker, TunnelTable& tunnels, PacketPath& packets,
+                               LedgerReplicator& ledger, NodeChannel& channel,
+                               TunnelReporter& reporter, WorkerCounters& counters)
+    : worker_(worker),
+      tunnels_(tunnels),
+      packets_(packets),
+      ledger_(ledger),
+      reporter_(reporter),
+      counters_(counters),
+      outbox_(channel) {}
+
+void TransferDriver::handle_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
+  if (to_worker_id(command.worker()) != worker_) return;
+  if (command.spec().has_network()) start_acquire(command, current_time);
+  HostedTunnel* tunnel = tunnels_.find_tunnel(command.tunnel_index());
+  if (tunnel == nullptr || tunnel->uid != command.spec().tunnel_uid()) return;
+
+  if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
+      tunnel->ownership.get_acquired_epoch() == command.epoch()) {
+    tunnel->is_steered |= command.is_steered();
+    tunnel->unanswered_report_count = 0;
+    tunnels_.apply_spec(*tunnel, command.spec());
+    const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
+    for (const proto::CounterSource& source : command.predecessors()) {
+      apply_counter_source(*tunnel, command.epoch(), source);
+    }
+    request_releases(*tunnel, current_time);
+    advance_registration(*tunnel, current_time);
+    // The packets of a pending SPI precede those that arrive after its keys.
+    if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(*tunnel);
+  }
+  reporter_.report_tunnel(*tunnel);
+}
+
+void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
+  const TunnelIndex index = command.tunnel_index();
+  std::vector<WorkerId> predecessors;
+  predecessors.reserve(command.predecessors_size());
+  for (const proto::CounterSource& source : command.predecessors()) {
+    predecessors.push_back(to_worker_id(source.worker()));
+  }
+  if (!tunnels_.get_ownership(index).start_acquire(command.epoch(), worker_, predecessors)) return;
+
+  HostedTunnel* tunnel = tunnels_.find_tunnel(index);
+  if (tunnel != nullptr && tunnel->uid != command.spec().tunnel_uid()) {
+    // The index was reused, and the discard of the deleted tunnel has not arrived.
+    erase_tunnel(*std::exchange(tunnel, nullptr));
+  }
+  if (tunnel == nullptr) tunnel = &tunnels_.create_tunnel(index, command.spec());
+  prefault_move_buffers(command);
+  tunnel->drain = {};
+  tunnel->wait_start_time = current_time;
+  tunnel->is_steered = !tunnel->waiting_packets.is_empty();
+  tunnel->request_time = current_time;
+  tunnel->request_interval = max_request_interval;
+}
+
+void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_time) {
+  const std::span predecessors = tunnel.ownership.get_pending_predecessors();
+  if (predecessors.empty() || current_time < tunnel.request_time) return;
+  for (const PendingPredecessor& predecessor : predecessors) {
+    if (!predecessor.address) continue;
+    proto::ReleaseRequest request;
+    request.set_tunnel_index(tunnel.index);
+    request.set_epoch(tunnel.ownership.get_acquired_epoch());
+    *request.mutable_source() = to_proto(predecessor.worker);
+    request.set_is_steered(tunnel.is_steered);
+    outbox_.queue_request(*predecessor.address, std::move(request));
+    if (!tunnel.is_steered || current_time - tunnel.wait_start_time < relay_delay) continue;
+    for (const NodeAddress& relay : relays_) outbox_.add_relay(*predecessor.address, relay);
+  }
+  tunnel.request_time = current_time + tunnel.request_interval;
+  tunnel.request_interval = std::min(2 * tunnel.request_interval, max_request_interval);
+  timers_.add_waiter(tunnel.request_time, tunnel.index);
+}
+
+void TransferDriver::handle_pause(TunnelIndex index, TimePoint current_time) {
+  HostedTunnel& tunnel = *tunnels_.find_tunnel(index);
+  tunnel.wait_start_time = current_time;
+  tunnel.is_steered = true;
+  tunnel.request_time = current_time;
+  tunnel.request_interval = min_request_interval;
+  request_releases(tunnel, current_time);
+}
+
+Expected<void, DropReason> TransferDriver::handle_message(const NodeMessage& message,
+                                                          TimePoint current_time) {
+  proto::TransferBatch batch;
+  if (!batch.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size())) ||
+      !has_valid_addresses(batch)) {
+    return make_unexpected(DropReason::malformed_node_message);
+  }
+  for (const proto::ReleaseResponse& response : batch.responses()) {
+    handle_response(response, current_time);
+  }
+  for (const proto::ReleaseRequest& request : batch.requests()) {
+    handle_request(request, message.sender, current_time);
+  }
+  return {};
+}
+
+// The target repeats its request, so a release that comes later is relayed in answer to that.
+Expected<void, DropReason> TransferDriver::handle_relayed_message(const NodeMessage& message,
+                                                                  TimePoint current_time) {
+  ASSIGN_OR_RETURN(const NodeMessage inner, remove_relay_header(message));
+  outbox_.add_relay(inner.sender, message.sender);
+  return handle_message(inner, current_time);
+}
+
+void TransferDriver::set_relays(const proto::WitnessSet& witnesses) {
+  relays_.clear();
+  for (const proto::Witness& witness : witnesses.witnesses()) {
+    relays_.push_back({to_incarnation_id(witness.incarnation()), to_endpoint(witness.endpoint())});
+  }
+}
+
+void TransferDriver::handle_response(const proto::ReleaseResponse& response,
+                                     TimePoint current_time) {
+  HostedTunnel* tunnel = tunnels_.find_tunnel(response.tunnel_index());
+  const WorkerId source = to_worker_id(response.source());
+  if (tunnel == nullptr || !tunnel->ownership.is_pending(response.epoch(), source)) return;
+  if (response.has_counters()) {
+    // The source may hold an SA that a later set has removed.
+    InstalledSa* sa = tunnel->find_sa(response.counters().sa_id());
+    if (sa != nullptr) sa->get_counters().merge_release(response.counters());
+    tunnel->ownership.record_released_sa(source, response.counters().sa_id(), response.sa_count());
+  } else {
+    tunnel->ownership.record_collection(source);
+  }
+  advance_registration(*tunnel, current_time);
+}
+
+void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint current_time) {
+  Ownership& ownership = tunnel.ownership;
+  if (ownership.get_phase() == OwnershipPhase::idle) return;
+  if (ownership.get_phase() == OwnershipPhase::collecting && !ownership.start_registration()) {
+    return;
+  }
+  const bool is_activation = ownership.get_phase() == OwnershipPhase::registering;
+  if (!is_activation && tunnel.registered_sa_set_version == tunnel.sa_set_version) return;
+
+  LedgerRound round = 0;
+  for (const HostedTunnel::Child& child : tunnel.children) {
+    round = std::max(round, child.sa->register_counters(ownership.get_acquired_epoch(), ledger_));
+  }
+  if (round > ledger_.get_committed_round()) {
+    registration_waiters_.add_waiter(round, tunnel.index);
+    ledger_.expedite_round();
+    return;
+  }
+  tunnel.registered_sa_set_version = tunnel.sa_set_version;
+  if (is_activation) activate_tunnel(tunnel, current_time);
+  packets_.resume_packets(tunnel);
+  reporter_.report_tunnel(tunnel);
+}
+
+void TransferDriver::activate_tunnel(HostedTunnel& tunnel, TimePoint current_time) {
+  tunnel.ownership.activate();
+  counters_.activations.increment();
+  if (tunnel.waiting_packets.is_empty()) return;
+  counters_.pauses.increment();
+  counters_.pause_nanoseconds.increment((current_time - tunnel.wait_start_time).count());
+}
+
+void TransferDriver::handle_commit(TimePoint current_time) {
+  while (const auto index = registration_waiters_.pop_waiter(ledger_.get_committed_round())) {
+    HostedTunnel* tunnel = tunnels_.find_tunnel(*index);
+    if (tunnel != nullptr) advance_registration(*tunnel, current_time);
+  }
+}
+
+void TransferDriver::handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
+                                    TimePoint current_time) {
+  const TunnelIndex index = request.tunnel_index();
+  if (to_worker_id(request.source()) != worker_ ||
+      !tunnels_.get_ownership(index).can_release(request.epoch())) {
+    return;
+  }
+  const ReleaseTarget target{request.epoch(), sender};
+  HostedTunnel* tunnel = tunnels_.find_tunnel(index);
+  const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->children.empty() &&
+                                          tunnel->ownership.get_phase() == OwnershipPhase::active;
+  if (!may_have_packets_in_flight) return release_tunnel(index, target);
+  tunnel->drain.handle_release_request(target, request.is_steered());
+  advance_drain(*tunnel, current_time);
+}
+
+void TransferDriver::handle_marker(const ReceivedRecord& record, TimePoint current_time) {
+  HostedTunnel* tunnel = tunnels_.find_tunnel(record.tunnel_index);
+  if (tunnel == nullptr) return;
+  const Epoch epoch = tunnel->ownership.get_acquired_epoch();
+  if (record.type == LinkRecordType::end_marker && record.epoch > epoch) {
+    tunnel->drain.handle_end_marker(record.sender);
+  } else if (record.type == LinkRecordType::echo_response && record.epoch == epoch) {
+    tunnel->drain.handle_echo_response();
+  }
+  advance_drain(*tunnel, current_time);
+}
+
+void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time) {
+  const std::optional<ReleaseTarget>& target = tunnel.drain.get_target();
+  if (!target || tunnel.ownership.get_phase() != OwnershipPhase::active) return;
+  const TimePoint retry_time = current_time + backlog_poll_interval;
+  if (packets_.has_backlog(tunnel)) return timers_.add_waiter(retry_time, tunnel.index);
+  const DrainAction action = tunnel.drain.poll_action(
+      tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
+  if (action == DrainAction::release) {
+    if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
+    return release_tunnel(tunnel.index, *target);
+  }
+  if (action == DrainAction::request_echo) packets_.send_echo_request(tunnel);
+  const TimePoint deadline = tunnel.drain.get_deadline();
+  if (deadline == TimePoint::max()) return;
+  timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
+}
+
+void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& target) {
+  Ownership& ownership = tunnels_.get_ownership(index);
+  const bool was_idle = ownership.get_phase() == OwnershipPhase::idle;
+  ownership.release(target.epoch);
+  HostedTunnel* tunnel = tunnels_.find_tunnel(index);
+  if (tunnel != nullptr && !was_idle) {
+    counters_.releases.increment();
+    packets_.resume_packets(*tunnel);
+    tunnels_.collect_traffic(*tunnel, /*is_departure=*/true);
+    reporter_.report_tunnel(*tunnel);
+  }
+
+  proto::ReleaseResponse response;
+  response.set_tunnel_index(index);
+  response.set_epoch(target.epoch);
+  *response.mutable_source() = to_proto(worker_);
+  if (tunnel == nullptr || tunnel->children.empty()) {
+    return outbox_.queue_response(target.address, std::move(response));
+  }
+  response.set_sa_count(static_cast<std::uint32_t>(tunnel->children.size()));
+  for (const HostedTunnel::Child& child : tunnel->children) {
+    *response.mutable_counters() = child.sa->get_counters().export_counters(child.sa->get_id());
+    outbox_.queue_response(target.address, response);
+  }
+}
+
+void TransferDriver::handle_discard(const proto::DiscardCommand& command) {
+  if (to_worker_id(command.worker()) != worker_) return;
+  const TunnelIndex index = command.tunnel_index();
+  const bool is_accepted = tunnels_.get_ownership(index).discard(command.epoch());
+  if (HostedTunnel* tunnel = tunnels_.find_tunnel(index)) {
+    if (!is_accepted) return reporter_.report_tunnel(*tunnel);
+    erase_tunnel(*tunnel);
+  }
+  reporter_.report_discard(index, command.epoch());
+}
+
+void TransferDriver::erase_tunnel(HostedTunnel& tunnel) {
+  packets_.drop_waiting_packets(tunnel);
+  tunnels_.erase_tunnel(tunnel);
+}
+
+void TransferDriver::run_timers(TimePoint current_time) {
+  while (const auto index = timers_.pop_waiter(current_time)) {
+    HostedTunnel* tunnel = tunnels_.find_tunnel(*index);
+    if (tunnel == nullptr) continue;
+    request_releases(*tunnel, current_time);
+    advance_drain(*tunnel, current_time);
+  }
+  link_read_time_.reset();
+  outbox_.flush_messages();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,72 @@
+// Runs the transfer protocol for a worker's tunnels, as a target and as a source. The rules are in
+// transfer/; this class applies them to commands, messages, commits and timeouts.
+#pragma once
+
+#include "data_plane/node/packet_path.h"
+#include "data_plane/node/tunnel_reporter.h"
+#include "data_plane/transfer/transfer_outbox.h"
+
+namespace ipsecgw {
+
+class TransferDriver {
+ public:
+  // Every reference must outlive this object.
+  TransferDriver(const WorkerId& worker, TunnelTable& tunnels, PacketPath& packets,
+                 LedgerReplicator& ledger, NodeChannel& channel, TunnelReporter& reporter,
+                 WorkerCounters& counters);
+
+  // Each ignores a command for another worker.
+  void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time);
+  void handle_discard(const proto::DiscardCommand& command);
+
+  // message has the kind transfer.
+  Expected<void, DropReason> handle_message(const NodeMessage& message, TimePoint current_time);
+  // message has the kind transfer_from_relay.
+  Expected<void, DropReason> handle_relayed_message(const NodeMessage& message,
+                                                    TimePoint current_time);
+  // A request that stays unanswered also goes through each of witnesses.
+  void set_relays(const proto::WitnessSet& witnesses);
+  // Datagrams that arrived after time may still wait in the link. It holds until run_timers() ends.
+  void set_link_read_time(TimePoint time) { link_read_time_ = time; }
+  // record is an end marker or an echo response.
+  void handle_marker(const ReceivedRecord& record, TimePoint current_time);
+  // The first packet of an acquiring tunnel has started to wait.
+  void handle_pause(TunnelIndex index, TimePoint current_time);
+  // Completes the registrations whose rounds have committed.
+  void handle_commit(TimePoint current_time);
+
+  // Handles the timeouts that are due, and sends every queued message.
+  void run_timers(TimePoint current_time);
+  [[nodiscard]] TimePoint get_deadline() const {
+    return timers_.get_lowest_threshold().value_or(TimePoint::max());
+  }
+
+ private:
+  // The target.
+  void start_acquire(const proto::AcquireCommand& command, TimePoint current_time);
+  void request_releases(HostedTunnel& tunnel, TimePoint current_time);
+  void handle_response(const proto::ReleaseResponse& response, TimePoint current_time);
+  void advance_registration(HostedTunnel& tunnel, TimePoint current_time);
+  void activate_tunnel(HostedTunnel& tunnel, TimePoint current_time);
+
+  // The source.
+  void handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
+                      TimePoint current_time);
+  void advance_drain(HostedTunnel& tunnel, TimePoint current_time);
+  void release_tunnel(TunnelIndex index, const ReleaseTarget& target);
+  void erase_tunnel(HostedTunnel& tunnel);
+
+  WorkerId worker_;
+  TunnelTable& tunnels_;
+  PacketPath& packets_;
+  LedgerReplicator& ledger_;
+  TunnelReporter& reporter_;
+  WorkerCounters& counters_;
+  TransferOutbox outbox_;
+  std::vector<NodeAddress> relays_;
+  std::optional<TimePoint> link_read_time_;
+  WaitQueue<TimePoint> timers_;
+  WaitQueue<LedgerRound> registration_waiters_;
+};
+
+}  // namespace ipsecgw

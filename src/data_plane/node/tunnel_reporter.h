@@ -1,0 +1,50 @@
+// What a worker tells the shards about its tunnels.
+#pragma once
+
+#include "data_plane/node/tunnel_table.h"
+#include "proto/transfer.pb.h"
+
+namespace ipsecgw {
+
+// How often each tunnel is examined for a condition that its shard must act on.
+inline constexpr Duration status_scan_interval = 1s;
+// A liveness check costs store writes, and a one-way tunnel causes one per this interval.
+inline constexpr Duration peer_silence_timeout = 30s;
+
+struct StatusBatch {
+  std::vector<proto::TunnelStatus> answers;  // For the sender of the shard's latest command.
+  std::vector<proto::TunnelStatus> alerts;   // For every controller, as the shard may have moved.
+
+  [[nodiscard]] bool is_empty() const { return answers.empty() && alerts.empty(); }
+};
+
+class TunnelReporter {
+ public:
+  // tunnels must outlive this object.
+  TunnelReporter(const WorkerId& worker, TunnelTable& tunnels)
+      : worker_(worker), tunnels_(tunnels) {}
+
+  // Does nothing while an active tunnel registers a new SA set, because that ends with a report.
+  void report_tunnel(const HostedTunnel& tunnel);
+  void report_discard(TunnelIndex index, Epoch epoch);
+
+  // Examines a bounded number of tunnels, so that the packet path only has to set two flags.
+  void scan_tunnels(TimePoint current_time);
+  [[nodiscard]] TimePoint get_deadline() const { return scan_time_; }
+
+  [[nodiscard]] StatusBatch take_statuses() { return std::exchange(batch_, {}); }
+
+ private:
+  [[nodiscard]] proto::TunnelStatus make_status(TunnelIndex index, Epoch epoch,
+                                                proto::TunnelPhase phase) const;
+  [[nodiscard]] proto::TunnelStatus make_status(const HostedTunnel& tunnel) const;
+  void scan_tunnel(HostedTunnel& tunnel);
+
+  WorkerId worker_;
+  TunnelTable& tunnels_;
+  StatusBatch batch_;
+  TimePoint scan_time_;
+  TunnelIndex last_scanned_index_ = 0;
+};
+
+}  // namespace ipsecgw

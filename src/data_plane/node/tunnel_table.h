@@ -1,0 +1,83 @@
+// A worker's tunnels: their storage, their configuration, and the fences that outlive them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+
+#include "data_plane/node/hosted_tunnel.h"
+#include "shared/packet/prefetch.h"
+
+namespace ipsecgw {
+namespace proto {
+class SaSet;
+class TunnelSpec;
+}  // namespace proto
+
+class TunnelTable {
+ public:
+  // ledger and frontends must outlive this object.
+  TunnelTable(LedgerReplicator& ledger, FrontendDirectory& frontends,
+              CapacityModel measured_capacity)
+      : ledger_(ledger), frontends_(frontends), measured_capacity_(std::move(measured_capacity)) {}
+
+  // Returns null if the worker holds no such tunnel. The result is valid until erase_tunnel().
+  [[nodiscard]] HostedTunnel* find_tunnel(TunnelIndex index) const {
+    const auto position = lookup_table_.find(index);
+    return position == lookup_table_.end() ? nullptr : position->second;
+  }
+  // Starts loading what find_tunnel() reads.
+  void prefetch_lookup(TunnelIndex index) const { prefetch_table_entry(lookup_table_, index); }
+  // One step of a scan that is short enough not to delay packets. Visits the next tunnels after
+  // index cursor and advances it. At the end of the table, resets it to 0 and returns true.
+  bool visit_next_tunnels(TunnelIndex& cursor, absl::FunctionRef<void(HostedTunnel&)> visit_tunnel);
+  [[nodiscard]] std::size_t get_tunnel_count() const { return tunnels_.size(); }
+
+  // Exists for every index, held or not. The result is valid until the next non-const call.
+  [[nodiscard]] Ownership& get_ownership(TunnelIndex index);
+
+  // Requires that index is not held. The result has no SA and no route.
+  HostedTunnel& create_tunnel(TunnelIndex index, const proto::TunnelSpec& spec);
+  // Wipes the keys and keeps the fence.
+  void erase_tunnel(HostedTunnel& tunnel);
+
+  // Ignores a spec that is not newer than the tunnel's.
+  void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec);
+  // Returns false, and changes nothing, unless sa_set is newer than the tunnel's. Keeps the
+  // counters of the SAs that remain. The caller registers the new ones before their use.
+  bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
+
+  // Moves the tunnel's packet, byte and drop counts to the next result of take_traffic().
+  void collect_traffic(HostedTunnel& tunnel, bool is_departure);
+  [[nodiscard]] TrafficBatch take_traffic() { return std::exchange(traffic_, {}); }
+
+  // Deletes the ledger entries of removed SAs whose last changes have committed.
+  void delete_ledger_entries();
+
+ private:
+  struct PendingDeletion {
+    LedgerRound round = 0;
+    SaId sa_id = 0;
+    Epoch epoch = 0;
+  };
+
+  // Destroys the SAs that tunnel.children still owns.
+  void remove_children(HostedTunnel& tunnel);
+  [[nodiscard]] std::shared_ptr<TenantUsage> share_tenant_usage(const std::string& tenant_name);
+
+  LedgerReplicator& ledger_;
+  FrontendDirectory& frontends_;
+  CapacityModel measured_capacity_;
+  std::map<std::string, std::weak_ptr<TenantUsage>>
+      tenants_;  // It outlives tunnels_, which own the entries.
+  HugePagePool sa_pool_{sizeof(InstalledSa)};
+  std::map<TunnelIndex, HostedTunnel> tunnels_;
+  absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
+  absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
+  std::deque<PendingDeletion> pending_deletions_;
+  TrafficBatch traffic_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,61 @@
+#include "data_plane/node/witness_host.h"
+
+#include "data_plane/transfer/transfer_relay.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+WitnessHost::WitnessHost(const NodeOptions& options, DatagramOutput& output, RandomSource& random,
+                         DropCounters& drops, TimePoint current_time)
+    : options_(options),
+      output_(output),
+      random_(random),
+      drops_(drops),
+      witness_(options.ledger.failure_timeout, current_time) {}
+
+void WitnessHost::handle_directive(const proto::NodeDirective& directive) {
+  if (!channel_ && !directive.ledger_key().empty()) {
+    channel_.emplace(options_.incarnation, as_byte_span(directive.ledger_key()),
+                     options_.get_max_datagram_size(), random_, output_);
+  }
+  if (channel_) channel_->set_keys(directive);
+  for (const proto::Id128& owner : directive.obsolete_owners()) {
+    witness_.free_ledger(to_owner_id(owner), directive.revision());
+  }
+}
+
+void WitnessHost::handle_datagrams(std::span<const ReceivedDatagram> datagrams,
+                                   TimePoint current_time) {
+  if (!channel_) {
+    return drops_.count_drop(DropReason::unauthenticated_node_message, datagrams.size());
+  }
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const Expected<void, DropReason> result = handle_datagram(datagram, current_time);
+    if (!result) drops_.count_drop(result.error());
+  }
+  witness_.send_acknowledgements(*channel_);
+}
+
+Expected<void, DropReason> WitnessHost::handle_datagram(const ReceivedDatagram& datagram,
+                                                        TimePoint current_time) {
+  ASSIGN_OR_RETURN(const NodeMessage message, channel_->open_datagram(datagram));
+  if (message.kind == NodeMessageKind::transfer_to_relay) return relay_transfer(message, *channel_);
+  if (message.kind != NodeMessageKind::ledger_update) {
+    return make_unexpected(DropReason::malformed_node_message);
+  }
+  return witness_.handle_update(message, current_time);
+}
+
+TimePoint WitnessHost::run_iteration(TimePoint current_time) {
+  if (current_time >= witness_.get_deadline()) {
+    witness_.detect_silent_owners(current_time);
+    WitnessReport report{witness_.get_witnessed_owners(), witness_.get_silent_owners()};
+    if (report != last_report_) {
+      last_report_ = report;
+      report_handler_(std::move(report));
+    }
+  }
+  return witness_.get_deadline();
+}
+
+}  // namespace ipsecgw

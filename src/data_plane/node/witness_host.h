@@ -1,0 +1,56 @@
+// The node's witness role. It has the lifetime of the process, independent of the node's owners.
+#pragma once
+
+#include <functional>
+
+#include "data_plane/node/node_options.h"
+#include "proto/membership.pb.h"
+#include "shared/ledger/ledger_witness.h"
+
+namespace ipsecgw {
+
+struct WitnessReport {
+  std::vector<OwnerId> witnessed_owners;
+  std::vector<OwnerId> silent_owners;
+
+  bool operator==(const WitnessReport&) const = default;
+};
+
+// Sans-I/O and not thread-safe. Call run_iteration() by the time that it last returned.
+class WitnessHost {
+ public:
+  using ReportHandler = std::function<void(WitnessReport)>;
+
+  // output, random and drops must outlive this object.
+  WitnessHost(const NodeOptions& options, DatagramOutput& output, RandomSource& random,
+              DropCounters& drops, TimePoint current_time);
+
+  // handler is called from run_iteration() with each change.
+  void set_report_handler(ReportHandler handler) { report_handler_ = std::move(handler); }
+
+  // Takes the ledger key and the obsolete owners.
+  void handle_directive(const proto::NodeDirective& directive);
+  [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner) {
+    return witness_.seal_ledger(owner);
+  }
+  // Sends the acknowledgements before it returns.
+  void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
+
+  [[nodiscard]] std::size_t get_entry_count() const { return witness_.get_entry_count(); }
+
+ private:
+  [[nodiscard]] Expected<void, DropReason> handle_datagram(const ReceivedDatagram& datagram,
+                                                           TimePoint current_time);
+
+  NodeOptions options_;
+  DatagramOutput& output_;
+  RandomSource& random_;
+  DropCounters& drops_;
+  ReportHandler report_handler_;
+  std::optional<NodeChannel> channel_;  // Unset until a directive brings the ledger key.
+  LedgerWitness witness_;
+  WitnessReport last_report_;
+};
+
+}  // namespace ipsecgw

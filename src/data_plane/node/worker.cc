@@ -1,0 +1,139 @@
+#include "data_plane/node/worker.h"
+
+#include "data_plane/rate_control/overload_feedback.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+
+Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directive,
+               TimePoint current_time)
+    : id_{to_owner_id(directive.owner()), context.index},
+      counters_(context.counters),
+      link_(make_link_member_id(id_), context.options.mtu, context.link_output, counters_.drops),
+      channel_(context.options.incarnation, as_byte_span(directive.ledger_key()),
+               context.options.get_max_datagram_size(), context.random, context.ledger_output),
+      ledger_(id_, context.options.ledger, channel_, counters_.ledger, current_time),
+      frontends_(link_, context.options.ledger.failure_timeout),
+      tunnels_(ledger_, frontends_, context.options.measured_capacity),
+      rate_limits_(tunnels_, link_),
+      load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
+      packets_(tunnels_, ledger_, link_, enforcer_, counters_),
+      reporter_(id_, tunnels_),
+      transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_) {
+  handle_directive(directive, current_time);
+}
+
+void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint current_time) {
+  channel_.set_keys(directive);
+  frontends_.set_frontends(directive);
+  transfers_.set_relays(directive.record().witness_set());
+  ledger_.set_witnesses(directive.revision(), directive.record().witness_set(),
+                        directive.record().proposed_witness_set());
+  handle_commit(current_time);
+}
+
+void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
+                                   TimePoint current_time) {
+  // Packets go first, so an end marker takes effect after every packet that preceded it.
+  const std::span<const ReceivedRecord> records = link_.read_segments(datagrams);
+  if (!datagrams.empty()) {
+    enforcer_.start_batch(records.size(), datagrams.front().queue_delay,
+                          datagrams.back().queue_delay, current_time);
+    ledger_.set_input_delay(datagrams.back().queue_delay);
+    transfers_.set_link_read_time(current_time - datagrams.back().queue_delay);
+  }
+  packets_.process_packets(records, current_time);
+  for (const auto& [index, traffic_class] : enforcer_.take_newly_shed_classes()) {
+    rate_limits_.start_limit(index, traffic_class);
+  }
+  for (const TunnelIndex index : packets_.take_paused_tunnels()) {
+    transfers_.handle_pause(index, current_time);
+  }
+  for (const ReceivedRecord& record : records) handle_control_record(record, current_time);
+}
+
+void Worker::handle_control_record(const ReceivedRecord& record, TimePoint current_time) {
+  switch (record.type) {
+    case LinkRecordType::esp_packet:
+    case LinkRecordType::tenant_packet:
+      return;
+    case LinkRecordType::echo_response:
+      if (record.epoch == egress_switch_epoch)
+        return packets_.finish_egress_switch(record.tunnel_index);
+      [[fallthrough]];
+    case LinkRecordType::end_marker:
+      return transfers_.handle_marker(record, current_time);
+    case LinkRecordType::probe_request:
+      return handle_probe_request(record);
+    case LinkRecordType::probe_response:
+      return frontends_.handle_probe_response(record.sender);
+    default:
+      counters_.drops.count_drop(DropReason::unexpected_record);
+  }
+}
+
+void Worker::handle_probe_request(const ReceivedRecord& record) {
+  const auto feedback = parse_feedback(record);
+  if (!feedback) return counters_.drops.count_drop(feedback.error());
+  if (feedback->is_congested()) enforcer_.handle_frontend_congestion(record.sender);
+  // A worker without a quorum delivers nothing, so it lets the front ends accuse it.
+  if (ledger_.has_quorum())
+    link_.write_record(record.sender, {.type = LinkRecordType::probe_response});
+}
+
+void Worker::handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams,
+                                     TimePoint current_time) {
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const Expected<void, DropReason> result = handle_ledger_datagram(datagram, current_time);
+    if (!result) counters_.drops.count_drop(result.error());
+  }
+  handle_commit(current_time);
+}
+
+Expected<void, DropReason> Worker::handle_ledger_datagram(const ReceivedDatagram& datagram,
+                                                          TimePoint current_time) {
+  ASSIGN_OR_RETURN(const NodeMessage message, channel_.open_datagram(datagram));
+  switch (message.kind) {
+    case NodeMessageKind::ledger_acknowledgement:
+      return ledger_.handle_acknowledgement(message, current_time);
+    case NodeMessageKind::transfer:
+      return transfers_.handle_message(message, current_time);
+    case NodeMessageKind::transfer_from_relay:
+      return transfers_.handle_relayed_message(message, current_time);
+    default:
+      return make_unexpected(DropReason::malformed_node_message);
+  }
+}
+
+void Worker::handle_commit(TimePoint current_time) {
+  transfers_.handle_commit(current_time);
+  packets_.handle_commit();
+  tunnels_.delete_ledger_entries();
+}
+
+TimePoint Worker::run_iteration(TimePoint current_time) {
+  packets_.drain_backlogs(current_time);
+  transfers_.run_timers(current_time);
+  const TimePoint switch_deadline = packets_.expire_egress_switches(current_time);
+  ledger_.send_updates(current_time);
+  handle_commit(current_time);
+  frontends_.send_probes(
+      current_time, ledger_.has_quorum(),
+      counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value());
+  enforcer_.finish_iteration(current_time);
+  rate_limits_.send_limits(current_time);
+  link_.flush_segments();
+  reporter_.scan_tunnels(current_time);
+  load_meter_.scan_tunnels(current_time);
+  counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
+  counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);
+  return std::min({switch_deadline, packets_.get_backlog_deadline(), transfers_.get_deadline(),
+                   ledger_.get_deadline(), frontends_.get_deadline(), reporter_.get_deadline(),
+                   load_meter_.get_deadline()});
+}
+
+LedgerHealth Worker::get_ledger_health() const {
+  return {ledger_.get_ready_generation(), ledger_.get_silent_witnesses(), ledger_.is_sealed()};
+}
+
+}  // namespace ipsecgw

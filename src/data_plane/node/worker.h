@@ -1,0 +1,80 @@
+// One worker of one owner: its tunnels, its packet path and its part of the ledger.
+#pragma once
+
+#include "data_plane/node/load_meter.h"
+#include "data_plane/node/node_options.h"
+#include "data_plane/node/rate_limit_sender.h"
+#include "data_plane/node/transfer_driver.h"
+
+namespace ipsecgw {
+
+// What a worker thread keeps from one owner to the next.
+struct WorkerContext {
+  WorkerIndex index;
+  NodeOptions options;
+  DatagramOutput& link_output;
+  DatagramOutput& ledger_output;
+  RandomSource& random;
+  WorkerCounters& counters;
+};
+
+// What the scheduler must know about a worker's ledger.
+struct LedgerHealth {
+  std::uint64_t ready_witness_generation = 0;
+  std::vector<IncarnationId> silent_witnesses;
+  bool is_sealed = false;
+
+  bool operator==(const LedgerHealth&) const = default;
+};
+
+// Sans-I/O and not thread-safe. Output is sent only by run_iteration(). The destructor wipes every
+// key. Its fences go with it, which is safe because nothing answers for its WorkerId afterwards.
+class Worker {
+ public:
+  // Runs as the owner that directive names. What context refers to must outlive this object.
+  Worker(const WorkerContext& context, const proto::NodeDirective& directive,
+         TimePoint current_time);
+
+  [[nodiscard]] const WorkerId& get_id() const { return id_; }
+
+  // Applies the witness sets and the front ends. directive is not older than an earlier one.
+  void handle_directive(const proto::NodeDirective& directive, TimePoint current_time);
+  void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
+    transfers_.handle_acquire(command, current_time);
+  }
+  void handle_discard(const proto::DiscardCommand& command) { transfers_.handle_discard(command); }
+  void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+
+  // Runs timers and sends all output. Call it after each batch of other calls, and again by the
+  // time that it returns, which may be in the past.
+  [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
+
+  [[nodiscard]] StatusBatch take_statuses() { return reporter_.take_statuses(); }
+  [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
+  [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
+  [[nodiscard]] LedgerHealth get_ledger_health() const;
+
+ private:
+  void handle_control_record(const ReceivedRecord& record, TimePoint current_time);
+  void handle_probe_request(const ReceivedRecord& record);
+  [[nodiscard]] Expected<void, DropReason> handle_ledger_datagram(const ReceivedDatagram& datagram,
+                                                                  TimePoint current_time);
+  void handle_commit(TimePoint current_time);
+
+  WorkerId id_;
+  WorkerCounters& counters_;
+  LinkPort link_;
+  NodeChannel channel_;
+  LedgerReplicator ledger_;
+  FrontendDirectory frontends_;
+  TunnelTable tunnels_;
+  RateEnforcer enforcer_;
+  RateLimitSender rate_limits_;
+  LoadMeter load_meter_;
+  PacketPath packets_;
+  TunnelReporter reporter_;
+  TransferDriver transfers_;
+};
+
+}  // namespace ipsecgw

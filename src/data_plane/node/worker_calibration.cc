@@ -1,0 +1,138 @@
+#include "data_plane/node/worker_calibration.h"
+
+#include "data_plane/node/synthetic_frontend.h"
+#include "data_plane/node/witness_host.h"
+#include "data_plane/node/worker.h"
+#include "data_plane/packet_io/cpu_throttle.h"
+#include "data_plane/rate_control/calibration.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr int witness_count = 3;
+// Each has one packet per direction in a batch, so every inbound packet changes a ledger entry.
+constexpr std::size_t tunnel_count = calibration_batch_size / 2;
+constexpr std::size_t tunnels_per_message = 4;
+// The share of a core that a loaded worker spends on wake-ups and sparsely filled link messages,
+// whatever its packet rate. See journal/capacity-calibration.md.
+constexpr double fixed_cpu_share = 0.06;
+// The measurement may run while the core's other hardware thread is idle, and traffic while it is
+// busy. Identical nodes measure up to about this multiple of their median packet rate.
+constexpr float contention_factor = 1.3F;
+
+// A worker, its witnesses and a front end, all on one thread and in virtual time.
+class Calibration {
+ public:
+  Expected<void> start_worker(const IpAddress& address, std::size_t mtu) {
+    ASSIGN_OR_RETURN(frontend_socket_, open_calibration_socket(address, counters_.drops));
+    ASSIGN_OR_RETURN(link_socket_, open_calibration_socket(address, counters_.drops));
+    ASSIGN_OR_RETURN(ledger_socket_, open_calibration_socket(address, counters_.drops));
+    frontend_.emplace(SyntheticFrontend::Config{frontend_socket_->get_local_endpoint(),
+                                                link_socket_->get_local_endpoint(), mtu},
+                      *frontend_socket_, random_);
+    proto::NodeDirective directive = frontend_->get_directive();
+    for (int count = 0; count < witness_count; ++count) {
+      RETURN_IF_ERROR(add_witness(address, mtu, directive));
+    }
+    const NodeOptions options{IncarnationId::generate(random_), mtu};
+    worker_.emplace(WorkerContext{0, options, *link_socket_, *ledger_socket_, random_, counters_},
+                    directive, time_);
+    return {};
+  }
+
+  Expected<proto::CipherCost> measure_cipher(proto::EspCipher cipher) {
+    std::vector<TunnelIndex> indexes;
+    while (indexes.size() < tunnel_count) {
+      const proto::AcquireCommand command = frontend_->add_tunnel(cipher);
+      worker_->handle_acquire(command, time_);
+      indexes.push_back(command.tunnel_index());
+    }
+    commit_round();
+    ASSIGN_OR_RETURN(proto::CipherCost cost, measure_packet_cost([&](std::size_t size) {
+                       return run_batch(indexes, size);
+                     }));
+    cost.set_cipher(cipher);
+    cost.set_nanoseconds_per_packet(contention_factor * cost.nanoseconds_per_packet());
+    cost.set_nanoseconds_per_byte(contention_factor * cost.nanoseconds_per_byte());
+    return cost;
+  }
+
+ private:
+  struct Witness {
+    std::unique_ptr<UdpSocket> socket;
+    std::unique_ptr<WitnessHost> host;
+  };
+
+  Expected<void> add_witness(const IpAddress& address, std::size_t mtu,
+                             proto::NodeDirective& directive) {
+    const NodeOptions options{IncarnationId::generate(random_), mtu};
+    Witness& witness = witnesses_.emplace_back();
+    ASSIGN_OR_RETURN(witness.socket, open_calibration_socket(address, counters_.drops));
+    witness.host =
+        std::make_unique<WitnessHost>(options, *witness.socket, random_, counters_.drops, time_);
+    witness.host->handle_directive(directive);
+    proto::Witness& member = *directive.mutable_record()->mutable_witness_set()->add_witnesses();
+    *member.mutable_incarnation() = to_proto(options.incarnation);
+    *member.mutable_endpoint() = to_proto(witness.socket->get_local_endpoint());
+    return {};
+  }
+
+  BatchCost run_batch(std::span<const TunnelIndex> indexes, std::size_t packet_size) {
+    for (const TunnelIndex index : indexes) {
+      frontend_->write_inbound_packet(index, packet_size);
+      frontend_->write_outbound_packet(index, packet_size);
+      if (index % tunnels_per_message == 0) frontend_->flush_packets();
+    }
+    const BatchCost start{read_thread_cpu_time(), get_forwarded_count()};
+    drain_input(*link_socket_, [&](auto batch) { worker_->handle_link_datagrams(batch, time_); });
+    commit_round();
+    const Duration cpu_time = read_thread_cpu_time() - start.cpu_time;
+    drain_input(*frontend_socket_, [](auto /*batch*/) {});
+    return {cpu_time, get_forwarded_count() - start.forwarded_count};
+  }
+
+  void commit_round() {
+    time_ += ReplicatorOptions().min_round_interval;
+    std::ignore = worker_->run_iteration(time_);
+    for (const Witness& witness : witnesses_) {
+      drain_input(*witness.socket,
+                  [&](auto batch) { witness.host->handle_datagrams(batch, time_); });
+    }
+    drain_input(*ledger_socket_,
+                [&](auto batch) { worker_->handle_ledger_datagrams(batch, time_); });
+    std::ignore = worker_->run_iteration(time_);
+  }
+
+  [[nodiscard]] std::uint64_t get_forwarded_count() const {
+    return counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value();
+  }
+
+  SecureRandom random_;
+  TimePoint time_{1h};
+  WorkerCounters counters_;
+  std::unique_ptr<UdpSocket> frontend_socket_;
+  std::unique_ptr<UdpSocket> link_socket_;
+  std::unique_ptr<UdpSocket> ledger_socket_;
+  std::vector<Witness> witnesses_;
+  std::optional<SyntheticFrontend> frontend_;
+  std::optional<Worker> worker_;
+};
+
+}  // namespace
+
+Expected<proto::CostModel> calibrate_worker(const IpAddress& address, std::size_t mtu,
+                                            double cpu_share) {
+  Calibration calibration;
+  RETURN_IF_ERROR(calibration.start_worker(address, mtu));
+  proto::CostModel model;
+  model.set_cpu_share(static_cast<float>(std::max(cpu_share - fixed_cpu_share, cpu_share / 4)));
+  for (int number = proto::ESP_CIPHER_UNSPECIFIED + 1; number <= proto::EspCipher_MAX; ++number) {
+    if (!proto::EspCipher_IsValid(number)) continue;
+    ASSIGN_OR_RETURN(*model.add_costs(),
+                     calibration.measure_cipher(static_cast<proto::EspCipher>(number)));
+  }
+  return model;
+}
+
+}  // namespace ipsecgw

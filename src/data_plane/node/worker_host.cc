@@ -1,0 +1,75 @@
+#include "data_plane/node/worker_host.h"
+
+namespace ipsecgw {
+
+void WorkerHost::stop_owner() {
+  command_batches_.clear();
+  directive_.reset();
+  worker_.reset();
+  reported_health_ = {};
+  context_.counters.tunnel_count = 0;
+  context_.counters.ledger_entry_count = 0;
+}
+
+void WorkerHost::queue_commands(std::shared_ptr<proto::TunnelCommands> commands) {
+  if (commands->acquires().empty() && commands->discards().empty()) return;
+  command_batches_.push_back(std::move(commands));
+}
+
+void WorkerHost::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
+                                       TimePoint current_time) {
+  if (worker_) return worker_->handle_link_datagrams(datagrams, current_time);
+  context_.counters.drops.count_drop(DropReason::unknown_link, datagrams.size());
+}
+
+void WorkerHost::handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams,
+                                         TimePoint current_time) {
+  if (worker_) return worker_->handle_ledger_datagrams(datagrams, current_time);
+  context_.counters.drops.count_drop(DropReason::owner_failed, datagrams.size());
+}
+
+TimePoint WorkerHost::run_iteration(TimePoint current_time) {
+  if (const auto directive = std::exchange(directive_, nullptr)) {
+    if (worker_) {
+      worker_->handle_directive(*directive, current_time);
+    } else {
+      worker_ = std::make_unique<Worker>(context_, *directive, current_time);
+    }
+  }
+  if (!worker_) return TimePoint::max();
+
+  for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty(); ++count) {
+    run_next_command(current_time);
+  }
+  const TimePoint deadline = worker_->run_iteration(current_time);
+  send_report();
+  return command_batches_.empty() ? deadline : current_time;
+}
+
+// Commands tolerate any order. Taking the last one lets each be freed as soon as it has run, where
+// freeing a whole batch at once would stall the thread.
+void WorkerHost::run_next_command(TimePoint current_time) {
+  proto::TunnelCommands& commands = *command_batches_.front();
+  if (commands.acquires().empty()) {
+    const std::unique_ptr<proto::DiscardCommand> command(
+        commands.mutable_discards()->ReleaseLast());
+    worker_->handle_discard(*command);
+  } else {
+    const std::unique_ptr<proto::AcquireCommand> command(
+        commands.mutable_acquires()->ReleaseLast());
+    worker_->handle_acquire(*command, current_time);
+  }
+  if (commands.acquires().empty() && commands.discards().empty()) command_batches_.pop_front();
+}
+
+void WorkerHost::send_report() {
+  WorkerReport report{worker_->get_id(), worker_->get_ledger_health(), worker_->take_statuses(),
+                      worker_->take_load()};
+  if (report.statuses.is_empty() && !report.load && report.ledger_health == reported_health_)
+    return;
+  reported_health_ = report.ledger_health;
+  report.traffic = worker_->take_traffic();
+  report_handler_(std::move(report));
+}
+
+}  // namespace ipsecgw

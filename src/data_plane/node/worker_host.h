@@ -1,0 +1,59 @@
+// Everything that one worker thread runs, for the lifetime of the process: a Worker for each of the
+// node's successive owners, and the queue of commands for it.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "data_plane/node/worker.h"
+
+namespace ipsecgw {
+
+struct WorkerReport {
+  WorkerId worker;
+  LedgerHealth ledger_health;
+  StatusBatch statuses;
+  std::optional<proto::WorkerLoad> load;
+  TrafficBatch traffic;
+};
+
+// Sans-I/O and not thread-safe. Call run_iteration() after each batch of other calls, and again by
+// the time that it returns.
+class WorkerHost {
+ public:
+  using ReportHandler = std::function<void(WorkerReport)>;
+
+  // A command takes a few microseconds, so a failover's thousands delay no packet by much.
+  static constexpr int max_commands_per_iteration = 32;
+
+  explicit WorkerHost(const WorkerContext& context) : context_(context) {}
+
+  // handler is called from run_iteration() with each status, load and change of ledger health.
+  void set_report_handler(ReportHandler handler) { report_handler_ = std::move(handler); }
+
+  // Applies directive, which has a record, at the next iteration. The first one after construction
+  // or stop_owner() names a new owner, and the others name the same one.
+  void set_directive(std::shared_ptr<const proto::NodeDirective> directive) {
+    directive_ = std::move(directive);
+  }
+  // Wipes the keys of the current owner, and drops its packets and commands.
+  void stop_owner();
+  void queue_commands(std::shared_ptr<proto::TunnelCommands> commands);
+
+  void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
+
+ private:
+  void run_next_command(TimePoint current_time);
+  void send_report();
+
+  WorkerContext context_;
+  ReportHandler report_handler_;
+  std::shared_ptr<const proto::NodeDirective> directive_;
+  std::deque<std::shared_ptr<proto::TunnelCommands>> command_batches_;  // None is empty.
+  std::unique_ptr<Worker> worker_;
+  LedgerHealth reported_health_;
+};
+
+}  // namespace ipsecgw

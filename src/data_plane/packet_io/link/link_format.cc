@@ -1,0 +1,149 @@
+#include "data_plane/packet_io/link/link_format.h"
+
+#include "shared/packet/ip_forwarding.h"
+#include "shared/packet/rendezvous_hash.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::uint16_t link_version = 1;
+constexpr std::size_t record_prefix_size = 4;
+constexpr std::uint8_t forwarded_flag = 0x01;
+constexpr std::uint8_t ipv6_flag = 0x02;
+constexpr unsigned ecn_shift = 2;
+constexpr std::uint8_t from_aggregate_flag = 0x10;
+constexpr std::uint8_t has_dscp_flag = 0x20;
+constexpr std::uint8_t reads_dscp_flag = 0x40;
+
+enum class FieldLayout { unknown, empty, endpoint, tunnel_and_vni, tunnel_and_epoch };
+
+FieldLayout get_field_layout(LinkRecordType type) {
+  switch (type) {
+    case LinkRecordType::esp_packet:
+    case LinkRecordType::peer_datagram:
+    case LinkRecordType::vtep_datagram:
+      return FieldLayout::endpoint;
+    case LinkRecordType::tenant_packet:
+      return FieldLayout::tunnel_and_vni;
+    case LinkRecordType::end_marker:
+    case LinkRecordType::echo_request:
+    case LinkRecordType::echo_response:
+      return FieldLayout::tunnel_and_epoch;
+    case LinkRecordType::probe_request:
+    case LinkRecordType::probe_response:
+      return FieldLayout::empty;
+  }
+  return FieldLayout::unknown;
+}
+
+}  // namespace
+
+std::uint64_t make_link_id(LinkMemberId sender, LinkMemberId recipient) {
+  return mix_bits(static_cast<std::uint64_t>(sender)) ^ static_cast<std::uint64_t>(recipient);
+}
+
+void write_segment_header(MutableByteSpan output, const SegmentHeader& header) {
+  write_big_endian(&output[0], link_version);
+  write_big_endian(&output[2], header.continuation_size);
+  write_big_endian(&output[4], header.link_id);
+  write_big_endian(&output[12], header.counter);
+}
+
+std::optional<SegmentHeader> parse_segment_header(ByteSpan segment) {
+  if (segment.size() <= segment_header_size ||
+      read_big_endian<std::uint16_t>(&segment[0]) != link_version) {
+    return std::nullopt;
+  }
+  const SegmentHeader header{.continuation_size = read_big_endian<std::uint16_t>(&segment[2]),
+                             .link_id = read_big_endian<std::uint64_t>(&segment[4]),
+                             .counter = read_big_endian<std::uint64_t>(&segment[12])};
+  if (header.continuation_size > segment.size() - segment_header_size) return std::nullopt;
+  return header;
+}
+
+std::size_t get_record_header_size(const LinkRecord& record) {
+  const std::size_t common_size = record_prefix_size + (has_dscp(record.ds_field) ? 1 : 0);
+  switch (get_field_layout(record.type)) {
+    case FieldLayout::endpoint:
+      return common_size + sizeof(Endpoint::port) + record.endpoint.address.get_bytes().size();
+    case FieldLayout::tunnel_and_vni:
+      return common_size + sizeof(TunnelIndex) + sizeof(Vni);
+    case FieldLayout::tunnel_and_epoch:
+      return common_size + sizeof(TunnelIndex) + sizeof(Epoch);
+    default:
+      return common_size;
+  }
+}
+
+void write_record_header(MutableByteSpan output, const LinkRecord& record) {
+  write_big_endian(&output[0], static_cast<std::uint16_t>(output.size()));
+  output[2] = static_cast<std::uint8_t>(record.type);
+  output[3] =
+      static_cast<std::uint8_t>(reads_dscp_flag | (record.is_forwarded ? forwarded_flag : 0) |
+                                (record.is_from_aggregate ? from_aggregate_flag : 0) |
+                                ((record.ds_field & ecn_mask) << ecn_shift));
+  if (has_dscp(record.ds_field)) [[unlikely]] {
+    output[3] |= has_dscp_flag;
+    output[get_record_header_size(record) - 1] = record.ds_field;
+  }
+  std::uint8_t* fields = output.data() + record_prefix_size;
+  switch (get_field_layout(record.type)) {
+    case FieldLayout::endpoint:
+      if (!record.endpoint.address.is_ipv4()) output[3] |= ipv6_flag;
+      write_big_endian(fields, record.endpoint.port);
+      std::ranges::copy(record.endpoint.address.get_bytes(), fields + sizeof(Endpoint::port));
+      break;
+    case FieldLayout::tunnel_and_vni:
+      write_big_endian(fields, record.tunnel_index);
+      write_big_endian(fields + sizeof(TunnelIndex), record.vni);
+      break;
+    case FieldLayout::tunnel_and_epoch:
+      write_big_endian(fields, record.tunnel_index);
+      write_big_endian(fields + sizeof(TunnelIndex), record.epoch);
+      break;
+    default:
+      break;
+  }
+}
+
+std::optional<std::size_t> find_record_end(ByteSpan stream) {
+  if (stream.size() < sizeof(std::uint16_t)) return std::nullopt;
+  const std::size_t size = read_big_endian<std::uint16_t>(stream.data());
+  return size <= stream.size() ? std::optional(size) : std::nullopt;
+}
+
+bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
+  if (input.size() < record_prefix_size) return false;
+  record.type = LinkRecordType{input[2]};
+  record.is_forwarded = (input[3] & forwarded_flag) != 0;
+  record.is_from_aggregate = (input[3] & from_aggregate_flag) != 0;
+  const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
+  const FieldLayout layout = get_field_layout(record.type);
+  const bool has_ipv6_endpoint = layout == FieldLayout::endpoint && (input[3] & ipv6_flag) != 0;
+  const std::size_t header_size =
+      get_record_header_size({.type = record.type}) + (has_ds_field ? 1 : 0) +
+      (has_ipv6_endpoint ? IpAddress::ipv6_size - IpAddress::ipv4_size : 0);
+  if (input.size() < header_size || input.size() > header_size + max_link_payload_size)
+    return false;
+  record.payload = input.subspan(header_size);
+  record.ds_field = has_ds_field ? input[header_size - 1] : (input[3] >> ecn_shift) & ecn_mask;
+
+  const std::uint8_t* fields = input.data() + record_prefix_size;
+  if (layout == FieldLayout::endpoint) {
+    const std::uint8_t* address = fields + sizeof(Endpoint::port);
+    record.endpoint = {
+        has_ipv6_endpoint ? IpAddress::read_ipv6(address) : IpAddress::read_ipv4(address),
+        read_big_endian<std::uint16_t>(fields)};
+  } else if (layout == FieldLayout::tunnel_and_vni) {
+    record.tunnel_index = read_big_endian<TunnelIndex>(fields);
+    record.vni = read_big_endian<Vni>(fields + sizeof(TunnelIndex));
+  } else if (layout == FieldLayout::tunnel_and_epoch) {
+    record.tunnel_index = read_big_endian<TunnelIndex>(fields);
+    record.epoch = read_big_endian<Epoch>(fields + sizeof(TunnelIndex));
+  }
+  return layout != FieldLayout::unknown;
+}
+
+bool has_reads_dscp_flag(ByteSpan record) { return (record[3] & reads_dscp_flag) != 0; }
+
+}  // namespace ipsecgw

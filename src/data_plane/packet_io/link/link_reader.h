@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "data_plane/packet_io/link/link_format.h"
+#include "data_plane/packet_io/link/record_assembler.h"
+#include "shared/packet/datagram.h"
+#include "shared/packet/drop_reason.h"
+#include "shared/packet/replay_window.h"
+
+namespace ipsecgw {
+
+// The receiving half of a LinkPort, which states the contracts.
+class LinkReader {
+ public:
+  LinkReader(LinkMemberId local_id, DropCounters& drops) : local_id_(local_id), drops_(drops) {}
+
+  void add_member(LinkMemberId member, const Endpoint& endpoint);
+  void remove_member(LinkMemberId member);
+  // False until member has sent a record that says so.
+  [[nodiscard]] bool can_read_dscp(LinkMemberId member) const;
+
+  [[nodiscard]] std::span<const ReceivedRecord> read_segments(
+      std::span<const ReceivedDatagram> datagrams);
+
+ private:
+  struct Link {
+    LinkMemberId sender{};
+    Endpoint endpoint;
+    bool reads_dscp = false;
+    RecordAssembler assembler;
+    ReplayWindow seen_counters;
+  };
+
+  Expected<void, DropReason> read_segment(const ReceivedDatagram& datagram);
+  // Each returns false if the bytes are malformed.
+  bool add_piece(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes);
+  bool read_records(Link& link, std::uint64_t counter, MutableByteSpan stream);
+  bool append_record(Link& link, MutableByteSpan bytes);
+
+  LinkMemberId local_id_;
+  DropCounters& drops_;
+  absl::flat_hash_map<std::uint64_t, Link> links_;  // By link ID.
+  // Of former members. An entry is never dropped, because its member may be added again.
+  absl::flat_hash_map<LinkMemberId, std::uint64_t> final_counters_;
+  std::vector<ReceivedRecord> records_;
+  // Holds the elements of records_ that spanned segments. Buffers are exchanged with those of the
+  // links and never freed, so reassembly stops allocating.
+  std::vector<Bytes> assembled_records_;
+  std::size_t assembled_count_ = 0;
+};
+
+}  // namespace ipsecgw

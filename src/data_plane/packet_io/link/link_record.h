@@ -1,0 +1,61 @@
+// What front ends and node workers send each other.
+#pragma once
+
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+// Names one LinkPort. A process creates at most one port under an ID, because a second one would
+// restart the segment counters. A node therefore creates new ports when it draws a new OwnerId.
+enum class LinkMemberId : std::uint64_t {};
+
+// Above a jumbo frame with its encapsulation.
+inline constexpr std::size_t max_link_payload_size = 16'384;
+// The largest payload that a front end steers. It leaves room for a worker to add ESP or VXLAN.
+inline constexpr std::size_t max_steered_packet_size = max_link_payload_size - 256;
+
+// Each comment names the fields of LinkRecord that the type carries. The numbers are on the wire.
+enum class LinkRecordType : std::uint8_t {
+  // From a front end to a worker. A worker that has released the tunnel may return either to a
+  // front end with is_forwarded set, and that front end steers it again unless it would go back.
+  esp_packet = 1,     // endpoint (the peer), payload (from the SPI on), is_forwarded.
+  tenant_packet = 2,  // tunnel_index, vni, payload (exactly one IP packet), is_forwarded.
+
+  // From a worker to a front end: endpoint (the destination), payload (the whole UDP payload).
+  peer_datagram = 3,  // Leaves by the NAT-T socket, or as raw ESP to raw_esp_port.
+  vtep_datagram = 4,  // Leaves by the VXLAN socket.
+
+  // tunnel_index, epoch.
+  end_marker = 5,     // To the old worker: the front end now steers elsewhere, at epoch.
+  echo_request = 6,   // To a front end.
+  echo_response = 7,  // Its copy, sent once every earlier datagram of the link has left the edge.
+
+  // In both directions, with no fields. A front end answers only while its edge is open, and a
+  // worker only while it can deliver packets. The payload of a request is an OverloadFeedback,
+  // and that of a front end's response is a list of PathMtuReport.
+  probe_request = 8,
+  probe_response = 9,
+};
+
+struct LinkRecord {
+  LinkRecordType type = LinkRecordType::probe_request;
+  bool is_forwarded = false;  // A worker never returns such a packet again.
+  Endpoint endpoint;
+  TunnelIndex tunnel_index = 0;
+  Vni vni = 0;
+  Epoch epoch = 0;
+  // DSCP and ECN of the outer header of a peer_datagram or vtep_datagram. ECN of an esp_packet.
+  std::uint8_t ds_field = 0;
+  // The front end cut this tenant_packet from a TCP aggregate, so its size is not its sender's.
+  bool is_from_aggregate = false;
+
+  bool operator==(const LinkRecord&) const = default;
+};
+
+struct ReceivedRecord : LinkRecord {
+  LinkMemberId sender{};
+  MutableByteSpan payload;  // The receiver may overwrite it, for example to decrypt in place.
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,124 @@
+#include "data_plane/packet_io/udp_receiver.h"
+
+#include <netinet/udp.h>
+
+namespace ipsecgw {
+namespace {
+
+// Holds any datagram or GRO message. It is an odd number of cache lines, so that the starts of the
+// buffers, which small datagrams use, do not compete for the same cache sets.
+constexpr std::size_t buffer_size = 65'536 + 23 * 64;
+// A batch ends at about this size, as estimated from the latest messages. A larger one would leave
+// the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
+constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
+constexpr std::size_t max_first_request_count = 24;
+
+template <typename Value>
+Value read_control_message(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+  return value;
+}
+
+WallTime to_wall_time(const timespec& time) {
+  return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+}  // namespace
+
+UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint, std::size_t message_count,
+                         DropCounters& drops)
+    : descriptor_(descriptor),
+      local_endpoint_(local_endpoint),
+      drops_(drops),
+      buffers_(std::make_unique_for_overwrite<std::uint8_t[]>(message_count * buffer_size)),
+      headers_(message_count),
+      messages_(message_count) {
+  for (std::size_t index = 0; index < message_count; ++index) {
+    messages_[index].io_vector = {&buffers_[index * buffer_size], buffer_size};
+    reset_header(index);
+  }
+}
+
+ReceivedBatch UdpReceiver::receive_batch() {
+  datagrams_.clear();
+  std::size_t message_count = 0;
+  std::size_t byte_count = 0;
+  std::size_t request_count = std::min({max_first_request_count, fitting_count_, headers_.size()});
+  while (request_count > 0) {
+    // An unconnected socket without IP_RECVERR reports no network errors, so -1 means no datagram.
+    const std::size_t read_count =
+        std::max(0, recvmmsg(descriptor_, &headers_[message_count],
+                             static_cast<unsigned>(request_count), 0, nullptr));
+    for (const mmsghdr& header : std::span(headers_).subspan(message_count, read_count)) {
+      byte_count += header.msg_len;
+    }
+    message_count += read_count;
+    if (read_count > 0) fitting_count_ = message_count * max_batch_byte_count / (byte_count + 1);
+    if (read_count < request_count) break;
+    request_count = std::clamp(fitting_count_, message_count, headers_.size()) - message_count;
+  }
+  const WallTime read_time = std::chrono::system_clock::now();
+  for (std::size_t index = 0; index < message_count; ++index) {
+    append_datagrams(index, read_time);
+    reset_header(index);
+  }
+  return {.datagrams = datagrams_, .is_full = request_count == 0};
+}
+
+void UdpReceiver::reset_header(std::size_t message_index) {
+  Message& message = messages_[message_index];
+  headers_[message_index].msg_hdr = {.msg_name = &message.source,
+                                     .msg_namelen = sizeof(message.source),
+                                     .msg_iov = &message.io_vector,
+                                     .msg_iovlen = 1,
+                                     .msg_control = message.control.data(),
+                                     .msg_controllen = message.control.size()};
+}
+
+void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time) {
+  const Message& message = messages_[message_index];
+  msghdr& header = headers_[message_index].msg_hdr;
+  MutableByteSpan bytes(static_cast<std::uint8_t*>(message.io_vector.iov_base),
+                        headers_[message_index].msg_len);
+  ReceivedDatagram datagram{.source = message.source.to_endpoint(), .destination = local_endpoint_};
+  std::size_t segment_size = bytes.size();
+
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    const auto has_type = [control](int level, int type) {
+      return control->cmsg_level == level && control->cmsg_type == type;
+    };
+    if (has_type(SOL_UDP, UDP_GRO)) {
+      segment_size = read_control_message<int>(control);
+    } else if (has_type(IPPROTO_IP, IP_TOS)) {
+      datagram.ds_field = read_control_message<std::uint8_t>(control);
+    } else if (has_type(IPPROTO_IPV6, IPV6_TCLASS)) {
+      datagram.ds_field = static_cast<std::uint8_t>(read_control_message<int>(control));
+    } else if (has_type(IPPROTO_IP, IP_PKTINFO)) {
+      datagram.destination.address =
+          IpAddress::read_ipv4(CMSG_DATA(control) + offsetof(in_pktinfo, ipi_addr));
+    } else if (has_type(IPPROTO_IPV6, IPV6_PKTINFO)) {
+      datagram.destination.address =
+          IpAddress::read_ipv6(CMSG_DATA(control) + offsetof(in6_pktinfo, ipi6_addr));
+    } else if (has_type(SOL_SOCKET, SCM_TIMESTAMPNS)) {
+      datagram.receive_time = to_wall_time(read_control_message<timespec>(control));
+      datagram.queue_delay = std::max<Duration>(read_time - datagram.receive_time, 0s);
+    } else if (has_type(SOL_SOCKET, SO_RXQ_OVFL)) {
+      const auto drop_count = read_control_message<std::uint32_t>(control);
+      // The count wraps, and concurrent senders can queue their snapshots of it out of order.
+      if (static_cast<std::int32_t>(drop_count - kernel_drop_count_) > 0) {
+        drops_.count_drop(DropReason::receive_buffer_full, drop_count - kernel_drop_count_);
+        kernel_drop_count_ = drop_count;
+      }
+    }
+  }
+
+  do {
+    datagram.payload = bytes.first(std::min(segment_size, bytes.size()));
+    bytes = bytes.subspan(datagram.payload.size());
+    datagrams_.push_back(datagram);
+  } while (!bytes.empty());
+}
+
+}  // namespace ipsecgw

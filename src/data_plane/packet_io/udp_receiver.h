@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <memory>
+#include <vector>
+
+#include "data_plane/packet_io/socket_address.h"
+#include "shared/packet/datagram.h"
+#include "shared/packet/drop_reason.h"
+
+namespace ipsecgw {
+
+// The receiving half of a UdpSocket: turns one recvmmsg() call into datagrams.
+class UdpReceiver {
+ public:
+  UdpReceiver(int descriptor, const Endpoint& local_endpoint, std::size_t message_count,
+              DropCounters& drops);
+
+  [[nodiscard]] ReceivedBatch receive_batch();
+
+ private:
+  // What one element of headers_ points to, apart from its buffer.
+  struct Message {
+    SocketAddress source;
+    iovec io_vector;
+    alignas(cmsghdr)
+        std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec)) +
+                                     3 * CMSG_SPACE(sizeof(int))> control;
+  };
+
+  // The kernel overwrites the lengths in each header that it uses.
+  void reset_header(std::size_t message_index);
+  void append_datagrams(std::size_t message_index, WallTime read_time);
+
+  int descriptor_;
+  Endpoint local_endpoint_;
+  DropCounters& drops_;
+  std::uint32_t kernel_drop_count_ = 0;
+  std::size_t fitting_count_ = SIZE_MAX;  // How many messages of the latest mean size fill a batch.
+  std::unique_ptr<std::uint8_t[]> buffers_;  // Uninitialized, so only used pages are resident.
+  std::vector<mmsghdr> headers_;
+  std::vector<Message> messages_;
+  std::vector<ReceivedDatagram> datagrams_;
+};
+
+}  // namespace ipsecgw

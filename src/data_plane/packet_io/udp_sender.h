@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "data_plane/packet_io/socket_address.h"
+#include "shared/packet/datagram.h"
+#include "shared/packet/drop_reason.h"
+
+namespace ipsecgw {
+
+// Returns the number of leading datagrams, at least 1, that one GSO message can carry.
+[[nodiscard]] std::size_t get_gso_run_length(std::span<const OutgoingDatagram> datagrams);
+
+// The sending half of a UdpSocket: turns datagrams into sendmmsg() calls.
+class UdpSender {
+ public:
+  UdpSender(int descriptor, bool uses_gso, DropCounters& drops);
+
+  void send_batch(std::span<const OutgoingDatagram> datagrams);
+
+ private:
+  // What one element of headers_ points to, and the datagrams that it sends.
+  struct Message {
+    std::span<const OutgoingDatagram> datagrams;
+    SocketAddress destination;
+    alignas(cmsghdr)
+        std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
+                                     CMSG_SPACE(sizeof(std::uint16_t))> control;
+  };
+
+  // Fills headers_ from the start of datagrams, and returns the number of messages. The first
+  // single_count datagrams each get a message of their own.
+  unsigned prepare_messages(std::span<const OutgoingDatagram> datagrams, std::size_t single_count);
+
+  int descriptor_;
+  bool uses_gso_;
+  DropCounters& drops_;
+  std::vector<mmsghdr> headers_;
+  std::vector<Message> messages_;
+  std::vector<iovec> io_vectors_;
+};
+
+}  // namespace ipsecgw

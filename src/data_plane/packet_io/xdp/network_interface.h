@@ -1,0 +1,22 @@
+// The settings of a network interface in the calling thread's network namespace.
+#pragma once
+
+#include "shared/common/address.h"
+
+namespace ipsecgw {
+
+struct NetworkInterface {
+  // Fails unless name is an Ethernet interface.
+  [[nodiscard]] static Expected<NetworkInterface> read(const std::string& name);
+
+  std::string name;
+  int index = 0;
+  MacAddress mac_address;
+  std::uint32_t mtu = 0;
+  std::uint32_t queue_count = 0;  // Of receive queues.
+};
+
+// Returns the name of the interface that has address.
+[[nodiscard]] Expected<std::string> find_interface_name(const IpAddress& address);
+
+}  // namespace ipsecgw

@@ -1,0 +1,157 @@
+#include "data_plane/packet_io/xdp/route_netlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+
+#include <cerrno>
+
+#include "shared/packet/vxlan.h"
+
+namespace ipsecgw {
+namespace {
+
+// A request whose fixed part is a Header.
+template <typename Header>
+class Request {
+ public:
+  Request(std::uint16_t type, const Header& header, std::uint16_t flags = 0) {
+    message_->nlmsg_type = type;
+    message_->nlmsg_flags = flags | NLM_F_REQUEST;
+    *static_cast<Header*>(mnl_nlmsg_put_extra_header(message_, sizeof(Header))) = header;
+  }
+  Request(const Request&) = delete;
+
+  void add_address(std::uint16_t type, const IpAddress& address) {
+    mnl_attr_put(message_, type, address.get_bytes().size(), address.get_bytes().data());
+  }
+  const nlmsghdr& get_message() const { return *message_; }
+
+ private:
+  alignas(nlmsghdr) std::array<std::uint8_t, 128> buffer_{};
+  nlmsghdr* message_ = mnl_nlmsg_put_header(buffer_.data());
+};
+
+std::uint8_t get_socket_family(const IpAddress& address) {
+  return address.is_ipv4() ? AF_INET : AF_INET6;
+}
+
+ByteSpan get_attributes(const nlmsghdr& message, std::size_t header_size) {
+  return {static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_offset(&message, header_size)),
+          static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_tail(&message))};
+}
+
+// Returns the attribute's payload, which is empty if it is absent.
+ByteSpan find_attribute(ByteSpan attributes, std::uint16_t type) {
+  while (!attributes.empty()) {
+    const auto* attribute = reinterpret_cast<const nlattr*>(attributes.data());
+    if (mnl_attr_get_type(attribute) == type) {
+      return attributes.subspan(sizeof(nlattr), mnl_attr_get_payload_len(attribute));
+    }
+    attributes = attributes.subspan(MNL_ALIGN(mnl_attr_get_len(attribute)));
+  }
+  return {};
+}
+
+std::optional<std::uint32_t> find_integer(ByteSpan attributes, std::uint16_t type) {
+  const ByteSpan payload = find_attribute(attributes, type);
+  if (payload.empty()) return std::nullopt;
+  return *reinterpret_cast<const std::uint32_t*>(payload.data());
+}
+
+std::optional<KernelRoute> parse_route(const nlmsghdr& message, const IpAddress& destination) {
+  const ByteSpan attributes = get_attributes(message, sizeof(rtmsg));
+  if (static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message))->rtm_type != RTN_UNICAST ||
+      !find_attribute(attributes, RTA_ENCAP).empty()) {
+    return std::nullopt;
+  }
+  // RTA_VIA holds a gateway of the other family.
+  const ByteSpan via = find_attribute(attributes, RTA_VIA);
+  const ByteSpan gateway =
+      via.empty() ? find_attribute(attributes, RTA_GATEWAY) : via.subspan(sizeof(rtvia));
+  return KernelRoute{
+      .interface_index = static_cast<int>(find_integer(attributes, RTA_OIF).value_or(0)),
+      .neighbor = gateway.empty() ? destination : IpAddress::from_bytes(gateway).value(),
+      .path_mtu = find_integer(find_attribute(attributes, RTA_METRICS), RTAX_MTU)};
+}
+
+Expected<FileDescriptor> open_socket(std::uint32_t groups) {
+  FileDescriptor descriptor(
+      socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = groups};
+  if (!descriptor.is_open() ||
+      bind(descriptor.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) !=
+          0) {
+    return make_system_error("open a netlink socket");
+  }
+  return descriptor;
+}
+
+}  // namespace
+
+Expected<RouteNetlink> RouteNetlink::open() {
+  constexpr std::uint32_t ipv6_rule_group = 1U << (RTNLGRP_IPV6_RULE - 1);
+  ASSIGN_OR_RETURN(FileDescriptor query_socket, open_socket(0));
+  ASSIGN_OR_RETURN(FileDescriptor change_socket,
+                   open_socket(RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
+                               RTMGRP_IPV4_RULE | ipv6_rule_group));
+  return RouteNetlink(std::move(query_socket), std::move(change_socket));
+}
+
+std::optional<KernelRoute> RouteNetlink::find_route(const IpAddress& source,
+                                                    const IpAddress& destination) {
+  const auto bit_count = static_cast<std::uint8_t>(destination.get_bit_count());
+  Request request(RTM_GETROUTE, rtmsg{.rtm_family = get_socket_family(destination),
+                                      .rtm_dst_len = bit_count,
+                                      .rtm_src_len = bit_count});
+  request.add_address(RTA_SRC, source);
+  request.add_address(RTA_DST, destination);
+  std::optional<KernelRoute> route;
+  send_request(request.get_message(),
+               [&](const nlmsghdr& response) { route = parse_route(response, destination); });
+  return route;
+}
+
+std::optional<MacAddress> RouteNetlink::find_neighbor(int interface_index,
+                                                      const IpAddress& address) {
+  ndmsg header{.ndm_family = get_socket_family(address), .ndm_ifindex = interface_index};
+  Request request(RTM_GETNEIGH, header);
+  request.add_address(NDA_DST, address);
+  std::optional<MacAddress> mac_address;
+  bool is_stale = false;
+  send_request(request.get_message(), [&](const nlmsghdr& response) {
+    // The kernel includes the address only in the states in which it would use it.
+    const ByteSpan bytes = find_attribute(get_attributes(response, sizeof(ndmsg)), NDA_LLADDR);
+    if (bytes.size() == sizeof(MacAddress)) mac_address = read_mac_address(bytes.data());
+    is_stale = static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&response))->ndm_state == NUD_STALE;
+  });
+  if (is_stale) {
+    header.ndm_flags = NTF_USE;
+    Request probe(RTM_NEWNEIGH, header, NLM_F_ACK);
+    probe.add_address(NDA_DST, address);
+    send_request(probe.get_message(), [](const nlmsghdr&) {});
+  }
+  return mac_address;
+}
+
+bool RouteNetlink::consume_changes() {
+  bool has_changed = false;
+  // ENOBUFS reports that notifications were lost.
+  while (recv(change_socket_.get_value(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) {
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+void RouteNetlink::send_request(const nlmsghdr& request,
+                                absl::FunctionRef<void(const nlmsghdr&)> handle_response) {
+  // The kernel queues its one response before send() returns.
+  send(query_socket_.get_value(), &request, request.nlmsg_len, 0);
+  alignas(nlmsghdr) std::array<std::uint8_t, 1024> buffer;
+  const auto size = recv(query_socket_.get_value(), buffer.data(), buffer.size(), 0);
+  const auto* response = reinterpret_cast<const nlmsghdr*>(buffer.data());
+  if (mnl_nlmsg_ok(response, static_cast<int>(size)) && response->nlmsg_type != NLMSG_ERROR) {
+    handle_response(*response);
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,93 @@
+// Decides, before any cryptography, which packets a worker processes (docs/rate-enforcement.md).
+#pragma once
+
+#include <map>
+
+#include "data_plane/packet_io/link/link_record.h"
+#include "data_plane/rate_control/tunnel_meters.h"
+#include "shared/common/error.h"
+#include "shared/packet/drop_reason.h"
+
+namespace ipsecgw {
+
+using TunnelClass = std::pair<TunnelIndex, proto::TrafficClass>;
+
+// Without overload it drops only traffic above a peak rate. Sans-I/O and not thread-safe.
+//
+// Buckets run on the time at which packets reached the socket, so a stall of the thread does not
+// turn conforming traffic into a burst.
+class RateEnforcer {
+ public:
+  // The packets are taken to have arrived evenly between the batch's oldest and newest datagram.
+  void start_batch(std::size_t packet_count, Duration oldest_delay, Duration newest_delay,
+                   TimePoint current_time);
+
+  // While is_overloaded(), call it before admit_packet() with the packet's two front ends. Dropping
+  // a packet that passes no congested thread would relieve none.
+  void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
+
+  // Charges no bucket. Once an admitted packet is processed, call one of the next two methods.
+  [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters,
+                                                        proto::TrafficClass traffic_class,
+                                                        std::size_t size) {
+    arrival_time_ += arrival_interval_;
+    work_ += meters.cost.get_cost(size);
+    if (is_overloaded()) [[unlikely]]
+      return admit_under_overload(meters, traffic_class, size);
+    if (meters.get_direction(traffic_class).peak.has_credit(arrival_time_)) return {};
+    return make_unexpected(DropReason::above_peak_rate);
+  }
+
+  void charge_packet(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                     std::size_t inner_size) {
+    DirectionMeters& direction = meters.get_direction(traffic_class);
+    direction.offered.add_packet(inner_size);
+    direction.peak.charge_packet(arrival_time_, inner_size);
+    const double work = meters.cost.get_cost(inner_size);
+    forwarded_work_ += work;
+    if (direction.committed.has_credit(arrival_time_)) {
+      direction.committed.charge_packet(arrival_time_, inner_size);
+    } else if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
+      fair_share_.charge_work(*meters.tenant, work, arrival_time_);
+    }
+  }
+
+  // For ESP that anyone could have sent: forged, replayed or with an unknown SPI.
+  void charge_failure(TunnelMeters& meters, proto::TrafficClass traffic_class) const {
+    meters.classes[traffic_class].failure_budget.charge_packet(arrival_time_, /*size=*/0);
+  }
+
+  // Returns those whose ClassMeters::has_drops became set since the last call.
+  [[nodiscard]] std::vector<TunnelClass> take_newly_shed_classes() {
+    return std::exchange(newly_shed_classes_, {});
+  }
+
+  // A front end that carries this worker's packets is congested.
+  void handle_frontend_congestion(LinkMemberId frontend);
+  void finish_iteration(TimePoint current_time);
+
+  [[nodiscard]] bool is_overloaded() const { return fair_share_.is_limited(); }
+
+ private:
+  [[nodiscard]] Expected<void, DropReason> admit_under_overload(TunnelMeters& meters,
+                                                                proto::TrafficClass traffic_class,
+                                                                std::size_t size);
+
+  TimePoint arrival_time_;
+  Duration arrival_interval_{};
+  FairShare fair_share_;
+  // Both since the last iteration.
+  Duration queue_delay_{};
+  double work_ = 0;
+
+  CongestionDetector detector_;
+  double forwarded_work_ = 0;  // In the current interval of detector_.
+  bool is_frontend_congested_ = false;
+  // The values are the times until which each counts as congested.
+  std::map<LinkMemberId, TimePoint> congested_frontends_;
+  TimePoint local_congestion_end_time_;
+  TimePoint overload_end_time_;
+  std::vector<TunnelClass> newly_shed_classes_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "shared/common/identifiers.h"
+#include "shared/common/observer_clock.h"
+
+namespace ipsecgw {
+
+// Finds the controllers that a front end can rely on, from their heartbeats.
+class ControllerTracker {
+ public:
+  ControllerTracker(TimePoint start_time, Duration failure_timeout)
+      : failure_timeout_(failure_timeout), clock_(start_time, failure_timeout / 2) {}
+
+  // Call it at intervals shorter than failure_timeout / 2.
+  void advance_time(TimePoint current_time);
+  void handle_heartbeat(const IncarnationId& controller, Revision revision);
+
+  // Returns for how long controller has been silent, or behind a revision that another reported,
+  // as it is when cut off from the store. The lag of an unknown controller is Duration::max().
+  [[nodiscard]] Duration get_lag(const IncarnationId& controller) const;
+
+  // Returns the controllers whose lag is below failure_timeout or, if there are none, those that
+  // sent a message within failure_timeout.
+  [[nodiscard]] std::vector<IncarnationId> get_responsive_controllers() const;
+
+ private:
+  // Times are those of clock_.
+  struct Controller {
+    Duration heartbeat_time{};
+    Duration progress_time{};      // When it last reached target_revision.
+    Revision target_revision = 0;  // The highest that any controller had reported by then.
+  };
+
+  Duration failure_timeout_;
+  ObserverClock clock_;
+  Revision highest_revision_ = 0;
+  std::map<IncarnationId, Controller> controllers_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,76 @@
+#include "data_plane/steering/forwarder.h"
+
+#include "shared/rpc/status_interval.h"
+
+namespace ipsecgw {
+
+Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
+                     PacketCounters& counters, TimePoint start_time)
+    : failure_timeout_(config.failure_timeout),
+      port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
+      node_links_(port_, config.failure_timeout, start_time),
+      table_(node_links_),
+      packet_router_(table_, port_, node_links_, ike_queue_, config.read_busy_time, counters) {}
+
+void Forwarder::handle_message(const IncarnationId& controller,
+                               const proto::ControlMessage& message, TimePoint current_time) {
+  if (message.has_steering_update()) apply_update(message.steering_update(), current_time);
+  if (message.has_ike_datagram()) packet_router_.send_ike_datagram(message.ike_datagram());
+  for (const proto::TunnelTarget& target : message.steer_command().targets()) {
+    if (!acknowledge_target(controller, target)) {
+      deferred_targets_[target.tunnel_index()] = {controller, target,
+                                                  current_time + failure_timeout_};
+    }
+  }
+}
+
+TimePoint Forwarder::finish_iteration(TimePoint current_time) {
+  TimePoint probe_deadline = TimePoint::max();
+  if (is_member_) {
+    probe_deadline = node_links_.probe_nodes(table_, current_time);
+    if (!is_ready_ && table_.is_complete()) {
+      is_ready_ = node_links_.is_every_node_responsive_or_silent();
+    }
+  }
+  packet_router_.finish_iteration(current_time);
+  port_.flush_segments();
+
+  if (current_time >= next_status_time_ ||
+      reported_silent_owners_ != node_links_.get_silent_owners()) {
+    next_status_time_ = current_time + get_frontend_status_interval(failure_timeout_);
+    reported_silent_owners_ = node_links_.get_silent_owners();
+    events_.silent_owners = reported_silent_owners_;
+    events_.node_count = node_links_.get_node_count();
+    events_.responsive_node_count = node_links_.count_responsive_nodes();
+  }
+  const TimePoint relay_time = ike_queue_.get_relay_time();
+  is_ike_relay_deferred_ = relay_time != TimePoint::max() && relay_time > current_time;
+  return std::min(
+      {probe_deadline, next_status_time_, is_ike_relay_deferred_ ? relay_time : TimePoint::max()});
+}
+
+ForwarderEvents Forwarder::take_events() {
+  if (!is_ike_relay_deferred_) events_.ike_datagrams = ike_queue_.take_datagrams();
+  return std::exchange(events_, {});
+}
+
+void Forwarder::apply_update(const proto::SteeringUpdate& update, TimePoint current_time) {
+  table_.apply_update(update);
+  if (std::exchange(is_member_, update.is_member()) != update.is_member()) {
+    node_links_.reset_probes();
+  }
+  std::erase_if(deferred_targets_, [&](const auto& entry) {
+    const DeferredTarget& deferred = entry.second;
+    return current_time >= deferred.expiry_time ||
+           acknowledge_target(deferred.controller, deferred.target);
+  });
+}
+
+bool Forwarder::acknowledge_target(const IncarnationId& controller,
+                                   const proto::TunnelTarget& target) {
+  if (!table_.apply_target(target)) return false;
+  *events_.acknowledgements[controller].add_targets() = target;
+  return true;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "proto/session.pb.h"
+#include "proto/steering.pb.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+// What a front end's packet thread (Forwarder) reports to its control thread (FrontendControl).
+struct ForwarderEvents {
+  std::vector<proto::IkeDatagram> ike_datagrams;  // Each payload has at least an IKE header.
+  std::map<IncarnationId, proto::SteerAcknowledgement> acknowledgements;  // By controller.
+  // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
+  std::optional<std::set<OwnerId>> silent_owners;
+  // Set together with silent_owners.
+  std::size_t node_count = 0;
+  std::size_t responsive_node_count = 0;
+
+  [[nodiscard]] bool is_empty() const {
+    return ike_datagrams.empty() && acknowledgements.empty() && !silent_owners;
+  }
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,154 @@
+#include "data_plane/steering/frontend_control.h"
+
+#include "shared/common/log.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/packet/rendezvous_hash.h"
+#include "shared/rpc/status_interval.h"
+
+namespace ipsecgw {
+namespace {
+
+bool is_next_update(const proto::SteeringSubscription& subscription,
+                    const proto::SteeringUpdate& update) {
+  if (update.subscription_id() != subscription.subscription_id()) return false;
+  if (update.stream_id() == subscription.stream_id()) {
+    return update.sequence_number() == subscription.sequence_number() + 1;
+  }
+  return update.stream_id() > subscription.stream_id() && update.sequence_number() == 1;
+}
+
+}  // namespace
+
+FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
+                                 proto::FrontendRecord frontend, Duration failure_timeout,
+                                 ForwarderChannel send_to_forwarder, DropCounters& drops)
+    : loop_(loop),
+      transport_(transport),
+      frontend_(std::move(frontend)),
+      failure_timeout_(failure_timeout),
+      send_to_forwarder_(std::move(send_to_forwarder)),
+      drops_(drops),
+      controllers_(loop.get_time(), failure_timeout),
+      heartbeat_timer_(loop) {
+  subscription_.set_group(frontend_.group().name());
+  heartbeat_timer_.start_periodic(get_frontend_status_interval(failure_timeout), [this] {
+    controllers_.advance_time(loop_.get_time());
+    select_publisher();
+    send_subscription(/*is_periodic=*/true);
+  });
+}
+
+void FrontendControl::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_steering_update()) {
+    handle_update(sender.incarnation, message);
+  } else if (message.has_steer_command() || message.has_ike_datagram()) {
+    send_to_forwarder_(sender.incarnation, message);
+  }
+}
+
+void FrontendControl::handle_events(ForwarderEvents events) {
+  if (events.silent_owners) send_status(*events.silent_owners);
+  for (auto& [controller, acknowledgement] : events.acknowledgements) {
+    proto::ControlMessage message;
+    *message.mutable_steer_acknowledgement() = std::move(acknowledgement);
+    transport_.send_message(controller, std::move(message));
+  }
+  relay_ike_datagrams(std::move(events.ike_datagrams));
+}
+
+void FrontendControl::handle_update(const IncarnationId& controller,
+                                    const proto::ControlMessage& message) {
+  const proto::SteeringUpdate& update = message.steering_update();
+  controllers_.advance_time(loop_.get_time());
+  if (controllers_.get_lag(controller) >= failure_timeout_) {
+    required_revision_ = std::max(required_revision_, update.revision());
+  }
+  if (controller == get_publisher()) {
+    publisher_revision_ = std::max(publisher_revision_, update.revision());
+    // After a partition, the connection first delivers the old updates that it had queued.
+    const Duration silence =
+        loop_.get_time() - std::exchange(publisher_update_time_, loop_.get_time());
+    if (std::min(silence, controllers_.get_lag(controller)) >= 2 * failure_timeout_) {
+      renew_subscription();
+    }
+  }
+  controllers_.handle_heartbeat(controller, update.revision());
+  if (!subscription_.has_publisher()) select_publisher();
+  if (!is_next_update(subscription_, update)) return;
+
+  send_to_forwarder_(controller, message);
+  is_table_complete_ = update.is_complete();
+  subscription_.set_revision(update.revision());
+  if (update.is_complete()) subscription_.set_complete_revision(update.revision());
+  subscription_.set_stream_id(update.stream_id());
+  subscription_.set_sequence_number(update.sequence_number());
+  send_subscription(/*is_periodic=*/false);
+}
+
+void FrontendControl::select_publisher() {
+  const Duration lag = controllers_.get_lag(get_publisher());
+  if (lag >= failure_timeout_) earliest_accusation_time_ = loop_.get_time() + failure_timeout_;
+  // A change can cost a whole table, and SteerCommands do not depend on the publisher.
+  if (lag < 2 * failure_timeout_) return;
+
+  const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
+  const auto selected = select_by_rendezvous_hash(frontend_.incarnation().low(), candidates);
+  if (selected == candidates.end() || *selected == get_publisher()) return;
+  log_info("following the steering updates of controller {}", selected->to_string());
+  *subscription_.mutable_publisher() = to_proto(*selected);
+  renew_subscription();
+}
+
+void FrontendControl::renew_subscription() {
+  subscription_.set_subscription_id(subscription_.subscription_id() + 1);
+  is_table_complete_ = false;
+  subscription_.clear_stream_id();
+  subscription_.clear_sequence_number();
+  send_subscription(/*is_periodic=*/false);
+}
+
+void FrontendControl::send_subscription(bool is_periodic) {
+  subscription_.set_is_periodic(is_periodic);
+  proto::ControlMessage message;
+  *message.mutable_steering_subscription() = subscription_;
+  if (is_periodic) {
+    transport_.send_to_controllers(message);
+  } else {
+    transport_.send_message(get_publisher(), std::move(message));
+  }
+}
+
+void FrontendControl::send_status(const std::set<OwnerId>& silent_owners) {
+  proto::ControlMessage message;
+  proto::FrontendStatus& status = *message.mutable_frontend_status();
+  *status.mutable_frontend() = frontend_;
+  status.set_sequence_number(++status_count_);
+  if (loop_.get_time() >= earliest_accusation_time_) {
+    for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);
+  }
+  transport_.send_to_controllers(message);
+}
+
+void FrontendControl::relay_ike_datagrams(std::vector<proto::IkeDatagram> datagrams) {
+  const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
+  if (candidates.empty()) {
+    drops_.count_drop(DropReason::no_controller, datagrams.size());
+    return;
+  }
+  for (proto::IkeDatagram& datagram : datagrams) {
+    // Through any front end, IKE_AUTH then reaches the controller that answered IKE_SA_INIT.
+    const auto initiator_spi =
+        read_big_endian<std::uint64_t>(as_byte_span(datagram.payload()).data());
+    *datagram.mutable_frontend() = frontend_.incarnation();
+    proto::ControlMessage message;
+    *message.mutable_ike_datagram() = std::move(datagram);
+    transport_.send_message(*select_by_rendezvous_hash(initiator_spi, candidates),
+                            std::move(message));
+  }
+}
+
+IncarnationId FrontendControl::get_publisher() const {
+  return to_incarnation_id(subscription_.publisher());
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "data_plane/steering/controller_tracker.h"
+#include "data_plane/steering/forwarder_events.h"
+#include "shared/common/event_loop.h"
+#include "shared/packet/drop_reason.h"
+#include "shared/rpc/transport.h"
+
+namespace ipsecgw {
+
+// A front end's logic on its control thread. It follows the steering updates of one responsive
+// controller, reports the front end's status and passes messages to and from the Forwarder, which
+// keeps forwarding when no controller answers.
+class FrontendControl {
+ public:
+  // Must lead to Forwarder::handle_message(), reliably and in order.
+  using ForwarderChannel =
+      std::function<void(const IncarnationId& controller, const proto::ControlMessage&)>;
+
+  // loop, transport and drops must outlive this object.
+  FrontendControl(EventLoop& loop, Transport& transport, proto::FrontendRecord frontend,
+                  Duration failure_timeout, ForwarderChannel send_to_forwarder,
+                  DropCounters& drops);
+
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+  void handle_events(ForwarderEvents events);
+
+  [[nodiscard]] bool has_responsive_controller() const {
+    return !controllers_.get_responsive_controllers().empty();
+  }
+  // False while a controller that has just become reachable knows of changes that the publisher has
+  // not sent, as after a partition that cut off both this front end and its publisher.
+  // Also false from the publisher's silence until it has answered a later subscription.
+  [[nodiscard]] bool has_current_table() const {
+    return is_table_complete_ && publisher_revision_ >= required_revision_ &&
+           controllers_.get_lag(get_publisher()) < 2 * failure_timeout_;
+  }
+
+ private:
+  void handle_update(const IncarnationId& controller, const proto::ControlMessage& message);
+  // Replaces a publisher that lags, if another controller is responsive.
+  void select_publisher();
+  void renew_subscription();
+  void send_subscription(bool is_periodic);
+  void send_status(const std::set<OwnerId>& silent_owners);
+  void relay_ike_datagrams(std::vector<proto::IkeDatagram> datagrams);
+  [[nodiscard]] IncarnationId get_publisher() const;
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const proto::FrontendRecord frontend_;
+  const Duration failure_timeout_;
+  const ForwarderChannel send_to_forwarder_;
+  DropCounters& drops_;
+  ControllerTracker controllers_;
+  proto::SteeringSubscription subscription_;
+  Revision publisher_revision_ = 0;
+  Revision required_revision_ = 0;
+  bool is_table_complete_ = false;
+  std::uint64_t status_count_ = 0;
+  // A front end that loses its publisher may be removed from the cluster without learning it, and
+  // then every node ignores its probes. It withholds accusations until it has had time to rejoin.
+  TimePoint publisher_update_time_;
+  TimePoint earliest_accusation_time_;
+  Timer heartbeat_timer_;
+};
+
+}  // namespace ipsecgw

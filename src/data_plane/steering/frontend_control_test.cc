@@ -1,0 +1,331 @@
+// FrontendControl with a real Forwarder and real SteeringPublishers.
+#include "data_plane/steering/frontend_control.h"
+
+#include <gmock/gmock.h>
+
+#include "control_plane/controller/steering_publisher.h"
+#include "control_plane/store/testing/test_controller.h"
+#include "data_plane/steering/forwarder.h"
+#include "data_plane/steering/testing/steering_messages.h"
+#include "shared/common/testing/virtual_event_loop.h"
+#include "shared/packet/testing/recording_output.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration failure_timeout = 300ms;
+constexpr IncarnationId frontend_id{1, 1};
+constexpr OwnerId owner_id{2, 2};
+
+struct Controller : TestController {
+  Controller(EventLoop& loop, MemoryStore& shared_store, MemoryNetwork& network, std::uint64_t seed)
+      : TestController(loop, shared_store, network, seed) {
+    transport->set_message_handler(
+        [this](const Member& sender, const proto::ControlMessage& message) {
+          publisher.handle_message(sender, message);
+          if (message.has_ike_datagram()) ike_payloads.push_back(message.ike_datagram().payload());
+          if (message.has_frontend_status()) last_status = message.frontend_status();
+        });
+  }
+
+  SteeringPublisher publisher{context};
+  std::vector<std::string> ike_payloads;
+  proto::FrontendStatus last_status;
+};
+
+proto::FrontendRecord make_frontend_record() {
+  proto::FrontendRecord record;
+  *record.mutable_incarnation() = to_proto(frontend_id);
+  record.mutable_group()->set_name("default");
+  return record;
+}
+
+// VNI 100 is in the front end's group, and VNI 200 in another.
+class FrontendControlTest : public testing::Test {
+ protected:
+  FrontendControlTest() {
+    for (const std::uint64_t seed : {1, 2, 3}) {
+      auto controller = std::make_unique<Controller>(loop_, store_, network_, seed);
+      const IncarnationId id = controller->transport->get_local_member().incarnation;
+      controllers_.emplace(id, std::move(controller));
+    }
+    transport_->set_message_handler(std::bind_front(&FrontendControl::handle_message, &control_));
+    proto::NodeRecord node;
+    node.set_state(proto::OWNER_STATE_ACTIVE);
+    node.mutable_node()->add_workers();
+    node.mutable_node()->add_workers();
+    put_record(tables_.nodes, owner_id, node);
+    put_record(tables_.networks, Vni{100}, make_network_record(100, "198.51.100.2:4789"));
+    proto::NetworkRecord other_network = make_network_record(200, "198.51.100.2:4789");
+    other_network.set_frontend_group("other");
+    put_record(tables_.networks, Vni{200}, other_network);
+  }
+
+  template <typename Key, typename Record>
+  void put_record(const Table<Key, Record>& table, const Key& key, const Record& record) {
+    Transaction transaction;
+    table.add_put(transaction, key, record);
+    store_.apply_transaction({.writes = transaction.writes});
+  }
+
+  void put_tunnel(TunnelIndex index, WorkerIndex worker_index, Vni vni = 100) {
+    proto::TunnelRecord tunnel;
+    tunnel.set_name(fmt::format("tunnel-{}", index));
+    tunnel.set_index(index);
+    tunnel.set_uid(1);
+    tunnel.set_vni(vni);
+    put_record(tables_.tunnels, index, tunnel);
+    proto::PlacementRecord placement;
+    placement.set_epoch(++last_epoch_);
+    *placement.mutable_worker() = to_proto(WorkerId{owner_id, worker_index});
+    placement.set_is_active(true);
+    put_record(tables_.placements, index, placement);
+    if (vni == 100) expected_workers_[index] = worker_index;
+  }
+
+  void delete_tunnel(TunnelIndex index) {
+    Transaction transaction;
+    tables_.tunnels.add_delete(transaction, index);
+    if (expected_workers_.erase(index) != 0)
+      store_.apply_transaction({.writes = transaction.writes});
+  }
+
+  bool is_table_current() const {
+    const SteeringTable& table = forwarder_.get_table();
+    return table.is_complete() && table.get_tunnel_count() == expected_workers_.size() &&
+           std::ranges::all_of(expected_workers_, [&](const auto& entry) {
+             return table.find_worker(entry.first) ==
+                    make_link_member_id(WorkerId{owner_id, entry.second});
+           });
+  }
+
+  bool wait_for_table(Duration timeout) {
+    return loop_.run_until([this] { return is_table_current(); }, timeout);
+  }
+
+  void set_message_delays(const std::vector<Duration>& delays) {
+    network_.set_delivery_policy([delays](const auto&...) { return delays; });
+  }
+
+  void handle_forwarder_message(const IncarnationId& controller,
+                                const proto::ControlMessage& message) {
+    publisher_ = controller;
+    received_tunnel_count_ += message.steering_update().tunnels_size();
+    forwarder_.handle_message(controller, message, loop_.get_time());
+  }
+
+  VirtualEventLoop loop_;
+  MemoryStore store_;
+  MemoryNetwork network_;
+  const ClusterState tables_;  // Only encodes keys and values.
+  std::map<IncarnationId, std::unique_ptr<Controller>> controllers_;
+  RecordingOutput link_output_;
+  PacketCounters counters_;
+  Forwarder forwarder_{
+      {frontend_id, default_link_mtu, failure_timeout}, link_output_, counters_, loop_.get_time()};
+  std::unique_ptr<Transport> transport_ =
+      network_.create_transport(loop_, {frontend_id, Role::frontend});
+  FrontendControl control_{loop_,
+                           *transport_,
+                           make_frontend_record(),
+                           failure_timeout,
+                           std::bind_front(&FrontendControlTest::handle_forwarder_message, this),
+                           counters_.drops};
+  IncarnationId publisher_;
+  int received_tunnel_count_ = 0;
+  Epoch last_epoch_ = 0;
+  std::map<TunnelIndex, WorkerIndex> expected_workers_;
+};
+
+TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyReachableControllerIsAhead) {
+  EXPECT_FALSE(control_.has_current_table());
+  loop_.run_for(1s);
+  EXPECT_TRUE(control_.has_current_table());
+
+  proto::ControlMessage heartbeat;
+  heartbeat.mutable_steering_update()->set_revision(
+      controllers_.at(publisher_)->state.get_revision() + 1);
+  control_.handle_message({{9, 9}, Role::controller}, heartbeat);
+  loop_.run_for(200ms);
+  EXPECT_FALSE(control_.has_current_table());
+
+  put_tunnel(1, 0);
+  loop_.run_for(10ms);
+  EXPECT_TRUE(control_.has_current_table());
+}
+
+TEST_F(FrontendControlTest, UpdateThatAPartitionDelayedDoesNotMakeTableCurrent) {
+  loop_.run_for(1s);
+  const IncarnationId publisher = publisher_;
+  proto::ControlMessage old_heartbeat;
+  old_heartbeat.mutable_steering_update()->set_revision(
+      controllers_.at(publisher)->state.get_revision());
+  set_message_delays({});
+  put_tunnel(1, 0);
+  loop_.run_for(3s);
+  EXPECT_FALSE(control_.has_current_table());
+
+  control_.handle_message({publisher, Role::controller}, old_heartbeat);
+  EXPECT_FALSE(control_.has_current_table());
+
+  set_message_delays({1ms});
+  ASSERT_TRUE(loop_.run_until([&] { return control_.has_current_table(); }, 1s));
+  EXPECT_TRUE(is_table_current());
+}
+
+TEST_F(FrontendControlTest, ReceivesItsGroupOnceAndThenOnlyChanges) {
+  for (TunnelIndex index = 1; index <= 2000; ++index)
+    put_tunnel(index, 0, index % 2 == 0 ? 100 : 200);
+
+  ASSERT_TRUE(loop_.run_until([&] { return forwarder_.get_table().is_complete(); }, 100ms));
+  EXPECT_TRUE(is_table_current());
+  EXPECT_NE(forwarder_.get_table().find_network(100), nullptr);
+  EXPECT_EQ(forwarder_.get_table().find_network(200), nullptr);
+
+  put_tunnel(2, 1);
+  delete_tunnel(4);
+  EXPECT_TRUE(wait_for_table(5ms));
+  loop_.run_for(1min);
+  EXPECT_EQ(received_tunnel_count_, 1001);
+}
+
+TEST_F(FrontendControlTest, ProbesOnceItIsAMember) {
+  ASSERT_TRUE(wait_for_table(100ms));
+  std::ignore = forwarder_.finish_iteration(loop_.get_time());
+  EXPECT_EQ(link_output_.take_datagrams().size(), 0U);
+
+  put_record(tables_.frontends, frontend_id, make_frontend_record());
+  loop_.run_for(5ms);
+  std::ignore = forwarder_.finish_iteration(loop_.get_time());
+  EXPECT_EQ(link_output_.take_datagrams().size(), 1U);
+}
+
+TEST_F(FrontendControlTest, ReplacesDeadPublishersAndKeepsItsTableWithoutAny) {
+  put_tunnel(1, 0);
+  for (const TunnelIndex index : {1, 2, 3}) {
+    delete_tunnel(index);
+    put_tunnel(index + 1, 0);
+    ASSERT_TRUE(wait_for_table(3 * failure_timeout));
+    ASSERT_EQ(controllers_.erase(publisher_), 1U);
+  }
+  loop_.run_for(1min);
+  EXPECT_TRUE(is_table_current());
+}
+
+TEST_F(FrontendControlTest, NewPublisherSendsOnlyTheChangesThatTheTableLacks) {
+  for (TunnelIndex index = 1; index <= 1000; ++index) put_tunnel(index, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(publisher_);
+  put_tunnel(1, 1);
+  delete_tunnel(2);
+
+  EXPECT_TRUE(wait_for_table(3 * failure_timeout));
+  EXPECT_EQ(received_tunnel_count_, 1001);
+}
+
+TEST_F(FrontendControlTest, NewPublisherThatSkippedRevisionsRemovesATunnelThatItNeverSaw) {
+  ASSERT_TRUE(wait_for_table(100ms));
+  for (const auto& [id, controller] : controllers_) {
+    controller->store.set_watch_coalescing(true);
+    controller->store.set_watch_stalled(id != publisher_);
+  }
+  put_tunnel(1, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(publisher_);
+  delete_tunnel(1);
+  loop_.run_for(10ms);
+  for (const auto& [id, controller] : controllers_) controller->store.set_watch_stalled(false);
+
+  EXPECT_TRUE(wait_for_table(3 * failure_timeout));
+}
+
+TEST_F(FrontendControlTest, ReplacesAPublisherThatIsCutOffFromTheStore) {
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.at(publisher_)->store.set_watch_delay(1h);
+  put_tunnel(1, 0);
+
+  EXPECT_TRUE(wait_for_table(4 * failure_timeout));
+}
+
+TEST_F(FrontendControlTest, ResumesAfterItsStreamHasExpired) {
+  put_tunnel(1, 0);
+  ASSERT_TRUE(wait_for_table(100ms));
+  set_message_delays({});
+  loop_.run_for(3 * SteeringPublisher::stream_timeout);
+  delete_tunnel(1);
+  std::erase_if(controllers_, [&](const auto& entry) { return entry.first != publisher_; });
+  set_message_delays({100us});
+
+  EXPECT_TRUE(wait_for_table(failure_timeout));
+}
+
+TEST_F(FrontendControlTest, ConvergesUnderLossDuplicationAndReordering) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 20; ++round) {
+    network_.set_delivery_policy([&](const auto&...) {
+      std::vector<Duration> delays(random() % 2 == 0 ? 0 : random() % 3);
+      for (Duration& delay : delays) delay = random() % (random() % 10 == 0 ? 2000 : 10) * 1ms;
+      return delays;
+    });
+    for (int step = 0; step < 500; ++step) {
+      const auto index = static_cast<TunnelIndex>(1 + random() % 1500);
+      random() % 3 == 0 ? delete_tunnel(index) : put_tunnel(index, random() % 2);
+      loop_.run_for(10ms);
+    }
+    set_message_delays({100us});
+    loop_.run_for(3s);
+    ASSERT_TRUE(is_table_current()) << "round=" << round;
+  }
+}
+
+TEST_F(FrontendControlTest, RelaysEachIkeSaToOneResponsiveController) {
+  const auto relay_handshakes = [this] {
+    ForwarderEvents events;
+    for (std::uint64_t index = 0; index < 200; ++index) {
+      events.ike_datagrams.emplace_back().set_payload(
+          copy_to_string(make_ike_header(index / 2, index % 2)));
+    }
+    loop_.run_for(2 * failure_timeout);
+    control_.handle_events(std::move(events));
+    loop_.run_for(1ms);
+  };
+  ASSERT_TRUE(wait_for_table(100ms));
+  controllers_.erase(controllers_.begin());
+  relay_handshakes();
+
+  std::size_t sa_count = 0;
+  for (const auto& [id, controller] : controllers_) {
+    std::set<std::string> initiator_spis;
+    for (const std::string& payload : controller->ike_payloads)
+      initiator_spis.insert(payload.substr(0, 8));
+    EXPECT_EQ(controller->ike_payloads.size(), 2 * initiator_spis.size());
+    EXPECT_GT(initiator_spis.size(), 30U);
+    sa_count += initiator_spis.size();
+  }
+  EXPECT_EQ(sa_count, 100U);
+
+  controllers_.clear();
+  relay_handshakes();
+  EXPECT_EQ(counters_.drops.get_count(DropReason::no_controller), 200U);
+}
+
+TEST_F(FrontendControlTest, WithholdsAccusationsJustAfterAPartition) {
+  const auto count_reported_accusations = [this] {
+    control_.handle_events({.silent_owners = std::set{owner_id}});
+    loop_.run_for(1ms);
+    return controllers_.begin()->second->last_status.silent_owners_size();
+  };
+  loop_.run_for(1s);
+  EXPECT_EQ(count_reported_accusations(), 1);
+
+  set_message_delays({});
+  loop_.run_for(2s);
+  set_message_delays({100us});
+  EXPECT_EQ(count_reported_accusations(), 0);
+
+  loop_.run_for(2 * failure_timeout);
+  EXPECT_EQ(count_reported_accusations(), 1);
+}
+
+}  // namespace
+}  // namespace ipsecgw

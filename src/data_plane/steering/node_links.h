@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <set>
+
+#include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/steering/steering_table.h"
+#include "shared/common/observer_clock.h"
+
+namespace ipsecgw {
+
+// Keeps a front end's links in step with its steering table, and probes the nodes over them.
+//
+// A node gets one probe per quarter of failure_timeout, or fewer if it answers and has no tunnel of
+// the table. The probes rotate over its workers and stay on a worker until it answers. A node with
+// tunnels normally gets none, because its own probes carry a response. An idle node sends those
+// rarely, so the more nodes have tunnels, the longer the front end waits for the next one.
+class NodeLinks final : public SteeringTable::Listener {
+ public:
+  // A node accepts a front end only after the scheduler has told it to, so its first response may
+  // take this many times failure_timeout.
+  static constexpr int first_response_factor = 5;
+
+  NodeLinks(LinkPort& port, Duration failure_timeout, TimePoint start_time);
+
+  void handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) override;
+  void handle_node_removed(const OwnerId& owner) override;
+  // Writes the end marker, behind every packet for previous_worker.
+  void handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
+                              LinkMemberId previous_worker) override;
+
+  // Writes the probes that are due, and returns when to call it again.
+  [[nodiscard]] TimePoint probe_nodes(const SteeringTable& table, TimePoint current_time);
+  void handle_probe_response(LinkMemberId worker);
+  // Treats every node as newly added.
+  void reset_probes();
+
+  // Returns the owners with a worker that has not answered for failure_timeout.
+  [[nodiscard]] const std::set<OwnerId>& get_silent_owners() const { return silent_owners_; }
+  [[nodiscard]] bool is_every_node_responsive_or_silent() const;
+  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  // Counts the nodes that have answered a probe and are not silent.
+  [[nodiscard]] std::size_t count_responsive_nodes() const;
+
+ private:
+  struct ProbeState {
+    std::size_t worker_index = 0;
+    bool has_responded = false;
+    bool is_response_requested = false;
+    int passive_round_count = 0;  // How many more rounds wait for an unrequested response.
+    std::optional<Duration> first_unanswered_time;  // On clock_.
+    unsigned round_count = 0;
+  };
+  struct Node {
+    std::vector<LinkMemberId> workers;
+    ProbeState probe;
+    bool has_tunnels = false;
+  };
+  struct ScheduledProbe {
+    OwnerId owner;
+    TimePoint due_time;
+  };
+
+  void probe_node(const OwnerId& owner, bool has_tunnels);
+
+  LinkPort& port_;
+  Duration failure_timeout_;
+  ObserverClock clock_;
+  absl::flat_hash_map<OwnerId, Node> nodes_;
+  absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
+  std::deque<ScheduledProbe> schedule_;  // One per node, earliest first.
+  TimePoint next_burst_time_;
+  int hosting_node_count_ = 0;  // Nodes with has_tunnels.
+  std::set<OwnerId> silent_owners_;
+};
+
+}  // namespace ipsecgw

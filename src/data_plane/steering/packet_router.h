@@ -1,0 +1,92 @@
+#pragma once
+
+#include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/steering/congestion_notifier.h"
+#include "data_plane/steering/ike_queue.h"
+#include "data_plane/steering/node_links.h"
+#include "data_plane/steering/path_mtu_log.h"
+#include "data_plane/steering/soft_policers.h"
+#include "shared/packet/ip_packet.h"
+#include "shared/packet/neighbor_discovery.h"
+
+namespace ipsecgw {
+
+// Written by the packet thread. Each counts datagrams.
+struct PacketCounters {
+  Counter received_from_peers;
+  Counter received_from_tenants;
+  Counter sent_to_peers;
+  Counter sent_to_tenants;
+  DropCounters drops;
+};
+
+// Where datagrams leave for peers and tenant networks.
+struct EdgeOutputs {
+  DatagramOutput& ike;
+  DatagramOutput& nat_t;
+  DatagramOutput& vxlan;
+  DatagramOutput* raw_esp = nullptr;  // Null unless the front end accepts raw ESP.
+};
+
+// The per-packet work of a front end. Records for nodes wait in the LinkPort for its next flush,
+// and datagrams for the edge leave before the method returns. Forwarding allocates no memory.
+class PacketRouter {
+ public:
+  // Every argument but read_busy_time must outlive this object.
+  PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
+               IkeQueue& ike_queue, BusyTimeReader read_busy_time, PacketCounters& counters);
+
+  // Until this call, only handle_link_segments() and send_ike_datagram() may be called.
+  void open_edge(const EdgeOutputs& outputs) { edge_.emplace(outputs); }
+  void close_edge() { edge_.reset(); }
+  // A standby ignores probes, so that nodes select another egress. It still forwards every packet.
+  void set_standby(bool is_standby) { is_standby_ = is_standby; }
+
+  void handle_ike_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  // Takes raw ESP too.
+  void handle_nat_t_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  void handle_vxlan_datagrams(std::span<const ReceivedDatagram> datagrams);
+  // Each payload starts at the ICMP or ICMPv6 header.
+  void handle_icmp_messages(std::span<const ReceivedDatagram> messages, TimePoint current_time);
+  void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
+
+  void send_ike_datagram(const proto::IkeDatagram& message);
+
+  void finish_iteration(TimePoint current_time);
+
+ private:
+  using Verdict = Expected<void, DropReason>;
+
+  Verdict handle_nat_t_datagram(const ReceivedDatagram& datagram, TimePoint current_time);
+  Verdict handle_vxlan_datagram(const ReceivedDatagram& datagram);
+  Verdict handle_link_record(const ReceivedRecord& record);
+
+  Verdict queue_edge_datagram(const ReceivedRecord& record);
+  Verdict steer_esp_packet(const ReceivedRecord& record);
+  Verdict steer_tenant_packet(LinkRecord record, MutableByteSpan packet, const IpPacketInfo& info);
+  Verdict steer_record(TunnelIndex tunnel_index, const ReceivedRecord& record);
+  // Returns the live worker of the tunnel, unless it has asked to be spared this packet.
+  [[nodiscard]] Expected<LinkMemberId, DropReason> admit_packet(TunnelIndex tunnel_index,
+                                                                const LinkRecord& record,
+                                                                std::size_t size);
+
+  Verdict answer_neighbor_request(const TenantNetwork& network, const Endpoint& vtep,
+                                  const NeighborRequest& request);
+
+  const SteeringTable& table_;
+  LinkPort& port_;
+  NodeLinks& node_links_;
+  IkeQueue& ike_queue_;
+  PacketCounters& counters_;
+  SoftPolicers policers_;
+  CongestionNotifier congestion_;
+  PathMtuLog path_mtus_;
+  std::optional<EdgeOutputs> edge_;
+  bool is_standby_ = false;
+  // They alias the records of one handle_link_segments() call.
+  std::vector<OutgoingDatagram> peer_datagrams_;
+  std::vector<OutgoingDatagram> raw_esp_packets_;
+  std::vector<OutgoingDatagram> vtep_datagrams_;
+};
+
+}  // namespace ipsecgw

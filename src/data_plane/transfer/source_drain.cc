@@ -1,0 +1,41 @@
+#include "data_plane/transfer/source_drain.h"
+
+#include <algorithm>
+
+namespace ipsecgw {
+
+void SourceDrain::handle_release_request(const ReleaseTarget& target, bool is_steered) {
+  if (!target_ || target.epoch > target_->epoch) target_ = target;
+  is_steered_ |= is_steered;
+}
+
+void SourceDrain::handle_end_marker(LinkMemberId frontend) {
+  if (!has_switched(frontend)) switched_frontends_.push_back(frontend);
+}
+
+DrainAction SourceDrain::poll_action(std::span<const LinkMemberId> frontends,
+                                     TimePoint link_read_time, TimePoint current_time) {
+  if (has_stopped_) {
+    if (!is_echoed_ && link_read_time < deadline_) return DrainAction::wait;
+    has_timed_out_ |= !is_echoed_;
+    return DrainAction::release;
+  }
+
+  if (is_steered_ || !switched_frontends_.empty()) {
+    deadline_ = std::min(deadline_, current_time + end_marker_timeout);
+  }
+  const bool has_all_markers = std::ranges::all_of(
+      frontends, [this](LinkMemberId frontend) { return has_switched(frontend); });
+  if (!has_all_markers && link_read_time < deadline_) return DrainAction::wait;
+
+  has_timed_out_ = !has_all_markers;
+  has_stopped_ = true;
+  deadline_ = current_time + echo_timeout;
+  return DrainAction::request_echo;
+}
+
+bool SourceDrain::has_switched(LinkMemberId frontend) const {
+  return std::ranges::find(switched_frontends_, frontend) != switched_frontends_.end();
+}
+
+}  // namespace ipsecgw

@@ -1,2 +1,0 @@
-ipsecgw_add_module(ledger DEPENDS ipsecgw_common ipsecgw_crypto ipsecgw_packet_io
-                   TEST_DEPENDS ipsecgw_packet_io_testing)

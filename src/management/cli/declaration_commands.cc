@@ -1,0 +1,270 @@
+// `ipsecgw apply` and `ipsecgw export`.
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <mutex>
+#include <span>
+#include <thread>
+
+#include "management/cli/connection.h"
+#include "management/cli/declaration_file.h"
+#include "management/cli/field_options.h"
+#include "management/cli/progress_reporter.h"
+
+namespace ipsecgw::cli {
+namespace {
+
+// Together they keep the scheduler's commit pipeline full, and its backlog short.
+constexpr std::size_t connection_count = 4;
+constexpr std::size_t max_batch_resource_count = 128;
+constexpr std::size_t max_batch_byte_count = 256 * 1024;
+constexpr std::size_t max_printed_line_count = 50;
+
+using Resources = std::span<const DeclaredResource>;
+
+std::vector<Resources> divide_into_batches(Resources resources) {
+  std::vector<Resources> batches;
+  std::size_t byte_count = 0;
+  for (const DeclaredResource& resource : resources) {
+    const std::size_t size = serialize_json(resource.body).size();
+    if (batches.empty() || batches.back().size() == max_batch_resource_count ||
+        byte_count + size > max_batch_byte_count) {
+      batches.emplace_back(&resource, 0);
+      byte_count = 0;
+    }
+    batches.back() = {batches.back().data(), batches.back().size() + 1};
+    byte_count += size;
+  }
+  return batches;
+}
+
+enum class ApplyMode { field_check, dry_run, change };
+
+// Sends resources to POST /v1/apply over several connections. A dry run uses only one, because its
+// batches depend on each other.
+class BatchSender {
+ public:
+  BatchSender(std::span<const std::unique_ptr<ApiClient>> clients, Resources resources,
+              ApplyMode mode)
+      : clients_(mode == ApplyMode::dry_run ? clients.first(1) : clients),
+        resources_(resources),
+        mode_(mode),
+        results_(resources.size()) {}
+
+  // Returns the result for each resource.
+  Expected<std::vector<Json>> send_resources() && {
+    for (auto first = resources_.begin(); first != resources_.end();) {
+      const auto end = std::find_if(first, resources_.end(), [&](const DeclaredResource& resource) {
+        return resource.type != first->type;
+      });
+      batches_ = divide_into_batches({std::exchange(first, end), end});
+      next_batch_index_ = 0;
+      std::vector<std::jthread> threads;
+      for (const auto& client : clients_) threads.emplace_back([&] { send_batches(*client); });
+      threads.clear();
+      RETURN_IF_ERROR(status_);
+    }
+    return std::move(results_);
+  }
+
+ private:
+  void send_batches(ApiClient& client) {
+    std::unique_lock lock(mutex_);
+    while (status_ && next_batch_index_ < batches_.size()) {
+      const Resources batch = batches_[next_batch_index_++];
+      lock.unlock();
+      const Expected<void> status = send_batch(client, batch);
+      lock.lock();
+      if (!status) status_ = status;
+      completed_count_ += batch.size();
+      if (resources_.size() <= max_batch_resource_count) continue;
+      progress_.report_progress(fmt::format("{} {} of {} resources",
+                                            mode_ == ApplyMode::change ? "Applied" : "Checked",
+                                            completed_count_, resources_.size()));
+    }
+  }
+
+  [[nodiscard]] std::string get_path() const {
+    if (mode_ == ApplyMode::change) return "/v1/apply";
+    if (mode_ == ApplyMode::field_check) return "/v1/apply?dry_run=true&fields_only=true";
+    return "/v1/apply?dry_run=true" +
+           (dry_run_token_.empty() ? "" : "&dry_run_token=" + encode_url_component(dry_run_token_));
+  }
+
+  Expected<void> send_batch(ApiClient& client, Resources batch) {
+    Json body;
+    Json& items = body[batch.front().type->get_collection_name()];
+    for (const DeclaredResource& resource : batch) items.push_back(resource.body);
+    ASSIGN_OR_RETURN(Json response, client.post_resource(get_path(), body));
+    if (mode_ == ApplyMode::dry_run) dry_run_token_ = response.value("dry_run_token", "");
+    Json& results = response["results"];
+    if (results.size() != batch.size()) {
+      return make_error(ErrorCode::internal, "the API returned {} results for {} resources",
+                        results.size(), batch.size());
+    }
+    std::move(results.begin(), results.end(),
+              results_.begin() + (batch.data() - resources_.data()));
+    return {};
+  }
+
+  std::span<const std::unique_ptr<ApiClient>> clients_;
+  Resources resources_;
+  ApplyMode mode_;
+  std::string dry_run_token_;
+  std::vector<Json> results_;
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<Resources> batches_;
+  std::size_t next_batch_index_ = 0;
+  std::size_t completed_count_ = 0;
+  Expected<void> status_;
+  ProgressReporter progress_;
+};
+
+std::string join_first_lines(const std::vector<std::string>& lines) {
+  std::string text;
+  const std::size_t count = std::min(lines.size(), max_printed_line_count);
+  for (const std::string& line : std::span(lines).first(count)) text += line + '\n';
+  if (lines.size() > count) text += fmt::format("and {} more\n", lines.size() - count);
+  return text;
+}
+
+// Returns a line for each resource that failed, or that refers to one that exists nowhere.
+std::vector<std::string> list_failures(Resources resources, const std::vector<Json>& results) {
+  absl::flat_hash_set<std::string> labels;
+  for (const DeclaredResource& resource : resources) labels.insert(resource.label);
+  std::vector<std::string> lines;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    const DeclaredResource& resource = resources[index];
+    std::string cause;
+    if (const auto error = results[index].find("error"); error != results[index].end()) {
+      cause = Error{.field = error->value("field", ""), .message = error->at("detail")}.to_string();
+    }
+    for (const Json& reference : results[index].value("missing_references", Json::array())) {
+      const auto& label = reference.get_ref<const std::string&>();
+      if (cause.empty() && !labels.contains(label)) {
+        cause = label + " is neither in the cluster nor in the file";
+      }
+    }
+    if (cause.empty()) continue;
+    lines.push_back(fmt::format("  {}[{}] ({}): {}", resource.type->get_collection_name(),
+                                resource.index, resource.label, cause));
+  }
+  return lines;
+}
+
+Output describe_changes(Resources resources, const std::vector<Json>& results,
+                        std::size_t declared_count, bool is_dry_run) {
+  Json changes = Json::array();
+  std::vector<std::string> lines;
+  std::size_t created_count = 0;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    const std::string action = results[index].at("action");
+    if (action == "none") continue;
+    if (action == "create") ++created_count;
+    const auto fields = results[index].value("changed_fields", std::vector<std::string>());
+    const std::string& label = resources[index].label;
+    changes.push_back({{"action", action}, {"resource", label}, {"changed_fields", fields}});
+    lines.push_back(fmt::format("{} {}{}{}", action, label, fields.empty() ? "" : ": ",
+                                fmt::join(fields, ", ")));
+  }
+  const std::size_t updated_count = lines.size() - created_count;
+  const std::size_t unchanged_count = declared_count - lines.size();
+  Output output{{{"is_dry_run", is_dry_run},
+                 {"created_count", created_count},
+                 {"updated_count", updated_count},
+                 {"unchanged_count", unchanged_count}},
+                fmt::format("{}{} created, {} updated, {} unchanged{}\n", join_first_lines(lines),
+                            created_count, updated_count, unchanged_count,
+                            is_dry_run ? " (dry run: nothing was applied)" : "")};
+  output.json["changes"] = std::move(changes);
+  return output;
+}
+
+Expected<void> check_plan(Resources resources, const std::vector<Json>& results,
+                          std::size_t declared_count) {
+  const std::vector<std::string> failures = list_failures(resources, results);
+  if (failures.empty()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "nothing was changed, because {} of {} resources cannot be applied:\n  {}",
+                    failures.size(), declared_count, trim_whitespace(join_first_lines(failures)));
+}
+
+Expected<Output> apply_file(FieldReader& arguments) {
+  const std::string path = arguments.read_required("file", parse_string);
+  std::vector<std::unique_ptr<ApiClient>> clients(connection_count);
+  ASSIGN_OR_RETURN(ApiClientConfig config, read_client_config(arguments));
+  for (auto& client : clients) {
+    ASSIGN_OR_RETURN(client, ApiClient::create(config));
+    std::rotate(config.endpoints.begin(), config.endpoints.begin() + 1, config.endpoints.end());
+  }
+  ASSIGN_OR_RETURN(auto resources, read_declaration_file(path == "-" ? "/dev/stdin" : path));
+  const std::size_t declared_count = resources.size();
+
+  ASSIGN_OR_RETURN(const auto plan,
+                   BatchSender(clients, resources, ApplyMode::field_check).send_resources());
+  RETURN_IF_ERROR(check_plan(resources, plan, declared_count));
+
+  std::vector<DeclaredResource> changed_resources;
+  for (std::size_t index = 0; index < declared_count; ++index) {
+    if (plan[index].at("action") != "none")
+      changed_resources.push_back(std::move(resources[index]));
+  }
+  const bool is_dry_run = arguments.has_field("dry_run");
+  const ApplyMode mode = is_dry_run ? ApplyMode::dry_run : ApplyMode::change;
+  ASSIGN_OR_RETURN(const auto results,
+                   BatchSender(clients, changed_resources, mode).send_resources());
+  if (is_dry_run) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
+  if (const auto failures = list_failures(changed_resources, results); !failures.empty()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "{} of {} changes failed, and the others were applied:\n  {}",
+                      failures.size(), results.size(), trim_whitespace(join_first_lines(failures)));
+  }
+  return describe_changes(changed_resources, results, declared_count, is_dry_run);
+}
+
+Expected<Output> export_configuration(FieldReader& arguments) {
+  std::string query = fmt::format("?secrets={}", arguments.has_field("secrets"));
+  if (const auto tenant = arguments.read_optional("tenant", parse_utf8)) {
+    query += "&tenant=" + encode_url_component(*tenant);
+  }
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  Output output;
+  for (const ResourceType& type : get_resource_types()) {
+    if (!type.is_declarative) continue;
+    const std::string name = type.get_collection_name();
+    ASSIGN_OR_RETURN(output.json[name],
+                     client->list_resources(fmt::format("/v1/export/{}{}", name, query)));
+  }
+  if (read_output_format(arguments) == OutputFormat::text) {
+    output.text = format_declarations(output.json);
+  }
+  return output;
+}
+
+}  // namespace
+
+CommandGroup make_apply_command() {
+  const Parameter file{.name = "--file",
+                       .value_name = "FILE",
+                       .description = "YAML or JSON, or - for standard input",
+                       .arity = Arity::required,
+                       .short_name = "-f"};
+  const Parameter dry_run{"--dry-run", "", "Show the changes without making them", Arity::flag};
+  return make_top_level_command({"apply",
+                                 "Create and update resources to match a file",
+                                 {file, dry_run},
+                                 apply_file,
+                                 "-f acme.yaml --dry-run"});
+}
+
+CommandGroup make_export_command() {
+  return make_top_level_command(
+      {"export",
+       "Print the configuration in the format that apply reads",
+       {{"TENANT", "", "Default: every tenant"},
+        {"--secrets", "", "Include pre-shared keys and other secrets", Arity::flag}},
+       export_configuration,
+       "acme > acme.yaml"});
+}
+
+}  // namespace ipsecgw::cli

@@ -1,0 +1,150 @@
+#include "management/cli/declaration_file.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <yaml-cpp/emitter.h>
+
+#include "management/cli/field_options.h"
+#include "shared/common/document.h"
+#include "shared/common/file.h"
+#include "shared/common/text.h"
+
+namespace ipsecgw::cli {
+namespace {
+
+constexpr std::size_t max_file_size = std::size_t{256} << 20U;
+
+Expected<QualifiedName> read_name(const ResourceType& type, const Json& body) {
+  if (!body.is_object()) {
+    return make_error(ErrorCode::invalid_argument, "expected an object with named fields");
+  }
+  FieldReader reader(
+      Json{{"tenant", body.value("tenant", Json())}, {"name", body.value("name", Json())}});
+  std::string tenant = type.scope == ResourceScope::within_tenant
+                           ? reader.read_required("tenant", parse_resource_name)
+                           : "";
+  std::string name = reader.read_required("name", type.parse_name);
+  RETURN_IF_ERROR(reader.get_status());
+  return type.qualify_name(std::move(tenant), std::move(name));
+}
+
+Expected<void> read_referenced_files(const ResourceType& type,
+                                     const std::filesystem::path& base_directory, Json& body) {
+  for (const ResourceField& field : type.fields) {
+    if (!field.spec.has_flag(FieldFlag::secret | FieldFlag::file)) continue;
+    const std::string name = field.spec.name + "_file";
+    if (!body.contains(name)) continue;
+    FieldReader reader(Json{{name, body[name]}}, base_directory);
+    if (body.contains(field.spec.name))
+      reader.reject_field(name, "conflicts with " + field.spec.name);
+    body[field.spec.name] =
+        reader.read_required(name, reader.bind_path(std::bind_front(read_field_file, field.spec)));
+    RETURN_IF_ERROR(reader.get_status());
+    body.erase(name);
+  }
+  return {};
+}
+
+Expected<void> append_resources(const ResourceType& type, Json items,
+                                const std::filesystem::path& base_directory,
+                                std::vector<DeclaredResource>& resources) {
+  if (!items.is_array() && !items.is_null()) {
+    return make_field_error(ErrorCode::invalid_argument, type.get_collection_name(),
+                            "expected a list, got a value of type {}", items.type_name());
+  }
+  absl::flat_hash_set<std::string> labels;
+  const auto append_resource = [&](std::size_t index) -> Expected<void> {
+    ASSIGN_OR_RETURN(const QualifiedName name, read_name(type, items[index]));
+    RETURN_IF_ERROR(read_referenced_files(type, base_directory, items[index]));
+    const std::string label = type.noun + " " + format_resource_name(name);
+    if (!labels.insert(label).second) {
+      return make_error(ErrorCode::invalid_argument, "{} is declared twice", label);
+    }
+    resources.push_back({&type, index, label, std::move(items[index])});
+    return {};
+  };
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (const Expected<void> status = append_resource(index); !status) {
+      return make_error(status.error().code, "{}[{}]: {}", type.get_collection_name(), index,
+                        status.error().to_string());
+    }
+  }
+  return {};
+}
+
+void emit_value(YAML::Emitter& emitter, const Json& value) {
+  if (value.is_array()) {
+    if (value.empty() || value.front().is_primitive()) emitter << YAML::Flow;
+    emitter << YAML::BeginSeq;
+    for (const Json& element : value) emit_value(emitter, element);
+    emitter << YAML::EndSeq;
+  } else if (value.is_object()) {
+    emitter << YAML::Flow << YAML::BeginMap;
+    for (const auto& entry : value.items()) emit_value(emitter << entry.key(), entry.value());
+    emitter << YAML::EndMap;
+  } else if (value.is_string()) {
+    // Without quotes, another YAML reader could take a name or MAC address for a number.
+    emitter << YAML::DoubleQuoted << value.get_ref<const std::string&>();
+  } else {
+    emitter << value.dump();
+  }
+}
+
+void emit_field(YAML::Emitter& emitter, const FieldSpec& spec, const Json& value) {
+  emitter << spec.name;
+  if (spec.has_flag(FieldFlag::file) && value.is_string()) {
+    emitter << YAML::Literal << std::string(trim_whitespace(value.get_ref<const std::string&>()));
+  } else {
+    emit_value(emitter, value);
+  }
+}
+
+}  // namespace
+
+Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_file_size));
+  // YAML includes JSON, except for escaped surrogate pairs.
+  const auto parse_document = equals_ignoring_case(path.extension().string(), ".json")
+                                  ? parse_json_document
+                                  : parse_yaml_document;
+  ASSIGN_OR_RETURN(Json document, parse_document(text, max_file_size));
+  std::vector<DeclaredResource> resources;
+  std::vector<std::string> collection_names;
+  for (const ResourceType& type : get_resource_types()) {
+    if (!type.is_declarative) continue;
+    const std::string& name = collection_names.emplace_back(type.get_collection_name());
+    if (!document.contains(name)) continue;
+    RETURN_IF_ERROR(
+        append_resources(type, std::move(document[name]), path.parent_path(), resources));
+    document.erase(name);
+  }
+  if (document.is_object() && document.empty()) return resources;
+  return make_error(ErrorCode::invalid_argument, "expected lists named {}, got {}",
+                    fmt::join(collection_names, ", "),
+                    document.is_object() ? quote_text(document.begin().key())
+                                         : fmt::format("a value of type {}", document.type_name()));
+}
+
+std::string format_declarations(const Json& document) {
+  YAML::Emitter emitter;
+  emitter << YAML::BeginMap;
+  for (const ResourceType& type : get_resource_types()) {
+    const auto items = document.find(type.get_collection_name());
+    if (items == document.end() || items->empty()) continue;
+    FieldSpecs specs = type.get_name_specs();
+    for (FieldSpec& spec : type.get_setting_specs()) specs.push_back(std::move(spec));
+    emitter << items.key() << YAML::BeginSeq;
+    for (const Json& item : *items) {
+      emitter << YAML::BeginMap;
+      for (const FieldSpec& spec : specs) {
+        if (item.contains(spec.name)) emit_field(emitter, spec, item.at(spec.name));
+      }
+      emitter << YAML::EndMap;
+    }
+    emitter << YAML::EndSeq;
+  }
+  emitter << YAML::EndMap;
+  return std::string(emitter.c_str(), emitter.size()) + '\n';
+}
+
+}  // namespace ipsecgw::cli

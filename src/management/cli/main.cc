@@ -1,0 +1,12 @@
+#include "management/cli/command_line.h"
+#include "management/cli/connection.h"
+
+int main(int argc, char** argv) {
+  using namespace ipsecgw::cli;
+  std::vector<CommandGroup> groups = make_resource_commands();
+  groups.insert(groups.begin(), {make_cluster_commands(), make_serve_commands()});
+  groups.insert(groups.end(),
+                {make_apply_command(), make_export_command(), make_audit_commands(),
+                 make_node_commands(), make_store_commands(), make_credentials_commands()});
+  return run_command_line(std::move(groups), get_connection_parameters(), argc, argv);
+}

@@ -1,0 +1,87 @@
+// The commands that run one role in the foreground.
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "control_plane/api/api_server.h"
+#include "control_plane/controller/controller_process.h"
+#include "control_plane/store_admin/store_process.h"
+#include "data_plane/frontend/frontend_process.h"
+#include "data_plane/node/node_process.h"
+#include "management/cli/command.h"
+#include "shared/common/file.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw::cli {
+namespace {
+
+Expected<void> serve_controller(FieldReader& file) {
+  ASSIGN_OR_RETURN(const ControllerConfig config, read_controller_config(file));
+  const ApiConfig api_config = file.read_required("api", read_api_config);
+  RETURN_IF_ERROR(file.finish_reading());
+  const auto start_api = [&](AsioEventLoop& /*loop*/, ControllerContext& context,
+                             AdminClient& admin_client) -> Expected<std::shared_ptr<void>> {
+    ASSIGN_OR_RETURN(auto server, ApiServer::start(api_config, context, admin_client));
+    return std::shared_ptr<void>(std::move(server));
+  };
+  return run_controller(config, start_api);
+}
+
+Expected<void> serve_node(FieldReader& file) {
+  ASSIGN_OR_RETURN(const NodeConfig config, read_node_config(file));
+  RETURN_IF_ERROR(file.finish_reading());
+  return run_node(config);
+}
+
+Expected<void> serve_frontend(FieldReader& file) {
+  ASSIGN_OR_RETURN(const FrontendConfig config, read_frontend_config(file));
+  RETURN_IF_ERROR(file.finish_reading());
+  return run_frontend(config);
+}
+
+Expected<void> serve_store(FieldReader& file) {
+  ASSIGN_OR_RETURN(const StoreConfig config, read_store_config(file));
+  RETURN_IF_ERROR(file.finish_reading());
+  return run_store(config);
+}
+
+Expected<void> configure_server_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  const rlimit core_limit{};  // A core file would contain keys.
+  if (setrlimit(RLIMIT_CORE, &core_limit) != 0) return make_system_error("setrlimit");
+  return raise_open_file_limit();  // A controller has a socket for every member.
+}
+
+Command make_serve_command(const std::string& role, std::string description,
+                           Expected<void> (*serve_role)(FieldReader&)) {
+  const auto handler = [serve_role](FieldReader& arguments) -> Expected<Output> {
+    const EnumParser<LogFormat> parse_format{{"text", "json"}};
+    set_log_format(arguments.read_optional("log_format", parse_format).value_or(LogFormat::text));
+    RETURN_IF_ERROR(arguments.get_status());
+    RETURN_IF_ERROR(configure_server_process());
+    ASSIGN_OR_RETURN(FieldReader file,
+                     FieldReader::load_yaml_file(arguments.read_required("config", parse_string)));
+    RETURN_IF_ERROR(serve_role(file));
+    return Output{};
+  };
+  return {role,
+          std::move(description),
+          {{"--config", "FILE", "YAML file of the role", Arity::required},
+           {"--log-format", "text|json", "Format of the log (default: text)", Arity::optional,
+            "IPSECGW_LOG_FORMAT"}},
+          handler,
+          "--config " + role + ".yaml"};
+}
+
+}  // namespace
+
+CommandGroup make_serve_commands() {
+  return {"serve",
+          "Run one role until SIGINT or SIGTERM",
+          {make_serve_command("controller", "Run IKE, placement and the API", serve_controller),
+           make_serve_command("node", "Encrypt and decrypt tunnel traffic", serve_node),
+           make_serve_command("frontend", "Steer packets to nodes", serve_frontend),
+           make_serve_command("store", "Run an etcd member, once its disk is safe", serve_store)}};
+}
+
+}  // namespace ipsecgw::cli

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "management/deployment/inventory.h"
+
+namespace ipsecgw {
+
+// Writes these under output_directory, and returns the controllers' API endpoints:
+//
+//   credentials/               All of them. A later call keeps them, so machines can be added.
+//   client/                    The token and the CA certificate of the API.
+//   machines/NAME/config/      ROLE.yaml for each role of the machine.
+//   machines/NAME/credentials/ Only those that its roles need.
+[[nodiscard]] Expected<std::vector<std::string>> write_deployment_files(
+    const Inventory& inventory, const std::filesystem::path& output_directory);
+
+}  // namespace ipsecgw

@@ -1,0 +1,64 @@
+#include "management/local_cluster/detached_process.h"
+
+#include <absl/strings/str_split.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <cerrno>
+
+#include "shared/common/file.h"
+#include "shared/common/process.h"
+#include "shared/common/text.h"
+
+namespace ipsecgw {
+namespace {
+
+Expected<std::string> read_start_time(pid_t pid) {
+  ASSIGN_OR_RETURN(const std::string boot_id, read_text_file("/proc/sys/kernel/random/boot_id"));
+  ASSIGN_OR_RETURN(const std::string status, read_text_file(fmt::format("/proc/{}/stat", pid)));
+  // proc(5): field 2 is the command name, which may contain spaces, and field 22 is the start time.
+  const std::vector<std::string> fields = absl::StrSplit(status.substr(status.rfind(')')), ' ');
+  return fmt::format("{}/{}", trim_whitespace(boot_id), fields.at(22 - 2));
+}
+
+}  // namespace
+
+Expected<ProcessIdentity> spawn_detached_process(std::vector<std::string> command,
+                                                 std::vector<std::string> environment,
+                                                 const std::filesystem::path& log_path) {
+  ProcessIdentity identity;
+  ASSIGN_OR_RETURN(identity.pid, spawn_session(std::move(command),
+                                               make_pointer_array(environment).data(), log_path));
+  ASSIGN_OR_RETURN(identity.start_time, read_start_time(identity.pid));
+  return identity;
+}
+
+Expected<ProcessHandle> ProcessHandle::open(const ProcessIdentity& identity) {
+  // The descriptor pins one process, so the comparison that follows it cannot become stale.
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, identity.pid, 0)));
+  const int error_number = pidfd.is_open() ? 0 : errno;
+  if (error_number == ESRCH || read_start_time(identity.pid) != identity.start_time) {
+    return ProcessHandle(FileDescriptor(-1));
+  }
+  if (pidfd.is_open()) return ProcessHandle(std::move(pidfd));
+  errno = error_number;
+  return make_system_error("pidfd_open");
+}
+
+bool ProcessHandle::send_signal(int signal_number) const {
+  return pidfd_.is_open() &&
+         syscall(SYS_pidfd_send_signal, pidfd_.get_value(), signal_number, nullptr, 0) == 0;
+}
+
+bool ProcessHandle::wait_for_exit(Duration timeout) const {
+  if (!pidfd_.is_open()) return true;
+  pollfd request{.fd = pidfd_.get_value(), .events = POLLIN};
+  const int timeout_ms = std::max(0, static_cast<int>(to_milliseconds(timeout)));
+  if (TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) <= 0) return false;
+  siginfo_t status;
+  waitid(P_PIDFD, pidfd_.get_value(), &status, WEXITED | WNOHANG);
+  return true;
+}
+
+}  // namespace ipsecgw

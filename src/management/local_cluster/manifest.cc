@@ -1,0 +1,167 @@
+#include "management/local_cluster/manifest.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+
+#include "shared/common/random.h"
+
+namespace ipsecgw {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+constexpr std::uint32_t store_member_count = 3;
+constexpr std::uint16_t port_block_size = 3;
+constexpr std::uint16_t min_port = 20000;
+constexpr std::uint16_t first_ephemeral_port = 32768;
+
+template <typename Protocol>
+boost::system::error_code probe_endpoint(const Endpoint& endpoint) {
+  const typename Protocol::endpoint local(ip::make_address(endpoint.address.to_string()),
+                                          endpoint.port);
+  boost::asio::io_context context;
+  typename Protocol::socket socket(context);
+  boost::system::error_code error;
+  socket.open(local.protocol(), error);
+  if (!error) socket.bind(local, error);
+  return error;
+}
+
+// Returns the first port of a free block. Only a wildcard socket can occupy a port of address.
+Expected<std::uint16_t> find_port_block(const IpAddress& address, std::uint16_t first_port) {
+  for (std::uint16_t port = first_port; port < first_ephemeral_port; ++port) {
+    if (probe_endpoint<ip::tcp>({address, port}) || probe_endpoint<ip::udp>({address, port})) {
+      first_port = port + 1;
+    } else if (port + 1 == first_port + port_block_size) {
+      return first_port;
+    }
+  }
+  return make_error(ErrorCode::resource_exhausted,
+                    "cannot bind a port below {} on {}; check that the loopback interface is up",
+                    first_ephemeral_port, address.to_string());
+}
+
+// Returns the first host address of a random /29 in 127.192.0.0/10.
+IpAddress generate_internal_address() {
+  std::array<std::uint8_t, IpAddress::ipv4_size> bytes{};
+  const std::uint32_t random_bits = SecureRandom().generate_integer<std::uint32_t>() & 0x003ffff8U;
+  write_big_endian(bytes.data(), 0x7fc00001U | random_bits);
+  return IpAddress::read_ipv4(bytes.data());
+}
+
+IpAddress offset_address(const IpAddress& address, std::int32_t offset) {
+  std::array<std::uint8_t, IpAddress::ipv4_size> bytes{};
+  write_big_endian(bytes.data(),
+                   read_big_endian<std::uint32_t>(address.get_bytes().data()) + offset);
+  return IpAddress::read_ipv4(bytes.data());
+}
+
+}  // namespace
+
+std::string ProcessRecord::get_name() const {
+  if (machine) return fmt::format("{}-{}", get_process_role_name(role), machine->name);
+  return fmt::format("{}-{}", get_process_role_name(role), number);
+}
+
+bool ProcessRecord::is_running() const {
+  // open() fails only for a process that exists.
+  const Expected<ProcessHandle> handle = ProcessHandle::open(identity);
+  return !handle || handle->is_running();
+}
+
+IpAddress ProcessRecord::get_data_address() const {
+  if (machine) return machine->address;
+  const auto offset = static_cast<std::int32_t>((static_cast<std::uint32_t>(role) << 16U) + number);
+  return offset_address(IpAddress::parse("127.16.0.0").value(), offset);
+}
+
+Expected<Manifest> Manifest::create() {
+  Manifest manifest{.internal_address = generate_internal_address()};
+  ASSIGN_OR_RETURN(manifest.first_edge_port, find_port_block(manifest.internal_address, min_port));
+  return manifest;
+}
+
+Expected<void> Manifest::apply_options(const LocalClusterOptions& new_options) {
+  options = new_options;
+  std::uint16_t last_block = first_edge_port;
+  for (const ProcessRecord& process : processes) {
+    last_block = std::max(last_block, process.first_port);
+  }
+  std::vector<ProcessRecord> new_processes;
+  for (const auto& [role, count] :
+       {std::pair{ProcessRole::store, store_member_count},
+        {ProcessRole::controller, options.controller_count},
+        {ProcessRole::frontend, options.frontend_count},
+        {ProcessRole::node, std::max(options.node_count, options.pool.max_node_count)}}) {
+    for (std::uint32_t number = 1; number <= count; ++number) {
+      ProcessRecord& process = new_processes.emplace_back(ProcessRecord{role, number});
+      if (const auto existing_process = find_process(process.get_name())) {
+        process = **existing_process;
+        continue;
+      }
+      ASSIGN_OR_RETURN(last_block, find_port_block(internal_address, last_block + port_block_size));
+      process.first_port = last_block;
+    }
+  }
+  processes = std::move(new_processes);
+  return {};
+}
+
+Expected<ProcessRecord*> Manifest::find_process(std::string_view name) {
+  for (ProcessRecord& process : processes) {
+    if (process.get_name() == name) return &process;
+  }
+  return make_error(ErrorCode::not_found, "the local cluster has no process '{}'", name);
+}
+
+std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
+  if (process.machine) return process.machine->failure_domain;
+  if (options.machine_count) {
+    return fmt::format("machine-{}", (process.number - 1) % *options.machine_count + 1);
+  }
+  if (process.role != ProcessRole::node || options.nodes_per_failure_domain <= 1) {
+    return process.get_name();
+  }
+  return fmt::format("domain-{}", (process.number - 1) / options.nodes_per_failure_domain + 1);
+}
+
+Endpoint Manifest::get_endpoint(const ProcessRecord& process, ProcessPort port) const {
+  return {process.machine ? process.machine->address : internal_address,
+          static_cast<std::uint16_t>(process.first_port + static_cast<int>(port))};
+}
+
+std::vector<std::string> Manifest::list_endpoints(ProcessRole role, ProcessPort port) const {
+  std::vector<std::string> endpoints;
+  for (const ProcessRecord& process : processes) {
+    if (process.role == role) endpoints.push_back(get_endpoint(process, port).to_string());
+  }
+  return endpoints;
+}
+
+EdgeEndpoints Manifest::get_edge_endpoints() const {
+  const auto get_loopback_endpoint = [this](int address_offset, int port_offset) {
+    return Endpoint{offset_address(internal_address, address_offset),
+                    static_cast<std::uint16_t>(first_edge_port + port_offset)};
+  };
+  const auto& gateway = options.gateway_address;
+  const auto& vxlan = options.vxlan_address;
+  return {.ike = gateway ? Endpoint{*gateway, 500} : get_loopback_endpoint(1, 0),
+          .nat_t = gateway ? Endpoint{*gateway, 4500} : get_loopback_endpoint(1, 1),
+          .vxlan = vxlan ? Endpoint{*vxlan, 4789} : get_loopback_endpoint(2, 2)};
+}
+
+Expected<void> Manifest::check_edge_endpoints() const {
+  const EdgeEndpoints edge = get_edge_endpoints();
+  for (const auto& [field, endpoint] : {std::pair{"gateway_address", edge.ike},
+                                        {"gateway_address", edge.nat_t},
+                                        {"vxlan_address", edge.vxlan}}) {
+    if (const auto error = probe_endpoint<ip::udp>(endpoint)) {
+      return make_field_error(ErrorCode::failed_precondition, field, "cannot bind UDP {}: {}",
+                              endpoint.to_string(), error.message());
+    }
+  }
+  return {};
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,111 @@
+#include "management/local_cluster/readiness.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "control_plane/store_admin/maintenance.h"
+#include "control_plane/store_admin/store_config.h"
+#include "management/local_cluster/process_launcher.h"
+#include "shared/common/field_reader.h"
+#include "shared/common/units.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration start_timeout = 60s;
+constexpr Duration scrape_timeout = 1s;
+constexpr Duration poll_interval = 25ms;
+
+Expected<void> check_process(const std::filesystem::path& directory, const ProcessRecord& process) {
+  if (process.identity.pid == 0 || process.is_running()) return {};
+  const std::filesystem::path log_path = get_log_path(directory, process);
+  std::ifstream log(log_path);
+  std::string last_line;
+  for (std::string line; std::getline(log, line);) last_line = line;
+  return make_error(ErrorCode::internal, "{} exited during startup; {} ends with: {}",
+                    process.get_name(), log_path.string(), last_line);
+}
+
+Expected<StoreClient> create_store_client(const LocalCluster& cluster) {
+  ASSIGN_OR_RETURN(FieldReader file,
+                   FieldReader::load_yaml_file(cluster.get_config_path("store-1")));
+  ASSIGN_OR_RETURN(const StoreConfig config, read_store_config(file));
+  return StoreClient(config.tls.credentials);
+}
+
+// Requires every member to vote. Fails with failed_precondition if waiting would not help.
+Expected<void> check_store_members(StoreClient& client, const Manifest& manifest) {
+  Expected<void> status;
+  for (const ProcessRecord& process : manifest.processes) {
+    if (process.role != ProcessRole::store) continue;
+    const StoreMemberReport report =
+        inspect_store_member(client, manifest.get_endpoint(process, ProcessPort::rpc));
+    if (report.is_in_quorum()) continue;
+    status =
+        make_error(report.needs_operator ? ErrorCode::failed_precondition : ErrorCode::unavailable,
+                   "{} does not vote: {}", process.get_name(), report.problem);
+    if (report.needs_operator) break;
+  }
+  return status;
+}
+
+Expected<void> check_readiness(ApiClient& client, const LocalClusterOptions& options) {
+  ASSIGN_OR_RETURN(const nlohmann::json cluster, client.get_resource("/v1/cluster"));
+  auto reasons = cluster.at("unready_reasons").get<std::vector<std::string>>();
+  const auto check_count = [&](std::string_view role, std::size_t count, std::size_t expected) {
+    if (count < expected)
+      reasons.push_back(fmt::format("{} of {} {} are ready", count, expected, role));
+  };
+  check_count("controllers", cluster.at("controllers").size(), options.controller_count);
+  check_count("front ends", cluster.at("frontends").size(), options.frontend_count);
+  check_count("nodes", cluster.at("ready_node_count"), options.node_count);
+  if (reasons.empty() && cluster.at("is_ready") == true) return {};
+  return make_error(ErrorCode::unavailable, "{}", fmt::join(reasons, "; "));
+}
+
+// A front end joins the cluster first, and opens its edge sockets when it has a steering table.
+Expected<void> check_edge_sockets(const Manifest& manifest) {
+  for (const ProcessRecord& process : manifest.processes) {
+    if (process.role != ProcessRole::frontend) continue;
+    const Endpoint endpoint = manifest.get_endpoint(process, ProcessPort::metrics);
+    boost::asio::ip::tcp::iostream stream;
+    stream.expires_after(scrape_timeout);
+    stream.connect(endpoint.address.to_string(), std::to_string(endpoint.port));
+    stream << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
+    for (std::string line; line != "ipsecgw_frontend_edge_open 1";) {
+      if (!std::getline(stream, line)) {
+        return make_error(ErrorCode::unavailable, "{} has no edge sockets", process.get_name());
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto client, cluster.get_api_config().and_then(ApiClient::create));
+  ASSIGN_OR_RETURN(StoreClient store_client, create_store_client(cluster));
+  const TimePoint deadline = Clock::now() + start_timeout;
+  while (true) {
+    std::this_thread::sleep_for(poll_interval);
+    for (const ProcessRecord& process : manifest.processes) {
+      RETURN_IF_ERROR(check_process(cluster.get_state_directory(), process));
+    }
+    Expected<void> readiness = check_store_members(store_client, manifest);
+    if (!readiness && readiness.error().code == ErrorCode::failed_precondition) return readiness;
+    if (readiness) readiness = check_readiness(*client, manifest.options);
+    if (readiness) readiness = check_edge_sockets(manifest);
+    if (readiness) return {};
+    if (Clock::now() > deadline) {
+      return make_error(ErrorCode::unavailable, "the cluster is not ready after {}: {}",
+                        format_duration(start_timeout), readiness.error().to_string());
+    }
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "management/local_cluster/manifest.h"
+
+namespace ipsecgw {
+
+// Returns when every process of manifest has joined cluster and can carry packets. Fails as soon as
+// one has exited, with the end of its log, or after a minute, with what is missing.
+[[nodiscard]] Expected<void> wait_until_ready(const LocalCluster& cluster,
+                                              const Manifest& manifest);
+
+}  // namespace ipsecgw

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "rpc/transport.h"
-
-namespace ipsecgw {
-
-[[nodiscard]] bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind);
-
-}  // namespace ipsecgw

@@ -1,2 +1,0 @@
-ipsecgw_add_module(shard DEPENDS ipsecgw_ike ipsecgw_store
-                   TEST_DEPENDS ipsecgw_ike_testing ipsecgw_store_testing TEST_SHARDS 6)

@@ -1,0 +1,1 @@
+ipsecgw_add_module(capacity DEPENDS ipsecgw_common)

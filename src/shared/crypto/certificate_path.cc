@@ -1,0 +1,94 @@
+#include "shared/crypto/certificate_path.h"
+
+#include <openssl/x509.h>
+
+#include "shared/crypto/der.h"
+
+namespace ipsecgw::crypto {
+namespace {
+
+constexpr int max_intermediate_count = 8;
+constexpr int security_level = 2;  // 112 bits.
+
+void free_stack(STACK_OF(X509) * stack) { sk_X509_free(stack); }
+
+// The result does not own the certificates.
+auto create_stack(std::span<const Certificate> certificates) {
+  std::unique_ptr<STACK_OF(X509), decltype(&free_stack)> stack(
+      check_openssl_object(sk_X509_new_null(), "sk_X509_new_null"), free_stack);
+  for (const Certificate& certificate : certificates) {
+    check_openssl_call(sk_X509_push(stack.get(), certificate.get_handle()) > 0, "sk_X509_push");
+  }
+  return stack;
+}
+
+Certificate share_certificate(X509* certificate) {
+  check_openssl_status(X509_up_ref(certificate), "X509_up_ref");
+  return Certificate(certificate);
+}
+
+PathError::Cause get_cause(int error_code) {
+  switch (error_code) {
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT:
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+    case X509_V_ERR_UNABLE_TO_VERIFY_LEAF_SIGNATURE:
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+    case X509_V_ERR_CERT_SIGNATURE_FAILURE:  // Another authority has the issuer's name.
+      return PathError::Cause::unknown_issuer;
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+      return PathError::Cause::not_yet_valid;
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return PathError::Cause::expired;
+    default:
+      return PathError::Cause::other;
+  }
+}
+
+Expected<std::vector<Certificate>, PathError> build_path(std::span<const Certificate> chain,
+                                                         std::span<const Certificate> authorities,
+                                                         WallTime wall_time, unsigned flags) {
+  const auto untrusted = create_stack(chain.subspan(1));
+  const auto trusted = create_stack(authorities);
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(
+      check_openssl_object(X509_STORE_CTX_new(), "X509_STORE_CTX_new"));
+  check_openssl_status(
+      X509_STORE_CTX_init(context.get(), nullptr, chain.front().get_handle(), untrusted.get()),
+      "X509_STORE_CTX_init");
+  X509_STORE_CTX_set0_trusted_stack(context.get(), trusted.get());
+  X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(context.get());
+  X509_VERIFY_PARAM_set_time(parameters, WallTime::clock::to_time_t(wall_time));
+  X509_VERIFY_PARAM_set_depth(parameters, max_intermediate_count);
+  X509_VERIFY_PARAM_set_auth_level(parameters, security_level);
+  X509_VERIFY_PARAM_set_flags(parameters, flags);
+
+  if (X509_verify_cert(context.get()) != 1) {
+    const int error_code = X509_STORE_CTX_get_error(context.get());
+    X509* certificate = X509_STORE_CTX_get_current_cert(context.get());
+    return make_unexpected(
+        PathError{get_cause(error_code),
+                  certificate != nullptr ? share_certificate(certificate) : chain.front(),
+                  X509_verify_cert_error_string(error_code)});
+  }
+  std::vector<Certificate> path;
+  const auto* validated = X509_STORE_CTX_get0_chain(context.get());
+  path.reserve(sk_X509_num(validated));
+  for (int index = 0; index < sk_X509_num(validated); ++index) {
+    path.push_back(share_certificate(sk_X509_value(validated, index)));
+  }
+  return path;
+}
+
+}  // namespace
+
+Expected<std::vector<Certificate>, PathError> validate_path(
+    std::span<const Certificate> chain, std::span<const Certificate> authorities,
+    WallTime wall_time) {
+  const OpenSslErrorScope error_scope;
+  // A partial path ends at the first authority, and would hide the revocation of that one's issuer.
+  auto path = build_path(chain, authorities, wall_time, /*flags=*/0);
+  if (path || path.error().cause != PathError::Cause::unknown_issuer) return path;
+  return build_path(chain, authorities, wall_time, X509_V_FLAG_PARTIAL_CHAIN);
+}
+
+}  // namespace ipsecgw::crypto

@@ -1,0 +1,41 @@
+// Calls of OpenSSL's i2d_* and d2i_* functions. Internal to the crypto module.
+#pragma once
+
+#include <openssl/asn1.h>
+#include <openssl/err.h>
+
+#include "shared/common/bytes.h"
+#include "shared/crypto/openssl_support.h"
+
+namespace ipsecgw::crypto {
+
+// Removes the errors that invalid input leaves in the thread's queue, which TLS also reads.
+struct OpenSslErrorScope {
+  OpenSslErrorScope() = default;
+  OpenSslErrorScope(const OpenSslErrorScope&) = delete;
+  ~OpenSslErrorScope() { ERR_clear_error(); }
+};
+
+template <auto encode_object, typename Output = Bytes>
+[[nodiscard]] Output encode_der(const auto* object) {
+  const int size = encode_object(object, nullptr);
+  check_openssl_call(size > 0, "DER encoding");
+  Output der(size);
+  std::uint8_t* cursor = der.data();
+  encode_object(object, &cursor);
+  return der;
+}
+
+// Returns an object that the caller owns, or null if der is malformed.
+template <auto decode_object>
+[[nodiscard]] auto* decode_der(ByteSpan der) {
+  const std::uint8_t* cursor = der.data();
+  return decode_object(nullptr, &cursor, std::ssize(der));
+}
+
+// The result aliases string.
+[[nodiscard]] inline ByteSpan get_string_bytes(const ASN1_STRING* string) {
+  return {ASN1_STRING_get0_data(string), static_cast<std::size_t>(ASN1_STRING_length(string))};
+}
+
+}  // namespace ipsecgw::crypto

@@ -1,0 +1,73 @@
+// A worker's own copy of its ledger, and the division of its changes into rounds.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "shared/ledger/ledger_message.h"
+
+namespace ipsecgw {
+
+// An index into an EntryTable. Valid until its entry is deleted.
+enum class LedgerHandle : std::uint32_t {};
+
+// LedgerReplicator documents the methods that it forwards.
+class EntryTable {
+ public:
+  [[nodiscard]] LedgerHandle open_entry(SaId sa_id, Epoch epoch);
+  // Returns whether an entry was deleted.
+  bool delete_entry(SaId sa_id, Epoch epoch);
+
+  void prefetch_entry(LedgerHandle handle) const {
+    __builtin_prefetch(&entries_[static_cast<std::size_t>(handle)]);
+  }
+  void raise_inbound_mark(LedgerHandle handle, std::uint64_t mark, const Endpoint& peer) {
+    LedgerRecord& record = get_entry(handle).record;
+    if (mark <= record.inbound_mark) return;
+    record.inbound_mark = mark;
+    record.peer = peer;
+    mark_changed(handle);
+  }
+  void clear_peer(LedgerHandle handle) {
+    if (std::exchange(get_entry(handle).record.peer, {}).port != 0) mark_changed(handle);
+  }
+  void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
+    LedgerRecord& record = get_entry(handle).record;
+    if (limit <= record.outbound_limit) return;
+    record.outbound_limit = limit;
+    mark_changed(handle);
+  }
+
+  [[nodiscard]] std::size_t get_entry_count() const { return handles_.size(); }
+  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+  void mark_all_changed();
+
+  // Makes the changed entries the unsent ones. Requires that none is unsent.
+  void close_round() { changed_.swap(unsent_); }
+  [[nodiscard]] bool has_unsent_entries() const { return !unsent_.empty(); }
+  // Appends the present values of as many unsent entries as keep payload within max_size.
+  void append_unsent_entries(Bytes& payload, std::size_t max_size);
+
+ private:
+  struct alignas(64) Entry {
+    LedgerRecord record;  // sa_id is zero in a free entry.
+    Epoch epoch = 0;
+    bool is_changed = false;  // Its handle is in changed_ or unsent_.
+  };
+
+  [[nodiscard]] Entry& get_entry(LedgerHandle handle) {
+    return entries_[static_cast<std::size_t>(handle)];
+  }
+  void mark_changed(LedgerHandle handle) {
+    if (!std::exchange(get_entry(handle).is_changed, true)) changed_.push_back(handle);
+  }
+
+  std::vector<Entry> entries_;
+  absl::flat_hash_map<SaId, LedgerHandle> handles_;
+  std::vector<LedgerHandle> free_handles_;
+  std::vector<LedgerHandle> changed_;
+  std::vector<LedgerHandle> unsent_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,90 @@
+// Datagrams between nodes, and the authenticated updates and acknowledgements inside them.
+#include "fuzz/fuzz_target.h"
+#include "proto/membership.pb.h"
+#include "shared/common/testing/seeded_random.h"
+#include "shared/ledger/ledger_witness.h"
+#include "shared/packet/testing/recording_output.h"
+
+namespace ipsecgw::fuzz {
+namespace {
+
+constexpr IncarnationId incarnation{1, 1};
+constexpr OwnerId owner{2, 2};
+
+enum Selector : std::uint8_t { datagram, update, acknowledgement, seal, selector_count };
+
+struct Channel {
+  SeededRandom random{1};
+  RecordingOutput output;
+  NodeChannel channel{incarnation, Bytes(32), 1472, random, output};
+};
+
+Bytes encode_update(const UpdateHeader& header, const std::vector<LedgerRecord>& records) {
+  Bytes payload(UpdateHeader::encoded_size);
+  write_update_header(header, payload);
+  for (const LedgerRecord& record : records) append_record(record, payload);
+  return payload;
+}
+
+Bytes make_authentic_datagram() {
+  Channel sender;
+  sender.channel.queue_message(NodeMessageKind::ledger_update, {incarnation},
+                               encode_update({}, {}));
+  sender.channel.flush_messages();
+  return sender.output.take_datagrams().at(0).payload;
+}
+
+void check_datagram(NodeChannel& channel, Bytes& bytes) {
+  static const Bytes authentic_datagram = make_authentic_datagram();
+  const bool is_accepted = channel.open_datagram({.payload = bytes}).has_value();
+  IPSECGW_CHECK(is_accepted == (bytes == authentic_datagram), "unexpected is_accepted={}",
+                is_accepted);
+}
+
+void check_acknowledgement(ByteSpan payload) {
+  const auto parsed = parse_acknowledgement(payload);
+  IPSECGW_CHECK(!parsed || parse_acknowledgement(encode_acknowledgement(*parsed)) == parsed,
+                "an acknowledgement of {} bytes does not round-trip", payload.size());
+}
+
+}  // namespace
+
+std::vector<Bytes> make_seeds() {
+  const LedgerRecord ipv4_record{1, 10, 4096, Endpoint::parse("192.0.2.9:4500").value()};
+  const LedgerRecord ipv6_record{2, 20, 8192, Endpoint::parse("[2001:db8::9]:4500").value()};
+  const auto encoded = encode_acknowledgement({.worker = {owner, 0}, .received = {2, 3}});
+  return {
+      encode_steps({{datagram, make_authentic_datagram()}}),
+      encode_steps({{acknowledgement, {encoded.begin(), encoded.end()}}}),
+      encode_steps({{update, encode_update({{owner, 0}, 1, 1, 1, 0}, {ipv4_record, ipv6_record})},
+                    {update, encode_update({{owner, 0}, 1, 2, 3, 2}, {ipv4_record})},
+                    {seal}})};
+}
+
+void run_input(ByteSpan input) {
+  Channel receiver;
+  LedgerWitness witness(300ms, TimePoint{});
+  std::optional<int> sealed_entry_count;
+  for (Step& step : decode_steps(input)) {
+    switch (step.selector % selector_count) {
+      case datagram:
+        check_datagram(receiver.channel, step.payload);
+        break;
+      case acknowledgement:
+        check_acknowledgement(step.payload);
+        break;
+      case update:
+        std::ignore = witness.handle_update(
+            {NodeMessageKind::ledger_update, {incarnation}, step.payload}, TimePoint{});
+        witness.send_acknowledgements(receiver.channel);
+        break;
+      default:
+        const int entry_count = witness.seal_ledger(owner).entries_size();
+        IPSECGW_CHECK(entry_count == sealed_entry_count.value_or(entry_count),
+                      "a sealed ledger changed to entry_count={}", entry_count);
+        sealed_entry_count = entry_count;
+    }
+  }
+}
+
+}  // namespace ipsecgw::fuzz

@@ -1,0 +1,84 @@
+// The payloads that a worker and its witnesses exchange. Integers are in network byte order.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+// Numbers the group commits of one worker, from 1.
+using LedgerRound = std::uint64_t;
+
+// Numbers the update datagrams of one worker, from 1. A round has one or more.
+using UpdateNumber = std::uint64_t;
+
+// The most updates that a worker has in flight, so one acknowledgement describes them all.
+inline constexpr std::size_t update_window_size = 64;
+
+// sa_id (8) | inbound_mark (8) | outbound_limit (8) | port (2) | family (1) | address (4 or 16)
+struct LedgerRecord {
+  SaId sa_id = 0;
+  std::uint64_t inbound_mark = 0;
+  std::uint64_t outbound_limit = 0;
+  Endpoint peer;  // Source of the packet that set inbound_mark. Port 0 means unknown.
+
+  [[nodiscard]] std::size_t get_encoded_size() const;
+  // Takes the maximum of each counter, and the peer of the higher inbound_mark. With equal marks, a
+  // cleared peer is the later value.
+  void merge_counters(const LedgerRecord& other);
+  bool operator==(const LedgerRecord&) const = default;
+};
+
+// owner (16) | worker index (4) | revision (8) | number (8) | round (8) | checkpoint_round (8),
+// followed by any number of records. A heartbeat has number 0 and no record.
+struct UpdateHeader {
+  static constexpr std::size_t encoded_size = 52;
+
+  WorkerId worker;
+  Revision revision = 0;  // A revision of the store at which a set of the owner names the witness.
+  UpdateNumber number = 0;
+  LedgerRound round = 0;
+  LedgerRound checkpoint_round = 0;  // A committed round that carried every entry, or zero.
+
+  bool operator==(const UpdateHeader&) const = default;
+};
+
+// A set of update numbers that forgets those update_window_size or more below the highest.
+struct UpdateSet {
+  UpdateNumber highest = 0;
+  std::uint64_t bitmap = 0;  // Bit i stands for highest - i.
+
+  [[nodiscard]] bool contains(UpdateNumber number) const {
+    return highest - number < update_window_size && ((bitmap >> (highest - number)) & 1U) != 0;
+  }
+  void merge_numbers(const UpdateSet& other);
+  bool operator==(const UpdateSet&) const = default;
+};
+
+// owner (16) | worker index (4) | revision (8) | highest (8) | bitmap (8) | is_sealed (1)
+struct Acknowledgement {
+  static constexpr std::size_t encoded_size = 45;
+
+  WorkerId worker;
+  Revision revision = 0;  // The highest in any update of this ledger.
+  UpdateSet received;     // Empty if is_sealed.
+  bool is_sealed = false;
+
+  bool operator==(const Acknowledgement&) const = default;
+};
+
+// Overwrites the first UpdateHeader::encoded_size bytes of payload.
+void write_update_header(const UpdateHeader& header, MutableByteSpan payload);
+void append_record(const LedgerRecord& record, Bytes& payload);
+// Replaces the contents of records. Returns nullopt if any part of payload is malformed.
+[[nodiscard]] std::optional<UpdateHeader> parse_update(ByteSpan payload,
+                                                       std::vector<LedgerRecord>& records);
+
+[[nodiscard]] std::array<std::uint8_t, Acknowledgement::encoded_size> encode_acknowledgement(
+    const Acknowledgement& acknowledgement);
+[[nodiscard]] std::optional<Acknowledgement> parse_acknowledgement(ByteSpan payload);
+
+}  // namespace ipsecgw

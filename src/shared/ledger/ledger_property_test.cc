@@ -1,0 +1,195 @@
+// The invariant of the ledger: whichever seal quorum of the stored set recovers it, each counter is
+// at least every value that the owner committed, before or after the seal.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <numeric>
+
+#include "shared/ledger/quorum.h"
+#include "shared/ledger/testing/ledger_pool.h"
+
+namespace ipsecgw {
+namespace {
+
+// Plays the traffic, the network and the scheduler, whose messages are also late and reordered.
+class RandomRun : public LedgerPool {
+ public:
+  RandomRun(std::uint64_t seed, bool uses_hedging) : engine_(seed), loss_percent_(draw_below(30)) {
+    network.set_delivery_policy([this](const auto&) { return draw_delays(); });
+    owner.start_replicator(worker, {.uses_hedging = uses_hedging});
+    propose_set(max_witness_count);
+  }
+
+  void run_steps(std::size_t step_count) {
+    for (std::size_t step = 0; step < step_count; ++step) {
+      change_entries();
+      if (draw_below(30) == 0) witnesses[draw_below(witness_count)]->set_paused(draw_below(2) == 0);
+      if (draw_below(25) == 0) propose_set(draw_below(3) == 0 ? 1 + draw_below(2) : 3);
+      if (draw_below(4) == 0) send_control_messages();
+      loop.run_for(draw_below(30) == 0 ? 400ms : 1us * draw_below(1500));
+      record_commits();
+    }
+  }
+
+  // Returns the number of counters that it checked.
+  std::size_t seal_and_check_recovery() {
+    is_failed_ = true;
+    Indices candidates = current_indices_;
+    std::shuffle(candidates.begin(), candidates.end(), engine_);
+    SealedLedger merged;
+    std::size_t sealed_count = 0;
+    for (const std::size_t index : candidates) {
+      if (sealed_count == get_seal_quorum(candidates.size())) break;
+      const proto::SealResponse response =
+          witnesses[index]->get_witness().seal_ledger(worker.owner);
+      merged.merge_entries(response.entries());
+      if (!response.is_unknown()) ++sealed_count;
+      run_steps(draw_below(5));
+    }
+    run_steps(30);
+    if (current_.generation() != 0) {
+      EXPECT_EQ(sealed_count, get_seal_quorum(candidates.size()));
+    }
+    std::map<SaId, proto::LedgerEntry> recovered;
+    for (const proto::LedgerEntry& entry : merged.export_entries())
+      recovered[entry.sa_id()] = entry;
+    for (const auto& [sa_id, value] : committed_values_) {
+      EXPECT_GE(recovered[sa_id].inbound_mark(), value) << "sa_id=" << sa_id;
+      EXPECT_GE(recovered[sa_id].outbound_limit(), 2 * value) << "sa_id=" << sa_id;
+    }
+    return committed_values_.size();
+  }
+
+  void stop_faults_and_check_convergence() {
+    loss_percent_ = 0;
+    for (const auto& witness : witnesses) witness->set_paused(false);
+    for (int second = 0; second < 15; ++second) {
+      send_control_messages();
+      loop.run_for(1s);
+    }
+    EXPECT_EQ(proposed_.generation(), 0);
+    EXPECT_TRUE(wait_for_commit(0s));
+    for (std::size_t index = 0; index < witness_count; ++index) {
+      if (std::ranges::count(current_indices_, index) == 0) {
+        EXPECT_TRUE(witnesses[index]->get_witness().get_witnessed_owners().empty());
+      }
+    }
+    const auto entries = seal_witnesses(current_indices_);
+    EXPECT_EQ(entries.size(), owner.get_replicator().get_entry_count());
+  }
+
+  std::size_t draw_below(std::size_t limit) { return engine_() % limit; }
+
+ private:
+  struct Change {
+    LedgerRound round = 0;
+    SaId sa_id = 0;
+    std::uint64_t value = 0;
+  };
+
+  std::vector<Duration> draw_delays() {
+    std::vector<Duration> delays(draw_below(100) < loss_percent_ ? 0 : 1 + draw_below(10) / 9);
+    for (Duration& delay : delays) delay = 1us * draw_below(draw_below(20) == 0 ? 900'000 : 900);
+    return delays;
+  }
+
+  void deliver_later(const Task& task) {
+    for (const Duration delay : draw_delays()) loop.post_delayed_task(delay, task);
+  }
+
+  void change_entries() {
+    LedgerReplicator& replicator = owner.modify_replicator();
+    for (std::size_t count = draw_below(draw_below(20) == 0 ? 200 : 4); count > 0; --count) {
+      const SaId sa_id = 1 + draw_below(300);
+      const std::uint64_t value = ++last_value_;
+      if (draw_below(10) == 0) {
+        replicator.delete_entry(sa_id, value);
+        committed_values_.erase(sa_id);
+        std::erase_if(changes_, [sa_id](const Change& change) { return change.sa_id == sa_id; });
+        continue;
+      }
+      const LedgerHandle handle = replicator.open_entry(sa_id, value);
+      replicator.raise_inbound_mark(handle, value, {});
+      replicator.raise_outbound_limit(handle, 2 * value);
+      changes_.push_back({replicator.get_required_round(), sa_id, value});
+    }
+    record_commits();
+  }
+
+  void record_commits() {
+    const LedgerRound committed_round = owner.get_replicator().get_committed_round();
+    for (; !changes_.empty() && changes_.front().round <= committed_round; changes_.pop_front()) {
+      committed_values_[changes_.front().sa_id] = changes_.front().value;
+    }
+  }
+
+  void propose_set(std::size_t member_count) {
+    if (is_failed_) return;
+    proposed_indices_.resize(witness_count);
+    std::iota(proposed_indices_.begin(), proposed_indices_.end(), 0);
+    std::shuffle(proposed_indices_.begin(), proposed_indices_.end(), engine_);
+    proposed_indices_.resize(member_count);
+    proposed_ = make_set(++revision_, proposed_indices_);
+  }
+
+  void send_control_messages() {
+    deliver_later([this, generation = owner.get_replicator().get_ready_generation()] {
+      if (is_failed_ || generation == 0 || generation != proposed_.generation()) return;
+      current_ = std::exchange(proposed_, {});
+      current_indices_ = std::exchange(proposed_indices_, {});
+      ++revision_;
+    });
+    deliver_later([this, revision = revision_, current = current_, proposed = proposed_] {
+      owner.modify_replicator().set_witnesses(revision, current, proposed);
+    });
+    for (std::size_t index = 0; index < witness_count; ++index) {
+      if (std::ranges::count(current_indices_, index) == 0 &&
+          std::ranges::count(proposed_indices_, index) == 0) {
+        deliver_later([this, index, revision = revision_] {
+          witnesses[index]->get_witness().free_ledger(worker.owner, revision);
+        });
+      }
+    }
+  }
+
+  std::mt19937_64 engine_;
+  std::size_t loss_percent_;
+  std::uint64_t last_value_ = 0;
+  std::deque<Change> changes_;
+  std::map<SaId, std::uint64_t> committed_values_;
+
+  // The stored record.
+  Revision revision_ = 0;
+  bool is_failed_ = false;
+  proto::WitnessSet current_;
+  proto::WitnessSet proposed_;
+  Indices current_indices_;
+  Indices proposed_indices_;
+};
+
+using LedgerPropertyTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(UsesHedging, LedgerPropertyTest, testing::Bool());
+
+TEST_P(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
+  constexpr std::uint64_t seed_count = 100;
+  std::size_t checked_count = 0;
+  for (std::uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    RandomRun run(seed, GetParam());
+    run.run_steps(run.draw_below(seed % 4 == 0 ? 800 : 200));
+    checked_count += run.seal_and_check_recovery();
+  }
+  EXPECT_GT(checked_count, 50 * seed_count);
+}
+
+TEST_P(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    RandomRun run(seed, GetParam());
+    run.run_steps(run.draw_below(600));
+    run.stop_faults_and_check_convergence();
+  }
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,268 @@
+#include "shared/ledger/ledger_replicator.h"
+
+#include "proto/membership.pb.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration min_resend_timeout = 2ms;
+// After a resend, hedging pauses for this long, because one loss or stall predicts more.
+constexpr Duration broadcast_duration = 200ms;
+constexpr WitnessSetKind current_set = WitnessSetKind::current;
+constexpr WitnessSetKind proposed_set = WitnessSetKind::proposed;
+
+}  // namespace
+
+LedgerReplicator::LedgerReplicator(const WorkerId& worker, const ReplicatorOptions& options,
+                                   NodeChannel& channel, ReplicatorCounters& counters,
+                                   TimePoint current_time)
+    : worker_(worker),
+      options_(options),
+      channel_(channel),
+      counters_(counters),
+      witnesses_(options.failure_timeout, current_time) {}
+
+void LedgerReplicator::delete_entry(SaId sa_id, Epoch epoch) {
+  if (entries_.delete_entry(sa_id, epoch)) has_new_deletion_ = true;
+}
+
+void LedgerReplicator::send_updates(TimePoint current_time) {
+  if (std::exchange(has_new_deletion_, false)) {
+    checkpoint_time_ = std::min(checkpoint_time_, current_time + options_.checkpoint_delay);
+  }
+  if (current_time >= get_deadline()) {
+    witnesses_.advance_time(current_time);
+    if (current_time >= checkpoint_time_) request_checkpoint();
+    if (current_time >= resend_time_) resend_updates(current_time);
+    if (current_time >= get_round_deadline()) send_round(current_time);
+    if (current_time >= heartbeat_time_) send_heartbeat(current_time);
+    retire_updates(current_time);  // A set without members needs no acknowledgement.
+  }
+  channel_.flush_messages();
+}
+
+TimePoint LedgerReplicator::get_deadline() const {
+  return std::min({get_round_deadline(), resend_time_, heartbeat_time_, checkpoint_time_});
+}
+
+TimePoint LedgerReplicator::get_round_deadline() const {
+  if (is_window_full()) return TimePoint::max();
+  if (entries_.has_unsent_entries()) return {};
+  const bool needs_round = entries_.has_changes() || checkpoint_round_ > closed_round_;
+  return needs_round ? next_round_time_ : TimePoint::max();
+}
+
+void LedgerReplicator::request_checkpoint() {
+  checkpoint_round_ = closed_round_ + 1;
+  checkpoint_time_ = TimePoint::max();
+}
+
+void LedgerReplicator::send_round(TimePoint current_time) {
+  const SteadyWorkerTiming steady(options_.failure_timeout);
+  if (current_time - std::exchange(last_round_time_, current_time) > 2 * steady.max_gap)
+    last_gap_time_ = current_time;
+  if (!entries_.has_unsent_entries()) close_round(current_time);
+  const bool was_window_empty = is_window_empty();
+  const UpdateNumber first_number = window_end_;
+  do {
+    append_update(current_time);
+  } while (entries_.has_unsent_entries() && !is_window_full());
+
+  // A round that is still outstanding when the next one is due counts as late.
+  const WitnessTracker::Witness* const spare_witness =
+      !was_window_empty || needs_all_witnesses(current_time) ? nullptr
+                                                             : witnesses_.find_spare_witness();
+  // One witness's datagrams are adjacent, so that the socket sends them with one GSO call.
+  for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+    if (&witness == spare_witness) continue;
+    const bool was_omitted = witness.address.incarnation == omitted_witness_;
+    for (UpdateNumber number = was_omitted ? window_begin_ : first_number; number < window_end_;
+         ++number) {
+      queue_update(number, witness.address);
+    }
+  }
+  omitted_witness_.reset();
+  if (spare_witness != nullptr) omitted_witness_ = spare_witness->address.incarnation;
+  if (was_window_empty) restart_resend_timer(current_time);
+  if (spare_witness == nullptr) schedule_heartbeat(current_time);
+  if (current_time - last_gap_time_ >= steady.steady_duration) {
+    heartbeat_time_ = std::min(heartbeat_time_, current_time + steady.heartbeat_delay);
+  }
+}
+
+bool LedgerReplicator::needs_all_witnesses(TimePoint current_time) const {
+  return !options_.uses_hedging || closed_round_ == checkpoint_round_ ||
+         current_time >= heartbeat_time_ || current_time < broadcast_end_time_;
+}
+
+void LedgerReplicator::close_round(TimePoint current_time) {
+  if (++closed_round_ == checkpoint_round_) entries_.mark_all_changed();
+  entries_.close_round();
+  next_round_time_ = current_time + round_interval_;
+  counters_.rounds.increment();
+}
+
+void LedgerReplicator::append_update(TimePoint current_time) {
+  Update& update = get_update(window_end_++);
+  update.payload.resize(UpdateHeader::encoded_size);
+  entries_.append_unsent_entries(update.payload, channel_.get_max_payload_size());
+  update.round = closed_round_;
+  update.is_last_of_round = !entries_.has_unsent_entries();
+  update.first_send_time = current_time;
+}
+
+void LedgerReplicator::resend_updates(TimePoint current_time) {
+  for (UpdateNumber number = window_begin_; number < window_end_; ++number) {
+    if (current_time - get_update(number).first_send_time < resend_timeout_) break;
+    const bool needs_current = !witnesses_.has_write_quorum(current_set, number);
+    const bool needs_proposed = is_joint() && !witnesses_.has_write_quorum(proposed_set, number);
+    for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+      const bool is_needed =
+          (witness.is_current && needs_current) || (witness.is_proposed && needs_proposed);
+      if (!is_needed || witness.received.contains(number)) continue;
+      queue_update(number, witness.address);
+      counters_.resent_datagrams.increment();
+      broadcast_end_time_ = current_time + broadcast_duration;
+    }
+  }
+  resend_timeout_ =
+      std::min(2 * resend_timeout_, get_ledger_heartbeat_interval(options_.failure_timeout));
+  resend_time_ = current_time + resend_timeout_;
+}
+
+void LedgerReplicator::restart_resend_timer(TimePoint current_time) {
+  resend_timeout_ = std::min(min_resend_timeout + 2 * round_trip_time_,
+                             get_ledger_heartbeat_interval(options_.failure_timeout));
+  resend_time_ = is_window_empty() ? TimePoint::max() : current_time + resend_timeout_;
+}
+
+void LedgerReplicator::send_heartbeat(TimePoint current_time) {
+  std::array<std::uint8_t, UpdateHeader::encoded_size> payload{};
+  for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+    queue_payload(0, closed_round_, payload, witness.address);
+  }
+  schedule_heartbeat(current_time);
+}
+
+// Heartbeats are more frequent while an answer is overdue, so that the loss of a few datagrams
+// makes neither end accuse the other.
+void LedgerReplicator::schedule_heartbeat(TimePoint current_time) {
+  const Duration interval = get_ledger_heartbeat_interval(options_.failure_timeout);
+  const bool is_answer_overdue =
+      std::ranges::any_of(witnesses_.get_witnesses(), [&](const WitnessTracker::Witness& witness) {
+        return !witnesses_.is_silent(witness) &&
+               (!witness.has_answered || witnesses_.get_silence(witness) > interval * 3 / 2);
+      });
+  heartbeat_time_ = current_time + (is_answer_overdue ? interval / 4 : interval);
+}
+
+void LedgerReplicator::queue_update(UpdateNumber number, const NodeAddress& recipient) {
+  Update& update = get_update(number);
+  queue_payload(number, update.round, update.payload, recipient);
+}
+
+void LedgerReplicator::queue_payload(UpdateNumber number, LedgerRound round,
+                                     MutableByteSpan payload, const NodeAddress& recipient) {
+  write_update_header({.worker = worker_,
+                       .revision = revision_,
+                       .number = number,
+                       .round = round,
+                       .checkpoint_round = committed_checkpoint_round_},
+                      payload);
+  channel_.queue_message(NodeMessageKind::ledger_update, recipient, payload);
+  counters_.sent_datagrams.increment();
+}
+
+Expected<void, DropReason> LedgerReplicator::handle_acknowledgement(const NodeMessage& message,
+                                                                    TimePoint current_time) {
+  const std::optional<Acknowledgement> acknowledgement = parse_acknowledgement(message.payload);
+  if (!acknowledgement) return make_unexpected(DropReason::malformed_node_message);
+  if (acknowledgement->worker != worker_) return {};
+  if (acknowledgement->is_sealed) {
+    is_sealed_ = true;
+    return {};
+  }
+  witnesses_.advance_time(current_time);
+  witnesses_.record_acknowledgement(message.sender.incarnation, *acknowledgement);
+  advance_witness_change();
+  retire_updates(current_time);
+  return {};
+}
+
+void LedgerReplicator::retire_updates(TimePoint current_time) {
+  const UpdateNumber first_number = window_begin_;
+  for (; !is_window_empty(); ++window_begin_) {
+    const Update& update = get_update(window_begin_);
+    if (is_joint() && !witnesses_.has_write_quorum(proposed_set, window_begin_)) break;
+    if (!witnesses_.has_write_quorum(current_set, window_begin_)) {
+      if (!is_joint() || witnesses_.has_responsive_quorum(current_set)) break;
+      skipped_round_ = update.round;
+    }
+    if (update.is_last_of_round) {
+      retired_round_ = update.round;
+      commit_retired_rounds();
+    }
+  }
+  if (window_begin_ == first_number) return;
+  // The estimate falls at once and rises slowly, because a sample may include a resend.
+  round_trip_time_ = std::min(current_time - get_update(window_begin_ - 1).first_send_time,
+                              round_trip_time_ * 9 / 8 + 100us);
+  restart_resend_timer(current_time);
+}
+
+void LedgerReplicator::commit_retired_rounds() {
+  const bool is_checkpoint_retired = retired_round_ >= checkpoint_round_;
+  if (is_checkpoint_retired && checkpoint_round_ > skipped_round_) skipped_round_ = 0;
+  if (skipped_round_ != 0) return;
+  committed_round_ = retired_round_;
+  if (is_checkpoint_retired) committed_checkpoint_round_ = checkpoint_round_;
+}
+
+void LedgerReplicator::set_witnesses(Revision revision, const proto::WitnessSet& current,
+                                     const proto::WitnessSet& proposed) {
+  if (revision <= revision_) return;
+  revision_ = revision;
+  if (current.generation() != witnesses_.get_generation(current_set)) {
+    // A set that was ready holds every retired round. Any other needs a checkpoint.
+    skipped_round_ = current.generation() == get_ready_generation() ? 0 : closed_round_;
+    commit_retired_rounds();
+  }
+  if (proposed.generation() != witnesses_.get_generation(proposed_set)) copy_round_ = 0;
+  witnesses_.set_members(revision, current, proposed);
+  heartbeat_time_ = {};
+  advance_witness_change();
+}
+
+void LedgerReplicator::advance_witness_change() {
+  // The joint quorum starts only after the proposed set answers, so a dead one stalls nothing.
+  if (!is_joint() && witnesses_.has_contacted_quorum(proposed_set)) {
+    request_checkpoint();
+    copy_round_ = checkpoint_round_;
+  }
+  // The current set recovered before the change was stored, and lacks the skipped rounds.
+  if (skipped_round_ != 0 && skipped_round_ >= checkpoint_round_ &&
+      witnesses_.has_responsive_quorum(current_set)) {
+    request_checkpoint();
+  }
+}
+
+std::uint64_t LedgerReplicator::get_ready_generation() const {
+  return is_joint() && retired_round_ >= copy_round_ ? witnesses_.get_generation(proposed_set) : 0;
+}
+
+bool LedgerReplicator::has_quorum() const {
+  // A joining owner has only its proposed set.
+  const bool is_joining = is_joint() && witnesses_.get_generation(current_set) == 0;
+  return !is_sealed_ && (is_joining || witnesses_.has_responsive_quorum(current_set)) &&
+         (!is_joint() || witnesses_.has_responsive_quorum(proposed_set));
+}
+
+std::vector<IncarnationId> LedgerReplicator::get_silent_witnesses() const {
+  std::vector<IncarnationId> silent_witnesses;
+  for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+    if (witnesses_.is_silent(witness)) silent_witnesses.push_back(witness.address.incarnation);
+  }
+  return silent_witnesses;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,185 @@
+// The owner's side of the counter ledger: one worker's counters, replicated by group commit.
+//
+// A change joins the open round. Rounds commit in order, so a caller changes counters, notes
+// get_required_round(), and makes the effect visible once get_committed_round() has reached it.
+// Whatever is committed is in every ledger that is ever sealed for this owner.
+//
+// A checkpoint is a round that carries every entry. It copies the ledger to a proposed witness set,
+// and it is how a deletion reaches the witnesses: they drop the entries that a committed checkpoint
+// omits, and the updates of earlier rounds.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "shared/common/metrics.h"
+#include "shared/ledger/entry_table.h"
+#include "shared/ledger/witness_tracker.h"
+
+namespace ipsecgw {
+
+struct ReplicatorOptions {
+  Duration failure_timeout = 300ms;
+  // Caps the rate of rounds. A change that follows this much idle time is sent at once.
+  Duration min_round_interval = 500us;
+  // The time from a deletion to the checkpoint that frees the entry on the witnesses.
+  Duration checkpoint_delay = 5s;
+  // Sends a round to a write quorum only, and to the other witness too once an answer is late. It
+  // saves about 3% of a node's CPU time, and is off because it raises the p99 delay. Turn it on if
+  // the internal network is the bottleneck or witnesses are idle. See journal/ledger-hedging.md.
+  bool uses_hedging = false;
+};
+
+struct ReplicatorCounters {
+  Counter rounds;
+  Counter sent_datagrams;
+  Counter resent_datagrams;
+};
+
+// Sans-I/O and not thread-safe. It allocates only to exceed an earlier size. One object serves one
+// OwnerId.
+class LedgerReplicator {
+ public:
+  // channel and counters must outlive this object.
+  LedgerReplicator(const WorkerId& worker, const ReplicatorOptions& options, NodeChannel& channel,
+                   ReplicatorCounters& counters, TimePoint current_time);
+  LedgerReplicator(const LedgerReplicator&) = delete;
+  LedgerReplicator& operator=(const LedgerReplicator&) = delete;
+
+  // A new entry has zero counters. An existing one keeps its handle and counters, and takes the
+  // higher epoch. To register an SA, open it, raise both counters and wait for the required round.
+  [[nodiscard]] LedgerHandle open_entry(SaId sa_id, Epoch epoch) {
+    return entries_.open_entry(sa_id, epoch);
+  }
+  // Does nothing if the entry is absent or was opened with an epoch above epoch.
+  void delete_entry(SaId sa_id, Epoch epoch);
+  [[nodiscard]] std::size_t get_entry_count() const { return entries_.get_entry_count(); }
+
+  // Starts loading the entry into the cache.
+  void prefetch_entry(LedgerHandle handle) const { entries_.prefetch_entry(handle); }
+  // Each ignores a value that is not above the entry's.
+  void raise_inbound_mark(LedgerHandle handle, std::uint64_t mark, const Endpoint& peer) {
+    entries_.raise_inbound_mark(handle, mark, peer);
+  }
+  void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
+    entries_.raise_outbound_limit(handle, limit);
+  }
+  // For when IKE has a newer endpoint than the source of the packet that set the mark.
+  void clear_peer(LedgerHandle handle) { entries_.clear_peer(handle); }
+
+  // Returns the round whose commit covers every change so far. It never decreases, and it equals
+  // get_committed_round() if no change is outstanding.
+  [[nodiscard]] LedgerRound get_required_round() const {
+    return closed_round_ + (entries_.has_changes() ? 1 : 0);
+  }
+  // Advances in handle_acknowledgement(), send_updates() and set_witnesses().
+  [[nodiscard]] LedgerRound get_committed_round() const { return committed_round_; }
+
+  // Exempts the next round from min_round_interval, for a change that a paused tunnel waits for.
+  void expedite_round() { next_round_time_ = {}; }
+  // Packets wait this long before the worker reads them. Rounds are then up to four times rarer,
+  // which adds little to that delay and leaves more CPU time for the backlog.
+  void set_input_delay(Duration delay) {
+    round_interval_ =
+        std::clamp(delay / 2, options_.min_round_interval, 4 * options_.min_round_interval);
+  }
+
+  // Sends the rounds, resends and heartbeats that are due, and flushes the channel. Call it after
+  // each batch of other calls and at get_deadline(). It is cheap when nothing is due.
+  void send_updates(TimePoint current_time);
+  // May be in the past.
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  // message has the kind ledger_acknowledgement. One for another worker or owner is ignored.
+  Expected<void, DropReason> handle_acknowledgement(const NodeMessage& message,
+                                                    TimePoint current_time);
+
+  // Takes the sets of the owner's NodeRecord in a NodeDirective of the given revision. Ignores a
+  // revision that is not above the last one. Nothing commits until there is a current set.
+  void set_witnesses(Revision revision, const proto::WitnessSet& current,
+                     const proto::WitnessSet& proposed);
+  // Returns the generation of the proposed set once it may become the current one, or else zero.
+  [[nodiscard]] std::uint64_t get_ready_generation() const;
+
+  // False if too many witnesses are silent for a round to commit. The worker then fails probes.
+  // A joining owner is evaluated with its proposed set, because its activation may wait for probes.
+  [[nodiscard]] bool has_quorum() const;
+  // Returns the members of either set that have not answered for failure_timeout.
+  [[nodiscard]] std::vector<IncarnationId> get_silent_witnesses() const;
+  // True once a witness has reported that the ledger is sealed: the node must rejoin as a new
+  // owner.
+  [[nodiscard]] bool is_sealed() const { return is_sealed_; }
+
+ private:
+  struct Update {
+    Bytes payload;
+    LedgerRound round = 0;
+    bool is_last_of_round = false;
+    TimePoint first_send_time;
+  };
+
+  [[nodiscard]] Update& get_update(UpdateNumber number) { return window_[number % window_.size()]; }
+  [[nodiscard]] bool is_window_empty() const { return window_begin_ == window_end_; }
+  [[nodiscard]] bool is_window_full() const {
+    return window_end_ - window_begin_ == window_.size();
+  }
+  [[nodiscard]] bool is_joint() const { return copy_round_ != 0; }
+
+  void request_checkpoint();
+  [[nodiscard]] TimePoint get_round_deadline() const;
+  void send_round(TimePoint current_time);
+  [[nodiscard]] bool needs_all_witnesses(TimePoint current_time) const;
+  void close_round(TimePoint current_time);
+  void append_update(TimePoint current_time);
+  void resend_updates(TimePoint current_time);
+  void send_heartbeat(TimePoint current_time);
+  void schedule_heartbeat(TimePoint current_time);
+  void queue_update(UpdateNumber number, const NodeAddress& recipient);
+  void queue_payload(UpdateNumber number, LedgerRound round, MutableByteSpan payload,
+                     const NodeAddress& recipient);
+  void restart_resend_timer(TimePoint current_time);
+
+  void advance_witness_change();
+  void retire_updates(TimePoint current_time);
+  void commit_retired_rounds();
+
+  const WorkerId worker_;
+  const ReplicatorOptions options_;
+  NodeChannel& channel_;
+  ReplicatorCounters& counters_;
+  EntryTable entries_;
+  WitnessTracker witnesses_;
+  Revision revision_ = 0;
+  bool is_sealed_ = false;
+
+  // closed_round_ >= retired_round_ >= committed_round_.
+  LedgerRound closed_round_ = 0;
+  LedgerRound retired_round_ = 0;  // All its updates have left the window.
+  LedgerRound committed_round_ = 0;
+  // The checkpoint that copies the ledger to the proposed set. Zero outside the joint quorum.
+  LedgerRound copy_round_ = 0;
+  // The last round that was retired without a quorum of the current set, so that the copy proceeds
+  // although that set is unresponsive. Nothing commits while it is nonzero.
+  LedgerRound skipped_round_ = 0;
+  LedgerRound checkpoint_round_ = 0;
+  LedgerRound committed_checkpoint_round_ = 0;
+  bool has_new_deletion_ = false;
+
+  std::array<Update, update_window_size> window_;  // Holds [window_begin_, window_end_).
+  UpdateNumber window_begin_ = 1;
+  UpdateNumber window_end_ = 1;
+  std::optional<IncarnationId> omitted_witness_;  // Hedging did not send it the last round.
+  Duration round_trip_time_{};
+  Duration resend_timeout_{};
+
+  Duration round_interval_ = options_.min_round_interval;
+  TimePoint next_round_time_;
+  TimePoint heartbeat_time_;
+  TimePoint last_round_time_;
+  TimePoint last_gap_time_;  // Between rounds. See SteadyWorkerTiming.
+  TimePoint broadcast_end_time_;
+  TimePoint checkpoint_time_ = TimePoint::max();
+  TimePoint resend_time_ = TimePoint::max();
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,270 @@
+#include <gmock/gmock.h>
+
+#include "shared/ledger/quorum.h"
+#include "shared/ledger/testing/ledger_pool.h"
+
+namespace ipsecgw {
+namespace {
+
+class LedgerReplicatorTest : public testing::Test, public LedgerPool {
+ protected:
+  void set_witnesses(const proto::WitnessSet& current, const proto::WitnessSet& proposed = {}) {
+    owner.modify_replicator().set_witnesses(++revision_, current, proposed);
+  }
+
+  // Raises the marks of the SAs 1 to sa_count.
+  void raise_marks(std::uint64_t mark, SaId sa_count = 1) {
+    LedgerReplicator& replicator = owner.modify_replicator();
+    for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
+      replicator.raise_inbound_mark(replicator.open_entry(sa_id, 1), mark, {});
+    }
+  }
+
+  void set_paused(const Indices& indices, bool is_paused) {
+    for (const std::size_t index : indices) witnesses[index]->set_paused(is_paused);
+  }
+
+  bool wait_until_ready(std::uint64_t generation) {
+    return loop.run_until(
+        [&] { return owner.get_replicator().get_ready_generation() == generation; }, 1s);
+  }
+
+ private:
+  Revision revision_ = 0;
+};
+
+TEST(QuorumTest, WriteAndSealQuorumsIntersect) {
+  for (std::size_t count = 0; count <= max_witness_count; ++count) {
+    EXPECT_GT(get_write_quorum(count) + get_seal_quorum(count), count);
+  }
+}
+
+TEST_F(LedgerReplicatorTest, CommitsNothingWithoutCurrentSet) {
+  raise_marks(1);
+  EXPECT_FALSE(wait_for_commit(1s));
+  set_witnesses({}, make_set(1, {0, 1, 2}));
+  ASSERT_TRUE(wait_until_ready(1));
+  EXPECT_FALSE(wait_for_commit(1s));
+  EXPECT_TRUE(owner.get_replicator().has_quorum()) << "a joining owner must answer probes";
+
+  set_witnesses(make_set(1, {0, 1, 2}));
+  EXPECT_TRUE(wait_for_commit(0s));
+  EXPECT_TRUE(owner.get_replicator().has_quorum());
+}
+
+TEST_F(LedgerReplicatorTest, CommitsInOneRoundTripWithOneDeadWitness) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  set_paused({1}, true);
+  loop.run_for(1s);
+  raise_marks(1);
+  EXPECT_TRUE(wait_for_commit(100us));
+  EXPECT_TRUE(owner.get_replicator().has_quorum());
+  EXPECT_THAT(owner.get_replicator().get_silent_witnesses(),
+              testing::ElementsAre(witnesses[1]->get_address().incarnation));
+  loop.run_for(1s);
+  EXPECT_EQ(owner.get_counters().resent_datagrams.get_value(), 0);
+}
+
+TEST_F(LedgerReplicatorTest, StallsWithoutQuorumAndIsNotAccusedByRemainingWitness) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  set_paused({1, 2}, true);
+  raise_marks(1, 5000);
+  EXPECT_FALSE(wait_for_commit(2s));
+  EXPECT_FALSE(owner.get_replicator().has_quorum());
+  EXPECT_THAT(witnesses[0]->get_witness().get_silent_owners(), testing::IsEmpty());
+
+  set_paused({2}, false);
+  EXPECT_TRUE(wait_for_commit(100ms));
+  EXPECT_EQ(seal_witnesses({1, 2}).size(), 5000);
+}
+
+TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
+  set_paused({0}, true);
+  set_witnesses(make_set(1, {0, 1}));
+  raise_marks(1);
+  EXPECT_TRUE(wait_for_commit(1ms));
+
+  set_witnesses(make_set(2, {0}));
+  raise_marks(2);
+  EXPECT_FALSE(wait_for_commit(1s));
+
+  set_witnesses(make_set(2, {0}), make_set(3, {}));
+  ASSERT_TRUE(wait_until_ready(3));
+  set_witnesses(make_set(3, {}));
+  raise_marks(3, 5000);
+  EXPECT_TRUE(wait_for_commit(1ms));
+}
+
+TEST_F(LedgerReplicatorTest, CapsRoundRateUnlessExpedited) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
+    raise_marks(mark, 40);
+    loop.run_for(10us);
+  }
+  EXPECT_EQ(owner.get_counters().rounds.get_value(), 21);
+  EXPECT_EQ(owner.get_counters().sent_datagrams.get_value(), 21 * 3);
+
+  raise_marks(1001);
+  owner.modify_replicator().expedite_round();
+  EXPECT_TRUE(wait_for_commit(100us));
+}
+
+TEST_F(LedgerReplicatorTest, SendsFewerRoundsWhileInputIsBacklogged) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t mark = 0;
+  const auto count_rounds = [&](Duration input_delay) {
+    owner.modify_replicator().set_input_delay(input_delay);
+    const std::uint64_t initial_count = owner.get_counters().rounds.get_value();
+    for (int count = 0; count < 200; ++count) {
+      raise_marks(++mark);
+      loop.run_for(100us);
+    }
+    return owner.get_counters().rounds.get_value() - initial_count;
+  };
+  EXPECT_THAT(count_rounds(1s), testing::AllOf(testing::Ge(10), testing::Le(11)));
+  EXPECT_GE(count_rounds(100us), 36);
+}
+
+TEST_F(LedgerReplicatorTest, HedgingSendsToQuorumAndKeepsThirdWitnessInformed) {
+  owner.start_replicator(worker, {.uses_hedging = true});
+  set_witnesses(make_set(1, {0, 1, 2}));
+  for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
+    raise_marks(mark);
+    ASSERT_TRUE(wait_for_commit(100us)) << "mark=" << mark;
+    loop.run_for(1ms);
+  }
+  EXPECT_LT(owner.get_counters().sent_datagrams.get_value(), 2 * 1000 + 100);
+  EXPECT_THAT(owner.get_replicator().get_silent_witnesses(), testing::IsEmpty());
+  for (const auto& witness : witnesses) {
+    EXPECT_THAT(witness->get_witness().get_silent_owners(), testing::IsEmpty());
+  }
+}
+
+TEST_F(LedgerReplicatorTest, HedgingWaitsOnlyOnceForAnyDeadWitness) {
+  owner.start_replicator(worker, {.uses_hedging = true});
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t mark = 0;
+  for (const std::size_t index : {1, 2, 0}) {
+    set_paused({index}, true);
+    for (int round_count = 0; round_count < 1000; ++round_count) {
+      raise_marks(++mark);
+      ASSERT_TRUE(wait_for_commit(round_count < 2 ? 3ms : 100us)) << "mark=" << mark;
+      loop.run_for(1ms);
+    }
+    set_paused({index}, false);
+    loop.run_for(1s);
+  }
+  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark(), mark);
+}
+
+TEST_F(LedgerReplicatorTest, NextRoundHedgesBeforeTheResendTimeout) {
+  owner.start_replicator(worker, {.min_round_interval = 200us, .uses_hedging = true});
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t mark = 0;
+  for (const std::size_t index : {1, 2, 0}) {
+    loop.run_for(1s);
+    set_paused({index}, true);
+    raise_marks(++mark);
+    loop.run_for(300us);
+    raise_marks(++mark);
+    EXPECT_TRUE(wait_for_commit(100us)) << "index=" << index;
+    set_paused({index}, false);
+  }
+}
+
+TEST_F(LedgerReplicatorTest, PipelinesRoundsAndAdaptsToLongRoundTrip) {
+  network.set_delivery_policy([](const auto&) { return std::vector<Duration>{5ms}; });
+  set_witnesses(make_set(1, {0, 1, 2}));
+  std::uint64_t initial_resend_count = 0;
+  for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
+    raise_marks(mark);
+    loop.run_for(1ms);
+    if (mark == 100) initial_resend_count = owner.get_counters().resent_datagrams.get_value();
+  }
+  EXPECT_GE(owner.get_replicator().get_committed_round(), 990);
+  EXPECT_EQ(owner.get_counters().resent_datagrams.get_value(), initial_resend_count);
+}
+
+TEST_F(LedgerReplicatorTest, PeerChangesOnlyWithHigherMark) {
+  const Endpoint expected_peer = Endpoint::parse("[2001:db8::7]:4500").value();
+  set_witnesses(make_set(1, {0, 1, 2}));
+  LedgerReplicator& replicator = owner.modify_replicator();
+  const LedgerHandle handle = replicator.open_entry(7, 1);
+  replicator.raise_inbound_mark(handle, 10, expected_peer);
+  replicator.raise_inbound_mark(handle, 10, Endpoint::parse("192.0.2.9:1").value());
+  replicator.raise_outbound_limit(handle, 1ULL << 40U);
+  replicator.raise_outbound_limit(handle, 5);
+  ASSERT_TRUE(wait_for_commit(1ms));
+
+  const proto::LedgerEntry entry = seal_witnesses({0, 2}).at(7);
+  EXPECT_EQ(entry.inbound_mark(), 10);
+  EXPECT_EQ(entry.outbound_limit(), 1ULL << 40U);
+  EXPECT_EQ(to_endpoint(entry.peer()), expected_peer);
+}
+
+TEST_F(LedgerReplicatorTest, CommitsNothingAfterSealQuorum) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  seal_witnesses({0, 1});
+  raise_marks(2);
+  EXPECT_FALSE(wait_for_commit(1s));
+  EXPECT_TRUE(owner.get_replicator().is_sealed());
+}
+
+TEST_F(LedgerReplicatorTest, DeletionSparesEntryOfLaterEpoch) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(9, 2);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  LedgerReplicator& replicator = owner.modify_replicator();
+  std::ignore = replicator.open_entry(2, 5);
+  replicator.delete_entry(1, 4);
+  replicator.delete_entry(2, 4);
+  loop.run_for(ReplicatorOptions().checkpoint_delay + 1s);
+
+  const auto entries = seal_witnesses({0, 1, 2});
+  ASSERT_THAT(entries, testing::ElementsAre(testing::Key(2)));
+  EXPECT_EQ(entries.at(2).inbound_mark(), 9);
+}
+
+TEST_F(LedgerReplicatorTest, DeadProposedSetStallsNothing) {
+  set_paused({3, 4}, true);
+  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  EXPECT_FALSE(wait_until_ready(2));
+  raise_marks(1);
+  EXPECT_TRUE(wait_for_commit(1ms));
+}
+
+TEST_F(LedgerReplicatorTest, NeedsBothQuorumsUntilOutcomeIsKnown) {
+  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(wait_until_ready(2));
+  std::uint64_t mark = 0;
+  for (const Indices& majority : {Indices{3, 4}, Indices{0, 1}}) {
+    set_paused(majority, true);
+    raise_marks(++mark);
+    EXPECT_FALSE(wait_for_commit(1s));
+    set_paused(majority, false);
+    EXPECT_TRUE(wait_for_commit(100ms));
+  }
+  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark(), mark);
+}
+
+TEST_F(LedgerReplicatorTest, CopiesLargeLedgerAfterCurrentSetDies) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1, 10'000);
+  ASSERT_TRUE(wait_for_commit(10ms));
+  set_paused({0, 1, 2}, true);
+  raise_marks(2, 5000);
+  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(wait_until_ready(2));
+  EXPECT_FALSE(wait_for_commit(1s));
+
+  set_witnesses(make_set(2, {3, 4, 5}));
+  EXPECT_TRUE(wait_for_commit(0s));
+  const auto entries = seal_witnesses({3, 5});
+  EXPECT_EQ(entries.size(), 10'000);
+  EXPECT_EQ(entries.at(5000).inbound_mark(), 2);
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,83 @@
+// The witness's side of the counter ledger: the ledgers that one process holds for other owners.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "shared/common/observer_clock.h"
+#include "shared/ledger/ledger_message.h"
+#include "shared/ledger/node_channel.h"
+
+namespace ipsecgw {
+namespace proto {
+class SealResponse;
+}
+
+// Sans-I/O and not thread-safe. One object lasts as long as the process's IncarnationId.
+class LedgerWitness {
+ public:
+  LedgerWitness(Duration failure_timeout, TimePoint current_time);
+
+  // message has the kind ledger_update. The first update of an owner creates its ledger.
+  Expected<void, DropReason> handle_update(const NodeMessage& message, TimePoint current_time);
+  // Answers each worker that has sent since the last call with one datagram, and flushes channel.
+  // Call it after each batch of updates.
+  void send_acknowledgements(NodeChannel& channel);
+
+  // Refuses every later update of owner, and returns its entries, or is_unknown if this process
+  // holds no such ledger. Idempotent.
+  [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner);
+
+  // Takes one of the obsolete_owners of a NodeDirective, with that directive's revision. Keeps the
+  // seal, and spares a ledger whose owner has named this witness at a later revision.
+  void free_ledger(const OwnerId& owner, Revision revision);
+
+  // Returns whether get_silent_owners() changed. Does nothing before get_deadline().
+  bool detect_silent_owners(TimePoint current_time);
+  [[nodiscard]] TimePoint get_deadline() const { return detection_time_; }
+
+  // Both are sorted. An owner is silent if any one of its workers is, for failure_timeout or
+  // for the shorter timeout of SteadyWorkerTiming.
+  [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
+  [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
+  [[nodiscard]] std::size_t get_entry_count() const;
+
+ private:
+  struct Entry {
+    LedgerRecord record;
+    LedgerRound round = 0;  // The latest that carried it.
+  };
+  struct WorkerLedger {
+    absl::flat_hash_map<SaId, Entry> entries;
+    LedgerRound checkpoint_round = 0;
+    UpdateSet received;
+    Duration last_receive_time{};
+    Duration last_gap_time{};  // See SteadyWorkerTiming.
+  };
+  struct Ledger {
+    Revision revision = 0;  // The highest in any update.
+    std::map<WorkerIndex, WorkerLedger> workers;
+  };
+  struct PendingAcknowledgement {
+    NodeAddress recipient;
+    Acknowledgement acknowledgement;
+  };
+
+  void apply_update(const UpdateHeader& header, WorkerLedger& ledger) const;
+  void queue_acknowledgement(const NodeAddress& recipient, const Acknowledgement& acknowledgement);
+
+  Duration failure_timeout_;
+  ObserverClock clock_;
+  TimePoint detection_time_;
+  std::map<OwnerId, Ledger> ledgers_;
+  std::set<OwnerId> sealed_owners_;
+  std::map<OwnerId, Revision> freed_revisions_;  // Updates at or below it are refused.
+  std::vector<OwnerId> silent_owners_;
+  std::vector<LedgerRecord> parsed_records_;
+  std::vector<PendingAcknowledgement> pending_acknowledgements_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,150 @@
+#include "shared/ledger/ledger_witness.h"
+
+#include <gmock/gmock.h>
+
+#include "proto/membership.pb.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr OwnerId owner{1, 2};
+
+class LedgerWitnessTest : public testing::Test {
+ protected:
+  static Bytes encode_update(const UpdateHeader& header, const std::vector<LedgerRecord>& records) {
+    Bytes payload(UpdateHeader::encoded_size);
+    write_update_header(header, payload);
+    for (const LedgerRecord& record : records) append_record(record, payload);
+    return payload;
+  }
+
+  void deliver_update(const UpdateHeader& header, const std::vector<LedgerRecord>& records = {}) {
+    ASSERT_TRUE(witness_.handle_update({.payload = encode_update(header, records)}, time_));
+  }
+
+  void run_for(Duration duration) {
+    time_ += duration;
+    while (witness_.get_deadline() <= time_) witness_.detect_silent_owners(witness_.get_deadline());
+  }
+
+  void deliver_steady_updates() {
+    for (int count = 0; count < 100; ++count) {
+      run_for(10ms);
+      deliver_update({.worker = {owner}});
+    }
+  }
+
+  TimePoint time_{1h};
+  LedgerWitness witness_{300ms, time_};
+};
+
+TEST_F(LedgerWitnessTest, UnknownLedgerIsNotEmptyAndStaysUnknown) {
+  EXPECT_TRUE(witness_.seal_ledger(owner).is_unknown());
+  deliver_update({.worker = {owner}, .revision = 1});
+  EXPECT_TRUE(witness_.seal_ledger(owner).is_unknown());
+
+  const OwnerId idle_owner{3, 4};
+  deliver_update({.worker = {idle_owner}, .revision = 1});
+  EXPECT_FALSE(witness_.seal_ledger(idle_owner).is_unknown());
+}
+
+TEST_F(LedgerWitnessTest, MergesReorderedUpdatesAndWorkersByMaximum) {
+  deliver_update({.worker = {owner, 0}, .number = 2, .round = 2}, {{7, 20, 100}});
+  deliver_update({.worker = {owner, 0}, .number = 1, .round = 1}, {{7, 10, 100}});
+  deliver_update({.worker = {owner, 1}, .number = 1, .round = 1}, {{7, 15, 300}});
+  const proto::SealResponse response = witness_.seal_ledger(owner);
+  ASSERT_EQ(response.entries_size(), 1);
+  EXPECT_EQ(response.entries(0).inbound_mark(), 20);
+  EXPECT_EQ(response.entries(0).outbound_limit(), 300);
+  EXPECT_FALSE(response.entries(0).has_peer());
+}
+
+TEST_F(LedgerWitnessTest, LateDuplicateDoesNotRestoreDeletedEntry) {
+  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{7, 1}, {8, 1}});
+  deliver_update({.worker = {owner}, .number = 2, .round = 2}, {{8, 1}});
+  deliver_update({.worker = {owner}, .round = 2, .checkpoint_round = 2});
+  EXPECT_EQ(witness_.get_entry_count(), 1);
+  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{7, 1}, {8, 1}});
+  EXPECT_EQ(witness_.get_entry_count(), 1);
+}
+
+TEST_F(LedgerWitnessTest, FreesLedgerOnlyByDirectiveAsNewAsOwnersView) {
+  deliver_update({.worker = {owner}, .revision = 10});
+  witness_.free_ledger(owner, 9);
+  EXPECT_THAT(witness_.get_witnessed_owners(), ElementsAre(owner));
+
+  witness_.free_ledger(owner, 11);
+  deliver_update({.worker = {owner}, .revision = 10});
+  EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
+
+  deliver_update({.worker = {owner}, .revision = 12});
+  EXPECT_THAT(witness_.get_witnessed_owners(), ElementsAre(owner));
+}
+
+TEST_F(LedgerWitnessTest, SealOutlivesFreedLedger) {
+  deliver_update({.worker = {owner}, .revision = 10});
+  ASSERT_FALSE(witness_.seal_ledger(owner).is_unknown());
+  witness_.free_ledger(owner, 11);
+  deliver_update({.worker = {owner}, .revision = 12});
+  EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, AccusesOwnerWhileAnyWorkerIsSilent) {
+  deliver_update({.worker = {owner, 1}});
+  run_for(299ms);
+  deliver_update({.worker = {owner, 0}});
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+  run_for(1ms);
+  EXPECT_THAT(witness_.get_silent_owners(), ElementsAre(owner));
+  deliver_update({.worker = {owner, 1}});
+  run_for(100ms);
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, AccusesSteadyWorkerAfterHalfTheTimeout) {
+  deliver_steady_updates();
+  run_for(149ms);
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+  run_for(1ms);
+  EXPECT_THAT(witness_.get_silent_owners(), ElementsAre(owner));
+}
+
+TEST_F(LedgerWitnessTest, OneGapRestoresTheFullTimeout) {
+  deliver_steady_updates();
+  run_for(30ms);
+  deliver_update({.worker = {owner}});
+  run_for(299ms);
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoSteadyWorker) {
+  deliver_steady_updates();
+  EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
+}
+
+TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoOwner) {
+  deliver_update({.worker = {owner}});
+  EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
+  EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
+}
+
+TEST_F(LedgerWitnessTest, RejectsTruncatedUpdateWholly) {
+  const LedgerRecord ipv4_record{7, 1};
+  const Bytes payload = encode_update({.worker = {owner}, .number = 1, .round = 1},
+                                      {ipv4_record, {8, 1, 1, *Endpoint::parse("[::1]:1")}});
+  for (std::size_t size = 0; size < payload.size(); ++size) {
+    if (size == UpdateHeader::encoded_size ||
+        size == UpdateHeader::encoded_size + ipv4_record.get_encoded_size()) {
+      continue;
+    }
+    const Bytes truncated(payload.data(), payload.data() + size);
+    EXPECT_FALSE(witness_.handle_update({.payload = truncated}, time_)) << "size=" << size;
+  }
+  EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,103 @@
+#include "shared/ledger/witness_tracker.h"
+
+#include "proto/membership.pb.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/ledger/quorum.h"
+
+namespace ipsecgw {
+namespace {
+
+NodeAddress get_address(const proto::Witness& witness) {
+  return {to_incarnation_id(witness.incarnation()), to_endpoint(witness.endpoint())};
+}
+
+}  // namespace
+
+WitnessTracker::WitnessTracker(Duration failure_timeout, TimePoint current_time)
+    : failure_timeout_(failure_timeout),
+      clock_(make_observer_clock(failure_timeout, current_time)) {}
+
+void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& current,
+                                 const proto::WitnessSet& proposed) {
+  const bool is_new_proposal = proposed.generation() != proposed_generation_;
+  current_generation_ = current.generation();
+  proposed_generation_ = proposed.generation();
+  for (Witness& witness : witnesses_) witness.is_current = witness.is_proposed = false;
+  for (const proto::Witness& member : current.witnesses()) {
+    find_or_add_witness(get_address(member)).is_current = true;
+  }
+  for (const proto::Witness& member : proposed.witnesses()) {
+    find_or_add_witness(get_address(member)).is_proposed = true;
+  }
+  std::erase_if(witnesses_,
+                [](const Witness& witness) { return !witness.is_current && !witness.is_proposed; });
+  for (Witness& witness : witnesses_) {
+    // A record that this worker never saw may have dropped a witness that is proposed again.
+    if (witness.is_current || !is_new_proposal) continue;
+    witness.first_revision = revision;
+    witness.has_answered = false;
+    witness.received = {};
+  }
+}
+
+WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const NodeAddress& address) {
+  for (Witness& witness : witnesses_) {
+    if (witness.address == address) return witness;
+  }
+  return witnesses_.emplace_back(
+      Witness{.address = address, .last_receive_time = clock_.get_observed_time()});
+}
+
+void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
+                                            const Acknowledgement& acknowledgement) {
+  for (Witness& witness : witnesses_) {
+    if (witness.address.incarnation != sender ||
+        acknowledgement.revision < witness.first_revision) {
+      continue;
+    }
+    witness.has_answered = true;
+    witness.last_receive_time = clock_.get_observed_time();
+    witness.received.merge_numbers(acknowledgement.received);
+  }
+}
+
+template <typename QuorumFunction, typename Predicate>
+bool WitnessTracker::has_quorum(WitnessSetKind kind, QuorumFunction get_quorum,
+                                Predicate predicate) const {
+  std::size_t member_count = 0;
+  std::size_t match_count = 0;
+  for (const Witness& witness : witnesses_) {
+    if (kind == WitnessSetKind::current ? witness.is_current : witness.is_proposed) {
+      ++member_count;
+      if (predicate(witness)) ++match_count;
+    }
+  }
+  return get_generation(kind) != 0 && match_count >= get_quorum(member_count);
+}
+
+bool WitnessTracker::has_write_quorum(WitnessSetKind kind, UpdateNumber number) const {
+  return has_quorum(kind, get_write_quorum,
+                    [number](const Witness& witness) { return witness.received.contains(number); });
+}
+
+bool WitnessTracker::has_responsive_quorum(WitnessSetKind kind) const {
+  return has_quorum(kind, get_write_quorum,
+                    [this](const Witness& witness) { return !is_silent(witness); });
+}
+
+bool WitnessTracker::has_contacted_quorum(WitnessSetKind kind) const {
+  return has_quorum(
+      kind, [](std::size_t count) { return std::min(count, get_seal_quorum(count)); },
+      [](const Witness& witness) { return witness.has_answered; });
+}
+
+const WitnessTracker::Witness* WitnessTracker::find_spare_witness() const {
+  if (proposed_generation_ != 0 || get_write_quorum(witnesses_.size()) == witnesses_.size()) {
+    return nullptr;
+  }
+  return &*std::ranges::min_element(witnesses_, {}, [this](const Witness& witness) {
+    return std::pair(!is_silent(witness), witness.received.highest);
+  });
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,72 @@
+// What a worker knows about the members of its current and proposed witness sets.
+#pragma once
+
+#include <vector>
+
+#include "shared/ledger/heartbeat.h"
+#include "shared/ledger/ledger_message.h"
+#include "shared/ledger/node_channel.h"
+
+namespace ipsecgw {
+namespace proto {
+class WitnessSet;
+}
+
+enum class WitnessSetKind : std::uint8_t { current, proposed };
+
+class WitnessTracker {
+ public:
+  struct Witness {
+    NodeAddress address;
+    bool is_current = false;
+    bool is_proposed = false;
+    Revision first_revision = 0;  // Every later revision of the record names this witness.
+    bool has_answered = false;
+    Duration last_receive_time{};  // Observed time. Initially that at which it became a member.
+    UpdateSet received;
+  };
+
+  WitnessTracker(Duration failure_timeout, TimePoint current_time);
+
+  // Keeps the acknowledgements of those witnesses that cannot have freed the ledger meanwhile.
+  void set_members(Revision revision, const proto::WitnessSet& current,
+                   const proto::WitnessSet& proposed);
+  void advance_time(TimePoint current_time) { clock_.advance_time(current_time); }
+  // Ignores a sender that is not a member, and an acknowledgement from an earlier membership.
+  void record_acknowledgement(const IncarnationId& sender, const Acknowledgement& acknowledgement);
+
+  // Each returns false for a set of generation zero.
+  [[nodiscard]] bool has_write_quorum(WitnessSetKind kind, UpdateNumber number) const;
+  [[nodiscard]] bool has_responsive_quorum(WitnessSetKind kind) const;
+  // Whether a seal quorum knows that the ledger exists, or the set has no member.
+  [[nodiscard]] bool has_contacted_quorum(WitnessSetKind kind) const;
+
+  // Returns the witness that lags the most, or null if a write quorum needs it or a set is
+  // proposed.
+  [[nodiscard]] const Witness* find_spare_witness() const;
+
+  [[nodiscard]] std::uint64_t get_generation(WitnessSetKind kind) const {
+    return kind == WitnessSetKind::current ? current_generation_ : proposed_generation_;
+  }
+  [[nodiscard]] const std::vector<Witness>& get_witnesses() const { return witnesses_; }
+  [[nodiscard]] Duration get_silence(const Witness& witness) const {
+    return clock_.get_observed_time() - witness.last_receive_time;
+  }
+  [[nodiscard]] bool is_silent(const Witness& witness) const {
+    return get_silence(witness) >= failure_timeout_;
+  }
+
+ private:
+  template <typename QuorumFunction, typename Predicate>
+  [[nodiscard]] bool has_quorum(WitnessSetKind kind, QuorumFunction get_quorum,
+                                Predicate predicate) const;
+  Witness& find_or_add_witness(const NodeAddress& address);
+
+  Duration failure_timeout_;
+  ObserverClock clock_;
+  std::uint64_t current_generation_ = 0;
+  std::uint64_t proposed_generation_ = 0;
+  std::vector<Witness> witnesses_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,47 @@
+// The UDP payload of VXLAN (RFC 7348): an 8-byte header and an Ethernet frame.
+#pragma once
+
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
+#include "shared/packet/drop_reason.h"
+
+namespace ipsecgw {
+
+// The VXLAN header and the Ethernet header.
+inline constexpr std::size_t vxlan_headers_size = 22;
+
+// A parsed value may be any other number too.
+enum class EtherType : std::uint16_t { ipv4 = 0x0800, arp = 0x0806, ipv6 = 0x86dd };
+
+[[nodiscard]] constexpr EtherType get_ether_type(AddressFamily family) {
+  return family == AddressFamily::ipv4 ? EtherType::ipv4 : EtherType::ipv6;
+}
+
+// The caller checks the bounds.
+[[nodiscard]] inline MacAddress read_mac_address(const std::uint8_t* source) {
+  MacAddress address;
+  std::copy_n(source, address.bytes.size(), address.bytes.begin());
+  return address;
+}
+
+// True for broadcast and multicast.
+[[nodiscard]] inline bool is_group_address(const MacAddress& address) {
+  return (address.bytes[0] & 1U) != 0;
+}
+
+struct VxlanHeaders {
+  Vni vni = 0;
+  MacAddress destination_mac;
+  MacAddress source_mac;
+  EtherType ether_type = EtherType::ipv4;
+
+  bool operator==(const VxlanHeaders&) const = default;
+};
+
+// The inner packet is datagram.subspan(vxlan_headers_size). The only error is malformed_vxlan.
+[[nodiscard]] Expected<VxlanHeaders, DropReason> parse_vxlan_headers(ByteSpan datagram);
+
+// Writes the first vxlan_headers_size bytes of datagram.
+void write_vxlan_headers(MutableByteSpan datagram, const VxlanHeaders& headers);
+
+}  // namespace ipsecgw

@@ -1,0 +1,252 @@
+#include "shared/rpc/grpc_transport.h"
+
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+
+#include <map>
+
+#include "shared/common/log.h"
+#include "shared/common/process.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/rpc/control_stream.h"
+#include "shared/rpc/grpc_channel.h"
+#include "shared/rpc/message_permissions.h"
+#include "shared/rpc/relaying_transport.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::uint32_t protocol_version = 1;
+constexpr int keepalive_interval_ms = 2000;
+// A node's statuses already reveal a broken connection, by staying unacknowledged. Each ping costs
+// an idle node more CPU time than a status.
+constexpr int node_keepalive_interval_ms = 30'000;
+// Nodes are many, and each attempt to connect costs about a millisecond of CPU time.
+constexpr int max_node_backoff_ms = 750;
+constexpr Duration reconnect_delay = 100ms;
+constexpr Duration connect_warning_interval = 10s;
+
+Expected<Role> parse_role(const std::string& common_name) {
+  if (common_name == "controller") return Role::controller;
+  if (common_name == "node") return Role::node;
+  if (common_name == "frontend") return Role::frontend;
+  return make_error(ErrorCode::unauthenticated,
+                    "certificate has common name '{}', expected controller, node or frontend",
+                    common_name);
+}
+
+class GrpcTransport final : public Transport, private ControlStream::Listener {
+ public:
+  GrpcTransport(EventLoop& loop, const GrpcTransportOptions& options)
+      : loop_(loop),
+        local_member_{options.incarnation, options.role, options.member.name,
+                      options.member.failure_domain},
+        cluster_generation_(options.cluster_generation),
+        on_other_generation_(options.on_other_generation),
+        warning_timer_(loop) {}
+
+  ~GrpcTransport() override {
+    for (const auto& [stream, connection] : connections_) stream->close_stream();
+    if (!server_) return;
+    server_->Shutdown(std::chrono::system_clock::now());
+    queue_->drain_operations();  // The completion of an accepted call uses the server.
+  }
+
+  Expected<void> start_connections(const GrpcTransportOptions& options) {
+    if (options.listen_endpoint) {
+      RETURN_IF_ERROR(start_server(*options.listen_endpoint, options.member.tls));
+    } else {
+      queue_.emplace(loop_, std::make_unique<grpc::CompletionQueue>());
+    }
+    const bool is_node = options.role == Role::node;
+    for (const Endpoint& endpoint : options.member.controllers) {
+      channels_[endpoint] =
+          create_tls_channel(endpoint, options.member.tls, "controller",
+                             is_node ? node_keepalive_interval_ms : keepalive_interval_ms,
+                             is_node ? max_node_backoff_ms : default_max_backoff_ms);
+      connect_stream(endpoint);
+    }
+    warning_timer_.start_periodic(connect_warning_interval, [this] { log_missing_connections(); });
+    return {};
+  }
+
+  [[nodiscard]] const Member& get_local_member() const override { return local_member_; }
+  void set_message_handler(MessageHandler handler) override { handler_ = std::move(handler); }
+
+  void send_message(const IncarnationId& recipient, proto::ControlMessage message) override {
+    if (recipient == local_member_.incarnation) {
+      loop_.post_task(scope_.bind_callback(
+          [this, message = std::move(message)] { handler_(local_member_, message); }));
+    } else if (const auto route = routes_.find(recipient); route != routes_.end()) {
+      route->second.streams.back()->send_message(std::move(message));
+    }
+  }
+
+  void send_to_controllers(const proto::ControlMessage& message) override {
+    if (local_member_.role == Role::controller) send_message(local_member_.incarnation, message);
+    for (const auto& [incarnation, route] : routes_) {
+      if (route.role == Role::controller && incarnation != local_member_.incarnation) {
+        route.streams.back()->send_message(message);
+      }
+    }
+  }
+
+ private:
+  struct Connection {
+    std::shared_ptr<ControlStream> stream;
+    std::optional<Endpoint> controller_endpoint;  // Set if this process is the client.
+    std::optional<Member> peer;                   // Set by the peer's Hello.
+  };
+
+  // Two controllers each connect to the other, so a peer can have several streams. The newest is
+  // used.
+  struct Route {
+    Role role = Role::node;
+    std::vector<ControlStream*> streams;
+  };
+
+  Expected<void> start_server(const Endpoint& endpoint, const TlsCredentials& tls) {
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(endpoint.to_string(), create_server_credentials(tls));
+    builder.RegisterAsyncGenericService(&service_);
+    builder.SetMaxReceiveMessageSize(ControlStream::max_envelope_size);
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
+    builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive_timeout_ms);
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+    queue_.emplace(loop_, builder.AddCompletionQueue());
+    server_ = builder.BuildAndStart();
+    if (!server_) {
+      return make_error(ErrorCode::unavailable,
+                        "cannot serve control RPC on {}: the endpoint is unavailable, or the TLS "
+                        "certificate and key are invalid",
+                        endpoint.to_string());
+    }
+    accept_stream();
+    return {};
+  }
+
+  void accept_stream() {
+    const auto stream = ControlStream::accept_stream(*queue_, *this, service_);
+    connections_[stream.get()] = {.stream = stream};
+  }
+
+  void connect_stream(const Endpoint& endpoint) {
+    const auto stream = ControlStream::connect_stream(*queue_, *this, channels_.at(endpoint));
+    connections_[stream.get()] = {.stream = stream, .controller_endpoint = endpoint};
+  }
+
+  void log_missing_connections() const {
+    for (const auto& [stream, connection] : connections_) {
+      if (connection.controller_endpoint && !connection.peer) {
+        log_warning("no connection to controller {}", connection.controller_endpoint->to_string());
+      }
+    }
+  }
+
+  void handle_open(ControlStream& stream) override {
+    if (!connections_.at(&stream).controller_endpoint) accept_stream();
+    proto::Envelope envelope;
+    envelope.set_protocol_version(protocol_version);
+    envelope.set_cluster_generation(cluster_generation_);
+    *envelope.mutable_hello()->mutable_incarnation() = to_proto(local_member_.incarnation);
+    envelope.mutable_hello()->set_name(local_member_.name);
+    envelope.mutable_hello()->set_failure_domain(local_member_.failure_domain);
+    stream.send_hello(envelope);
+  }
+
+  void handle_envelope(ControlStream& stream, const proto::Envelope& envelope) override {
+    Connection& connection = connections_.at(&stream);
+    if (const auto result = accept_envelope(connection, envelope); !result) {
+      log_warning("closing control stream of '{}': {}",
+                  connection.peer ? connection.peer->name : envelope.hello().name(),
+                  result.error().message);
+      return stream.close_stream();
+    }
+    for (const proto::ControlMessage& message : envelope.messages()) {
+      if (is_message_permitted(connection.peer->role, message.body_case())) {
+        handler_(*connection.peer, message);
+      } else {
+        log_warning("ignoring message of kind {}, which the role of '{}' may not send",
+                    static_cast<int>(message.body_case()), connection.peer->name);
+      }
+    }
+  }
+
+  Expected<void> accept_envelope(Connection& connection, const proto::Envelope& envelope) {
+    if (envelope.protocol_version() != protocol_version) {
+      return make_error(ErrorCode::failed_precondition, "protocol_version is {}, expected {}",
+                        envelope.protocol_version(), protocol_version);
+    }
+    if (cluster_generation_ == 0) cluster_generation_ = envelope.cluster_generation();
+    if (envelope.cluster_generation() != 0 &&
+        envelope.cluster_generation() != cluster_generation_) {
+      if (connection.stream->get_peer_common_name() == "controller") report_other_generation();
+      return make_error(ErrorCode::failed_precondition,
+                        "cluster_generation is {:016x}, expected {:016x}",
+                        envelope.cluster_generation(), cluster_generation_);
+    }
+    if (connection.peer) return {};
+    ASSIGN_OR_RETURN(const Role role, parse_role(connection.stream->get_peer_common_name()));
+    const proto::Hello& hello = envelope.hello();
+    const IncarnationId incarnation = to_incarnation_id(hello.incarnation());
+    Route& route = routes_.try_emplace(incarnation, Route{role}).first->second;
+    if (route.role != role) {
+      return make_error(ErrorCode::unauthenticated, "incarnation {} belongs to another role",
+                        incarnation.to_string());
+    }
+    route.streams.push_back(connection.stream.get());
+    connection.peer = Member{incarnation, role, hello.name(), hello.failure_domain()};
+    return {};
+  }
+
+  void report_other_generation() const {
+    const bool has_controller = std::any_of(routes_.begin(), routes_.end(), [](const auto& route) {
+      return route.second.role == Role::controller;
+    });
+    if (local_member_.role == Role::controller || !has_controller) on_other_generation_();
+  }
+
+  void handle_close(ControlStream& stream) override {
+    const Connection connection = std::move(connections_.extract(&stream).mapped());
+    if (connection.peer) {
+      const auto route = routes_.find(connection.peer->incarnation);
+      std::erase(route->second.streams, &stream);
+      if (route->second.streams.empty()) routes_.erase(route);
+    }
+    if (const auto endpoint = connection.controller_endpoint) {
+      loop_.post_delayed_task(
+          reconnect_delay, scope_.bind_callback([this, endpoint] { connect_stream(*endpoint); }));
+    }
+  }
+
+  EventLoop& loop_;
+  Member local_member_;
+  std::uint64_t cluster_generation_;
+  Task on_other_generation_;
+  MessageHandler handler_ = [](const Member&, const proto::ControlMessage&) {};
+  // gRPC requires the service and the queue to outlive the server.
+  grpc::AsyncGenericService service_;
+  std::optional<CompletionQueue> queue_;
+  std::unique_ptr<grpc::Server> server_;
+  std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
+  std::map<ControlStream*, Connection> connections_;
+  std::map<IncarnationId, Route> routes_;
+  Timer warning_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace
+
+void leave_generation() { restart_process("a controller has another cluster generation"); }
+
+Expected<std::unique_ptr<Transport>> create_grpc_transport(EventLoop& loop,
+                                                           const GrpcTransportOptions& options) {
+  auto transport = std::make_unique<GrpcTransport>(loop, options);
+  RETURN_IF_ERROR(transport->start_connections(options));
+  return std::make_unique<RelayingTransport>(loop, std::move(transport),
+                                             options.member.failure_timeout);
+}
+
+}  // namespace ipsecgw

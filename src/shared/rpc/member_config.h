@@ -1,0 +1,31 @@
+// The settings that the configuration file of every role has.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "shared/common/address.h"
+#include "shared/common/time.h"
+#include "shared/rpc/tls_credentials.h"
+
+namespace ipsecgw {
+
+inline constexpr Duration default_failure_timeout = 300ms;
+
+struct MemberConfig {
+  std::string name;
+  std::string failure_domain;                // Default: name.
+  std::vector<Endpoint> controllers;         // The control RPC endpoint of every controller.
+  TlsCredentials tls;                        // tls: {ca_file, certificate_file, key_file}
+  std::optional<Endpoint> metrics_endpoint;  // Serves Prometheus metrics if set.
+  Duration failure_timeout = default_failure_timeout;  // Silence after which it accuses a member.
+};
+
+// Reads the fields above and the files that they name, and leaves the role's own fields unread.
+[[nodiscard]] Expected<MemberConfig> read_member_config(FieldReader& reader);
+
+[[nodiscard]] Expected<std::string> parse_member_name(std::string_view text);
+[[nodiscard]] Expected<Duration> parse_failure_timeout(std::string_view text);
+
+}  // namespace ipsecgw

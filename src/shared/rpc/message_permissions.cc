@@ -1,0 +1,27 @@
+#include "shared/rpc/message_permissions.h"
+
+namespace ipsecgw {
+
+bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind) {
+  using Message = proto::ControlMessage;
+  switch (kind) {
+    case Message::kNodeStatus:
+    case Message::kNodeLoad:
+    case Message::kSealResponse:
+    case Message::kTrafficResponse:
+    case Message::kTunnelStatuses:
+      return sender_role == Role::node;
+    case Message::kFrontendStatus:
+    case Message::kSteerAcknowledgement:
+    case Message::kSteeringSubscription:
+      return sender_role == Role::frontend;
+    case Message::kIkeDatagram:
+      return sender_role != Role::node;
+    case Message::kRelayedMessage:
+      return true;  // The relay checks the message inside.
+    default:
+      return sender_role == Role::controller;
+  }
+}
+
+}  // namespace ipsecgw
