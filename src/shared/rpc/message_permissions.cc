@@ -12,6 +12,7 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
     case Message::kTunnelStatuses:
       return sender_role == Role::node;
     case Message::kFrontendStatus:
+    case Message::kEdgeReport:
     case Message::kSteerAcknowledgement:
     case Message::kSteeringSubscription:
       return sender_role == Role::frontend;
