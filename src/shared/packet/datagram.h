@@ -34,6 +34,7 @@ struct OutgoingDatagram {
   ByteSpan payload;
   std::optional<IpAddress> source_address;  // Only for a socket bound to the wildcard address.
   std::uint8_t ds_field = 0;                // DSCP and ECN.
+  bool allows_fragmentation = false;        // Clears DF in an IPv4 header.
 
   [[nodiscard]] std::size_t get_size() const { return header.size() + payload.size(); }
 };
