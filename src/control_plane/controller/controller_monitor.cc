@@ -19,16 +19,15 @@ ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failur
                                      HeartbeatExtender extend_heartbeat)
     : context_(context),
       incarnation_(context.transport.get_local_member().incarnation),
-      failure_timeout_(failure_timeout),
       extend_heartbeat_(std::move(extend_heartbeat)),
-      clock_(context.loop.get_time(), tick_interval * 3 / 2),
+      liveness_(failure_timeout, context.loop.get_time()),
       store_check_timer_(context.loop) {
   check_store();
 }
 
 void ControllerMonitor::handle_tick() {
-  clock_.advance_time(context_.loop.get_time());
-  const Duration current_time = clock_.get_observed_time();
+  liveness_.advance_time(context_.loop.get_time());
+  const Duration current_time = liveness_.get_observed_time();
   if (store_check_start_time_ && current_time - *store_check_start_time_ > store_check_timeout) {
     is_store_reachable_ = false;
   }
@@ -43,7 +42,7 @@ void ControllerMonitor::handle_tick() {
 void ControllerMonitor::handle_heartbeat(const IncarnationId& sender,
                                          const proto::ControllerHeartbeat& heartbeat) {
   if (sender == incarnation_) return;
-  const Duration current_time = clock_.get_observed_time();
+  const Duration current_time = liveness_.get_observed_time();
   Peer& peer = peers_[sender];
   peer.last_heartbeat_time = current_time;
   if (std::none_of(heartbeat.heard_controllers().begin(), heartbeat.heard_controllers().end(),
@@ -62,7 +61,7 @@ std::map<IncarnationId, Duration> ControllerMonitor::get_connection_durations() 
   std::map<IncarnationId, Duration> durations{{incarnation_, Duration::max()}};
   for (const auto& [incarnation, peer] : peers_) {
     if (peer.connection_start_time) {
-      durations.emplace(incarnation, clock_.get_observed_time() - *peer.connection_start_time);
+      durations.emplace(incarnation, liveness_.get_observed_time() - *peer.connection_start_time);
     }
   }
   return durations;
@@ -72,11 +71,11 @@ Duration ControllerMonitor::get_silence_duration(const IncarnationId& controller
   if (controller == incarnation_) return 0s;
   const auto peer = peers_.find(controller);
   const Duration evidence_time = peer == peers_.end() ? 0s : peer->second.last_evidence_time;
-  return clock_.get_observed_time() - std::max(evidence_time, observation_start_time_);
+  return liveness_.get_silence(std::max(evidence_time, observation_start_time_));
 }
 
 void ControllerMonitor::check_store() {
-  store_check_start_time_ = clock_.get_observed_time();
+  store_check_start_time_ = liveness_.get_observed_time();
   context_.store.synchronize_watch(scope_.bind_callback([this](bool is_synchronized) {
     is_store_reachable_ = is_synchronized;
     store_check_start_time_.reset();
@@ -85,15 +84,14 @@ void ControllerMonitor::check_store() {
 }
 
 void ControllerMonitor::expire_peers() {
-  const Duration current_time = clock_.get_observed_time();
   for (auto& [incarnation, peer] : peers_) {
-    if (peer.last_heartbeat_time && current_time - *peer.last_heartbeat_time >= failure_timeout_) {
+    if (peer.last_heartbeat_time && liveness_.is_silent(*peer.last_heartbeat_time)) {
       peer = {.last_evidence_time = peer.last_evidence_time};
     }
   }
   std::erase_if(peers_, [&](const auto& entry) {
     return !entry.second.last_heartbeat_time &&
-           current_time - entry.second.last_evidence_time > peer_retention;
+           liveness_.get_silence(entry.second.last_evidence_time) > peer_retention;
   });
 }
 
@@ -105,7 +103,7 @@ void ControllerMonitor::send_heartbeat() {
     *heartbeat.add_heard_controllers() = to_proto(incarnation);
     // A receiver treats the list as current evidence, so older heartbeats would delay detection.
     if (peer.connection_start_time &&
-        clock_.get_observed_time() - *peer.last_heartbeat_time < 2 * tick_interval) {
+        liveness_.get_silence(*peer.last_heartbeat_time) < 2 * tick_interval) {
       *heartbeat.add_connected_controllers() = to_proto(incarnation);
     }
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "control_plane/store/controller_context.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 
 namespace ipsecgw {
 
@@ -37,7 +37,7 @@ class ControllerMonitor {
   [[nodiscard]] Duration get_silence_duration(const IncarnationId& controller) const;
 
  private:
-  // Values of clock_.
+  // Values of liveness_.
   struct Peer {
     std::optional<Duration> last_heartbeat_time;
     std::optional<Duration> connection_start_time;
@@ -50,9 +50,8 @@ class ControllerMonitor {
 
   ControllerContext& context_;
   IncarnationId incarnation_;
-  Duration failure_timeout_;
   HeartbeatExtender extend_heartbeat_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   Duration observation_start_time_{};
   std::map<IncarnationId, Peer> peers_;
   bool is_store_reachable_ = true;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "shared/ledger/quorum.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 namespace {
@@ -178,7 +177,7 @@ bool FailureDetector::would_lose_ledger(const proto::NodeRecord& record,
   const auto& witnesses = record.witness_set().witnesses();
   // Front ends accuse an owner less than two failure timeouts after its witnesses have died, when
   // those still count as responsive.
-  const Duration max_silence = get_node_status_interval(reports_.failure_timeout) * 3 / 2;
+  const Duration max_silence = reports_.clock.get_timings().node_status_interval * 3 / 2;
   const std::size_t live_count =
       std::count_if(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
         const IncarnationId incarnation = to_incarnation_id(witness.incarnation());

@@ -1,7 +1,6 @@
 #include "control_plane/membership/frontend_registry.h"
 
 #include "shared/common/proto_conversion.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 
@@ -32,7 +31,7 @@ void FrontendRegistry::reconcile_frontends() {
 bool FrontendRegistry::is_replaced(const proto::FrontendRecord& frontend) const {
   const Duration silence =
       reports_.frontends.get_silence(to_incarnation_id(frontend.incarnation()));
-  const Duration margin = 2 * get_frontend_status_interval(reports_.failure_timeout);
+  const Duration margin = 2 * reports_.clock.get_timings().heartbeat_interval;
   return std::ranges::any_of(reports_.frontends.get_reports(), [&](const auto& entry) {
     return entry.second.status.frontend().name() == frontend.name() &&
            reports_.frontends.get_silence(entry.first) + margin < silence;

@@ -17,7 +17,7 @@ class LedgerSealer {
  public:
   static constexpr int max_chunk_entry_count = 8192;
 
-  // Times are those of the scheduler's ObserverClock. context must outlive this object, and its
+  // Times are those of the scheduler's LivenessMonitor. context must outlive this object, and its
   // state must show owner as FAILED in each call.
   LedgerSealer(ControllerContext& context, const OwnerId& owner, Duration failure_timeout,
                Duration current_time);

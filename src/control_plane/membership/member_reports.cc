@@ -1,17 +1,14 @@
 #include "control_plane/membership/member_reports.h"
 
-#include "shared/ledger/heartbeat.h"
-#include "shared/rpc/status_interval.h"
-
 namespace ipsecgw {
 
 MemberReports::MemberReports(const Transport& controller_transport, Duration timeout,
                              TimePoint current_time)
     : transport(controller_transport),
       failure_timeout(timeout),
-      clock(make_observer_clock(timeout, current_time)),
-      nodes(clock, 3 * get_node_status_interval(timeout)),
-      frontends(clock, 8 * get_frontend_status_interval(timeout)) {}
+      clock(timeout, current_time),
+      nodes(clock, clock.get_timings().node_control_timeout),
+      frontends(clock, clock.get_timings().control_timeout) {}
 
 bool MemberReports::has_report_from_outside(const std::string& failure_domain) const {
   for (const auto& [incarnation, report] : nodes.get_reports()) {

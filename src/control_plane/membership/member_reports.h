@@ -6,12 +6,13 @@
 
 #include "proto/membership.pb.h"
 #include "shared/common/identifiers.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {
 
-// The reports of one role. Times are those of the scheduler's ObserverClock, which starts at zero.
+// The reports of one role. Times are those of the scheduler's LivenessMonitor, which starts at
+// zero.
 template <typename Status>
 class ReportTable {
  public:
@@ -22,7 +23,7 @@ class ReportTable {
   };
 
   // clock must outlive this table.
-  ReportTable(const ObserverClock& clock, Duration silence_timeout)
+  ReportTable(const LivenessMonitor& clock, Duration silence_timeout)
       : clock_(clock), silence_timeout_(silence_timeout) {}
 
   // Returns whether status says anything new, or ends a silence. Ignores a duplicate or a status
@@ -73,7 +74,7 @@ class ReportTable {
   }
 
  private:
-  const ObserverClock& clock_;
+  const LivenessMonitor& clock_;
   Duration silence_timeout_;
   std::uint64_t arrival_count_ = 0;
   std::map<IncarnationId, Report> reports_;
@@ -91,7 +92,7 @@ struct MemberReports {
 
   const Transport& transport;
   const Duration failure_timeout;
-  ObserverClock clock;
+  LivenessMonitor clock;
   ReportTable<proto::NodeStatus> nodes;
   ReportTable<proto::FrontendStatus> frontends;
 };

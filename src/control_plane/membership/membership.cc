@@ -5,7 +5,6 @@
 #include "control_plane/membership/frontend_registry.h"
 #include "control_plane/membership/node_registry.h"
 #include "shared/common/log.h"
-#include "shared/ledger/heartbeat.h"
 
 namespace ipsecgw {
 namespace {
@@ -54,7 +53,7 @@ class Membership::Implementation {
                       state.node_settings.add_listener(on_change),
                       state.nodes.add_listener(log_node_change),
                       state.frontends.add_listener(log_frontend_change)};
-    periodic_timer_.start_periodic(get_ledger_heartbeat_interval(failure_timeout), [this] {
+    periodic_timer_.start_periodic(reports_.clock.get_timings().heartbeat_interval, [this] {
       reports_.nodes.remove_expired_reports();
       reports_.frontends.remove_expired_reports();
       reconcile_members();

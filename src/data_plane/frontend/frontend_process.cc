@@ -17,10 +17,9 @@
 namespace ipsecgw {
 namespace {
 
-// In units of failure_timeout. A kill cannot be undone, so the watchdog waits longer.
+// In units of failure_timeout.
 constexpr int health_lifetime_factor = 2;
 constexpr int ingress_timeout_factor = 3;
-constexpr int watchdog_timeout_factor = 4;
 constexpr Duration address_handover_time = 3s;
 
 proto::Endpoint advertise_endpoint(const Endpoint& endpoint,
@@ -74,8 +73,7 @@ class FrontendProcess {
     RETURN_IF_ERROR(start_control(incarnation));
     ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
                      SiblingWatchdog::open(config_.edge.nat_t_endpoint,
-                                           watchdog_timeout_factor * config_.member.failure_timeout,
-                                           loop_.get_time()));
+                                           config_.member.failure_timeout, loop_.get_time()));
     watchdog_.emplace(std::move(watchdog));
     log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
              incarnation.to_string());

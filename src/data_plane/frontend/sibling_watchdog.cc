@@ -41,27 +41,27 @@ Expected<pid_t> kill_listener(const FileDescriptor& connection) {
 
 }  // namespace
 
-Expected<SiblingWatchdog> SiblingWatchdog::open(const Endpoint& edge_endpoint, Duration timeout,
-                                                TimePoint current_time) {
+Expected<SiblingWatchdog> SiblingWatchdog::open(const Endpoint& edge_endpoint,
+                                                Duration failure_timeout, TimePoint current_time) {
   for (int index = 0; index < max_frontend_count; ++index) {
     auto listener = bind_abstract_socket(make_socket_name(edge_endpoint, index));
     if (!listener) continue;
     if (listen(listener->get_value(), SOMAXCONN) != 0) {
       return make_system_error("listen on the watchdog socket");
     }
-    return SiblingWatchdog(edge_endpoint, index, std::move(*listener), timeout, current_time);
+    return SiblingWatchdog(edge_endpoint, index, std::move(*listener), failure_timeout,
+                           current_time);
   }
   return make_error(ErrorCode::resource_exhausted, "{} front ends on this machine already use {}",
                     max_frontend_count, edge_endpoint.to_string());
 }
 
 SiblingWatchdog::SiblingWatchdog(const Endpoint& edge_endpoint, int index, FileDescriptor listener,
-                                 Duration timeout, TimePoint current_time)
+                                 Duration failure_timeout, TimePoint current_time)
     : edge_endpoint_(edge_endpoint),
       index_(index),
       listener_(std::move(listener)),
-      timeout_(timeout),
-      clock_(current_time, timeout / 8) {}
+      liveness_(failure_timeout, current_time) {}
 
 void SiblingWatchdog::answer_probes(bool is_healthy) {
   while (true) {
@@ -72,11 +72,12 @@ void SiblingWatchdog::answer_probes(bool is_healthy) {
 }
 
 void SiblingWatchdog::kill_hung_siblings(TimePoint current_time) {
-  clock_.advance_time(current_time);
+  liveness_.advance_time(current_time);
   std::erase_if(probes_, [this](const auto& entry) {
     const auto& [index, probe] = entry;
     const std::optional<bool> is_healthy = read_answer(probe.connection);
-    if (!is_healthy.has_value() && clock_.get_observed_time() - probe.start_time < timeout_) {
+    if (!is_healthy.has_value() &&
+        liveness_.get_silence(probe.start_time) < liveness_.get_timings().watchdog_timeout) {
       return false;
     }
     healthy_indexes_.erase(index);
@@ -98,7 +99,7 @@ void SiblingWatchdog::kill_hung_siblings(TimePoint current_time) {
 
 void SiblingWatchdog::start_probe(int sibling_index) {
   if (auto connection = connect_abstract_socket(make_socket_name(edge_endpoint_, sibling_index))) {
-    probes_.emplace(sibling_index, Probe{std::move(*connection), clock_.get_observed_time()});
+    probes_.emplace(sibling_index, Probe{std::move(*connection), liveness_.get_observed_time()});
   }
 }
 

@@ -5,7 +5,7 @@
 
 #include "shared/common/address.h"
 #include "shared/common/file_descriptor.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 
 namespace ipsecgw {
 
@@ -21,11 +21,12 @@ class SiblingWatchdog {
  public:
   static constexpr int max_frontend_count = 64;
 
-  // Siblings pass the same edge_endpoint. timeout is how long a probe may stay unanswered.
+  // Siblings pass the same edge_endpoint. A probe may stay unanswered for watchdog_timeout.
   [[nodiscard]] static Expected<SiblingWatchdog> open(const Endpoint& edge_endpoint,
-                                                      Duration timeout, TimePoint current_time);
+                                                      Duration failure_timeout,
+                                                      TimePoint current_time);
 
-  // Call each at intervals shorter than timeout / 8. Neither blocks.
+  // Call each at least once per heartbeat_interval. Neither blocks.
   void answer_probes(bool is_healthy);
   void kill_hung_siblings(TimePoint current_time);
 
@@ -34,19 +35,18 @@ class SiblingWatchdog {
  private:
   struct Probe {
     FileDescriptor connection;
-    Duration start_time;  // On clock_.
+    Duration start_time;  // On liveness_.
   };
 
   SiblingWatchdog(const Endpoint& edge_endpoint, int index, FileDescriptor listener,
-                  Duration timeout, TimePoint current_time);
+                  Duration failure_timeout, TimePoint current_time);
 
   void start_probe(int sibling_index);
 
   Endpoint edge_endpoint_;
   int index_;
   FileDescriptor listener_;
-  Duration timeout_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   std::map<int, Probe> probes_;  // By sibling index.
   std::set<int> healthy_indexes_;
 };

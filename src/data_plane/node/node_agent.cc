@@ -2,15 +2,15 @@
 
 #include <set>
 
+#include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 namespace {
 
 // The status interval of an owner that is not yet active, which bounds the time to join, and of a
-// witness that accuses an owner, which a new scheduler must learn quickly.
+// witness that reports an owner, which a new scheduler must learn quickly.
 constexpr Duration urgent_status_interval = 50ms;
 // Groups the last counts of tunnels that leave. A drained node must have sent them when it stops.
 constexpr Duration departure_report_interval = 100ms;
@@ -33,7 +33,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       transport_(transport),
       random_(random),
       descriptor_(std::move(descriptor)),
-      failure_timeout_(failure_timeout),
+      status_interval_(LivenessTimings(failure_timeout).node_status_interval),
       workers_(std::move(workers)),
       witness_(std::move(witness)),
       status_timer_(loop) {
@@ -192,17 +192,17 @@ void NodeAgent::send_node_status() {
   transport_.send_to_controllers(message);
   send_load();
 
-  const Duration interval = get_node_status_interval(failure_timeout_);
   const bool is_urgent =
       owner_.state != proto::OWNER_STATE_ACTIVE || !witness_report_.silent_owners.empty();
-  status_timer_.start_once(is_urgent ? std::min(interval, urgent_status_interval) : interval,
-                           [this] { send_node_status(); });
+  status_timer_.start_once(
+      is_urgent ? std::min(status_interval_, urgent_status_interval) : status_interval_,
+      [this] { send_node_status(); });
 }
 
 void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {
   owner_.unsent_loads[index] = std::move(load);
   // Otherwise the next status precedes the next summary, and this one shares its write.
-  if (get_node_status_interval(failure_timeout_) >= LoadMeter::interval) send_load();
+  if (status_interval_ >= LoadMeter::interval) send_load();
 }
 
 void NodeAgent::send_load() {

@@ -75,7 +75,7 @@ class NodeAgent {
   Transport& transport_;
   RandomSource& random_;
   const proto::NodeDescriptor descriptor_;
-  const Duration failure_timeout_;
+  const Duration status_interval_;
   const std::vector<HostBinding<WorkerHost>> workers_;
   const HostBinding<WitnessHost> witness_;
 

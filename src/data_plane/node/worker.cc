@@ -76,7 +76,7 @@ void Worker::handle_probe_request(const ReceivedRecord& record) {
   const auto feedback = parse_feedback(record);
   if (!feedback) return counters_.drops.count_drop(feedback.error());
   if (feedback->is_congested()) enforcer_.handle_frontend_congestion(record.sender);
-  // A worker without a quorum delivers nothing, so it lets the front ends accuse it.
+  // A worker without a quorum delivers nothing, so it lets the front ends report it.
   if (ledger_.has_quorum())
     link_.write_record(record.sender, {.type = LinkRecordType::probe_response});
 }

@@ -1,16 +1,11 @@
 #include "data_plane/steering/controller_tracker.h"
 
 namespace ipsecgw {
-namespace {
-
-// In units of failure_timeout.
-constexpr int retention_factor = 100;
-
-}  // namespace
 
 void ControllerTracker::advance_time(TimePoint current_time) {
-  clock_.advance_time(current_time);
-  const Duration oldest_time = clock_.get_observed_time() - retention_factor * failure_timeout_;
+  liveness_.advance_time(current_time);
+  const Duration oldest_time =
+      liveness_.get_observed_time() - liveness_.get_timings().retention_time;
   std::erase_if(controllers_,
                 [&](const auto& entry) { return entry.second.heartbeat_time < oldest_time; });
 }
@@ -18,7 +13,7 @@ void ControllerTracker::advance_time(TimePoint current_time) {
 void ControllerTracker::handle_heartbeat(const IncarnationId& controller, Revision revision) {
   highest_revision_ = std::max(highest_revision_, revision);
   Controller& state = controllers_[controller];
-  state.heartbeat_time = clock_.get_observed_time();
+  state.heartbeat_time = liveness_.get_observed_time();
   if (revision >= state.target_revision) {
     state.progress_time = state.heartbeat_time;
     state.target_revision = highest_revision_;
@@ -28,14 +23,14 @@ void ControllerTracker::handle_heartbeat(const IncarnationId& controller, Revisi
 Duration ControllerTracker::get_lag(const IncarnationId& controller) const {
   const auto iterator = controllers_.find(controller);
   if (iterator == controllers_.end()) return Duration::max();
-  return clock_.get_observed_time() - iterator->second.progress_time;
+  return liveness_.get_silence(iterator->second.progress_time);
 }
 
 std::vector<IncarnationId> ControllerTracker::get_responsive_controllers() const {
   std::vector<IncarnationId> result;
   for (const auto time_field : {&Controller::progress_time, &Controller::heartbeat_time}) {
     for (const auto& [id, state] : controllers_) {
-      if (clock_.get_observed_time() - state.*time_field < failure_timeout_) result.push_back(id);
+      if (!liveness_.is_silent(state.*time_field)) result.push_back(id);
     }
     if (!result.empty()) break;
   }

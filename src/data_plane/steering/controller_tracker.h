@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "shared/common/identifiers.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 
 namespace ipsecgw {
 
@@ -12,9 +12,9 @@ namespace ipsecgw {
 class ControllerTracker {
  public:
   ControllerTracker(TimePoint start_time, Duration failure_timeout)
-      : failure_timeout_(failure_timeout), clock_(start_time, failure_timeout / 2) {}
+      : liveness_(failure_timeout, start_time) {}
 
-  // Call it at intervals shorter than failure_timeout / 2.
+  // Call it at least once per heartbeat_interval.
   void advance_time(TimePoint current_time);
   void handle_heartbeat(const IncarnationId& controller, Revision revision);
 
@@ -27,15 +27,14 @@ class ControllerTracker {
   [[nodiscard]] std::vector<IncarnationId> get_responsive_controllers() const;
 
  private:
-  // Times are those of clock_.
+  // Times are those of liveness_.
   struct Controller {
     Duration heartbeat_time{};
     Duration progress_time{};      // When it last reached target_revision.
     Revision target_revision = 0;  // The highest that any controller had reported by then.
   };
 
-  Duration failure_timeout_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   Revision highest_revision_ = 0;
   std::map<IncarnationId, Controller> controllers_;
 };

@@ -1,12 +1,10 @@
 #include "data_plane/steering/forwarder.h"
 
-#include "shared/rpc/status_interval.h"
-
 namespace ipsecgw {
 
 Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
                      PacketCounters& counters, TimePoint start_time)
-    : failure_timeout_(config.failure_timeout),
+    : timings_(config.failure_timeout),
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
       node_links_(port_, config.failure_timeout, start_time),
       table_(node_links_),
@@ -19,7 +17,7 @@ void Forwarder::handle_message(const IncarnationId& controller,
   for (const proto::TunnelTarget& target : message.steer_command().targets()) {
     if (!acknowledge_target(controller, target)) {
       deferred_targets_[target.tunnel_index()] = {controller, target,
-                                                  current_time + failure_timeout_};
+                                                  current_time + timings_.failure_timeout};
     }
   }
 }
@@ -37,7 +35,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
 
   if (current_time >= next_status_time_ ||
       reported_silent_owners_ != node_links_.get_silent_owners()) {
-    next_status_time_ = current_time + get_frontend_status_interval(failure_timeout_);
+    next_status_time_ = current_time + timings_.heartbeat_interval;
     reported_silent_owners_ = node_links_.get_silent_owners();
     events_.silent_owners = reported_silent_owners_;
     events_.node_count = node_links_.get_node_count();

@@ -54,7 +54,7 @@ class Forwarder {
   // Returns false if the table cannot apply target yet.
   bool acknowledge_target(const IncarnationId& controller, const proto::TunnelTarget& target);
 
-  Duration failure_timeout_;
+  LivenessTimings timings_;
   LinkPort port_;
   NodeLinks node_links_;
   SteeringTable table_;

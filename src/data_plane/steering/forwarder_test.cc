@@ -133,7 +133,7 @@ TEST_F(ForwarderTest, GivesANodeTimeToAcceptANewFrontEnd) {
   workers_[2].answers_probes = false;
   apply_update(make_initial_update());
 
-  run_for(NodeLinks::first_response_factor * failure_timeout - 1ms);
+  run_for(LivenessTimings(failure_timeout).first_response_timeout - 1ms);
   EXPECT_FALSE(forwarder_.is_ready());  // The node would drop this front end's packets.
   EXPECT_THAT(take_silent_owners(), IsEmpty());
   run_for(2ms);
@@ -141,7 +141,7 @@ TEST_F(ForwarderTest, GivesANodeTimeToAcceptANewFrontEnd) {
   EXPECT_THAT(take_silent_owners(), ElementsAre(workers_[2].id.owner));
 }
 
-TEST_F(ForwarderTest, AccusesANodeWhileOneOfItsWorkersIsSilent) {
+TEST_F(ForwarderTest, ReportsANodeWhileOneOfItsWorkersIsSilent) {
   start_forwarding();
   run_for(1s);
   workers_[1].answers_probes = false;
@@ -175,7 +175,7 @@ TEST_F(ForwarderTest, ProbesANodeOnlyAfterItsUnrequestedResponsesStop) {
   EXPECT_THAT(take_silent_owners(), ElementsAre(worker.id.owner));
 }
 
-TEST_F(ForwarderTest, AccusesNoNodeAfterItsOwnPause) {
+TEST_F(ForwarderTest, ReportsNoNodeAfterItsOwnPause) {
   start_forwarding();
   run_for(1s);
   workers_[2].answers_probes = false;

@@ -3,7 +3,6 @@
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/rendezvous_hash.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 namespace {
@@ -25,13 +24,13 @@ FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
     : loop_(loop),
       transport_(transport),
       frontend_(std::move(frontend)),
-      failure_timeout_(failure_timeout),
+      timings_(failure_timeout),
       send_to_forwarder_(std::move(send_to_forwarder)),
       drops_(drops),
       controllers_(loop.get_time(), failure_timeout),
       heartbeat_timer_(loop) {
   subscription_.set_group(frontend_.group().name());
-  heartbeat_timer_.start_periodic(get_frontend_status_interval(failure_timeout), [this] {
+  heartbeat_timer_.start_periodic(timings_.heartbeat_interval, [this] {
     controllers_.advance_time(loop_.get_time());
     select_publisher();
     send_subscription(/*is_periodic=*/true);
@@ -60,7 +59,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
                                     const proto::ControlMessage& message) {
   const proto::SteeringUpdate& update = message.steering_update();
   controllers_.advance_time(loop_.get_time());
-  if (controllers_.get_lag(controller) >= failure_timeout_) {
+  if (controllers_.get_lag(controller) >= timings_.failure_timeout) {
     required_revision_ = std::max(required_revision_, update.revision());
   }
   if (controller == get_publisher()) {
@@ -68,7 +67,7 @@ void FrontendControl::handle_update(const IncarnationId& controller,
     // After a partition, the connection first delivers the old updates that it had queued.
     const Duration silence =
         loop_.get_time() - std::exchange(publisher_update_time_, loop_.get_time());
-    if (std::min(silence, controllers_.get_lag(controller)) >= 2 * failure_timeout_) {
+    if (std::min(silence, controllers_.get_lag(controller)) >= timings_.control_timeout) {
       renew_subscription();
     }
   }
@@ -87,9 +86,10 @@ void FrontendControl::handle_update(const IncarnationId& controller,
 
 void FrontendControl::select_publisher() {
   const Duration lag = controllers_.get_lag(get_publisher());
-  if (lag >= failure_timeout_) earliest_accusation_time_ = loop_.get_time() + failure_timeout_;
+  if (lag >= timings_.failure_timeout)
+    earliest_accusation_time_ = loop_.get_time() + timings_.failure_timeout;
   // A change can cost a whole table, and SteerCommands do not depend on the publisher.
-  if (lag < 2 * failure_timeout_) return;
+  if (lag < timings_.control_timeout) return;
 
   const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
   const auto selected = select_by_rendezvous_hash(frontend_.incarnation().low(), candidates);

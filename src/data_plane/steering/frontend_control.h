@@ -33,7 +33,7 @@ class FrontendControl {
   // Also false from the publisher's silence until it has answered a later subscription.
   [[nodiscard]] bool has_current_table() const {
     return is_table_complete_ && publisher_revision_ >= required_revision_ &&
-           controllers_.get_lag(get_publisher()) < 2 * failure_timeout_;
+           controllers_.get_lag(get_publisher()) < timings_.control_timeout;
   }
 
  private:
@@ -49,7 +49,7 @@ class FrontendControl {
   EventLoop& loop_;
   Transport& transport_;
   const proto::FrontendRecord frontend_;
-  const Duration failure_timeout_;
+  const LivenessTimings timings_;
   const ForwarderChannel send_to_forwarder_;
   DropCounters& drops_;
   ControllerTracker controllers_;

@@ -3,8 +3,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr int rounds_per_timeout = 4;
-constexpr unsigned rounds_per_idle_probe = 8;
+constexpr int max_extra_passive_round_count = 4;
 constexpr int hosting_nodes_per_passive_round = 24;
 // Each probe is a datagram of its own, so hundreds at once would delay packets by milliseconds.
 constexpr int max_burst_size = 16;
@@ -13,7 +12,7 @@ constexpr Duration burst_interval = 1ms;
 }  // namespace
 
 NodeLinks::NodeLinks(LinkPort& port, Duration failure_timeout, TimePoint start_time)
-    : port_(port), failure_timeout_(failure_timeout), clock_(start_time, failure_timeout / 3) {}
+    : port_(port), liveness_(failure_timeout, start_time) {}
 
 void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) {
   IPSECGW_CHECK(!workers.empty(), "owner {} has no workers", owner.to_string());
@@ -46,14 +45,14 @@ void NodeLinks::handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
 }
 
 TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_time) {
-  clock_.advance_time(current_time);
+  liveness_.advance_time(current_time);
   if (schedule_.empty()) return TimePoint::max();
   if (current_time >= next_burst_time_) {
     for (int count = 0; count < max_burst_size && schedule_.front().due_time <= current_time;
          ++count) {
       const OwnerId owner = schedule_.front().owner;
       schedule_.pop_front();
-      schedule_.push_back({owner, current_time + failure_timeout_ / rounds_per_timeout});
+      schedule_.push_back({owner, current_time + liveness_.get_timings().heartbeat_interval});
       probe_node(owner, table.has_tunnels(owner));
       next_burst_time_ = current_time + burst_interval;
     }
@@ -62,6 +61,7 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
 }
 
 void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
+  const LivenessTimings& timings = liveness_.get_timings();
   Node& node = nodes_.at(owner);
   ProbeState& probe = node.probe;
   hosting_node_count_ += static_cast<int>(has_tunnels) - static_cast<int>(node.has_tunnels);
@@ -69,13 +69,15 @@ void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
   if (!probe.first_unanswered_time) {
     const bool is_passive = probe.passive_round_count > 0;
     if (is_passive && --probe.passive_round_count > 0) return;
+    const auto rounds_per_idle_probe = timings.idle_probe_interval / timings.heartbeat_interval;
     if (probe.round_count++ % rounds_per_idle_probe != 0 && !has_tunnels) return;
-    probe.first_unanswered_time = clock_.get_observed_time();
+    probe.first_unanswered_time = liveness_.get_observed_time();
     if (is_passive) return;
   }
   probe.is_response_requested = true;
-  const Duration timeout = failure_timeout_ * (probe.has_responded ? 1 : first_response_factor);
-  if (clock_.get_observed_time() - *probe.first_unanswered_time >= timeout) {
+  const Duration timeout =
+      probe.has_responded ? timings.failure_timeout : timings.first_response_timeout;
+  if (liveness_.get_silence(*probe.first_unanswered_time) >= timeout) {
     silent_owners_.insert(owner);
   }
   port_.write_record(node.workers[probe.worker_index], {.type = LinkRecordType::probe_request});
@@ -91,7 +93,8 @@ void NodeLinks::handle_probe_response(LinkMemberId worker) {
   probe.passive_round_count =
       std::exchange(probe.is_response_requested, false)
           ? 0
-          : 1 + std::min(hosting_node_count_ / hosting_nodes_per_passive_round, rounds_per_timeout);
+          : 1 + std::min(hosting_node_count_ / hosting_nodes_per_passive_round,
+                         max_extra_passive_round_count);
   probe.first_unanswered_time.reset();
   silent_owners_.erase(owner);
 }

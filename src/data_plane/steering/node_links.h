@@ -7,7 +7,7 @@
 
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/steering_table.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 
 namespace ipsecgw {
 
@@ -19,10 +19,6 @@ namespace ipsecgw {
 // rarely, so the more nodes have tunnels, the longer the front end waits for the next one.
 class NodeLinks final : public SteeringTable::Listener {
  public:
-  // A node accepts a front end only after the scheduler has told it to, so its first response may
-  // take this many times failure_timeout.
-  static constexpr int first_response_factor = 5;
-
   NodeLinks(LinkPort& port, Duration failure_timeout, TimePoint start_time);
 
   void handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) override;
@@ -50,7 +46,7 @@ class NodeLinks final : public SteeringTable::Listener {
     bool has_responded = false;
     bool is_response_requested = false;
     int passive_round_count = 0;  // How many more rounds wait for an unrequested response.
-    std::optional<Duration> first_unanswered_time;  // On clock_.
+    std::optional<Duration> first_unanswered_time;  // On liveness_.
     unsigned round_count = 0;
   };
   struct Node {
@@ -66,8 +62,7 @@ class NodeLinks final : public SteeringTable::Listener {
   void probe_node(const OwnerId& owner, bool has_tunnels);
 
   LinkPort& port_;
-  Duration failure_timeout_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   absl::flat_hash_map<OwnerId, Node> nodes_;
   absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
   std::deque<ScheduledProbe> schedule_;  // One per node, earliest first.

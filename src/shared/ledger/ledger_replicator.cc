@@ -58,8 +58,8 @@ void LedgerReplicator::request_checkpoint() {
 }
 
 void LedgerReplicator::send_round(TimePoint current_time) {
-  const SteadyWorkerTiming steady(options_.failure_timeout);
-  if (current_time - std::exchange(last_round_time_, current_time) > 2 * steady.max_gap)
+  const LivenessTimings& timings = witnesses_.get_timings();
+  if (current_time - std::exchange(last_round_time_, current_time) > 2 * timings.steady_max_gap)
     last_gap_time_ = current_time;
   if (!entries_.has_unsent_entries()) close_round(current_time);
   const bool was_window_empty = is_window_empty();
@@ -85,8 +85,8 @@ void LedgerReplicator::send_round(TimePoint current_time) {
   if (spare_witness != nullptr) omitted_witness_ = spare_witness->address.incarnation;
   if (was_window_empty) restart_resend_timer(current_time);
   if (spare_witness == nullptr) schedule_heartbeat(current_time);
-  if (current_time - last_gap_time_ >= steady.steady_duration) {
-    heartbeat_time_ = std::min(heartbeat_time_, current_time + steady.heartbeat_delay);
+  if (current_time - last_gap_time_ >= timings.steady_duration) {
+    heartbeat_time_ = std::min(heartbeat_time_, current_time + timings.steady_heartbeat_delay);
   }
 }
 
@@ -125,14 +125,13 @@ void LedgerReplicator::resend_updates(TimePoint current_time) {
       broadcast_end_time_ = current_time + broadcast_duration;
     }
   }
-  resend_timeout_ =
-      std::min(2 * resend_timeout_, get_ledger_heartbeat_interval(options_.failure_timeout));
+  resend_timeout_ = std::min(2 * resend_timeout_, witnesses_.get_timings().heartbeat_interval);
   resend_time_ = current_time + resend_timeout_;
 }
 
 void LedgerReplicator::restart_resend_timer(TimePoint current_time) {
   resend_timeout_ = std::min(min_resend_timeout + 2 * round_trip_time_,
-                             get_ledger_heartbeat_interval(options_.failure_timeout));
+                             witnesses_.get_timings().heartbeat_interval);
   resend_time_ = is_window_empty() ? TimePoint::max() : current_time + resend_timeout_;
 }
 
@@ -145,9 +144,9 @@ void LedgerReplicator::send_heartbeat(TimePoint current_time) {
 }
 
 // Heartbeats are more frequent while an answer is overdue, so that the loss of a few datagrams
-// makes neither end accuse the other.
+// makes neither end report the other.
 void LedgerReplicator::schedule_heartbeat(TimePoint current_time) {
-  const Duration interval = get_ledger_heartbeat_interval(options_.failure_timeout);
+  const Duration interval = witnesses_.get_timings().heartbeat_interval;
   const bool is_answer_overdue =
       std::ranges::any_of(witnesses_.get_witnesses(), [&](const WitnessTracker::Witness& witness) {
         return !witnesses_.is_silent(witness) &&

@@ -176,7 +176,7 @@ class LedgerReplicator {
   TimePoint next_round_time_;
   TimePoint heartbeat_time_;
   TimePoint last_round_time_;
-  TimePoint last_gap_time_;  // Between rounds. See SteadyWorkerTiming.
+  TimePoint last_gap_time_;  // Between rounds. See LivenessTimings::steady_duration.
   TimePoint broadcast_end_time_;
   TimePoint checkpoint_time_ = TimePoint::max();
   TimePoint resend_time_ = TimePoint::max();

@@ -65,7 +65,7 @@ TEST_F(LedgerReplicatorTest, CommitsInOneRoundTripWithOneDeadWitness) {
   EXPECT_EQ(owner.get_counters().resent_datagrams.get_value(), 0);
 }
 
-TEST_F(LedgerReplicatorTest, StallsWithoutQuorumAndIsNotAccusedByRemainingWitness) {
+TEST_F(LedgerReplicatorTest, StallsWithoutQuorumAndIsNotReportedByRemainingWitness) {
   set_witnesses(make_set(1, {0, 1, 2}));
   set_paused({1, 2}, true);
   raise_marks(1, 5000);

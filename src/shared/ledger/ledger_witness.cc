@@ -1,16 +1,13 @@
 #include "shared/ledger/ledger_witness.h"
 
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/heartbeat.h"
 #include "shared/ledger/sealed_ledger.h"
 #include "shared/packet/prefetch.h"
 
 namespace ipsecgw {
 
 LedgerWitness::LedgerWitness(Duration failure_timeout, TimePoint current_time)
-    : failure_timeout_(failure_timeout),
-      clock_(make_observer_clock(failure_timeout, current_time)),
-      detection_time_(current_time) {}
+    : liveness_(failure_timeout, current_time), detection_time_(current_time) {}
 
 Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& message,
                                                         TimePoint current_time) {
@@ -28,14 +25,14 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
   ledger.revision = std::max(ledger.revision, header->revision);
   WorkerLedger& worker_ledger = ledger.workers[header->worker.index];
   apply_update(*header, worker_ledger);
-  clock_.advance_time(current_time);
-  const Duration time = clock_.get_observed_time();
+  liveness_.advance_time(current_time);
+  const Duration time = liveness_.get_observed_time();
   if (time - std::exchange(worker_ledger.last_receive_time, time) >
-      SteadyWorkerTiming(failure_timeout_).max_gap) {
+      liveness_.get_timings().steady_max_gap) {
     worker_ledger.last_gap_time = time;
   }
   // A detection that is due soon runs now, which saves it a wake-up of its own.
-  if (detection_time_ - current_time < get_ledger_heartbeat_interval(failure_timeout_) * 3 / 4) {
+  if (detection_time_ - current_time < liveness_.get_timings().heartbeat_interval * 3 / 4) {
     detection_time_ = current_time;
   }
   queue_acknowledgement(
@@ -109,19 +106,19 @@ void LedgerWitness::free_ledger(const OwnerId& owner, Revision revision) {
 
 bool LedgerWitness::detect_silent_owners(TimePoint current_time) {
   if (current_time < detection_time_) return false;
-  clock_.advance_time(current_time);
-  Duration delay = get_ledger_heartbeat_interval(failure_timeout_);
-  const SteadyWorkerTiming steady(failure_timeout_);
+  liveness_.advance_time(current_time);
+  const LivenessTimings& timings = liveness_.get_timings();
+  Duration delay = timings.heartbeat_interval;
   std::vector<OwnerId> silent_owners;
   for (const auto& [owner, ledger] : ledgers_) {
     if (sealed_owners_.contains(owner)) continue;
     Duration remaining_time = Duration::max();
     for (const auto& [worker_index, worker_ledger] : ledger.workers) {
       const bool is_steady =
-          worker_ledger.last_receive_time - worker_ledger.last_gap_time >= steady.steady_duration;
-      const Duration silence = clock_.get_observed_time() - worker_ledger.last_receive_time;
-      remaining_time =
-          std::min(remaining_time, (is_steady ? steady.timeout : failure_timeout_) - silence);
+          worker_ledger.last_receive_time - worker_ledger.last_gap_time >= timings.steady_duration;
+      const Duration timeout = is_steady ? timings.steady_timeout : timings.failure_timeout;
+      remaining_time = std::min(remaining_time,
+                                timeout - liveness_.get_silence(worker_ledger.last_receive_time));
     }
     if (remaining_time <= 0s) {
       silent_owners.push_back(owner);

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 #include "shared/ledger/ledger_message.h"
 #include "shared/ledger/node_channel.h"
 
@@ -39,8 +39,8 @@ class LedgerWitness {
   bool detect_silent_owners(TimePoint current_time);
   [[nodiscard]] TimePoint get_deadline() const { return detection_time_; }
 
-  // Both are sorted. An owner is silent if any one of its workers is, for failure_timeout or
-  // for the shorter timeout of SteadyWorkerTiming.
+  // Both are sorted. An owner is silent if any one of its workers is, for failure_timeout or,
+  // if it is steady, for steady_timeout.
   [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
   [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
   [[nodiscard]] std::size_t get_entry_count() const;
@@ -55,7 +55,7 @@ class LedgerWitness {
     LedgerRound checkpoint_round = 0;
     UpdateSet received;
     Duration last_receive_time{};
-    Duration last_gap_time{};  // See SteadyWorkerTiming.
+    Duration last_gap_time{};  // See LivenessTimings::steady_duration.
   };
   struct Ledger {
     Revision revision = 0;  // The highest in any update.
@@ -69,8 +69,7 @@ class LedgerWitness {
   void apply_update(const UpdateHeader& header, WorkerLedger& ledger) const;
   void queue_acknowledgement(const NodeAddress& recipient, const Acknowledgement& acknowledgement);
 
-  Duration failure_timeout_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   TimePoint detection_time_;
   std::map<OwnerId, Ledger> ledgers_;
   std::set<OwnerId> sealed_owners_;

@@ -92,7 +92,7 @@ TEST_F(LedgerWitnessTest, SealOutlivesFreedLedger) {
   EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
 }
 
-TEST_F(LedgerWitnessTest, AccusesOwnerWhileAnyWorkerIsSilent) {
+TEST_F(LedgerWitnessTest, ReportsOwnerWhileAnyWorkerIsSilent) {
   deliver_update({.worker = {owner, 1}});
   run_for(299ms);
   deliver_update({.worker = {owner, 0}});
@@ -104,7 +104,7 @@ TEST_F(LedgerWitnessTest, AccusesOwnerWhileAnyWorkerIsSilent) {
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
 }
 
-TEST_F(LedgerWitnessTest, AccusesSteadyWorkerAfterHalfTheTimeout) {
+TEST_F(LedgerWitnessTest, ReportsSteadyWorkerAfterHalfTheTimeout) {
   deliver_steady_updates();
   run_for(149ms);
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
@@ -120,12 +120,12 @@ TEST_F(LedgerWitnessTest, OneGapRestoresTheFullTimeout) {
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());
 }
 
-TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoSteadyWorker) {
+TEST_F(LedgerWitnessTest, StalledWitnessReportsNoSteadyWorker) {
   deliver_steady_updates();
   EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
 }
 
-TEST_F(LedgerWitnessTest, StalledWitnessAccusesNoOwner) {
+TEST_F(LedgerWitnessTest, StalledWitnessReportsNoOwner) {
   deliver_update({.worker = {owner}});
   EXPECT_FALSE(witness_.detect_silent_owners(time_ + 10s));
   EXPECT_THAT(witness_.get_silent_owners(), IsEmpty());

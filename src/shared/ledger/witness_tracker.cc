@@ -14,8 +14,7 @@ NodeAddress get_address(const proto::Witness& witness) {
 }  // namespace
 
 WitnessTracker::WitnessTracker(Duration failure_timeout, TimePoint current_time)
-    : failure_timeout_(failure_timeout),
-      clock_(make_observer_clock(failure_timeout, current_time)) {}
+    : liveness_(failure_timeout, current_time) {}
 
 void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& current,
                                  const proto::WitnessSet& proposed) {
@@ -45,7 +44,7 @@ WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const NodeAddress& 
     if (witness.address == address) return witness;
   }
   return witnesses_.emplace_back(
-      Witness{.address = address, .last_receive_time = clock_.get_observed_time()});
+      Witness{.address = address, .last_receive_time = liveness_.get_observed_time()});
 }
 
 void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
@@ -56,7 +55,7 @@ void WitnessTracker::record_acknowledgement(const IncarnationId& sender,
       continue;
     }
     witness.has_answered = true;
-    witness.last_receive_time = clock_.get_observed_time();
+    witness.last_receive_time = liveness_.get_observed_time();
     witness.received.merge_numbers(acknowledgement.received);
   }
 }

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "shared/ledger/heartbeat.h"
+#include "shared/common/liveness_monitor.h"
 #include "shared/ledger/ledger_message.h"
 #include "shared/ledger/node_channel.h"
 
@@ -31,7 +31,7 @@ class WitnessTracker {
   // Keeps the acknowledgements of those witnesses that cannot have freed the ledger meanwhile.
   void set_members(Revision revision, const proto::WitnessSet& current,
                    const proto::WitnessSet& proposed);
-  void advance_time(TimePoint current_time) { clock_.advance_time(current_time); }
+  void advance_time(TimePoint current_time) { liveness_.advance_time(current_time); }
   // Ignores a sender that is not a member, and an acknowledgement from an earlier membership.
   void record_acknowledgement(const IncarnationId& sender, const Acknowledgement& acknowledgement);
 
@@ -50,11 +50,12 @@ class WitnessTracker {
   }
   [[nodiscard]] const std::vector<Witness>& get_witnesses() const { return witnesses_; }
   [[nodiscard]] Duration get_silence(const Witness& witness) const {
-    return clock_.get_observed_time() - witness.last_receive_time;
+    return liveness_.get_silence(witness.last_receive_time);
   }
   [[nodiscard]] bool is_silent(const Witness& witness) const {
-    return get_silence(witness) >= failure_timeout_;
+    return liveness_.is_silent(witness.last_receive_time);
   }
+  [[nodiscard]] const LivenessTimings& get_timings() const { return liveness_.get_timings(); }
 
  private:
   template <typename QuorumFunction, typename Predicate>
@@ -62,8 +63,7 @@ class WitnessTracker {
                                 Predicate predicate) const;
   Witness& find_or_add_witness(const NodeAddress& address);
 
-  Duration failure_timeout_;
-  ObserverClock clock_;
+  LivenessMonitor liveness_;
   std::uint64_t current_generation_ = 0;
   std::uint64_t proposed_generation_ = 0;
   std::vector<Witness> witnesses_;

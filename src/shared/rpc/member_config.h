@@ -19,7 +19,7 @@ struct MemberConfig {
   std::vector<Endpoint> controllers;         // The control RPC endpoint of every controller.
   TlsCredentials tls;                        // tls: {ca_file, certificate_file, key_file}
   std::optional<Endpoint> metrics_endpoint;  // Serves Prometheus metrics if set.
-  Duration failure_timeout = default_failure_timeout;  // Silence after which it accuses a member.
+  Duration failure_timeout = default_failure_timeout;  // Silence after which it reports a member.
 };
 
 // Reads the fields above and the files that they name, and leaves the role's own fields unread.

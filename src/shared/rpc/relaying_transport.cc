@@ -2,17 +2,12 @@
 
 #include "shared/common/proto_conversion.h"
 #include "shared/rpc/message_permissions.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 namespace {
 
-// In units of failure_timeout.
-constexpr int path_lifetime_factor = 2;
+// In units of failure_timeout: how long a controller requests paths to a member that is silent.
 constexpr int contact_lifetime_factor = 20;
-
-// A connection attempt that a fault has stalled times out after 3 s, and a backoff follows it.
-constexpr Duration max_reconnection_time = 5s;
 
 proto::ControlMessage make_relayed_message(const IncarnationId& recipient) {
   proto::ControlMessage message;
@@ -25,13 +20,13 @@ proto::ControlMessage make_relayed_message(const IncarnationId& recipient) {
 RelayingTransport::RelayingTransport(EventLoop& loop, std::unique_ptr<Transport> direct,
                                      Duration failure_timeout)
     : loop_(loop),
-      failure_timeout_(failure_timeout),
-      clock_(loop.get_time(), failure_timeout / 3),
+      liveness_(failure_timeout, loop.get_time()),
       request_timer_(loop),
       direct_(std::move(direct)) {
   direct_->set_message_handler(std::bind_front(&RelayingTransport::handle_message, this));
   if (is_controller())
-    request_timer_.start_periodic(failure_timeout / 4, [this] { request_paths(); });
+    request_timer_.start_periodic(liveness_.get_timings().heartbeat_interval,
+                                  [this] { request_paths(); });
 }
 
 void RelayingTransport::send_message(const IncarnationId& recipient,
@@ -65,7 +60,8 @@ void RelayingTransport::send_copy(const IncarnationId& recipient, const Path& pa
 
 bool RelayingTransport::was_recently_isolated() const {
   return isolation_end_time_ &&
-         clock_.get_observed_time() < *isolation_end_time_ + max_reconnection_time;
+         liveness_.get_observed_time() <
+             *isolation_end_time_ + liveness_.get_timings().reconnection_timeout;
 }
 
 bool RelayingTransport::may_be_reconnecting(const IncarnationId& member) const {
@@ -74,10 +70,11 @@ bool RelayingTransport::may_be_reconnecting(const IncarnationId& member) const {
 
 void RelayingTransport::record_status(const Member& origin) {
   if (origin.failure_domain != get_local_member().failure_domain) {
-    const Duration current_time = clock_.get_observed_time();
+    const Duration current_time = liveness_.get_observed_time();
     const std::optional<Duration> previous_time = std::exchange(remote_status_time_, current_time);
-    if (!previous_time ||
-        current_time - *previous_time >= get_node_status_interval(failure_timeout_) * 3 / 2) {
+    const LivenessTimings& timings = liveness_.get_timings();
+    if (!previous_time || liveness_.get_silence(*previous_time) >=
+                              timings.node_status_interval + timings.status_margin) {
       isolation_end_time_ = current_time;
       reconnected_members_.clear();
     }
@@ -93,11 +90,12 @@ void RelayingTransport::deliver_message(const Member& origin,
 
 void RelayingTransport::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (is_controller()) {
-    const Duration interval = sender.role == Role::node
-                                  ? get_node_status_interval(failure_timeout_)
-                                  : get_frontend_status_interval(failure_timeout_);
-    contacts_[sender.incarnation] = {clock_.get_observed_time() + interval + failure_timeout_ / 2,
-                                     get_contact_expiry_time(), sender.role == Role::controller};
+    const LivenessTimings& timings = liveness_.get_timings();
+    const Duration interval =
+        sender.role == Role::node ? timings.node_status_interval : timings.heartbeat_interval;
+    contacts_[sender.incarnation] = {
+        liveness_.get_observed_time() + interval + timings.status_margin, get_contact_expiry_time(),
+        sender.role == Role::controller};
   }
   if (!message.has_relayed_message()) return deliver_message(sender, message);
   const proto::RelayedMessage& relayed = message.relayed_message();
@@ -132,7 +130,7 @@ void RelayingTransport::accept_message(const Member& relay, const proto::Relayed
   std::erase_if(paths_,
                 [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
   paths_[origin.incarnation] = {relay.incarnation, origin.role,
-                                current_time + path_lifetime_factor * failure_timeout_};
+                                current_time + liveness_.get_timings().control_timeout};
   if (is_controller()) contacts_[origin.incarnation].expiry_time = get_contact_expiry_time();
   if (relayed.is_path_request()) {
     direct_->send_message(relay.incarnation, make_relayed_message(origin.incarnation));
@@ -140,8 +138,8 @@ void RelayingTransport::accept_message(const Member& relay, const proto::Relayed
 }
 
 void RelayingTransport::request_paths() {
-  clock_.advance_time(loop_.get_time());
-  const Duration current_time = clock_.get_observed_time();
+  liveness_.advance_time(loop_.get_time());
+  const Duration current_time = liveness_.get_observed_time();
   contacts_.erase(get_local_member().incarnation);
   std::erase_if(contacts_,
                 [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
@@ -159,7 +157,8 @@ void RelayingTransport::request_paths() {
 }
 
 Duration RelayingTransport::get_contact_expiry_time() const {
-  return clock_.get_observed_time() + contact_lifetime_factor * failure_timeout_;
+  return liveness_.get_observed_time() +
+         contact_lifetime_factor * liveness_.get_timings().failure_timeout;
 }
 
 }  // namespace ipsecgw

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "shared/common/event_loop.h"
-#include "shared/common/observer_clock.h"
+#include "shared/common/liveness_monitor.h"
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {
@@ -36,7 +36,7 @@ class RelayingTransport final : public Transport {
     Role role = Role::node;  // Of the other end.
     TimePoint expiry_time;
   };
-  // Values of clock_.
+  // Values of liveness_.
   struct Contact {
     Duration silence_time{};  // From then on, its next direct message is overdue.
     Duration expiry_time{};
@@ -56,12 +56,12 @@ class RelayingTransport final : public Transport {
   [[nodiscard]] bool is_controller() const { return get_local_member().role == Role::controller; }
 
   EventLoop& loop_;
-  Duration failure_timeout_;
   MessageHandler handler_ = [](const Member&, const proto::ControlMessage&) {};
   std::map<IncarnationId, Path> paths_;
   std::map<IncarnationId, Contact> contacts_;  // Kept by controllers only.
-  ObserverClock clock_;
-  // On clock_: the latest status from another failure domain, and the latest that ended a silence.
+  LivenessMonitor liveness_;
+  // On liveness_: the latest status from another failure domain, and the latest that ended a
+  // silence.
   std::optional<Duration> remote_status_time_;
   std::optional<Duration> isolation_end_time_;
   std::set<IncarnationId> reconnected_members_;  // Have sent a status since isolation_end_time_.

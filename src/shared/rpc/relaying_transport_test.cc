@@ -4,10 +4,10 @@
 
 #include <set>
 
+#include "shared/common/liveness_timings.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/virtual_event_loop.h"
 #include "shared/rpc/member_config.h"
-#include "shared/rpc/status_interval.h"
 #include "shared/rpc/testing/memory_network.h"
 
 namespace ipsecgw {
@@ -35,9 +35,10 @@ struct Process {
     proto::ControlMessage status;
     status.mutable_controller_heartbeat();
     if (member.role == Role::node) status.mutable_node_status();
-    timer.start_periodic(
-        member.role == Role::node ? get_node_status_interval(default_failure_timeout) : 50ms,
-        [this, status] { transport.send_to_controllers(status); });
+    timer.start_periodic(member.role == Role::node
+                             ? LivenessTimings(default_failure_timeout).node_status_interval
+                             : 50ms,
+                         [this, status] { transport.send_to_controllers(status); });
   }
 
   IncarnationId id;

@@ -1,9 +1,9 @@
 #include "control_plane/scheduler/testing/membership_cluster.h"
 
 #include "control_plane/membership/node_records.h"
+#include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/rpc/member_config.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 
@@ -46,12 +46,13 @@ MembershipCluster::Frontend& MembershipCluster::start_frontend(const std::string
   record.set_name(name);
   record.set_failure_domain(member.failure_domain);
   record.mutable_group()->set_name("default");
-  frontend.timer.start_periodic(get_frontend_status_interval(default_failure_timeout), [&frontend] {
-    frontend.status.set_sequence_number(frontend.status.sequence_number() + 1);
-    proto::ControlMessage message;
-    *message.mutable_frontend_status() = frontend.status;
-    frontend.transport->send_to_controllers(message);
-  });
+  frontend.timer.start_periodic(
+      LivenessTimings(default_failure_timeout).heartbeat_interval, [&frontend] {
+        frontend.status.set_sequence_number(frontend.status.sequence_number() + 1);
+        proto::ControlMessage message;
+        *message.mutable_frontend_status() = frontend.status;
+        frontend.transport->send_to_controllers(message);
+      });
   return frontend;
 }
 

@@ -1,8 +1,8 @@
 #include "control_plane/scheduler/testing/simulated_node.h"
 
 #include "control_plane/membership/node_records.h"
+#include "shared/common/liveness_timings.h"
 #include "shared/rpc/member_config.h"
-#include "shared/rpc/status_interval.h"
 
 namespace ipsecgw {
 
@@ -77,7 +77,8 @@ void SimulatedNode::send_status_if_due() {
   std::string serialized = status.SerializeAsString();
   if (serialized == last_status_ && loop_.get_time() < next_status_time_) return;
   last_status_ = std::move(serialized);
-  next_status_time_ = loop_.get_time() + get_node_status_interval(default_failure_timeout);
+  next_status_time_ =
+      loop_.get_time() + LivenessTimings(default_failure_timeout).node_status_interval;
   status.set_sequence_number(++status_count_);
   transport_->send_to_controllers(message);
 }
