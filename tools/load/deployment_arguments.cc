@@ -2,6 +2,7 @@
 
 #include "control_plane/api/fields/value_parsers.h"
 #include "shared/common/file.h"
+#include "shared/crypto/pem.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -38,7 +39,7 @@ Expected<std::optional<DeploymentOptions>> make_deployment_options(
   options.api.token = copy_to_string(token);
   if (arguments.ca_path) {
     ASSIGN_OR_RETURN(options.api.ca_certificate,
-                     name_option("--ca-file", read_text_file(*arguments.ca_path)));
+                     name_option("--ca-file", crypto::read_certificate_file(*arguments.ca_path)));
   }
   RETURN_IF_ERROR(name_option("--endpoint", ApiClient::create(options.api)));
   ASSIGN_OR_RETURN(options.local_address,

@@ -2,9 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <iostream>
+#include <sstream>
 
 #include "control_plane/api/openapi.h"
 #include "management/cli/manual.h"
+#include "shared/common/printable_text.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -69,7 +71,7 @@ std::string describe_error(const Command& command, Error error) {
 }
 
 std::string format_json(const Json& value) {
-  return value.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+  return value.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
 }
 
 Expected<Output> invoke_handler(const Command& command, FieldReader& arguments) {
@@ -142,7 +144,10 @@ int run_command_line(std::vector<CommandGroup> groups, std::vector<Parameter> gl
   try {
     parser.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return parser.exit(error) == 0 ? EXIT_SUCCESS : usage_exit_status;
+    std::ostringstream message;  // It may quote arguments.
+    const int status = parser.exit(error, std::cout, message);
+    std::cerr << escape_lines(message.str());
+    return status == 0 ? EXIT_SUCCESS : usage_exit_status;
   }
 
   for (const CommandGroup& group : tree.groups) {

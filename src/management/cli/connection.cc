@@ -7,6 +7,7 @@
 #include "management/local_cluster/local_cluster.h"
 #include "shared/common/file.h"
 #include "shared/common/text.h"
+#include "shared/crypto/pem.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -23,7 +24,8 @@ Expected<ApiClientConfig> read_client_config(FieldReader& arguments) {
       .endpoints = arguments.read_optional_list("endpoint", parse_string),
       .token = std::string(trim_whitespace(get_environment_variable("IPSECGW_TOKEN")))};
   const auto token = arguments.read_optional("token_file", arguments.bind_path(read_secret_file));
-  const auto certificate = arguments.read_optional("ca_file", arguments.bind_path(read_text_file));
+  const auto certificate =
+      arguments.read_optional("ca_file", arguments.bind_path(crypto::read_certificate_file));
   RETURN_IF_ERROR(arguments.get_status());
   if (config.endpoints.empty() && !arguments.has_field("state_dir")) {
     config.endpoints =

@@ -236,7 +236,7 @@ Expected<Output> export_configuration(FieldReader& arguments) {
                      client->list_resources(fmt::format("/v1/export/{}{}", name, query)));
   }
   if (read_output_format(arguments) == OutputFormat::text) {
-    output.text = format_declarations(output.json);
+    ASSIGN_OR_RETURN(output.text, format_declarations(output.json));
   }
   return output;
 }

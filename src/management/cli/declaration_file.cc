@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
-#include <yaml-cpp/emitter.h>
 
 #include "management/cli/field_options.h"
 #include "shared/common/document.h"
@@ -32,6 +31,12 @@ Expected<void> read_referenced_files(const ResourceType& type,
                                      const std::filesystem::path& base_directory, Json& body) {
   for (const ResourceField& field : type.fields) {
     if (!field.spec.has_flag(FieldFlag::secret | FieldFlag::file)) continue;
+    // The API would take it for an omitted secret, and generate one or keep the old one.
+    if (!field.spec.has_flag(FieldFlag::nullable) && body.contains(field.spec.name) &&
+        body[field.spec.name].is_null()) {
+      return make_field_error(ErrorCode::invalid_argument, field.spec.name,
+                              "is null; omit the field, or put quotes around the value");
+    }
     const std::string name = field.spec.name + "_file";
     if (!body.contains(name)) continue;
     FieldReader reader(Json{{name, body[name]}}, base_directory);
@@ -72,41 +77,15 @@ Expected<void> append_resources(const ResourceType& type, Json items,
   return {};
 }
 
-void emit_value(YAML::Emitter& emitter, const Json& value) {
-  if (value.is_array()) {
-    if (value.empty() || value.front().is_primitive()) emitter << YAML::Flow;
-    emitter << YAML::BeginSeq;
-    for (const Json& element : value) emit_value(emitter, element);
-    emitter << YAML::EndSeq;
-  } else if (value.is_object()) {
-    emitter << YAML::Flow << YAML::BeginMap;
-    for (const auto& entry : value.items()) emit_value(emitter << entry.key(), entry.value());
-    emitter << YAML::EndMap;
-  } else if (value.is_string()) {
-    // Without quotes, another YAML reader could take a name or MAC address for a number.
-    emitter << YAML::DoubleQuoted << value.get_ref<const std::string&>();
-  } else {
-    emitter << value.dump();
-  }
-}
-
-void emit_field(YAML::Emitter& emitter, const FieldSpec& spec, const Json& value) {
-  emitter << spec.name;
-  if (spec.has_flag(FieldFlag::file) && value.is_string()) {
-    emitter << YAML::Literal << std::string(trim_whitespace(value.get_ref<const std::string&>()));
-  } else {
-    emit_value(emitter, value);
-  }
-}
-
 }  // namespace
 
 Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_file_size));
-  // YAML includes JSON, except for escaped surrogate pairs.
-  const auto parse_document = equals_ignoring_case(path.extension().string(), ".json")
-                                  ? parse_json_document
-                                  : parse_yaml_document;
+  // YAML 1.1 includes JSON, except for surrogate pairs and a few unescaped characters.
+  const auto parse_document =
+      equals_ignoring_case(path.extension().string(), ".json") || Json::accept(text)
+          ? parse_json_document
+          : parse_yaml_document;
   ASSIGN_OR_RETURN(Json document, parse_document(text, max_file_size));
   std::vector<DeclaredResource> resources;
   std::vector<std::string> collection_names;
@@ -125,26 +104,21 @@ Expected<std::vector<DeclaredResource>> read_declaration_file(const std::filesys
                                          : fmt::format("a value of type {}", document.type_name()));
 }
 
-std::string format_declarations(const Json& document) {
-  YAML::Emitter emitter;
-  emitter << YAML::BeginMap;
+Expected<std::string> format_declarations(const Json& document) {
+  auto ordered_document = nlohmann::ordered_json::object();
   for (const ResourceType& type : get_resource_types()) {
     const auto items = document.find(type.get_collection_name());
-    if (items == document.end() || items->empty()) continue;
+    if (items == document.end()) continue;
     FieldSpecs specs = type.get_name_specs();
     for (FieldSpec& spec : type.get_setting_specs()) specs.push_back(std::move(spec));
-    emitter << items.key() << YAML::BeginSeq;
     for (const Json& item : *items) {
-      emitter << YAML::BeginMap;
+      nlohmann::ordered_json& fields = ordered_document[items.key()].emplace_back();
       for (const FieldSpec& spec : specs) {
-        if (item.contains(spec.name)) emit_field(emitter, spec, item.at(spec.name));
+        if (item.contains(spec.name)) fields[spec.name] = item.at(spec.name);
       }
-      emitter << YAML::EndMap;
     }
-    emitter << YAML::EndSeq;
   }
-  emitter << YAML::EndMap;
-  return std::string(emitter.c_str(), emitter.size()) + '\n';
+  return format_yaml_document(ordered_document);
 }
 
 }  // namespace ipsecgw::cli

@@ -20,6 +20,6 @@ struct DeclaredResource {
     const std::filesystem::path& path);
 
 // document has a list for each of some collection names.
-[[nodiscard]] std::string format_declarations(const nlohmann::json& document);
+[[nodiscard]] Expected<std::string> format_declarations(const nlohmann::json& document);
 
 }  // namespace ipsecgw::cli

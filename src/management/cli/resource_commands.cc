@@ -103,7 +103,8 @@ Expected<Output> delete_resource(const ResourceType& type, FieldReader& argument
   const std::string name = arguments.read_required("name", parse_string);
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   RETURN_IF_ERROR(client->delete_resource(path));
-  return Output{Json{{"deleted", name}}, fmt::format("Deleted {} {}.\n", type.noun, name)};
+  return Output{Json{{"deleted", name}},
+                fmt::format("Deleted {} {}.\n", type.noun, trim_whitespace(name))};
 }
 
 Expected<Output> run_action(const ResourceType& type, const ResourceAction& action,

@@ -1,12 +1,12 @@
 #include "management/cli/text_output.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
+#include "shared/common/printable_text.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw::cli {
@@ -16,7 +16,7 @@ using Json = nlohmann::json;
 using Row = std::vector<std::string>;
 
 std::string format_scalar(std::string_view name, const Json& value) {
-  if (value.is_string()) return absl::Utf8SafeCHexEscape(value.get<std::string>());
+  if (value.is_string()) return escape_control_characters(value.get<std::string>());
   if (value.is_number()) {
     if (name.ends_with("packet_rate")) return format_packet_rate(value);
     if (name.ends_with("rate")) return format_bit_rate(value);
@@ -51,7 +51,7 @@ std::string format_cell(std::string_view name, const Json& value) {
 }
 
 std::string format_event(const Json& event) {
-  const auto get_text = [&](const char* name) { return event.at(name).get<std::string>(); };
+  const auto get_text = [&](const char* name) { return format_scalar(name, event.at(name)); };
   std::string text = fmt::format("{}  {}", get_text("last_time"), get_text("kind"));
   if (const auto count = event.at("count").get<std::uint64_t>(); count > 1) {
     text += fmt::format(" ({} times since {})", count, get_text("first_time"));

@@ -1,9 +1,10 @@
 #include "management/deployment/deployment_files.h"
 
-#include <yaml-cpp/yaml.h>
+#include <nlohmann/json.hpp>
 
 #include "management/local_cluster/credentials.h"
 #include "management/local_cluster/process_launcher.h"
+#include "shared/common/document.h"
 #include "shared/common/file.h"
 
 namespace ipsecgw {
@@ -43,20 +44,20 @@ Expected<void> copy_credential(const path& output_directory, const path& target)
 }
 
 // Returns the values of the fields of config, and of its sections, whose names end in "_file".
-std::vector<path> list_referenced_files(const YAML::Node& config) {
+std::vector<path> list_referenced_files(const nlohmann::ordered_json& config) {
   std::vector<path> paths;
-  for (const auto& field : config) {
-    if (field.second.IsMap()) {
-      std::ranges::move(list_referenced_files(field.second), std::back_inserter(paths));
-    } else if (field.first.Scalar().ends_with("_file")) {
-      paths.emplace_back(field.second.Scalar());
+  for (const auto& field : config.items()) {
+    if (field.value().is_object()) {
+      std::ranges::move(list_referenced_files(field.value()), std::back_inserter(paths));
+    } else if (field.key().ends_with("_file")) {
+      paths.emplace_back(field.value().get<std::string>());
     }
   }
   return paths;
 }
 
 void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address,
-                     YAML::Node& config) {
+                     nlohmann::ordered_json& config) {
   const bool is_translated = group.addressing == EdgeAddressing::load_balancer;
   const Manifest addresses{
       .options = {.gateway_address = is_translated ? machine_address : group.gateway_address,
@@ -72,7 +73,7 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
 Expected<void> write_role_files(const Manifest& manifest, const ProcessRecord& process,
                                 const InventoryMachine& entry, const path& output_directory) {
   const path directory = output_directory / "machines" / entry.machine.name;
-  YAML::Node config = make_role_config(directory, manifest, process);
+  nlohmann::ordered_json config = make_role_config(directory, manifest, process);
   if (process.role == ProcessRole::frontend) {
     set_edge_fields(entry.frontend_group.value(), entry.machine.address, config);
   }
@@ -83,7 +84,8 @@ Expected<void> write_role_files(const Manifest& manifest, const ProcessRecord& p
         copy_credential(output_directory, (config_path.parent_path() / file).lexically_normal()));
   }
   RETURN_IF_ERROR(create_private_directory(config_path.parent_path()));
-  return write_file_atomically(config_path, YAML::Dump(config) + '\n');
+  ASSIGN_OR_RETURN(const std::string text, format_yaml_document(config));
+  return write_file_atomically(config_path, text);
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 #include "management/local_cluster/process_launcher.h"
 
 #include <fmt/format.h>
-#include <yaml-cpp/yaml.h>
 
+#include <nlohmann/json.hpp>
+
+#include "shared/common/document.h"
 #include "shared/common/file.h"
 #include "shared/common/units.h"
 
@@ -14,8 +16,8 @@ std::string get_credential_path(const std::string& name) {
   return get_credentials_directory("..") / name;
 }
 
-YAML::Node make_certificate_config(const std::string& name) {
-  YAML::Node config;
+nlohmann::ordered_json make_certificate_config(const std::string& name) {
+  nlohmann::ordered_json config;
   config["certificate_file"] = get_credential_path(name + ".pem");
   config["key_file"] = get_credential_path(name + ".key");
   return config;
@@ -23,7 +25,7 @@ YAML::Node make_certificate_config(const std::string& name) {
 
 // The local provisioner is a pair of commands, like an operator's.
 void add_pool_fields(const std::filesystem::path& directory, const Manifest& manifest,
-                     YAML::Node& config) {
+                     nlohmann::ordered_json& config) {
   const PoolOptions& pool = manifest.options.pool;
   if (pool != PoolOptions{}) config["pool"] = format_pool_options(pool);
   if (pool.max_node_count == 0) return;
@@ -34,7 +36,7 @@ void add_pool_fields(const std::filesystem::path& directory, const Manifest& man
 }
 
 void add_controller_fields(const Manifest& manifest, const ProcessRecord& process,
-                           YAML::Node& config) {
+                           nlohmann::ordered_json& config) {
   config["control_endpoint"] = manifest.get_endpoint(process, ProcessPort::rpc).to_string();
   config["store_endpoints"] = manifest.list_endpoints(ProcessRole::store, ProcessPort::rpc);
   config["store_tls"] = make_certificate_config("store-client");
@@ -46,13 +48,13 @@ void add_controller_fields(const Manifest& manifest, const ProcessRecord& proces
 }
 
 void add_capacity(std::optional<std::uint64_t> bit_rate, std::optional<std::uint64_t> packet_rate,
-                  YAML::Node& config) {
+                  nlohmann::ordered_json& config) {
   if (bit_rate) config["capacity"]["rate"] = *bit_rate;
   if (packet_rate) config["capacity"]["packet_rate"] = *packet_rate;
 }
 
 void add_frontend_fields(const Manifest& manifest, const ProcessRecord& process,
-                         YAML::Node& config) {
+                         nlohmann::ordered_json& config) {
   set_edge_endpoints(manifest.get_edge_endpoints(), config);
   config["raw_esp"] = manifest.options.accepts_raw_esp;
   if (manifest.options.edge != LocalEdge::sockets) {
@@ -66,7 +68,7 @@ void add_frontend_fields(const Manifest& manifest, const ProcessRecord& process,
   if (manifest.options.uses_vxlan_gro) config["vxlan_gro"] = *manifest.options.uses_vxlan_gro;
 }
 
-void add_node_fields(const LocalClusterOptions& options, YAML::Node& config) {
+void add_node_fields(const LocalClusterOptions& options, nlohmann::ordered_json& config) {
   if (const auto& interval = options.node_batch_interval) {
     config["batch_interval"] = format_duration(*interval);
   }
@@ -79,8 +81,8 @@ void add_node_fields(const LocalClusterOptions& options, YAML::Node& config) {
   add_capacity(options.node_bits_per_second, options.node_packets_per_second, config);
 }
 
-YAML::Node make_store_config(const Manifest& manifest, const ProcessRecord& process) {
-  YAML::Node config;
+nlohmann::ordered_json make_store_config(const Manifest& manifest, const ProcessRecord& process) {
+  nlohmann::ordered_json config;
   config["name"] = process.get_name();
   config["data_directory"] = "../data/" + process.get_name();
   config["tls"] = make_certificate_config("store");
@@ -88,7 +90,7 @@ YAML::Node make_store_config(const Manifest& manifest, const ProcessRecord& proc
   config["metrics_endpoint"] = manifest.get_endpoint(process, ProcessPort::metrics).to_string();
   for (const ProcessRecord& member : manifest.processes) {
     if (member.role != ProcessRole::store) continue;
-    YAML::Node entry;
+    nlohmann::ordered_json entry;
     entry["name"] = member.get_name();
     entry["client_endpoint"] = manifest.get_endpoint(member, ProcessPort::rpc).to_string();
     entry["peer_endpoint"] = manifest.get_endpoint(member, ProcessPort::store_peer).to_string();
@@ -102,8 +104,9 @@ Expected<std::vector<std::string>> prepare_role_command(const std::filesystem::p
                                                         const ProcessRecord& process) {
   const std::filesystem::path path = get_config_path(directory, process.get_name());
   RETURN_IF_ERROR(create_private_directory(path.parent_path()));
-  RETURN_IF_ERROR(write_file_atomically(
-      path, YAML::Dump(make_role_config(directory, manifest, process)) + "\n"));
+  ASSIGN_OR_RETURN(const std::string text,
+                   format_yaml_document(make_role_config(directory, manifest, process)));
+  RETURN_IF_ERROR(write_file_atomically(path, text));
   return std::vector<std::string>{manifest.executable, "serve",
                                   std::string(get_process_role_name(process.role)), "--config",
                                   path};
@@ -118,10 +121,10 @@ std::vector<std::string> get_environment() {
 
 }  // namespace
 
-YAML::Node make_role_config(const std::filesystem::path& directory, const Manifest& manifest,
-                            const ProcessRecord& process) {
+nlohmann::ordered_json make_role_config(const std::filesystem::path& directory,
+                                        const Manifest& manifest, const ProcessRecord& process) {
   if (process.role == ProcessRole::store) return make_store_config(manifest, process);
-  YAML::Node config;
+  nlohmann::ordered_json config;
   config["name"] = process.get_name();
   config["failure_domain"] = manifest.get_failure_domain(process);
   config["controllers"] = manifest.list_endpoints(ProcessRole::controller, ProcessPort::rpc);
@@ -149,7 +152,7 @@ YAML::Node make_role_config(const std::filesystem::path& directory, const Manife
   return config;
 }
 
-void set_edge_endpoints(const EdgeEndpoints& edge, YAML::Node& frontend_config) {
+void set_edge_endpoints(const EdgeEndpoints& edge, nlohmann::ordered_json& frontend_config) {
   frontend_config["ike_endpoint"] = edge.ike.to_string();
   frontend_config["nat_t_endpoint"] = edge.nat_t.to_string();
   frontend_config["vxlan_endpoint"] = edge.vxlan.to_string();

@@ -1,11 +1,9 @@
 // The configuration file and command line of each process of a local cluster.
 #pragma once
 
-#include "management/local_cluster/manifest.h"
+#include <nlohmann/json_fwd.hpp>
 
-namespace YAML {  // NOLINT(readability-identifier-naming)
-class Node;
-}
+#include "management/local_cluster/manifest.h"
 
 namespace ipsecgw {
 
@@ -21,9 +19,10 @@ namespace ipsecgw {
                                                  const ProcessRecord& process);
 
 // Returns the content of the configuration file of process.
-[[nodiscard]] YAML::Node make_role_config(const std::filesystem::path& directory,
-                                          const Manifest& manifest, const ProcessRecord& process);
-void set_edge_endpoints(const EdgeEndpoints& edge, YAML::Node& frontend_config);
+[[nodiscard]] nlohmann::ordered_json make_role_config(const std::filesystem::path& directory,
+                                                      const Manifest& manifest,
+                                                      const ProcessRecord& process);
+void set_edge_endpoints(const EdgeEndpoints& edge, nlohmann::ordered_json& frontend_config);
 
 // Writes the configuration of process, starts it, and sets process.identity.
 [[nodiscard]] Expected<void> launch_process(const std::filesystem::path& directory,

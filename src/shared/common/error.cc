@@ -5,11 +5,12 @@
 #include <system_error>
 
 #include "shared/common/log.h"
+#include "shared/common/printable_text.h"
 
 namespace ipsecgw {
 
 std::string Error::to_string() const {
-  return field.empty() ? message : fmt::format("{}: {}", field, message);
+  return escape_control_characters(field) + (field.empty() ? "" : ": ") + escape_lines(message);
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation) {

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "shared/common/document.h"
-#include "shared/common/file.h"
 #include "shared/common/text.h"
 #include "shared/common/units.h"
 
@@ -14,6 +13,15 @@ namespace {
 
 std::string join_path(std::string_view parent, std::string_view child) {
   return fmt::format("{}{}{}", parent, parent.empty() || child.empty() ? "" : ".", child);
+}
+
+// A YAML key without a value has this one.
+bool is_empty_list(const nlohmann::json& value) { return value.is_array() && value.empty(); }
+
+// In YAML, `psk:secret` or `psk=secret` is all key, so the rest of such a name is omitted.
+std::string redact_unknown_name(const std::string& name) {
+  const std::size_t index = name.find_first_of(":=");
+  return index == std::string::npos ? name : name.substr(0, index) + "...";
 }
 
 }  // namespace
@@ -72,13 +80,8 @@ Expected<FieldReader> FieldReader::parse_yaml(std::string_view text,
 }
 
 Expected<FieldReader> FieldReader::load_yaml_file(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  if (trim_whitespace(text).empty()) {
-    return make_error(ErrorCode::invalid_argument, "{} is empty", path.string());
-  }
-  Expected<FieldReader> reader = parse_yaml(text, path.parent_path());
-  if (!reader) reader.error().message.insert(0, path.string() + ": ");
-  return reader;
+  ASSIGN_OR_RETURN(nlohmann::json document, load_yaml_document(path));
+  return FieldReader(std::move(document), path.parent_path());
 }
 
 std::filesystem::path FieldReader::resolve_path(std::string_view text) const {
@@ -105,6 +108,11 @@ Expected<std::string> FieldReader::get_scalar_text(const Field& field, bool requ
   if (!requires_string && (field.value->is_number() || field.value->is_boolean())) {
     return field.value->dump();
   }
+  if (is_empty_list(*field.value)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "has no value; omit the field, or put quotes around a value that starts with '#' or '&'");
+  }
   return make_error(ErrorCode::invalid_argument, "expected a {}, got a value of type {}",
                     requires_string ? "string" : "scalar", field.value->type_name());
 }
@@ -127,7 +135,8 @@ std::vector<FieldReader::Field> FieldReader::consume_elements(std::string_view n
 }
 
 void FieldReader::require_object() {
-  if (object_.value->is_object()) return;
+  if (object_.value->is_object() || (is_empty_list(*object_.value) && !object_.path.empty()))
+    return;
   reject_field("", fmt::format("expected an object with named fields, got a value of type {}",
                                object_.value->type_name()));
 }
@@ -135,10 +144,10 @@ void FieldReader::require_object() {
 void FieldReader::reject_unread_fields() {
   for (const auto& entry : object_.value->items()) {
     if (known_names_.contains(entry.key())) continue;
-    reject_field(entry.key(), known_names_.empty()
-                                  ? "unknown field; expected none"
-                                  : fmt::format("unknown field; expected one of {}",
-                                                fmt::join(known_names_, ", ")));
+    reject_field(redact_unknown_name(entry.key()),
+                 known_names_.empty() ? "unknown field; expected none"
+                                      : fmt::format("unknown field; expected one of {}",
+                                                    fmt::join(known_names_, ", ")));
     return;
   }
 }

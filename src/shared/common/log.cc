@@ -1,12 +1,13 @@
 #include "shared/common/log.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
+
+#include "shared/common/printable_text.h"
 
 namespace ipsecgw {
 namespace {
@@ -33,18 +34,6 @@ spdlog::level::level_enum to_spdlog_level(LogLevel level) {
   constexpr std::array levels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
                               spdlog::level::err};
   return levels[static_cast<std::size_t>(level)];
-}
-
-std::string escape_control_characters(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    if (absl::ascii_iscntrl(character)) {
-      escaped += fmt::format("\\x{:02x}", character);
-    } else {
-      escaped += character;
-    }
-  }
-  return escaped;
 }
 
 }  // namespace

@@ -87,7 +87,14 @@ Expected<std::uint64_t> parse_quantity(std::string_view text, std::string_view e
   std::string_view remainder = normalized;
   const std::optional<Real> number = consume_number(remainder);
   if (!number) return make_syntax_error(expected, text);
-  const Real value = *number * consume_prefix(remainder);
+  const std::string_view digits =
+      trim_whitespace(std::string_view(normalized).substr(0, normalized.size() - remainder.size()));
+  const Real factor = consume_prefix(remainder);
+  // In many locales, 5.000 is five thousand.
+  if (factor == 1 && digits.ends_with(".000")) {
+    return make_syntax_error("an integer without a thousands separator", text);
+  }
+  const Real value = *number * factor;
   if (!remainder.empty() && std::count(units.begin(), units.end(), remainder) == 0) {
     return make_syntax_error(expected, text);
   }

@@ -1,12 +1,15 @@
 #include "shared/crypto/pem.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <openssl/pem.h>
 
 #include <optional>
 
+#include "shared/common/file.h"
 #include "shared/crypto/der.h"
 
 namespace ipsecgw::crypto {
@@ -34,18 +37,35 @@ std::optional<PemBlock> read_block(BIO* input) {
   return block;
 }
 
+// Whether line is meant as the first or last one of a block, even if its dashes are damaged.
+bool resembles_boundary(absl::string_view line) {
+  if (absl::StartsWith(line, "#")) return false;
+  const std::string upper_case_line = absl::AsciiStrToUpper(line);
+  line.remove_prefix(std::ranges::find_if(line, absl::ascii_isalnum) - line.begin());
+  return absl::StartsWith(line, "BEGIN ") || absl::StartsWith(line, "END ") ||
+         absl::StrContains(upper_case_line, "--BEGIN") ||
+         absl::StrContains(upper_case_line, "--END");
+}
+
 }  // namespace
 
 Expected<std::vector<SecretBytes>> decode_pem(std::string_view text, std::string_view label) {
   const OpenSslErrorScope error_scope;
   std::string lines;
-  for (const auto line : absl::StrSplit(std::string(text), '\n', absl::SkipWhitespace())) {
-    absl::StrAppend(&lines, absl::StripAsciiWhitespace(line), "\n");
+  std::size_t boundary_count = 0;
+  for (absl::string_view line :
+       absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
+    absl::ConsumePrefix(&line, "\ufeff");  // Each of several concatenated files may have one.
+    line = absl::StripAsciiWhitespace(line);
+    if (resembles_boundary(line)) ++boundary_count;
+    absl::StrAppend(&lines, line, "\n");
   }
   const BioPointer input(check_openssl_object(
       BIO_new_mem_buf(lines.data(), static_cast<int>(lines.size())), "BIO_new_mem_buf"));
   std::vector<SecretBytes> contents;
+  std::size_t block_count = 0;
   while (std::optional<PemBlock> block = read_block(input.get())) {
+    ++block_count;
     if (!block->label.ends_with(label)) continue;
     if (block->is_encrypted) {
       return make_error(ErrorCode::invalid_argument,
@@ -53,14 +73,27 @@ Expected<std::vector<SecretBytes>> decode_pem(std::string_view text, std::string
     }
     contents.push_back(std::move(block->content));
   }
-  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
-    return make_error(ErrorCode::invalid_argument, "a PEM block is truncated or malformed");
+  // OpenSSL skips a block whose first line is damaged, as text between blocks.
+  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE ||
+      boundary_count != 2 * block_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a PEM block is truncated or malformed; expected Base64 between the lines "
+                      "-----BEGIN {0}----- and -----END {0}-----",
+                      label);
   }
   if (contents.empty()) {
     return make_error(ErrorCode::invalid_argument, "expected PEM text with -----BEGIN {}-----",
                       label);
   }
   return contents;
+}
+
+Expected<std::string> read_certificate_file(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  ASSIGN_OR_RETURN(const auto blocks, decode_pem(text, certificate_label));
+  std::string normalized_text;
+  for (const SecretBytes& der : blocks) normalized_text += encode_pem(der, certificate_label);
+  return normalized_text;
 }
 
 std::string encode_pem(ByteSpan der, std::string_view label) {

@@ -6,6 +6,7 @@
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
 #include "shared/crypto/openssl_support.h"
+#include "shared/crypto/pem.h"
 
 namespace ipsecgw {
 namespace {
@@ -27,10 +28,11 @@ constexpr auto parse_private_key = parse_pem<EVP_PKEY, PEM_read_bio_PrivateKey, 
 }  // namespace
 
 TlsCredentials read_tls_credentials(FieldReader& reader) {
-  const auto read_file = reader.bind_path(read_text_file);
-  TlsCredentials credentials{.ca_certificate = reader.read_required("ca_file", read_file),
-                             .certificate = reader.read_required("certificate_file", read_file),
-                             .private_key = reader.read_required("key_file", read_file)};
+  const auto read_certificates = reader.bind_path(crypto::read_certificate_file);
+  TlsCredentials credentials{
+      .ca_certificate = reader.read_required("ca_file", read_certificates),
+      .certificate = reader.read_required("certificate_file", read_certificates),
+      .private_key = reader.read_required("key_file", reader.bind_path(read_text_file))};
   const auto certificate = parse_certificate(credentials.certificate);
   const auto private_key = parse_private_key(credentials.private_key);
   if (!parse_certificate(credentials.ca_certificate)) {
