@@ -5,16 +5,15 @@ FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -n
 GUEST_IMAGE := build/guest/initramfs.cpio
 NO_TESTS_STATUS := 5
 PREFIX := /usr/local
-PREVIOUS_RELEASE := ad12805aa7307176f326ceccefec95f02a1a3e1e
-BASELINE := 3d2ef0176bc3
+PREVIOUS_RELEASE := 05fcbc45fe918ff6cd44f7f601a2eb605da91fab
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 LONG_UNIT_TESTS := '^(simulator|replay)_test'
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants
-.PHONY: audit bench bench-build interop interop-build
-.PHONY: installable-files install package earlier-releases
+.PHONY: acceptance audit bench bench-build interop interop-build
+.PHONY: installable-files install package previous-release
 .PHONY: quick-lint clang-tidy quick-unit-test long-unit-test cpu-bound-steps end-to-end-build
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
@@ -100,18 +99,17 @@ simulation-full: simulator
 simulation-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py
 
-earlier-releases: build
+previous-release: build
 	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
-	scripts/build-commit.sh baseline $(BASELINE) ipsecgw
 
-end-to-end-build: package earlier-releases bench-build interop-build
+end-to-end-build: package interop-build
 	cmake --preset tsan
 	cmake --build --preset tsan --target ipsecgw
 
 # Some tests create network namespaces and TUN devices, which needs root.
 end-to-end-test: end-to-end-build
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m exclusive
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive" --numprocesses $$(($$(nproc) / 6))
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "exclusive and not acceptance"
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive and not acceptance" --numprocesses $$(($$(nproc) / 6))
 
 interop-build: test-packages build $(GUEST_IMAGE)
 	scripts/install-packages.sh interop
@@ -125,8 +123,13 @@ $(GUEST_IMAGE): scripts/build-guest-image.sh scripts/guest-init.sh
 interop: interop-build
 	cmake --build --preset release --target simulator_test
 	build/release/bin/simulator_test --gtest_filter='*FieldCase*'
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and exclusive" || [ $$? = $(NO_TESTS_STATUS) ]
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive" --numprocesses $$(($$(nproc) / 6))
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and exclusive and not acceptance" || [ $$? = $(NO_TESTS_STATUS) ]
+	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive and not acceptance" --numprocesses $$(($$(nproc) / 6))
+
+# Scenarios and the audit need only the two programs.
+acceptance: test-packages build \
+  $(if $(findstring test_,$(or $(SCENARIOS),test_)),end-to-end-build previous-release bench-build)
+	cd tests && $(AS_ROOT) $(PYTHON) -B -m acceptance $(SCENARIOS)
 
 audit: test-packages build
 	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit local $(if $(SEED),--seed $(SEED))

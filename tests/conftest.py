@@ -8,14 +8,6 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster, manage_cluster  # noqa: E402
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
-from harness.steal_time import StealTimeWaiter  # noqa: E402
-
-STEAL_TIME_WAITER = StealTimeWaiter(timeout_seconds=15 * 60)
-
-
-@pytest.fixture(scope="module", autouse=True)
-def low_steal_time() -> None:
-    STEAL_TIME_WAITER.wait_for_low_steal_time()
 
 
 @pytest.fixture

@@ -14,7 +14,7 @@ from harness.process import REPOSITORY_DIRECTORY, run_command
 BENCH_SCRIPT = REPOSITORY_DIRECTORY / "scripts/bench.sh"
 
 
-@pytest.mark.exclusive
+@pytest.mark.acceptance
 def test_every_gateway_delivers_verified_packets(tmp_path: Path) -> None:
     network_cases = [f"{name},seconds=1,tunnels=20,packet_rate=2000,rate_count=1"
                      for name in ("mixed", "bulk", "mixed_dpdk", "mixed_strongswan")]

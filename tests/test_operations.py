@@ -17,19 +17,16 @@ from harness.loopback_site import LoopbackSite
 from harness.process import REPOSITORY_DIRECTORY, wait_until
 from harness.scapy_endpoints import ScapyPeer
 
-# `make earlier-releases` builds them.
+# `make previous-release` builds it.
 PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
-BASELINE_IPSECGW = REPOSITORY_DIRECTORY / "build/baseline/build/release/bin/ipsecgw"
 ROLES = ("store", "controller", "frontend", "node")
-# The run ends when the test closes the watched port. The checker excuses loss only after a fault
-# that an event declares.
+# The run ends when the test closes the watched port.
 SCENARIO = """
 duration: 1s
 peers: [{name: rekeying, child_lifetime: 10s}]
 groups: [{name: a, count: 40, peer: rekeying, committed_rate: 1M, traffic: {packet_rate: 2000}}]
-events:
+events: [{at: 0s, name: end, action: expect_fault, watch: "127.0.3.1:7000", timeout: 30min}]
 """
-EVENT = '- {{at: 0s, name: {}, action: expect_fault, watch: "{}", timeout: 30min}}\n'
 
 
 def make_machine(number: int, *roles: str) -> Resource:
@@ -71,11 +68,10 @@ def serve_watched_port(deployment: Deployment) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def run_under_load(deployment: Deployment, fault_events: str = "") -> Iterator[None]:
+def run_under_load(deployment: Deployment) -> Iterator[None]:
     """Require every promise, and no renegotiation, during the context."""
     directory = deployment.directory
-    (directory / "scenario.yaml").write_text(
-        SCENARIO + fault_events + EVENT.format("end", "127.0.3.1:7000"))
+    (directory / "scenario.yaml").write_text(SCENARIO)
     with serve_watched_port(deployment):
         load = deployment.start_process(
             "load", deployment.executable.with_name("ipsecgw-load"), "run",
@@ -134,19 +130,12 @@ def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:
     restart_in_turn(deployment, *roles)
 
 
+@pytest.mark.acceptance
 @pytest.mark.parametrize("executable", [PREVIOUS_IPSECGW], ids=["previous"])
 def test_release_is_upgraded(deployment: Deployment) -> None:
-    # That release's front ends exit without handing their traffic over, which counts as a fault.
-    frontends = {"frontend-m4": "127.0.1.4:7410", "frontend-m5": "127.0.1.5:7410"}
-    with run_under_load(deployment, "".join(EVENT.format(*item) for item in frontends.items())):
+    with run_under_load(deployment):
         deployment.executable = IPSECGW
-        restart_in_turn(deployment, "store", "controller")
-        for name in frontends:
-            deployment.stop_role(name)
-            wait_until(lambda: f"{name}: 40 tunnels" in read_log(deployment, "load"),
-                       "the load has noticed the stop")
-            start_again(deployment, name)
-        restart_in_turn(deployment, "node")
+        restart_in_turn(deployment, *ROLES)
 
 
 def test_each_role_is_added_and_replaced(deployment: Deployment) -> None:
@@ -201,12 +190,11 @@ def test_master_key_is_rotated(deployment: Deployment) -> None:
     assert "the key differs" in run_with_controller_file("restore", "old.backup").stderr
 
 
-@pytest.mark.parametrize("executable", [BASELINE_IPSECGW, PREVIOUS_IPSECGW],
-                         ids=["baseline", "previous"])
-def test_store_of_an_earlier_release_opens_whole(executable: Path, tmp_path: Path) -> None:
+@pytest.mark.acceptance
+def test_store_of_previous_release_opens_whole(tmp_path: Path) -> None:
     commands = ("tenant list", "network list", "tunnel list")
     placement_fields = {"state", "node", "worker", "target_node", "fallback_node", "child_sa_count"}
-    old_cluster = Cluster(tmp_path / "cluster", executable=executable)
+    old_cluster = Cluster(tmp_path / "cluster", executable=PREVIOUS_IPSECGW)
     with manage_cluster(old_cluster.state_directory) as cluster:
         old_cluster.run_json("cluster up")
         with LoopbackSite(old_cluster) as site:

@@ -86,7 +86,7 @@ def create_record(arguments: argparse.Namespace, open_site: Callable[
 
 
 def audit_local_cluster(arguments: argparse.Namespace) -> int:
-    directory = Path(tempfile.mkdtemp(prefix="ipsecgw-audit-"))
+    directory = Path(tempfile.mkdtemp(prefix="ipsecgw-audit-", dir=arguments.output_dir))
 
     def open_site(resources: contextlib.ExitStack, record: Record) -> tuple[Site, FaultPhase]:
         site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments)
@@ -147,6 +147,8 @@ def parse_arguments() -> argparse.Namespace:
     local.set_defaults(run_command=audit_local_cluster)
     local.add_argument("--overlapping-episodes", type=int, default=4,
                        help="episodes of 3 to 7 overlapping faults (default: %(default)s)")
+    local.add_argument("--output-dir", type=lambda text: Path(text).resolve(),
+                       help="gets the record and the logs of a failed run (default: TMPDIR)")
     local.add_argument("cluster_arguments", nargs="*", help="after --, options of `cluster up`")
 
     record = commands.add_parser("record", parents=[workload],

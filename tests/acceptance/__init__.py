@@ -1,0 +1,1 @@
+"""The runner of `make acceptance`. See docs/testing.md."""

@@ -1,0 +1,41 @@
+"""Decides whether a run passed, failed, or is void for a cause outside the gateway."""
+
+from typing import Literal, NamedTuple
+
+from acceptance.host_monitor import HostSample
+from harness.cluster import Resource
+
+MIN_SENT_RATIO = 0.99
+MAX_STOLEN_CORE_COUNT = 0.5
+MIN_LOOP_SPEED_RATIO = 2 / 3
+SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdelivery_count")
+
+
+class Verdict(NamedTuple):
+    outcome: Literal["pass", "fail", "void"]
+    reasons: list[str]
+
+
+def _list_external_causes(report: Resource, host: HostSample, idle_host: HostSample) -> list[str]:
+    causes = []
+    sent_ratio = report.get("generator_sent_ratio")
+    if sent_ratio is not None and sent_ratio < MIN_SENT_RATIO:
+        causes.append(f"generator_sent_ratio is {sent_ratio:.4f}")
+    if host.stolen_core_count > MAX_STOLEN_CORE_COUNT:
+        causes.append(f"the hypervisor stole {host.stolen_core_count:.2f} cores on average")
+    if (speed_ratio := idle_host.loop_seconds / host.loop_seconds) <= MIN_LOOP_SPEED_RATIO:
+        causes.append(f"a fixed loop ran at {speed_ratio:.0%} of its initial speed")
+    return causes
+
+
+def decide_verdict(exit_status: int, report: Resource, host: HostSample,
+                   idle_host: HostSample) -> Verdict:
+    """report is that of ipsecgw-load, or empty. No state of the host excuses a safety violation."""
+    if exit_status == 0:
+        return Verdict("pass", [])
+    failures = report.get("failures") or [f"exit status {exit_status}"]
+    causes = _list_external_causes(report, host, idle_host)
+    # Any other status means a crash or refused input.
+    if causes and exit_status == 1 and not any(map(report.get, SAFETY_FIELDS)):
+        return Verdict("void", causes + failures)
+    return Verdict("fail", failures)

@@ -1,0 +1,49 @@
+"""The verdicts and the selection of `make acceptance`."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from acceptance.__main__ import TESTS_DIRECTORY, Run, execute_run, plan_runs
+from acceptance.host_monitor import HostSample
+from acceptance.verdict import SAFETY_FIELDS, decide_verdict
+from harness.cluster import Resource
+from harness.process import run_command
+
+IDLE_HOST = HostSample(stolen_core_count=0, loop_seconds=2)
+CONTENDED_HOST = HostSample(stolen_core_count=9, loop_seconds=9)
+
+
+@pytest.mark.parametrize("exit_status, report, host, expected_outcome", [
+    (0, {}, CONTENDED_HOST, "pass"),
+    (1, {"generator_sent_ratio": 0.99}, HostSample(0.5, 2.99), "fail"),
+    (1, {"generator_sent_ratio": None}, IDLE_HOST, "fail"),
+    (1, {"generator_sent_ratio": 0.989}, IDLE_HOST, "void"),
+    (1, {}, HostSample(0.51, 2), "void"),
+    (1, {}, HostSample(0, 3), "void"),
+    (2, {}, CONTENDED_HOST, "fail"),
+    *((1, {field: 1}, CONTENDED_HOST, "fail") for field in SAFETY_FIELDS)])
+def test_only_external_causes_make_a_run_void(exit_status: int, report: Resource, host: HostSample,
+                                              expected_outcome: str) -> None:
+    assert decide_verdict(exit_status, report, host, IDLE_HOST).outcome == expected_outcome
+
+
+def test_scenario_runs_three_times_on_new_seeds(tmp_path: Path) -> None:
+    runs = plan_runs("node_death", tmp_path) + plan_runs("node_death", tmp_path)
+    assert len({run.command[run.command.index("--seed") + 1] for run in runs}) == 6
+
+
+def test_failed_run_keeps_its_output_and_names_its_failures(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
+    script = """echo progress; echo '{"failures": ["P2"]}' > "$0/report.json"; exit 3"""
+    result = execute_run(Run(directory, ["sh", "-c", script, directory]), IDLE_HOST)
+    assert (result["outcome"], result["reasons"]) == ("fail", ["P2"])
+    assert (directory / "output.txt").read_text() == "progress\n"
+
+
+def test_unknown_name_is_refused_before_any_run(tmp_path: Path) -> None:
+    result = run_command(["env", "-C", TESTS_DIRECTORY, sys.executable, "-B", "-m", "acceptance",
+                          "--output-dir", tmp_path, "node_death.yaml", "absent"], check=False)
+    assert result.returncode == 2 and "unknown names ['absent']" in result.stderr
+    assert "test_operations" in result.stderr and not list(tmp_path.iterdir())
