@@ -31,4 +31,4 @@ The scheduler is the only writer of configuration, so it stores the previous val
 
 ## Limits
 
-Damage that parses is mostly undetected. The replacement of child SAs is tested with fake nodes, and the simulator injects no damage.
+[Checksums](record-checksums.md) came later, for damage that parses. The replacement of child SAs is tested with fake nodes, and the simulator injects no damage.

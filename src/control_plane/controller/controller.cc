@@ -36,7 +36,7 @@ std::vector<Metric> Controller::collect_metrics() const {
   add_gauge("ipsecgw_controller_store_revision", "Latest store revision that it has applied.",
             context_.state.get_revision());
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
-            context_.state.plan_damage_removal().size());
+            context_.state.count_damaged_records());
   return metrics;
 }
 

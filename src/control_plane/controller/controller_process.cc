@@ -80,7 +80,7 @@ class ControllerProcess {
                                  cluster_generation, [this] { verify_generation(); }}));
     announce_master_key(incarnation);
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
-                                       config_.peer_address_rules});
+                                       config_.peer_address_rules, member.controllers.size()});
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
     authority_creator_.emplace(*context_);

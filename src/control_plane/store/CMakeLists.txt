@@ -1,2 +1,2 @@
-ipsecgw_add_module(store DEPENDS ipsecgw_common ipsecgw_crypto ipsecgw_rpc
+ipsecgw_add_module(store DEPENDS ipsecgw_common ipsecgw_crypto ipsecgw_rpc ZLIB::ZLIB
                    TEST_DEPENDS ipsecgw_rpc_testing)

@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "control_plane/store/table.h"
+#include "control_plane/store/record_codec.h"
+#include "control_plane/store/record_key.h"
 
 namespace ipsecgw {
 namespace {
@@ -23,12 +24,12 @@ Expected<std::size_t> find_key_version(const proto::ClusterRecord& cluster,
 }  // namespace
 
 std::string encode_cluster_record(const proto::ClusterRecord& cluster) {
-  return record_format_version + cluster.SerializeAsString();
+  return encode_record(cluster_record_key, cluster);
 }
 
 std::optional<proto::ClusterRecord> decode_cluster_record(const std::string& value) {
   proto::ClusterRecord cluster;
-  if (!value.starts_with(record_format_version) || !cluster.ParseFromString(value.substr(1))) {
+  if (decode_record(cluster_record_key, value, cluster) != RecordStatus::intact) {
     return std::nullopt;
   }
   return cluster;

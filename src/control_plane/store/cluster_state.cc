@@ -46,16 +46,12 @@ auto Table<Key, Record>::read_entry(const Key& key, const StoreEvent& event)
     -> Expected<std::optional<Entry>> {
   damaged_keys_.erase(key);
   if (!event.value) return std::nullopt;
-  const std::string& value = *event.value;
   Entry entry{Record(), event.create_revision, event.mod_revision};
-  if (value[0] == record_format_version &&
-      entry.record.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1)) &&
-      is_usable_record(key, entry.record)) {
-    return entry;
-  }
-  if (value[0] == record_format_version + 1) {
+  const RecordStatus status = decode_record(event.key, *event.value, entry.record);
+  if (status == RecordStatus::intact && is_usable_record(key, entry.record)) return entry;
+  if (status == RecordStatus::next_format) {
     return make_error(ErrorCode::internal, "record '{}' has format version {:d}, expected {:d}",
-                      event.key, value[0], record_format_version);
+                      event.key, event.value->front(), record_format_version);
   }
   if (event.key == cluster_record_key) {
     return make_error(ErrorCode::internal, "record '{}' is damaged; run `ipsecgw store restore`",
@@ -129,7 +125,13 @@ ClusterState::ClusterState()
              &tokens,
              &audit_log,
              &traffic,
-             &pool_load};
+             &pool_load,
+             &transfer_groups,
+             &expected_nodes,
+             &expected_frontends,
+             &usage_baselines,
+             &usage_changes,
+             &usage};
 }
 
 Revision ClusterState::find_revision(std::string_view store_key) const {
@@ -155,6 +157,12 @@ std::vector<Transaction> ClusterState::plan_damage_removal() const {
   std::vector<Transaction> transactions;
   for (const TableUpdater* table : tables_) table->plan_damage_removal(transactions);
   return transactions;
+}
+
+std::size_t ClusterState::count_damaged_records() const {
+  std::size_t record_count = 0;
+  for (const TableUpdater* table : tables_) record_count += table->count_damaged_records();
+  return record_count;
 }
 
 bool ClusterState::is_owner_active(const OwnerId& owner) const {

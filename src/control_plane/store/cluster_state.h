@@ -10,11 +10,13 @@
 #include "proto/admin.pb.h"
 #include "proto/configuration.pb.h"
 #include "proto/controller.pb.h"
+#include "proto/history.pb.h"
 #include "proto/membership.pb.h"
 #include "proto/placement.pb.h"
 #include "proto/remote_access.pb.h"
 #include "proto/session.pb.h"
 #include "proto/traffic.pb.h"
+#include "proto/usage.pb.h"
 
 namespace ipsecgw {
 
@@ -33,8 +35,9 @@ struct QualifiedName {
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "endpoint_events", "frontends", "leases", "nodes", "placements",
-     "pool_load", "scheduler_commits", "sealed_ledgers", "sessions", "tunnel_events"});
+    {"clients", "deleted_owners", "endpoint_events", "expected_frontends", "expected_nodes",
+     "frontends", "leases", "nodes", "placements", "pool_load", "scheduler_commits",
+     "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -51,6 +54,7 @@ class ClusterState {
 
   // Returns one transaction for each damaged record, which deletes it or stores its substitute.
   [[nodiscard]] std::vector<Transaction> plan_damage_removal() const;
+  [[nodiscard]] std::size_t count_damaged_records() const;
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
@@ -100,6 +104,13 @@ class ClusterState {
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
   Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};
   Table<std::string, proto::PoolLoadRecord> pool_load{"pool_load"};
+  Table<std::uint32_t, proto::TransferGroupRecord> transfer_groups{"transfer_groups"};
+  Table<std::string, proto::ExpectedMemberRecord> expected_nodes{"expected_nodes"};
+  Table<std::string, proto::ExpectedMemberRecord> expected_frontends{"expected_frontends"};
+  // The accounts of the open hour, and those that were added or ended since that record's write.
+  Table<std::uint32_t, proto::UsageAccountsRecord> usage_baselines{"usage_baselines"};
+  Table<std::uint32_t, proto::UsageAccountsRecord> usage_changes{"usage_changes"};
+  Table<UsageKey, proto::UsageRecord> usage{"usage"};
 
  private:
   std::vector<TableUpdater*> tables_;

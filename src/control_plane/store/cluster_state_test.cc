@@ -48,6 +48,7 @@ TEST(ClusterStateTest, DamagedRecordIsAbsentButCanBeOverwritten) {
   EXPECT_EQ(state.get_tunnels_by_name().size(), 1);
   EXPECT_TRUE(state.users.get_entries().empty());
   EXPECT_EQ(state.users.get_condition({"acme", "ada"}).mod_revision, 7);
+  EXPECT_EQ(state.count_damaged_records(), 1);
   EXPECT_EQ(state.plan_damage_removal().at(0).writes.at(0).value, std::nullopt);
   ASSERT_TRUE(state.apply_update({8, {{"ipsecgw/users/acme/ada"}}}));
   EXPECT_TRUE(state.plan_damage_removal().empty());

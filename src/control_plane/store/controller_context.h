@@ -20,6 +20,7 @@ struct ControllerContext {
   const ClusterState& state;  // Fed by the watch of store.
   const MasterKey& master_key;
   PeerAddressRules peer_address_rules{};
+  std::size_t configured_controller_count = 1;
 };
 
 // The right to run one shard or the scheduler. When the holder's logic is constructed, the state

@@ -17,6 +17,11 @@ namespace etcd = proto::etcd;
 // etcd closes a connection that pings more often than every 5 s.
 constexpr int keepalive_interval_ms = 10'000;
 
+ErrorCode to_error_code(const grpc::Status& status) {
+  if (status.error_code() == grpc::FAILED_PRECONDITION) return ErrorCode::failed_precondition;
+  return status.error_code() == grpc::OUT_OF_RANGE ? ErrorCode::not_found : ErrorCode::unavailable;
+}
+
 class GrpcEtcdConnection final : public EtcdConnection {
  public:
   GrpcEtcdConnection(EventLoop& loop, const EtcdOptions& options)
@@ -103,9 +108,7 @@ class GrpcEtcdConnection final : public EtcdConnection {
     void* tag = queue_.create_tag([this, call, callback = std::move(callback)](bool /*is_ok*/) {
       active_contexts_.erase(&call->context);
       if (call->status.ok()) return callback(std::move(call->response));
-      const bool is_standby = call->status.error_code() == grpc::StatusCode::FAILED_PRECONDITION;
-      callback(make_error(is_standby ? ErrorCode::failed_precondition : ErrorCode::unavailable,
-                          "{}", call->status.error_message()));
+      callback(make_error(to_error_code(call->status), "{}", call->status.error_message()));
     });
     call->reader->Finish(&call->response, &call->status, tag);
   }

@@ -17,6 +17,7 @@ inline constexpr std::string_view store_full_message =
 
 // member_index is taken modulo the number of members. Callbacks run on the event loop, and not
 // after the connection is destroyed. A member in standby fails calls with failed_precondition.
+// A range at a revision that the store does not have fails with not_found.
 class EtcdConnection {
  public:
   template <typename Response>

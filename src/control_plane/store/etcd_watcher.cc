@@ -1,5 +1,7 @@
 #include "control_plane/store/etcd_watcher.h"
 
+#include "shared/common/log.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -9,6 +11,7 @@ namespace etcd = proto::etcd;
 constexpr int max_failed_member_count = 2;
 constexpr int max_timeout_exponent = 7;
 constexpr Duration retry_delay = 20ms;
+constexpr Duration verification_interval = 250ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
 const std::string zero_key(1, '\0');
@@ -28,8 +31,10 @@ EtcdWatcher::EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_
       connection_(connection),
       member_index_(member_index),
       handler_(std::move(handler)),
-      retry_timer_(loop) {
+      retry_timer_(loop),
+      verification_timer_(loop) {
   request_snapshot_page(zero_key);
+  schedule_verification();
 }
 
 void EtcdWatcher::replace_silent_member(Duration timeout) {
@@ -39,6 +44,14 @@ void EtcdWatcher::replace_silent_member(Duration timeout) {
   if (std::exchange(is_store_ahead_, false)) ++stalled_stream_count_;
   ++member_index_;
   start_stream();
+}
+
+void EtcdWatcher::reload_snapshot(std::string_view reason) {
+  if (partial_snapshot_) return;
+  log_warning("reloading the store after revision {revision}: {reason}", revision_, reason);
+  connection_.cancel_watch();
+  retry_timer_.cancel();
+  request_snapshot_page(zero_key);
 }
 
 void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
@@ -51,17 +64,15 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
   connection_.call_range(member_index_, request,
                          [this, first_key](Expected<etcd::RangeResponse> response) {
                            if (response) return handle_snapshot_page(*response);
-                           retry_snapshot_page(first_key);
+                           const bool is_compacted = response.error().code == ErrorCode::not_found;
+                           if (!is_compacted) page_size_.record_failure();
+                           retry_snapshot_page(is_compacted ? zero_key : first_key);
                          });
 }
 
-// If even the smallest page fails, the snapshot's revision may have been compacted.
 void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
   ++member_index_;
-  retry_timer_.start_once(retry_delay,
-                          [this, key = page_size_.record_failure() ? first_key : zero_key] {
-                            request_snapshot_page(key);
-                          });
+  retry_timer_.start_once(retry_delay, [this, first_key] { request_snapshot_page(first_key); });
 }
 
 void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
@@ -75,6 +86,7 @@ void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
 
   const StoreUpdate update = compute_difference(std::move(snapshot));
   partial_snapshot_.reset();
+  verified_revision_ = update.revision;
   deliver_update(update, /*is_snapshot=*/true);
   start_stream();
 }
@@ -102,14 +114,16 @@ void EtcdWatcher::start_stream() {
   request.mutable_create_request()->set_start_revision(revision_);
   connection_.start_watch(member_index_, request, [this](Expected<etcd::WatchResponse> response) {
     if (response && !response->canceled()) return handle_watch_response(*response);
+    if (response && response->compact_revision() != 0) return reload_snapshot("it is compacted");
     connection_.cancel_watch();
-    if (response && response->compact_revision() != 0) return request_snapshot_page(zero_key);
     ++member_index_;
     retry_timer_.start_once(retry_delay, [this] { start_stream(); });
   });
 }
 
-// etcd orders events by revision and never splits one revision between responses.
+// etcd orders events by revision and never splits one revision between responses. Each revision
+// has at least one event, so revisions are consecutive. If the omitted ones are the last, the
+// stream is silent, and the one that replaces it starts at a compacted revision.
 void EtcdWatcher::handle_watch_response(etcd::WatchResponse& response) {
   std::vector<StoreUpdate> updates;
   for (etcd::Event& event : *response.mutable_events()) {
@@ -119,7 +133,53 @@ void EtcdWatcher::handle_watch_response(etcd::WatchResponse& response) {
     updates.back().events.push_back(
         to_store_event(*event.mutable_kv(), event.type() == etcd::Event::DELETE));
   }
-  for (const StoreUpdate& update : updates) deliver_update(update, /*is_snapshot=*/false);
+  for (const StoreUpdate& update : updates) {
+    if (update.revision != revision_ + 1) {
+      return reload_snapshot(fmt::format("the watch continued at revision {}", update.revision));
+    }
+    deliver_update(update, /*is_snapshot=*/false);
+  }
+}
+
+void EtcdWatcher::schedule_verification() {
+  verification_timer_.start_once(verification_interval, [this] { check_for_compaction(); });
+}
+
+// A stream whose next revision is exactly the compacted one continues without that revision's
+// deletions. While verified_revision_ is readable, no later revision has been compacted.
+void EtcdWatcher::check_for_compaction() {
+  if (partial_snapshot_ || verified_revision_ == revision_) return schedule_verification();
+  etcd::RangeRequest request;
+  request.set_key(zero_key);
+  request.set_revision(verified_revision_);
+  connection_.call_range(member_index_, request,
+                         [this, revision = revision_](const auto& response) {
+                           if (!response && response.error().code == ErrorCode::not_found)
+                             return compare_key_count();
+                           if (response)
+                             verified_revision_ = std::max(verified_revision_, revision);
+                           schedule_verification();
+                         });
+}
+
+// etcd visits every key to count them, so this runs only if a deletion may have been omitted.
+void EtcdWatcher::compare_key_count() {
+  etcd::RangeRequest request;
+  request.set_key(zero_key);
+  request.set_range_end(zero_key);
+  request.set_revision(revision_);
+  request.set_count_only(true);
+  const auto handle_response = [this, revision = revision_,
+                                key_count = std::ssize(mod_revisions_)](const auto& response) {
+    schedule_verification();
+    if (!response || revision <= verified_revision_) return;
+    if (response->count() != key_count) {
+      return reload_snapshot(
+          fmt::format("the store has {} keys, expected {}", response->count(), key_count));
+    }
+    verified_revision_ = revision;
+  };
+  connection_.call_range(member_index_, request, handle_response);
 }
 
 void EtcdWatcher::deliver_update(const StoreUpdate& update, bool is_snapshot) {

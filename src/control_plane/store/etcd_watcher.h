@@ -8,10 +8,12 @@
 
 namespace ipsecgw {
 
-// Watches the whole key space, so every revision of the store arrives as an update.
+// Watches the whole key space, so every revision of the store arrives as an update. etcd can omit
+// events from a slow stream during a compaction without reporting it, so the watcher checks for
+// omissions, and then loads a snapshot. See journal/watch-gaps.md.
 class EtcdWatcher {
  public:
-  // is_snapshot: update may span many revisions, because it is the first or follows a compaction.
+  // is_snapshot: update may span many revisions, because it is the first or follows lost events.
   using Handler = std::function<void(const StoreUpdate& update, bool is_snapshot)>;
 
   EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
@@ -29,12 +31,16 @@ class EtcdWatcher {
   void record_store_revision(Revision revision) { is_store_ahead_ = revision > revision_; }
 
  private:
+  void reload_snapshot(std::string_view reason);
   void request_snapshot_page(const std::string& first_key);
   void retry_snapshot_page(const std::string& first_key);
   void handle_snapshot_page(proto::etcd::RangeResponse& response);
   [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
   void start_stream();
   void handle_watch_response(proto::etcd::WatchResponse& response);
+  void schedule_verification();
+  void check_for_compaction();
+  void compare_key_count();
   void deliver_update(const StoreUpdate& update, bool is_snapshot);
 
   EventLoop& loop_;
@@ -48,7 +54,9 @@ class EtcdWatcher {
   bool is_store_ahead_ = false;   // By a read since the stream started.
   int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.
   TimePoint last_progress_time_;
+  Revision verified_revision_ = 0;  // No event up to this revision was omitted.
   Timer retry_timer_;
+  Timer verification_timer_;
 };
 
 }  // namespace ipsecgw

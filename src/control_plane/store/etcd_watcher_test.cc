@@ -66,6 +66,75 @@ TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
   EXPECT_EQ(watcher.get_revision(), 9);
 }
 
+// The watcher has loaded the keys "tenant" and "token" at revision 5.
+class OmittedEventsTest : public testing::Test {
+ protected:
+  OmittedEventsTest() {
+    connection_.answer_range(5, {{"tenant", 2}, {"token", 3}});
+    changes_.clear();
+  }
+
+  void send_tenant_puts(const std::vector<Revision>& revisions) const {
+    etcd::WatchResponse response;
+    for (const Revision revision : revisions) {
+      etcd::KeyValue& entry = *response.add_events()->mutable_kv();
+      entry.set_key("tenant");
+      entry.set_mod_revision(revision);
+    }
+    connection_.watch_callback(response);
+  }
+
+  void answer_as_compacted_at_revision_6(std::int64_t key_count) {
+    loop_.run_for(1s);
+    ASSERT_EQ(connection_.range_request.revision(), 5);
+    std::exchange(connection_.range_callback, {})(make_error(ErrorCode::not_found, "compacted"));
+    ASSERT_TRUE(connection_.range_request.count_only());
+    ASSERT_EQ(connection_.range_request.revision(), 6);
+    etcd::RangeResponse response;
+    response.set_count(key_count);
+    std::exchange(connection_.range_callback, {})(response);
+    loop_.run_for(1s);
+  }
+
+  VirtualEventLoop loop_;
+  FakeConnection connection_;
+  std::vector<std::string> changes_;
+  EtcdWatcher watcher_{
+      loop_, connection_, 0, [this](const StoreUpdate& update, bool /*is_snapshot*/) {
+        for (const StoreEvent& event : update.events) {
+          changes_.push_back(
+              fmt::format("{} {} {}", update.revision, event.value ? "put" : "delete", event.key));
+        }
+      }};
+};
+
+TEST_F(OmittedEventsTest, ReloadsInsteadOfDeliveringTheRevisionAfterAGap) {
+  send_tenant_puts({6, 8});
+  EXPECT_EQ(watcher_.get_revision(), 6);
+
+  ASSERT_TRUE(connection_.range_callback);
+  connection_.answer_range(9, {{"tenant", 8}});
+
+  EXPECT_THAT(changes_, testing::ElementsAre("6 put tenant", "9 put tenant", "9 delete token"));
+}
+
+TEST_F(OmittedEventsTest, ReloadsIfTheCompactedRevisionLacksADeletion) {
+  send_tenant_puts({6});
+  answer_as_compacted_at_revision_6(/*key_count=*/1);
+
+  ASSERT_TRUE(connection_.range_callback);
+  connection_.answer_range(6, {{"tenant", 6}});
+
+  EXPECT_THAT(changes_, testing::ElementsAre("6 put tenant", "6 delete token"));
+}
+
+TEST_F(OmittedEventsTest, DoesNotReloadIfTheCompactionOmittedNothing) {
+  send_tenant_puts({6});
+  answer_as_compacted_at_revision_6(/*key_count=*/2);
+
+  EXPECT_FALSE(connection_.range_callback);
+}
+
 TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {
   for (const Revision store_revision : {5, 6}) {
     VirtualEventLoop loop;
@@ -87,7 +156,7 @@ TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {
 }
 
 TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
-  constexpr std::int64_t max_timely_key_count = 100;
+  constexpr std::int64_t max_timely_key_count = 8;
   std::set<std::string> keys;
   while (keys.size() < 2000) keys.insert(std::to_string(keys.size()));
   VirtualEventLoop loop;
@@ -97,7 +166,7 @@ TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
       loop, connection, 0,
       [&](const StoreUpdate& update, bool /*is_snapshot*/) { event_count = update.events.size(); });
 
-  for (int call_count = 0; call_count < 200 && connection.range_callback; ++call_count) {
+  for (int call_count = 0; call_count < 1000 && connection.range_callback; ++call_count) {
     const etcd::RangeRequest& request = connection.range_request;
     Expected<etcd::RangeResponse> response;
     response->mutable_header()->set_revision(5);

@@ -19,7 +19,7 @@ class RangePageSize {
   }
 
  private:
-  static constexpr int min_key_count = 16;  // At most 16 MB.
+  static constexpr int min_key_count = 1;
   static constexpr int max_key_count = 5000;
 
   int key_count_ = max_key_count;

@@ -17,6 +17,17 @@ bool parse_id(std::string_view text, Id128<Tag>& id) {
          parse_integer(text.substr(16), 16, id.low) && text == format_key(id);
 }
 
+// Parses text as one value for each argument, separated by slashes.
+bool parse_components(std::string_view text, auto& first, auto&... others) {
+  if constexpr (sizeof...(others) == 0) {
+    return parse_key(text, first);
+  } else {
+    const std::size_t slash_index = text.find('/');
+    return slash_index != std::string_view::npos && parse_key(text.substr(0, slash_index), first) &&
+           parse_components(text.substr(slash_index + 1), others...);
+  }
+}
+
 }  // namespace
 
 std::string get_table_prefix(std::string_view table_name) {
@@ -31,6 +42,10 @@ std::string format_key(const SealedChunkKey& key) {
   return fmt::format("{}/{}", key.owner.to_string(), key.chunk_index);
 }
 
+std::string format_key(const UsageKey& key) {
+  return fmt::format("{}/{}/{}", key.unix_hour, key.chunk_key, key.sequence_number);
+}
+
 bool parse_key(std::string_view text, std::string& key) {
   key = text;
   return true;
@@ -41,10 +56,11 @@ bool parse_key(std::string_view text, std::uint32_t& key) {
 }
 
 bool parse_key(std::string_view text, SealedChunkKey& key) {
-  const std::size_t slash_index = text.find('/');
-  return slash_index != std::string_view::npos &&
-         parse_key(text.substr(0, slash_index), key.owner) &&
-         parse_key(text.substr(slash_index + 1), key.chunk_index);
+  return parse_components(text, key.owner, key.chunk_index);
+}
+
+bool parse_key(std::string_view text, UsageKey& key) {
+  return parse_components(text, key.unix_hour, key.chunk_key, key.sequence_number);
 }
 
 bool parse_key(std::string_view text, IncarnationId& key) { return parse_id(text, key); }

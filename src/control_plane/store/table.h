@@ -9,14 +9,12 @@
 #include <variant>
 #include <vector>
 
+#include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store/store.h"
 #include "shared/common/error.h"
 
 namespace ipsecgw {
-
-// A stored value is this byte followed by the serialized record.
-inline constexpr char record_format_version = 1;
 
 template <typename Record>
 struct Stored {
@@ -38,6 +36,7 @@ class TableUpdater {
   virtual void notify_listeners() = 0;
   // Appends, for each damaged record, a transaction that stores what this table has instead.
   virtual void plan_damage_removal(std::vector<Transaction>& transactions) const = 0;
+  [[nodiscard]] virtual std::size_t count_damaged_records() const = 0;
   // store_key starts with get_prefix(). Returns zero if it is absent.
   [[nodiscard]] virtual Revision find_revision(std::string_view store_key) const = 0;
 };
@@ -100,7 +99,7 @@ class Table final : public TableUpdater {
 
   // Each adds the write and get_condition(key) to transaction.
   void add_put(Transaction& transaction, const Key& key, const Record& record) const {
-    add_write(transaction, key, record_format_version + record.SerializeAsString());
+    add_write(transaction, key, encode_record(prefix_ + format_key(key), record));
   }
   void add_delete(Transaction& transaction, const Key& key) const {
     add_write(transaction, key, std::nullopt);
@@ -115,6 +114,7 @@ class Table final : public TableUpdater {
 
   [[nodiscard]] Expected<void> apply_event(const StoreEvent& event) override;
   void plan_damage_removal(std::vector<Transaction>& transactions) const override;
+  [[nodiscard]] std::size_t count_damaged_records() const override { return damaged_keys_.size(); }
 
   void notify_listeners() override {
     if (changes_.empty()) return;

@@ -1,0 +1,79 @@
+#include "control_plane/store/record_codec.h"
+
+#include <google/protobuf/message.h>
+#include <zlib.h>
+
+#include "shared/common/bytes.h"
+
+namespace ipsecgw {
+namespace {
+
+using namespace std::string_view_literals;
+
+// A value is: header, CRC-32, the serialized record, trailer.
+//
+// After the version byte, release 0.2.0 parses all of it as one message, in which the header with
+// the CRC and the trailer are unknown fields. It keeps them when it changes the record, but writes
+// their varints in the shortest form. Here they are padded, so a stale CRC is never taken for a
+// current one. Either end marks a value as checksummed, so damage to the other is detected.
+constexpr int framing_field_number = 2047;
+constexpr std::string_view header = "\x01\xfd\xff\x00"sv;                   // The tag of a fixed32.
+constexpr std::string_view trailer = "\xf8\xff\x80\x80\x00\x80\x80\x00"sv;  // A varint of zero.
+constexpr std::size_t checksum_size = sizeof(std::uint32_t);
+constexpr std::size_t framing_size = header.size() + checksum_size + trailer.size();
+static_assert(header.front() == record_format_version);
+
+std::string compute_checksum(std::string_view store_key, std::string_view serialized_record) {
+  uLong crc = 0;
+  for (const ByteSpan part : {as_byte_span(store_key), as_byte_span(serialized_record)}) {
+    crc = crc32_z(crc, part.data(), part.size());
+  }
+  std::array<std::uint8_t, checksum_size> checksum{};
+  write_big_endian(checksum.data(), static_cast<std::uint32_t>(crc));
+  return copy_to_string(checksum);
+}
+
+RecordStatus parse_record(std::string_view serialized_record, google::protobuf::Message& record) {
+  return record.ParseFromArray(serialized_record.data(), static_cast<int>(serialized_record.size()))
+             ? RecordStatus::intact
+             : RecordStatus::damaged;
+}
+
+RecordStatus decode_unframed_record(std::string_view value, google::protobuf::Message& record) {
+  if (value.starts_with(record_format_version + 1)) return RecordStatus::next_format;
+  if (!value.starts_with(record_format_version)) return RecordStatus::damaged;
+  const RecordStatus status = parse_record(value.substr(1), record);
+  const google::protobuf::Reflection& reflection = *record.GetReflection();
+  if (!reflection.GetUnknownFields(record).empty()) {
+    reflection.MutableUnknownFields(&record)->DeleteByNumber(framing_field_number);
+  }
+  return status;
+}
+
+}  // namespace
+
+std::string encode_record(std::string_view store_key, const google::protobuf::Message& record) {
+  const std::string serialized_record = record.SerializeAsString();
+  std::string value;
+  value.reserve(serialized_record.size() + framing_size);
+  value.append(header).append(compute_checksum(store_key, serialized_record));
+  value.append(serialized_record).append(trailer);
+  return value;
+}
+
+RecordStatus decode_record(std::string_view store_key, std::string_view value,
+                           google::protobuf::Message& record) {
+  const bool has_header = value.starts_with(header);
+  const bool has_trailer = value.ends_with(trailer);
+  if (!has_header && !has_trailer) return decode_unframed_record(value, record);
+  if (!has_header || !has_trailer || value.size() < framing_size) return RecordStatus::damaged;
+  const std::string_view serialized_record =
+      value.substr(header.size() + checksum_size, value.size() - framing_size);
+  if (value.substr(header.size(), checksum_size) !=
+      compute_checksum(store_key, serialized_record)) {
+    return RecordStatus::damaged;
+  }
+  return parse_record(serialized_record, record);
+}
+
+}  // namespace ipsecgw
