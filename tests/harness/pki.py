@@ -38,7 +38,8 @@ class Credential:
                                       NoEncryption()).decode()
 
     def encode_revocation_list(self, revoked: Sequence["Credential"], is_delta: bool = False,
-                               is_indirect: bool = False, remaining_days: int = 1) -> str:
+                               is_indirect: bool = False, remaining_days: int = 1,
+                               age_days: int = 2, number: int | None = None) -> str:
         entries = [x509.RevokedCertificateBuilder().serial_number(entry.certificate.serial_number)
                    .revocation_date(get_time(0)) for entry in revoked]
         if is_indirect:
@@ -47,7 +48,9 @@ class Credential:
         built_entries = [entry.build() for entry in entries]
         builder = (x509.CertificateRevocationListBuilder(revoked_certificates=built_entries)
                    .issuer_name(self.certificate.subject)
-                   .last_update(get_time(-2)).next_update(get_time(remaining_days)))
+                   .last_update(get_time(-age_days)).next_update(get_time(remaining_days)))
+        if number is not None:
+            builder = builder.add_extension(x509.CRLNumber(number), critical=False)
         if is_delta:
             builder = builder.add_extension(x509.DeltaCRLIndicator(1), critical=True)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(Encoding.PEM).decode()

@@ -28,6 +28,7 @@ Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
 void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInput& input) {
   const auto* current = static_cast<const Tenant*>(input.current_record);
   const bool keeps_authorities = current != nullptr && !input.body.has_field("ca_certificates");
+  input.depends_on_current_record = true;
   // A list that has gone stale must not block the renewal of another, or a repeated apply.
   const Expected<void> result = verify_revocation_lists(
       lists, (current != nullptr ? *current : Tenant::default_instance()).revocation_lists(),
@@ -58,6 +59,7 @@ void set_gateway_certificate(Tenant& tenant, proto::GatewayCertificate certifica
   *tenant.mutable_gateway_certificate() = std::move(certificate);
   if (input.body.has_field("gateway_key")) return;
   const auto* current = static_cast<const Tenant*>(input.current_record);
+  input.depends_on_current_record = true;
   const Json current_key = current != nullptr ? get_gateway_key(*current, input.context) : Json();
   if (current_key.is_null()) {
     return input.body.reject_field("gateway_key", "is required with gateway_certificate");

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "control_plane/api/api_call.h"
+#include "control_plane/api/fields/gateway_id_field.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 #include "control_plane/api/remote_access_resources.h"
@@ -100,8 +101,7 @@ FieldTable<RemoteEndpoint> make_endpoint_fields() {
   fields.add_embedded_fields(make_template_fields(), "tunnel_template",
                              &RemoteEndpoint::mutable_tunnel_template,
                              &RemoteEndpoint::tunnel_template);
-  fields.add_status({"gateway_id", FieldType::text, "The IKE identity that selects the endpoint"},
-                    &RemoteEndpoint::gateway_id);
+  add_gateway_id_field(fields, GatewayIdKind::endpoint);
   return fields;
 }
 

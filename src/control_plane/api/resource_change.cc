@@ -52,7 +52,22 @@ Expected<void> check_may_set(const FieldSpec& spec, const Principal& principal) 
                           "only an operator can change it");
 }
 
-Expected<void> check_may_update(const FieldSpec& spec, const ChangeTarget& target) {
+Expected<void> check_unlocked(const ResourceField& field, const ChangeTarget& target,
+                              const RecordMessage& record) {
+  if (target.call.principal.is_operator() || !field.is_locked ||
+      !field.is_locked(record, target.call.backend.context).get<bool>()) {
+    return {};
+  }
+  return make_field_error(
+      ErrorCode::permission_denied, field.spec.name,
+      "an operator has set it, so only an operator can change it or delete the {}",
+      target.type.noun);
+}
+
+Expected<void> check_may_update(const ResourceField& field, const ChangeTarget& target,
+                                const RecordMessage& record) {
+  const FieldSpec& spec = field.spec;
+  RETURN_IF_ERROR(check_unlocked(field, target, record));
   if (!spec.has_flag(FieldFlag::immutable)) return check_may_set(spec, target.call.principal);
   return make_field_error(ErrorCode::invalid_argument, spec.name,
                           "cannot be changed after the {} is created", target.type.noun);
@@ -102,7 +117,7 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
   updated_record->CopyFrom(current_record);
   replace_record_fields(*updated_record, *draft.record, given_paths);
   for (const ResourceField* field : given_fields) {
-    const Expected<void> permission = check_may_update(field->spec, target);
+    const Expected<void> permission = check_may_update(*field, target, current_record);
     if (field->get_value(*updated_record, context) != field->get_value(current_record, context)) {
       RETURN_IF_ERROR(permission);
       change.changed_fields.push_back(field->spec.name);
@@ -110,7 +125,9 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
     if (permission) *draft.paths->Add() = field->record_path;
     // The encryption of a secret is bound to the identity of the current record.
     input.depends_on_current_record |= field->spec.has_flag(FieldFlag::secret);
+    input.depends_on_current_record |= field->is_locked && !input.principal.is_operator();
   }
+  draft.paths->Add(input.further_paths.begin(), input.further_paths.end());
   if (input.depends_on_current_record || !target.call.request.if_match.empty()) {
     add_precondition(target, current_record, change.request);
   }
@@ -118,12 +135,16 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
   return change;
 }
 
-proto::AdminRequest prepare_deletion(const ChangeTarget& target) {
+Expected<proto::AdminRequest> prepare_deletion(const ChangeTarget& target) {
+  const RecordMessage* record =
+      target.type.source.find_record(target.call.backend.context.state, target.name);
+  for (const ResourceField& field : target.type.fields) {
+    if (record != nullptr) RETURN_IF_ERROR(check_unlocked(field, target, *record));
+  }
   proto::AdminRequest request;
   target.type.request_deletion(request, target.name);
   if (target.call.request.if_match.empty()) return request;
-  const ClusterState& state = target.call.backend.context.state;
-  if (const RecordMessage* record = target.type.source.find_record(state, target.name)) {
+  if (record != nullptr) {
     add_precondition(target, *record, request);
   } else {
     request.mutable_conditional()->set_mod_revision(impossible_revision);

@@ -26,7 +26,7 @@ struct ChangeTarget {
 // value. The update is conditional on the call's If-Match header.
 [[nodiscard]] Expected<ResourceChange> prepare_update(const ChangeTarget& target,
                                                       const RecordMessage& current_record);
-[[nodiscard]] proto::AdminRequest prepare_deletion(const ChangeTarget& target);
+[[nodiscard]] Expected<proto::AdminRequest> prepare_deletion(const ChangeTarget& target);
 
 // Returns an ApiOperation::id such as "create_operator_token".
 [[nodiscard]] std::string make_operation_id(std::string_view verb, std::string_view noun);

@@ -29,7 +29,8 @@ Expected<void> update_resource(ApiCall& call) {
 }
 
 Expected<void> delete_resource(ApiCall& call) {
-  return call.submit_change(prepare_deletion(make_change_target(call)), [](ApiCall& deletion) {
+  ASSIGN_OR_RETURN(proto::AdminRequest request, prepare_deletion(make_change_target(call)));
+  return call.submit_change(std::move(request), [](ApiCall& deletion) {
     deletion.send_response({HttpStatus::no_content});
     return Expected<void>();
   });

@@ -49,6 +49,8 @@ FieldTable<Tunnel> make_session_fields() {
   });
   fields.add_status({"committed_rate", FieldType::bit_rate, "The endpoint's at the sign-in"},
                     [](const Tunnel& tunnel) { return tunnel.committed_rate().bits_per_second(); });
+  fields.add_status({"gateway_id", FieldType::text, "The gateway's IKE identity"},
+                    &Tunnel::gateway_id);
   add_tunnel_status_fields(fields);
   return fields;
 }

@@ -35,6 +35,17 @@ FieldTable<Tenant> make_tenant_fields() {
                                   "the total committed bit rate");
   add_quota_field<parse_packet_rate>(fields, "max_committed_packet_rate", FieldType::packet_rate,
                                      "the total committed packet rate");
+  fields.add_setting(
+      {"max_peak_rate", FieldType::bit_rate,
+       "Highest peak_rate of each tunnel and endpoint, or unlimited",
+       FieldFlag::nullable | FieldFlag::operator_write},
+      "max_peak_rate", parse_limit<parse_committed_rate>,
+      [](Tenant& tenant, std::optional<std::uint64_t> rate) {
+        if (rate) tenant.set_max_peak_rate(*rate);
+      },
+      [](const Tenant& tenant) {
+        return make_nullable(tenant.has_max_peak_rate(), tenant.max_peak_rate());
+      });
   add_certificate_fields(fields);
   return fields;
 }

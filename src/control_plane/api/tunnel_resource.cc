@@ -2,6 +2,7 @@
 
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/certificate_fields.h"
+#include "control_plane/api/fields/gateway_id_field.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/psk_fields.h"
 #include "control_plane/api/fields/tunnel_policy_fields.h"
@@ -59,6 +60,7 @@ FieldTable<Tunnel> make_tunnel_fields() {
                            required, "PREFIX", nullptr, "--remote-prefix"},
                           "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,
                           set_remote_prefixes, get_remote_prefixes);
+  add_gateway_id_field(fields, GatewayIdKind::tunnel);
   add_tunnel_policy_fields(fields);
   add_certificate_fields(fields);
   add_tunnel_session_fields(fields);

@@ -5,6 +5,7 @@
 #include "control_plane/catalog/field_update.h"
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/gateway_id.h"
 #include "control_plane/store/verified_identities.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/units.h"
@@ -20,12 +21,21 @@ std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_
   return static_cast<std::uint64_t>(std::min<absl::uint128>(scaled, bits_per_second));
 }
 
-Expected<void> check_peak_rate(const proto::TunnelRecord& tunnel) {
+// name is that of the tunnel, or of the endpoint whose template it is.
+Expected<void> check_peak_rate(const proto::TenantRecord& tenant, const proto::TunnelRecord& tunnel,
+                               const std::string& name) {
   const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
   if (peak_rate != 0 && peak_rate < tunnel.committed_rate().bits_per_second()) {
     return make_field_error(ErrorCode::invalid_argument, "peak_rate",
                             "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
                             format_bit_rate(tunnel.committed_rate().bits_per_second()));
+  }
+  if (tenant.has_max_peak_rate() && (peak_rate == 0 || peak_rate > tenant.max_peak_rate())) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "tenant '{}' would exceed its quota: max_peak_rate is {}, and the peak_rate "
+                      "of '{}' would be {}",
+                      tenant.name(), format_bit_rate(tenant.max_peak_rate()), name,
+                      peak_rate == 0 ? "unlimited" : format_bit_rate(peak_rate));
   }
   return {};
 }
@@ -105,6 +115,9 @@ Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& reques
                    replace_fields(tenant.record, request.tenant(), request.paths()));
   RETURN_IF_ERROR(check_quotas(record, tenant.usage, tokens_.has_writable_token(name)));
   RETURN_IF_ERROR(check_gateway_name(record));
+  if (record.max_peak_rate() != tenant.record.max_peak_rate()) {
+    RETURN_IF_ERROR(check_peak_rates(record));
+  }
   tenant.record = std::move(record);
   Change change;
   state_.tenants.add_put(change.transaction, name, tenant.record);
@@ -189,8 +202,13 @@ Expected<proto::TunnelRecord> Catalog::prepare_tunnel(const proto::CreateTunnelR
                       max_tunnel_index);
   }
   tunnel.set_index(*index);
-  // The index makes it unique among present tunnels, and the uid among deleted ones too.
-  tunnel.set_gateway_id(fmt::format("t{}-{:016x}.ipsecgw.internal", *index, tunnel.uid()));
+  if (tunnel.gateway_id().empty()) {
+    tunnel.set_gateway_id(
+        make_gateway_id(GatewayIdKind::tunnel, *index, tunnel.uid(), tunnel.tenant()));
+  }
+  if (gateway_ids_.contains(tunnel.gateway_id())) {
+    return make_duplicate_gateway_id_error(tunnel.gateway_id());
+  }
   return tunnel;
 }
 
@@ -291,7 +309,22 @@ Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoi
       }
     }
   }
-  return check_peak_rate(endpoint.tunnel_template());
+  return check_peak_rate(tenants_.at(endpoint.tenant()).record, endpoint.tunnel_template(),
+                         endpoint.name());
+}
+
+Expected<void> Catalog::check_peak_rates(const proto::TenantRecord& tenant) const {
+  for (auto entry = vnis_.lower_bound({tenant.name(), ""});
+       entry != vnis_.end() && entry->first.tenant == tenant.name(); ++entry) {
+    if (const auto* endpoint = state_.endpoints.find_record(entry->second)) {
+      RETURN_IF_ERROR(check_peak_rate(tenant, endpoint->tunnel_template(), endpoint->name()));
+    }
+  }
+  for (auto entry = tunnels_.lower_bound({tenant.name(), ""});
+       entry != tunnels_.end() && entry->first.tenant == tenant.name(); ++entry) {
+    RETURN_IF_ERROR(check_peak_rate(tenant, entry->second, entry->first.name));
+  }
+  return {};
 }
 
 Expected<void> Catalog::check_tenant_exists(const std::string& name) const {
@@ -325,7 +358,7 @@ Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {
 }
 
 Expected<void> Catalog::check_tunnel(const proto::TunnelRecord& tunnel) const {
-  RETURN_IF_ERROR(check_peak_rate(tunnel));
+  RETURN_IF_ERROR(check_peak_rate(tenants_.at(tunnel.tenant()).record, tunnel, tunnel.name()));
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     RETURN_IF_ERROR(check_remote_prefix(networks_.at(tunnel.vni()), tunnel, to_ip_prefix(prefix)));
   }
@@ -343,10 +376,12 @@ proto::TunnelRecord Catalog::extract_tunnel(const QualifiedName& name) {
     entries.erase(std::find_if(entries.lower_bound(to_ip_prefix(prefix)), entries.end(),
                                [&](const auto& entry) { return entry.second == &tunnel; }));
   }
+  gateway_ids_.erase(tunnel.gateway_id());
   return std::move(tunnels_.extract(name).mapped());
 }
 
 void Catalog::insert_tunnel(const proto::TunnelRecord& record) {
+  gateway_ids_.insert(record.gateway_id());
   tenants_[record.tenant()].usage.add_tunnel(record);
   const proto::TunnelRecord& tunnel = tunnels_[{record.tenant(), record.name()}] = record;
   // A scheduler that is deposed while it loads may not know the network.

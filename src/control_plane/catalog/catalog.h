@@ -85,6 +85,7 @@ class Catalog {
   [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
+  [[nodiscard]] Expected<void> check_peak_rates(const proto::TenantRecord& tenant) const;
   void insert_tunnel(const proto::TunnelRecord& record);
   proto::TunnelRecord extract_tunnel(const QualifiedName& name);
 
@@ -95,6 +96,7 @@ class Catalog {
   std::map<Vni, Network> networks_;
   std::map<QualifiedName, proto::TunnelRecord> tunnels_;
   TunnelIndexAllocator indexes_;
+  std::set<std::string> gateway_ids_;      // Of tunnels_.
   std::set<TunnelIndex> deleted_indexes_;  // Their records still exist.
   Subscription subscription_;
 };

@@ -5,6 +5,7 @@
 #include "control_plane/catalog/field_update.h"
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/gateway_id.h"
 #include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 
@@ -25,6 +26,7 @@ RemoteAccessCatalog::RemoteAccessCatalog(const ClusterState& state, const Catalo
 
 void RemoteAccessCatalog::load_endpoint(const proto::RemoteEndpointRecord& record) {
   endpoints_[record.vni()] = record;
+  gateway_ids_.insert(record.gateway_id());
 }
 
 void RemoteAccessCatalog::load_user(const proto::UserRecord& record) {
@@ -58,8 +60,13 @@ Expected<Change> RemoteAccessCatalog::create_endpoint(proto::RemoteEndpointRecor
                             endpoint.tenant(), endpoint.name());
   }
   endpoint.set_vni(vni);
-  // The VNI makes it unique among present endpoints, and the uid among deleted ones too.
-  endpoint.set_gateway_id(fmt::format("r{}-{:016x}.ipsecgw.internal", vni, endpoint.uid()));
+  if (endpoint.gateway_id().empty()) {
+    endpoint.set_gateway_id(
+        make_gateway_id(GatewayIdKind::endpoint, vni, endpoint.uid(), endpoint.tenant()));
+  }
+  if (gateway_ids_.contains(endpoint.gateway_id())) {
+    return make_duplicate_gateway_id_error(endpoint.gateway_id());
+  }
   return store_endpoint(endpoint);
 }
 
@@ -78,6 +85,7 @@ Expected<Change> RemoteAccessCatalog::delete_endpoint(const QualifiedName& name)
   for (const auto& [user_name, user] : get_users(name.tenant)) {
     close_sessions(user, [vni](Vni session_vni) { return session_vni == vni; });
   }
+  gateway_ids_.erase(endpoint->gateway_id());
   endpoints_.erase(vni);
   Change change;
   state_.endpoints.add_delete(change.transaction, vni);

@@ -71,6 +71,7 @@ class RemoteAccessCatalog {
   const Catalog& catalog_;
   std::function<void(const QualifiedName&)> close_session_;
   std::map<Vni, proto::RemoteEndpointRecord> endpoints_;
+  std::set<std::string> gateway_ids_;  // Of endpoints_.
   std::map<std::string, UsersByName> users_by_tenant_;
   AddressLeases leases_;
 };

@@ -7,6 +7,7 @@
 #include "control_plane/ike/credentials.h"
 #include "shared/common/text.h"
 #include "shared/crypto/pem.h"
+#include "shared/crypto/revocation_update.h"
 
 namespace ipsecgw {
 namespace {
@@ -51,6 +52,12 @@ Expected<std::vector<Certificate>> parse_certificates(std::string_view text,
     certificates.push_back(std::move(certificate));
   }
   return certificates;
+}
+
+std::vector<ByteSpan> list_encodings(const proto::RevocationLists& record) {
+  std::vector<ByteSpan> encodings;
+  for (const std::string& der : record.lists()) encodings.push_back(as_byte_span(der));
+  return encodings;
 }
 
 }  // namespace
@@ -103,7 +110,9 @@ Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
     if (absl::c_linear_search(accepted_lists.lists(), der)) continue;
     RETURN_IF_ERROR(crypto::verify_revocation_list(as_byte_span(der), authorities, wall_time));
   }
-  return {};
+  if (lists.lists().empty() || accepted_lists.lists().empty()) return {};
+  return crypto::check_revocation_update(list_encodings(accepted_lists), list_encodings(lists),
+                                         authorities);
 }
 
 Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view text) {

@@ -11,7 +11,8 @@ namespace ipsecgw {
 
 [[nodiscard]] Expected<proto::CaBundle> parse_ca_bundle(std::string_view text);
 [[nodiscard]] Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text);
-// As crypto::verify_revocation_list(), for each list that accepted_lists lacks.
+// As crypto::verify_revocation_list(), for each list that accepted_lists lacks. Unless lists is
+// empty, they must also pass crypto::check_revocation_update().
 [[nodiscard]] Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
                                                      const proto::RevocationLists& accepted_lists,
                                                      const proto::CaBundle& bundle,

@@ -32,6 +32,8 @@ struct FieldInput {
   nlohmann::json creation_results = nlohmann::json::object();
   // A setter that relies on current_record sets it. The update then fails if that has changed.
   bool depends_on_current_record = false;
+  // The parts of the record that setters have changed, besides their fields' record_path.
+  std::vector<std::string> further_paths;
 };
 
 struct ResourceField {
@@ -45,6 +47,9 @@ struct ResourceField {
   std::function<nlohmann::json(const RecordMessage&, const ControllerContext&)> get_value;
   // May be null. Returns a default that depends on the record's other fields.
   std::function<nlohmann::json(const RecordMessage&, const ControllerContext&)> get_default;
+  // May be null. Returns whether the value is a limit that an operator has set. A tenant's token
+  // then can neither change it nor delete the resource.
+  std::function<nlohmann::json(const RecordMessage&, const ControllerContext&)> is_locked;
 
   [[nodiscard]] bool is_setting() const { return read_value != nullptr; }
 };
@@ -113,6 +118,12 @@ class FieldTable {
     fields_.back().get_default = bind_getter(getter);
   }
 
+  // Sets ResourceField::is_locked of the last field, and adds a status with that value.
+  void add_lock(const FieldSpec& spec, bool (*is_locked)(const Record&)) {
+    fields_.back().is_locked = bind_getter(is_locked);
+    add_status(spec, is_locked);
+  }
+
   // Adds a field that only the response to a creation has, such as a generated secret.
   // generate_value is callable as (Record&, FieldInput&), and returns the field's value.
   template <typename Function>
@@ -133,10 +144,14 @@ class FieldTable {
       for (auto* function : {&field.read_value, &field.set_default}) {
         if (!*function) continue;
         *function = [=, inner = *function](RecordMessage& record, FieldInput& input) {
+          std::size_t index = input.further_paths.size();
           inner(*(static_cast<Record&>(record).*get_mutable_part)(), input);
+          for (; index < input.further_paths.size(); ++index) {
+            input.further_paths[index].insert(0, record_path + ".");
+          }
         };
       }
-      for (auto* function : {&field.get_value, &field.get_default}) {
+      for (auto* function : {&field.get_value, &field.get_default, &field.is_locked}) {
         if (!*function) continue;
         *function = [=, inner = *function](const RecordMessage& record,
                                            const ControllerContext& context) {

@@ -59,8 +59,6 @@ void add_gateway_fields(FieldTable<Tunnel>& fields) {
       return group == nullptr ? Json() : Json(get_value(*group));
     });
   };
-  fields.add_status({"gateway_id", FieldType::text, "The gateway's IKE identity"},
-                    &Tunnel::gateway_id);
   add_field(
       {"gateway_address", FieldType::text, "Where the device connects", nullable},
       [](const Group& group) { return to_endpoint(group.ike_endpoint()).address.to_string(); });

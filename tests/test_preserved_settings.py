@@ -1,0 +1,161 @@
+"""Changes that must not undo earlier ones: revocations, identities and operators' limits."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from bench.api_calls import ENDPOINT, ROUTE, make_tunnel
+from harness.api import CheckedConnection
+from harness.cluster import Cluster, Resource
+from harness.office import Office
+from harness.pki import create_authority, issue_credential
+
+
+@pytest.fixture(scope="module")
+def operator(cluster: Cluster) -> CheckedConnection:
+    return CheckedConnection(cluster)
+
+
+def create_tenant(cluster: Cluster, name: str, vni: int) -> CheckedConnection:
+    """Return a connection with the token of a new tenant that has the network "prod"."""
+    cluster.run_json(f"tenant create {name}")
+    cluster.run_json(f"network create {name}/prod", vni=vni, **ROUTE)
+    return CheckedConnection(cluster, cluster.run_json(f"token create {name}/admin")["token"])
+
+
+def make_body(collection: str) -> Resource:
+    return make_tunnel("prod") if collection == "tunnels" else dict(ENDPOINT)
+
+
+def test_only_a_newer_revocation_list_ends_a_revocation(operator: CheckedConnection) -> None:
+    first, second = create_authority("first"), create_authority("second")
+    device = issue_credential("device", first)
+    stored_list = first.encode_revocation_list([device], number=5)
+    path = "/v1/tenants/revoking"
+    operator.call_api("POST", "/v1/tenants", {
+        "name": "revoking", "revocation_lists": stored_list,
+        "ca_certificates": first.encode_certificate() + second.encode_certificate()})
+
+    for text, expected_error in (
+            (first.encode_revocation_list([], number=4, age_days=1), "is older"),
+            (first.encode_revocation_list([], age_days=3), "is older"),
+            (second.encode_revocation_list([], number=6), "lacks 1 revocations")):
+        response = operator.send_request("PATCH", path, {"revocation_lists": text})
+        assert response.status == 400 and expected_error in response.body["detail"]
+        assert operator.call_api("GET", path)["revoked_certificate_count"] == 1
+
+    for body, expected_count in (
+            ({"revocation_lists": stored_list + second.encode_revocation_list([])}, 1),
+            ({"revocation_lists": first.encode_revocation_list([], number=6, age_days=3)}, 0),
+            ({"revocation_lists": ""}, 0),
+            ({"revocation_lists": stored_list}, 1),
+            ({"revocation_lists": second.encode_revocation_list([]),
+              "ca_certificates": second.encode_certificate()}, 0)):
+        assert operator.call_api("PATCH", path, body)["revoked_certificate_count"] == expected_count
+
+
+def test_device_connects_to_a_tunnel_from_an_export(office: Office, tmp_path: Path) -> None:
+    cluster = office.site.cluster
+    device_config = office.get_device_config()
+    path = tmp_path / "export.yaml"
+    path.write_text(cluster.run_text("export --secrets"))
+    cluster.run_json(f"tunnel delete {office.tunnel}")
+
+    cluster.run_json(f"apply -f {path}")
+
+    office.start_device(device_config)
+    office.wait_for_paths()
+
+
+@pytest.mark.parametrize("collection, vni", [("tunnels", 9200), ("endpoints", 9210)])
+def test_gateway_id_is_restored_only_by_its_tenant(cluster: Cluster, operator: CheckedConnection,
+                                                   collection: str, vni: int) -> None:
+    owner = create_tenant(cluster, f"owner-{vni}", vni)
+    other = create_tenant(cluster, f"other-{vni}", vni + 1)
+    path, other_path = (f"/v1/tenants/{name}-{vni}/{collection}" for name in ("owner", "other"))
+    gateway_id = owner.call_api("POST", path, make_body(collection))["gateway_id"]
+    declarations = owner.call_api("GET", f"/v1/export/{collection}")["items"]
+    copy = make_body(collection) | {"gateway_id": gateway_id.upper()}
+    assert operator.send_request("POST", other_path, copy).status == 409
+    owner.call_api("DELETE", f"{path}/prod")
+    assert "only an operator" in other.send_request("POST", other_path, copy).body["detail"]
+
+    owner.call_api("POST", "/v1/apply", {collection: declarations})
+
+    assert owner.call_api("GET", f"{path}/prod")["gateway_id"] == gateway_id
+    untagged_id = gateway_id.rsplit("-", 1)[0] + ".ipsecgw.internal"
+    resource = operator.call_api("POST", other_path, copy | {"gateway_id": untagged_id})
+    assert resource["gateway_id"] == untagged_id
+
+
+def test_export_restores_every_field_that_a_response_has(cluster: Cluster, tmp_path: Path) -> None:
+    create_tenant(cluster, "restored", 9220)
+    policy = {"committed_rate": "2mbit", "committed_packet_rate": 700, "peak_rate": "3mbit",
+              "mtu": 1300, "child_lifetime": 600, "ike_lifetime": 700, "dpd_delay": 11,
+              "dpd_timeout": 22, "esp_ciphers": "aes128gcm16", "ike_groups": "modp2048"}
+    cluster.run_json("tunnel create restored/office", network="prod", peer_id="O=Acme, CN=Office",
+                     remote_prefix="10.1.0.0/24,::/0", route_priority=3, reauth_lifetime=900,
+                     child_lifetime_bytes="5G", authentication="certificate", **policy)
+    cluster.run_json("endpoint create restored/prod", address_pool="10.9.0.0/24",
+                     route="10.2.0.0/25", dns_server="10.2.0.53", dns_domain="a.example", **policy)
+    cluster.run_json("user create restored/alice", network="prod", certificate_id="CN=alice",
+                     max_sessions=2, revoked="true")
+    commands = ("user {} restored/alice", "endpoint {} restored/prod", "tunnel {} restored/office",
+                "network {} restored/prod", "tenant {} restored")
+    placement = dict.fromkeys(("state", "node", "worker", "target_node", "fallback_node"))
+
+    def show_resources() -> list[Resource]:
+        return [cluster.run_json(command.format("show")) | placement for command in commands]
+
+    expected_resources = show_resources()
+    path = tmp_path / "export.json"
+    path.write_text(json.dumps(cluster.run_json("export restored --secrets")))
+    cluster.run_json("token delete restored/admin")
+    for command in commands:
+        cluster.run_json(command.format("delete"))
+
+    cluster.run_json(f"apply -f {path}")
+
+    assert show_resources() == expected_resources
+
+
+@pytest.mark.parametrize("collection, vni", [("tunnels", 9230), ("endpoints", 9231)])
+def test_tenant_cannot_lift_an_operators_peak_rate(cluster: Cluster, operator: CheckedConnection,
+                                                   collection: str, vni: int) -> None:
+    tenant = create_tenant(cluster, f"limited-{vni}", vni)
+    path = f"/v1/tenants/limited-{vni}/{collection}/prod"
+    tenant.call_api("POST", path.removesuffix("/prod"), make_body(collection) | {"peak_rate": "9M"})
+    for rate in ("unlimited", "20M"):
+        assert not tenant.call_api("PATCH", path, {"peak_rate": rate})["is_peak_rate_locked"]
+
+    assert operator.call_api("PATCH", path, {"peak_rate": "20M"})["is_peak_rate_locked"]
+
+    tenant.call_api("PATCH", path, {"peak_rate": "20M", "mtu": 1300})
+    for rate in ("unlimited", "516M"):
+        assert tenant.send_request("PATCH", path, {"peak_rate": rate}).status == 403
+    declaration = {"tenant": f"limited-{vni}", "name": "prod", "peak_rate": "516M"}
+    [result] = tenant.call_api("POST", "/v1/apply", {collection: [declaration]})["results"]
+    assert result["error"]["status"] == 403
+    assert tenant.send_request("DELETE", path).status == 403
+    assert tenant.call_api("GET", path)["peak_rate"] == 20_000_000
+    operator.call_api("PATCH", path, {"peak_rate": "unlimited"})
+    tenant.call_api("DELETE", path)
+
+
+@pytest.mark.parametrize("collection, vni", [("tunnels", 9240), ("endpoints", 9241)])
+def test_max_peak_rate_limits_new_resources(cluster: Cluster, operator: CheckedConnection,
+                                            collection: str, vni: int) -> None:
+    tenant = create_tenant(cluster, f"capped-{vni}", vni)
+    tenant_path = f"/v1/tenants/capped-{vni}"
+    path = f"{tenant_path}/{collection}"
+    operator.call_api("PATCH", tenant_path, {"max_peak_rate": "20M"})
+
+    for rate in ("unlimited", "21M"):
+        response = tenant.send_request("POST", path, make_body(collection) | {"peak_rate": rate})
+        assert "max_peak_rate is 20 Mbit/s" in response.body["detail"]
+    tenant.call_api("POST", path, make_body(collection) | {"peak_rate": "20M"})
+    for connection, target, body in ((tenant, f"{path}/prod", {"peak_rate": "21M"}),
+                                     (operator, tenant_path, {"max_peak_rate": "19M"})):
+        assert "max_peak_rate is" in connection.send_request("PATCH", target, body).body["detail"]
+    assert tenant.send_request("PATCH", tenant_path, {"max_peak_rate": "1G"}).status == 403
