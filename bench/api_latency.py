@@ -89,7 +89,7 @@ def write_resource_file(path: Path, tunnel_count: int) -> None:
         "networks": [{"tenant": tenant, "name": "prod", "vni": index + 1, "routes": [dict(ROUTE)]}
                      for index, tenant in enumerate(tenants)],
         "tunnels": [{"tenant": tenant, **make_tunnel(f"site-{index}", f"10.1.{index}.0/24"),
-                     "peer_id": f"site-{index}.{tenant}.example", "psk": f"key {index} of {tenant}"}
+                     "peer_id": f"site-{index}.{tenant}.example", "psk": f"{index:016} {tenant}"}
                     for tenant in tenants for index in range(2)]}
     path.write_text(yaml.dump(document, Dumper=yaml.CDumper, sort_keys=False))
 

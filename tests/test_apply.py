@@ -50,7 +50,7 @@ def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_
     path = write_example(tmp_path, "edited", 9001)
     apply_file(cluster, path)
     cluster.run_json("tunnel update edited/office", ike_lifetime="2h")
-    (tmp_path / "office.psk").write_text("new key\r\n")
+    (tmp_path / "office.psk").write_text("a new pre-shared key\r\n")
     text = path.read_text().replace("20mbit", "30 Mbps") + "    psk_file: office.psk\n"
     path.write_bytes(text.replace(" edit", " Edit").replace("\n", "\r\n").encode("utf-8-sig"))
 
@@ -58,7 +58,7 @@ def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_
         "update tunnel edited/office: committed_rate, psk\n0 created, 1 updated, 2 unchanged\n")
 
     [tunnel] = cluster.run_json("export edited --secrets")["tunnels"]
-    assert (tunnel["committed_rate"], tunnel["psk"]) == (30_000_000, "new key")
+    assert (tunnel["committed_rate"], tunnel["psk"]) == (30_000_000, "a new pre-shared key")
     assert tunnel["ike_lifetime"] == 7200
     assert "new key" not in cluster.run_text("export")
 

@@ -181,7 +181,7 @@ def test_audit_log_has_changes_refusals_and_reads_of_secrets(cluster: Cluster,
                                                              acme: CheckedConnection) -> None:
     path = f"{TUNNELS_PATH}/audited"
     acme.call_api("POST", TUNNELS_PATH, make_tunnel("audited", "10.6.0.0/24"))
-    acme.call_api("PATCH", path, {"psk": "s3cret", "peer_id": "audited.example"})
+    acme.call_api("PATCH", path, {"psk": 3 * "s3cret", "peer_id": "audited.example"})
     acme.send_request("PATCH", path, {"remote_prefixes": ["10.1.0.0/24"]})
     acme.call_api("GET", f"{path}/device-config?device=strongswan")
     acme.send_request("POST", f"{path}/move")

@@ -310,7 +310,8 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
 TEST_F(ApiServiceTest, OnlyTheDeviceConfigContainsThePsk) {
   const std::string config_path = office_path + "/device-config?device=strongSwan";
   const auto has_no_psk = AllOf(Not(HasSubstr("s3cr")), Not(HasSubstr("73336372")));
-  EXPECT_THAT(post_json(tunnels_path, make_tunnel(R"({"psk": "s3cr\"\n}"})")).dump(), has_no_psk);
+  EXPECT_THAT(post_json(tunnels_path, make_tunnel(R"({"psk": "s3cr\"\n}123456789"})")).dump(),
+              has_no_psk);
   EXPECT_THAT(get_json("/v1/tunnels").dump(), AllOf(has_no_psk, HasSubstr("office")));
   EXPECT_THAT(state.tunnels.find_record(state.get_tunnels_by_name().at({"acme", "office"}))
                   ->SerializeAsString(),
@@ -319,7 +320,7 @@ TEST_F(ApiServiceTest, OnlyTheDeviceConfigContainsThePsk) {
 
   add_frontend_group(500, 4500);
   EXPECT_THAT(get_json(config_path).value("content", ""),
-              AllOf(HasSubstr("secret = 0x73336372220a7d\n"),
+              AllOf(HasSubstr("secret = 0x73336372220a7d313233343536373839\n"),
                     HasSubstr("remote_addrs = 192.0.2.1\n"), HasSubstr("local_ts = 10.1.0.0/24\n"),
                     HasSubstr("remote_ts = 10.2.0.0/24\n"), Not(HasSubstr("remote_port"))));
   EXPECT_EQ(get_json(office_path + "/device-config?device=other")["field"], "device");

@@ -72,13 +72,15 @@ TEST_F(ConcurrentRequestsTest, PskOfADeletedTunnelIsNotStoredInItsReplacement) {
   post_json(tunnels_path, make_tunnel());
 
   start_request({.method = "DELETE", .target = office_path});
+  start_request({.method = "POST",
+                 .target = tunnels_path,
+                 .body = make_tunnel(R"({"psk": "key of the creation"})").dump()});
   start_request(
-      {.method = "POST", .target = tunnels_path, .body = make_tunnel(R"({"psk": "a"})").dump()});
-  start_request({.method = "PATCH", .target = office_path, .body = R"({"psk": "b"})"});
+      {.method = "PATCH", .target = office_path, .body = R"({"psk": "key of the update"})"});
 
   EXPECT_THAT(wait_for_statuses(),
               ElementsAre(HttpStatus::no_content, HttpStatus::created, HttpStatus::conflict));
-  EXPECT_EQ(get_json("/v1/export/tunnels?secrets=true")["items"][0]["psk"], "a");
+  EXPECT_EQ(get_json("/v1/export/tunnels?secrets=true")["items"][0]["psk"], "key of the creation");
 }
 
 TEST_F(ConcurrentRequestsTest, RevocationAppliesAtOnceOnAControllerWhoseMirrorLags) {

@@ -19,6 +19,7 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"wrong_key", "Give the device the pre-shared key that `tunnel device-config` prints."},
     {"identity_mismatch", "Set the device's local identity to the tunnel's peer_id."},
     {"ambiguous_identity", "Set the device's remote identity to its tunnel's gateway_id."},
+    {"shared_key", "Give the tunnel and its device a new, random pre-shared key."},
     {"unverified_identity",
      "Set the device's remote identity to its tunnel's gateway_id, or ask an operator to add the "
      "peer_id to the tenant's verified_identities."},

@@ -9,7 +9,7 @@ DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std
              {.on_tunnel_load = std::bind_front(&DryRun::load_tunnel, this),
               .reserve_capacity = std::bind_front(&DryRun::reserve_capacity, this),
               .release_capacity = std::bind_front(&DryRun::release_capacity, this),
-              .on_session_closure = [](const Change& /*deletion*/) {}}),
+              .on_implied_change = [](const Change& /*deletion*/) {}}),
       load_phases_(model_.list_load_phases(tenant)) {
   if (!tenant.empty()) return;
   reservations_.emplace(context.state, options, ReservationTable::Callbacks{[] {}, [] {}});

@@ -30,27 +30,34 @@ ResourceModel::ResourceModel(ControllerContext& context, const PoolOptions& opti
       callbacks_(std::move(callbacks)),
       tokens_(state_),
       catalog_(state_, tokens_, {context.random, options.tunnel_index_bits}),
+      credentials_(context.master_key),
       peer_address_filter_(state_, context.peer_address_rules),
       remote_access_(state_, catalog_, std::bind_front(&ResourceModel::close_session, this)) {}
 
 std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::string& tenant) {
   const auto load_token = [this](const auto& record) { tokens_.load_token(record); };
-  const auto load_tenant = [this](const auto& record) { catalog_.load_tenant(record); };
+  const auto load_tenant = [this](const auto& record) {
+    catalog_.load_tenant(record);
+    credentials_.set_tenant(record);
+  };
   const auto load_network = [this](const auto& record) { catalog_.load_network(record); };
   const auto load_endpoint = [this](const auto& record) { remote_access_.load_endpoint(record); };
   const auto load_user = [this](const auto& record) { remote_access_.load_user(record); };
   const auto load_tunnel = [this](const auto& record) {
     catalog_.load_tunnel(record);
+    if (!record.is_deleted()) credentials_.set_tunnel(record);
     remote_access_.add_session(record);
     callbacks_.on_tunnel_load(record);
   };
   if (tenant.empty()) {
-    return {make_table_scan(state_.tokens, load_token),
-            make_table_scan(state_.tenants, load_tenant),
-            make_table_scan(state_.networks, load_network),
-            make_table_scan(state_.endpoints, load_endpoint),
-            make_table_scan(state_.users, load_user),
-            make_table_scan(state_.tunnels, load_tunnel)};
+    return {
+        make_table_scan(state_.tokens, load_token),
+        make_table_scan(state_.tenants, load_tenant),
+        make_table_scan(state_.networks, load_network),
+        make_table_scan(state_.endpoints, load_endpoint),
+        make_table_scan(state_.users, load_user),
+        make_table_scan(state_.tunnels, load_tunnel),
+        make_table_scan(state_.tunnels, std::bind_front(&ResourceModel::mark_shared_psk, this))};
   }
   if (const proto::TenantRecord* record = state_.tenants.find_record(tenant)) load_tenant(*record);
   const auto scan_entries = [&](const auto& table, auto load_record) {
@@ -72,12 +79,11 @@ std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::st
 Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& request) {
   switch (request.change_case()) {
     case proto::AdminRequest::kCreateTenant:
-      return catalog_.create_tenant(request.create_tenant());
+      return create_tenant(request.create_tenant());
     case proto::AdminRequest::kUpdateTenant:
-      return catalog_.update_tenant(request.update_tenant());
+      return update_tenant(request.update_tenant());
     case proto::AdminRequest::kDeleteTenant:
-      RETURN_IF_ERROR(tokens_.check_has_no_tokens(request.delete_tenant()));
-      return catalog_.delete_tenant(request.delete_tenant());
+      return delete_tenant(request.delete_tenant());
     case proto::AdminRequest::kCreateNetwork:
       return catalog_.create_network(request.create_network());
     case proto::AdminRequest::kUpdateNetwork:
@@ -126,32 +132,70 @@ Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& reque
 }
 
 void ResourceModel::close_session(const QualifiedName& name) {
-  if (auto deletion = delete_tunnel(name)) callbacks_.on_session_closure(std::move(*deletion));
+  if (auto deletion = delete_tunnel(name)) callbacks_.on_implied_change(std::move(*deletion));
+}
+
+Expected<Change> ResourceModel::create_tenant(const proto::TenantRecord& tenant) {
+  RETURN_IF_ERROR(credentials_.check_tenant(tenant));
+  ASSIGN_OR_RETURN(Change change, catalog_.create_tenant(tenant));
+  credentials_.set_tenant(tenant);
+  return change;
+}
+
+Expected<Change> ResourceModel::update_tenant(const proto::UpdateTenantRequest& request) {
+  RETURN_IF_ERROR(credentials_.check_tenant(request.tenant()));
+  ASSIGN_OR_RETURN(Change change, catalog_.update_tenant(request));
+  if (absl::c_linear_search(request.paths(), "verified_identities")) {
+    credentials_.set_tenant(request.tenant());
+  }
+  return change;
+}
+
+Expected<Change> ResourceModel::delete_tenant(const std::string& name) {
+  RETURN_IF_ERROR(tokens_.check_has_no_tokens(name));
+  ASSIGN_OR_RETURN(Change change, catalog_.delete_tenant(name));
+  credentials_.remove_tenant(name);
+  return change;
+}
+
+void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
+  if (stored_tunnel.is_deleted() || stored_tunnel.has_shared_psk() ||
+      !credentials_.is_shared({stored_tunnel.tenant(), stored_tunnel.name()})) {
+    return;
+  }
+  proto::TunnelRecord tunnel = stored_tunnel;
+  tunnel.set_has_shared_psk(true);
+  callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
 }
 
 Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& request) {
   ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
+  RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
   ASSIGN_OR_RETURN(const auto assignment,
                    callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
   Change change = catalog_.create_tunnel(tunnel);
+  credentials_.set_tunnel(tunnel);
   remote_access_.add_session(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
   return change;
 }
 
 Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& request) {
-  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_update(request));
+  ASSIGN_OR_RETURN(proto::TunnelRecord tunnel, catalog_.prepare_update(request));
   if (tunnel.has_remote_session()) {
     return make_error(ErrorCode::failed_precondition, "session '{}' cannot be changed",
                       tunnel.name());
   }
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
+  RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
+  tunnel.set_has_shared_psk(tunnel.has_shared_psk() && credentials_.has_same_credential(tunnel));
   ASSIGN_OR_RETURN(const auto assignment,
                    callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
   Change change = catalog_.update_tunnel(tunnel);
+  credentials_.set_tunnel(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
   return change;
 }
@@ -160,6 +204,7 @@ Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
   callbacks_.release_capacity(index);
   remote_access_.remove_session(catalog_.get_tunnel(name));
+  credentials_.remove_tunnel(name);
   return catalog_.delete_tunnel(name);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control_plane/catalog/catalog.h"
+#include "control_plane/catalog/credential_index.h"
 #include "control_plane/catalog/remote_access_catalog.h"
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/scheduler/incremental_job.h"
@@ -22,8 +23,9 @@ class ResourceModel {
                                                     const std::string& frontend_group)>
         reserve_capacity;
     std::function<void(TunnelIndex)> release_capacity;
-    // Takes the deletion of a session, which precedes the change that caused it.
-    std::function<void(Change)> on_session_closure;
+    // Takes a change that no request asks for. The deletion of a session precedes the change that
+    // caused it.
+    std::function<void(Change)> on_implied_change;
   };
 
   ResourceModel(ControllerContext& context, const PoolOptions& options, Callbacks callbacks);
@@ -43,11 +45,17 @@ class ResourceModel {
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
   [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
+  [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant);
+  [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
+  [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
+  // Stores has_shared_psk, which outlasts the change or deletion of the other tunnel.
+  void mark_shared_psk(const proto::TunnelRecord& stored_tunnel);
 
   const ClusterState& state_;
   Callbacks callbacks_;
   TokenCatalog tokens_;
   Catalog catalog_;
+  CredentialIndex credentials_;
   PeerAddressFilter peer_address_filter_;
   RemoteAccessCatalog remote_access_;
 };

@@ -71,8 +71,9 @@ struct CertificateTunnelTest : ::testing::Test, ShardCluster {
 TEST_F(CertificateTunnelTest, AuthorityOfOneTenantAuthenticatesOnlyItsOwnTunnel) {
   create_certificate_tunnel(1, "acme");
   create_certificate_tunnel(2, "globex");
-  for (const char* tenant : {"acme", "globex"}) verify_peer_id(tenant);
+  verify_peer_id("globex");
   start_peer(1, globex_ca);
+  start_peer(2, acme_ca, /*sends_gateway_id=*/false);
   EXPECT_THAT(list_authenticated_tunnels(), ::testing::IsEmpty());
   start_peer(1, globex_ca, /*sends_gateway_id=*/false);
   EXPECT_THAT(list_authenticated_tunnels(), ::testing::ElementsAre(2));
@@ -132,6 +133,19 @@ TEST_F(CertificateTunnelTest, StaleRevocationListIsReportedAndLocksNobodyOut) {
   ASSERT_NE(state.tunnel_events.find_record(1), nullptr);
   EXPECT_EQ(state.tunnel_events.find_record(1)->events(0).kind(), "revocation_list_stale");
   EXPECT_TRUE(wait_until_same_child(1, peer));
+}
+
+TEST_F(CertificateTunnelTest, IdentityThatTwoTenantsHaveGivesARevokedDeviceToNeither) {
+  put_tenant("acme", acme_ca, acme_ca.intermediate.certificate.compute_id());
+  put_tenant("globex", acme_ca);
+  create_certificate_tunnel(1, "acme");
+  create_certificate_tunnel(2, "globex");
+  for (const char* tenant : {"acme", "globex"}) verify_peer_id(tenant);
+  start_peer(1, acme_ca, /*sends_gateway_id=*/false);
+  loop.run_for(2s);
+  EXPECT_THAT(list_authenticated_tunnels(), ::testing::IsEmpty());
+  ASSERT_NE(state.tunnel_events.find_record(2), nullptr);
+  EXPECT_EQ(state.tunnel_events.find_record(2)->events(0).kind(), "unverified_identity");
 }
 
 }  // namespace

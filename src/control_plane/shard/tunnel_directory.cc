@@ -28,6 +28,14 @@ AuthenticationFailure describe_ambiguity(const proto::TunnelRecord& first,
           fmt::format("tunnel {} has the same peer_id and pre-shared key", second.name())};
 }
 
+AuthenticationFailure describe_shared_psk(const proto::TunnelRecord& tunnel) {
+  const std::string message = fmt::format(
+      "a device that named no gateway_id was refused, because another tenant has had the peer_id "
+      "and pre-shared key of tunnel {}",
+      format_name(tunnel));
+  return {message, &tunnel, "shared_key", message};
+}
+
 // A candidate with certificates is one that the peer named, or whose tenant has its identity.
 AuthenticationFailure describe_certificate_failure(const proto::TunnelRecord& tunnel,
                                                    const ike::CertificateFailure& failure) {
@@ -66,7 +74,19 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
       for (const auto spi : current->record.local_ike_spis()) tunnels_by_spi_.add_entry(spi, key);
     }
   };
+  const auto index_tenant = [this](const std::string& name, const auto* previous,
+                                   const auto* current) {
+    if (previous != nullptr) {
+      for (const std::string& key : previous->record.verified_identities().lookup_keys())
+        tenants_by_identity_.remove_entry(key, name);
+    }
+    if (current != nullptr) {
+      for (const std::string& key : current->record.verified_identities().lookup_keys())
+        tenants_by_identity_.add_entry(key, name);
+    }
+  };
   subscriptions_ = {state.tunnels.watch_entries(index_tunnel),
+                    state.tenants.watch_entries(index_tenant),
                     state.sessions.watch_entries(index_session)};
 }
 
@@ -87,6 +107,9 @@ TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& reques
   const proto::TunnelRecord* match = nullptr;
   for (const proto::TunnelRecord* tunnel : candidates) {
     if (!verdicts.psk_tunnel_uids.contains(tunnel->uid())) continue;
+    if (tunnel->has_shared_psk() && find_by_gateway_id(request) == nullptr) {
+      return make_unexpected(describe_shared_psk(*tunnel));
+    }
     if (match != nullptr) return make_unexpected(describe_ambiguity(*match, *tunnel));
     match = tunnel;
   }
@@ -125,13 +148,6 @@ TunnelDirectory::Match TunnelDirectory::match_certificate(
   }
   if (matches.empty()) return make_unexpected(failure);
   if (matches.size() == 1) return matches.front();
-  // The device checks that the gateway has the name that it asked for, so that name may decide.
-  for (const proto::TunnelRecord* tunnel : matches) {
-    if (request.responder_id && has_verified_identity(get_tenant(state_, tunnel->tenant()),
-                                                      request.responder_id->get_lookup_key())) {
-      return tunnel;
-    }
-  }
   return make_unexpected(AuthenticationFailure{
       .message =
           fmt::format("tunnels {} and {} have the same peer_id and accept the same certificate",
@@ -214,14 +230,10 @@ Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::list_candidat
 
 Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::filter_candidates(
     const ike::AuthRequest& request, const CandidateTunnels& tunnels) const {
-  const std::string peer_key = request.initiator_id.get_lookup_key();
-  const std::string gateway_key =
-      request.responder_id.value_or(request.initiator_id).get_lookup_key();
+  const std::optional<std::string> verified_tenant = find_verified_tenant(request);
   CandidateTunnels candidates = tunnels;
   std::erase_if(candidates, [&](const proto::TunnelRecord* tunnel) {
-    if (!tunnel->uses_certificates()) return false;
-    const proto::TenantRecord& tenant = get_tenant(state_, tunnel->tenant());
-    return !has_verified_identity(tenant, peer_key) && !has_verified_identity(tenant, gateway_key);
+    return tunnel->uses_certificates() && tunnel->tenant() != verified_tenant;
   });
   const std::string identity = request.initiator_id.to_typed_string();
   if (tunnels.empty()) {
@@ -235,9 +247,22 @@ Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::filter_candid
   }
   const std::string message =
       identity +
-      " named no gateway_id, and is not in the verified_identities of its tunnel's tenant";
+      " named no gateway_id, and is not in the verified_identities of its tunnel's tenant alone";
   return make_unexpected(AuthenticationFailure{
       message, tunnels.size() == 1 ? tunnels.front() : nullptr, "unverified_identity", message});
+}
+
+// The device checks that the gateway has the name that it asked for, so that name has precedence.
+std::optional<std::string> TunnelDirectory::find_verified_tenant(
+    const ike::AuthRequest& request) const {
+  for (const ike::Identity& identity :
+       {request.responder_id.value_or(request.initiator_id), request.initiator_id}) {
+    const std::vector<std::string> tenants =
+        tenants_by_identity_.list_values(identity.get_lookup_key(), 2);
+    if (tenants.size() == 1) return tenants.front();
+    if (tenants.size() > 1) break;  // Release 0.2.0 stored such duplicates.
+  }
+  return std::nullopt;
 }
 
 CandidateTunnels TunnelDirectory::list_by_peer_id(const std::string& peer_key) const {

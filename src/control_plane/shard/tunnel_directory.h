@@ -46,7 +46,8 @@ class TunnelDirectory {
 
   // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the
   // candidates are the tunnels whose peer_id is IDi. One with certificates is then a candidate only
-  // if IDi or IDr is a verified identity of its tenant, because anybody can copy an authority.
+  // if its tenant has IDr, or else IDi, as a verified identity, because anybody can copy an
+  // authority.
   [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> list_candidates(
       const ike::AuthRequest& request) const;
 
@@ -70,6 +71,8 @@ class TunnelDirectory {
   using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
 
   [[nodiscard]] CandidateTunnels list_by_peer_id(const std::string& peer_key) const;
+  [[nodiscard]] std::optional<std::string> find_verified_tenant(
+      const ike::AuthRequest& request) const;
   // tunnels have the request's peer_id.
   [[nodiscard]] Expected<CandidateTunnels, AuthenticationFailure> filter_candidates(
       const ike::AuthRequest& request, const CandidateTunnels& tunnels) const;
@@ -87,6 +90,7 @@ class TunnelDirectory {
   SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_spi_;
   SecondaryIndex<std::string, Candidate> tunnels_by_gateway_id_;
   absl::btree_set<PeerEntry> tunnels_by_peer_id_;
+  SecondaryIndex<std::string, std::string> tenants_by_identity_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -101,5 +101,24 @@ TEST_F(TunnelEventLogTest, RecordIsDeletedWithItsTunnel) {
   EXPECT_THAT(list_events(1), IsEmpty());
 }
 
+TEST_F(TunnelEventLogTest, SharedKeyAuthenticatesOnlyADeviceThatNamesTheTunnel) {
+  create_tunnel(1);
+  TestPeer& other_tenants_peer = add_peer(1);
+  proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+  tunnel.set_has_shared_psk(true);
+  put_record(state.tunnels, tunnel.index(), tunnel);
+  EXPECT_THAT(list_events(1), ElementsAre(HasSubstr("shared_key")));
+
+  other_tenants_peer.policy.remote_id = ike::Identity::parse("192.0.2.1").value();
+  other_tenants_peer.start_handshake();
+  EXPECT_THAT(list_events(1), Contains(HasSubstr("shared_key: a device that named no gateway_id")));
+  EXPECT_EQ(other_tenants_peer.count_events(ike::EventKind::authentication_failed), 1);
+  EXPECT_EQ(state.sessions.find_record(1), nullptr);
+
+  TestPeer& own_peer = add_peer(1);
+  own_peer.start_handshake();
+  EXPECT_TRUE(wait_until_same_child(1, own_peer));
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -46,6 +46,11 @@ Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
                       "verified_identities, to which an operator must add {}",
                       address.to_string());
   }
+  if (context.tunnel.record.has_shared_psk() && !context.tunnel.record.uses_certificates()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the gateway does not initiate with a peer_id and pre-shared key that "
+                      "another tenant has had; give the tunnel a new psk");
+  }
   return InitiationPaths{
       {to_endpoint(group->ike_endpoint()), {address, ike_port}},
       {to_endpoint(group->nat_t_endpoint()), {address, nat_t_port}, /*is_nat_t_port=*/true}};

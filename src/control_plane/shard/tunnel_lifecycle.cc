@@ -21,6 +21,17 @@ void report_route_change(const TunnelContext& context, std::optional<bool>& was_
   }
 }
 
+void report_shared_psk(const TunnelContext& context, std::optional<bool>& was_shared) {
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
+  const bool is_shared = tunnel.has_shared_psk() && !tunnel.uses_certificates();
+  if (std::exchange(was_shared, is_shared) == is_shared || !is_shared) return;
+  context.services.telemetry.get_event_log().record_event(
+      tunnel, "shared_key",
+      "another tenant has had the same peer_id and pre-shared key, so the device must ask for the "
+      "tunnel's gateway_id",
+      /*is_authenticated=*/true);
+}
+
 }  // namespace
 
 TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
@@ -31,6 +42,7 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
     return stage_.emplace<TunnelRemoval>().reconcile_records(context);
   }
   report_route_change(context, service->are_routes_withdrawn);
+  report_shared_psk(context, service->has_shared_psk);
   const TimePoint placement_deadline = service->placement.reconcile_records(context);
   if (service->placement.take_sa_set_failure()) service->session.request_write(context);
   const TimePoint session_deadline =

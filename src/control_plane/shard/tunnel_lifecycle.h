@@ -27,6 +27,7 @@ class TunnelLifecycle {
     TunnelPlacement placement;
     TunnelSession session;
     std::optional<bool> are_routes_withdrawn;  // When the records were last reconciled.
+    std::optional<bool> has_shared_psk;
   };
 
   std::variant<InService, TunnelRemoval> stage_;

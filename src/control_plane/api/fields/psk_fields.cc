@@ -10,6 +10,7 @@ namespace {
 using Json = nlohmann::json;
 using Tunnel = proto::TunnelRecord;
 
+constexpr std::size_t min_psk_size = 16;
 constexpr std::size_t max_psk_size = 256;
 
 // The error omits text, which is a secret.
@@ -17,18 +18,26 @@ Expected<std::string> parse_hex_psk(std::string_view text) {
   text = trim_whitespace(text);
   if (equals_ignoring_case(text.substr(0, 2), "0x")) text.remove_prefix(2);
   std::optional<std::string> psk = parse_hex_digits(text);
-  if (psk && !psk->empty() && psk->size() <= max_psk_size) return std::move(*psk);
-  return make_error(ErrorCode::invalid_argument, "expected 1 to {} pairs of hexadecimal digits",
-                    max_psk_size);
+  if (psk) return std::move(*psk);
+  return make_error(ErrorCode::invalid_argument, "expected pairs of hexadecimal digits");
+}
+
+// Release 0.2.0 accepted shorter keys, and a file that declares the stored one must still apply.
+bool is_stored_psk(const std::string& psk, const FieldInput& input) {
+  if (input.current_record == nullptr) return false;
+  const Expected<SecretBytes> stored_psk =
+      decrypt_psk(input.context.master_key, static_cast<const Tunnel&>(*input.current_record));
+  return stored_psk && as_string_view(*stored_psk) == psk;
 }
 
 void set_psk(Tunnel& tunnel, const std::string& psk, FieldInput& input) {
   if (input.body.has_field("psk") && input.body.has_field("psk_hex")) {
     return input.body.reject_field("psk_hex", "cannot be given together with psk");
   }
-  if (psk.empty() || psk.size() > max_psk_size) {
+  if ((psk.size() < min_psk_size && !is_stored_psk(psk, input)) || psk.size() > max_psk_size) {
     return input.body.reject_field(
-        "psk", fmt::format("has {} bytes, expected 1 to {}", psk.size(), max_psk_size));
+        input.body.has_field("psk") ? "psk" : "psk_hex",
+        fmt::format("has {} bytes, expected {} to {}", psk.size(), min_psk_size, max_psk_size));
   }
   encrypt_psk(input.context.master_key, input.context.random, as_byte_span(psk), tunnel);
 }
