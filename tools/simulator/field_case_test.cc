@@ -406,14 +406,7 @@ TEST_P(FieldCases, FieldCase15EachControllerDiesAfterEachHandshakeMessage) {
       site_.start_handshake();
       run_for(5s);
       site_.ike_rule = {};
-      // A half-open SA dies with its controller. It was not acknowledged, so the device starts
-      // over.
-      if (!device_.session.is_established()) {
-        EXPECT_LT(message_count, 4U);
-        device_.session = {};
-        site_.start_handshake();
-        run_for(1s);
-      }
+      ASSERT_TRUE(device_.session.is_established()) << "after message " << message_count;
       start_traffic();
       transfer_tunnel();
       run_for(5s);

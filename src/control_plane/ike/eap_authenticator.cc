@@ -65,7 +65,7 @@ Bytes EapAuthenticator::make_identity_request() const {
 }
 
 Expected<Bytes, SignInFailure> EapAuthenticator::handle_response(
-    ByteSpan packet, const PasswordLookup& find_password, RandomSource& random) {
+    ByteSpan packet, const PasswordLookup& find_password) {
   const EapType type = stage_ == Stage::identity ? EapType::identity : EapType::mschapv2;
   ASSIGN_OR_RETURN(const ByteSpan data, parse_response(packet, identifier_, type));
   if (stage_ == Stage::identity) {
@@ -77,7 +77,7 @@ Expected<Bytes, SignInFailure> EapAuthenticator::handle_response(
       return make_eap_failure(support.error().message);
     }
     identity_ = copy_to_string(data);
-    return start_challenge(random);
+    return start_challenge();
   }
   if (stage_ == Stage::challenge) return verify_password(data, find_password);
   if (data.empty() || MschapOpcode{data[0]} != MschapOpcode::success) {
@@ -91,9 +91,7 @@ Bytes EapAuthenticator::make_failure_packet() const {
   return encode_packet(EapCode::failure, identifier_);
 }
 
-Bytes EapAuthenticator::start_challenge(RandomSource& random) {
-  challenge_.resize(crypto::mschap_challenge_size);
-  random.fill_bytes(challenge_);
+Bytes EapAuthenticator::start_challenge() {
   stage_ = Stage::challenge;
   ++identifier_;
   const Bytes value_size{crypto::mschap_challenge_size};

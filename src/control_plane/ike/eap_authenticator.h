@@ -26,12 +26,14 @@ using PasswordLookup =
 // the same packet as a wrong password.
 class EapAuthenticator {
  public:
+  // challenge has crypto::mschap_challenge_size bytes that the peer cannot predict.
+  explicit EapAuthenticator(Bytes challenge) : challenge_(std::move(challenge)) {}
+
   [[nodiscard]] Bytes make_identity_request() const;
 
   // Returns the next EAP packet. The conversation must not have ended.
   [[nodiscard]] Expected<Bytes, SignInFailure> handle_response(ByteSpan packet,
-                                                               const PasswordLookup& find_password,
-                                                               RandomSource& random);
+                                                               const PasswordLookup& find_password);
   // Returns the packet that ends the conversation after handle_response() has failed.
   [[nodiscard]] Bytes make_failure_packet() const;
 
@@ -43,7 +45,7 @@ class EapAuthenticator {
   // Each but the last names the response that is awaited.
   enum class Stage : std::uint8_t { identity, challenge, acknowledgement, succeeded };
 
-  [[nodiscard]] Bytes start_challenge(RandomSource& random);
+  [[nodiscard]] Bytes start_challenge();
   [[nodiscard]] Expected<Bytes, SignInFailure> verify_password(ByteSpan data,
                                                                const PasswordLookup& find_password);
 

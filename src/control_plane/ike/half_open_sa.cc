@@ -161,7 +161,7 @@ bool HalfOpenSa::insert_cookie(const CookieRule& rule) {
   constexpr std::size_t length_offset = 24;
   const Bytes& original = transcript_.request;
   const Header header = parse_header(original).value();
-  const SaInitRequest request{.datagram = {sa_init_path_.value_or(Path())},
+  const SaInitRequest request{.datagram = {sa_init_path_},
                               .initiator_spi = header.initiator_spi,
                               .payloads = parse_plain_message(original).value()};
   if (request.payloads.find_notify(NotifyType::cookie) != nullptr) return false;
@@ -224,7 +224,7 @@ Bytes HalfOpenSa::make_auth_failure(RandomSource& random, const Notify& error) c
       make_header(keys_, ExchangeType::ike_auth, auth_message_id, /*is_response=*/true);
   const Payloads response{.notifies = {error}};
   return encrypt_message(keys_, header, encode_payloads(response, header.exchange_type),
-                         IvAllocator::reserved_iv, random);
+                         IvAllocator(iv_epoch_).get_reserved_iv(), random);
 }
 
 }  // namespace ipsecgw::ike

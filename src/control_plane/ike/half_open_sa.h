@@ -84,15 +84,14 @@ class HalfOpenSa {
   // malformed (RFC 7296, section 2.21.2) or has crossed a NAT that it prohibits.
   [[nodiscard]] std::optional<Failure> find_request_error(const Datagram& request) const;
   // Returns the IKE_AUTH response that has only error. Its IV is constant, so every call for one SA
-  // must have the same error.
+  // and IV epoch must have the same error.
   [[nodiscard]] Bytes make_auth_failure(RandomSource& random,
                                         const Notify& error = {
                                             NotifyType::authentication_failed}) const;
 
   [[nodiscard]] const IkeSaKeys& get_keys() const { return keys_; }
   [[nodiscard]] const Transcript& get_transcript() const { return transcript_; }
-  // nullopt if the previous release serialized the SA.
-  [[nodiscard]] const std::optional<Path>& get_sa_init_path() const { return sa_init_path_; }
+  [[nodiscard]] const Path& get_sa_init_path() const { return sa_init_path_; }
   [[nodiscard]] Revision get_store_revision() const { return store_revision_; }
   [[nodiscard]] bool uses_encapsulation() const { return uses_encapsulation_; }
   void disable_encapsulation() { uses_encapsulation_ = false; }
@@ -100,6 +99,9 @@ class HalfOpenSa {
   // See negotiate_max_message_size() and adapt_max_message_size().
   [[nodiscard]] std::size_t get_max_message_size() const { return max_message_size_; }
   void adapt_to_fragment(ByteSpan authenticated_fragment);
+  // See IvAllocator. It is not serialized: each holder that encrypts needs its own.
+  [[nodiscard]] Epoch get_iv_epoch() const { return iv_epoch_; }
+  void set_iv_epoch(Epoch epoch) { iv_epoch_ = epoch; }
 
  private:
   HalfOpenSa() = default;
@@ -108,10 +110,11 @@ class HalfOpenSa {
 
   IkeSaKeys keys_;
   Transcript transcript_;
-  std::optional<Path> sa_init_path_;
+  Path sa_init_path_;
   Revision store_revision_ = 0;
   bool uses_encapsulation_ = false;
   std::size_t max_message_size_ = 0;
+  Epoch iv_epoch_ = 0;  // The epochs of shards start at 1.
 };
 
 }  // namespace ipsecgw::ike

@@ -217,7 +217,7 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
   // The keys prove only that the peer receives at the address of its IKE_SA_INIT.
-  if (const Path proven_path = half_open_sa.get_sa_init_path().value_or(path);
+  if (const Path& proven_path = half_open_sa.get_sa_init_path();
       proven_path.remote.address != path.remote.address) {
     sa.path.local.address = proven_path.local.address;
     sa.path.remote.address = proven_path.remote.address;

@@ -17,11 +17,10 @@ Expected<SecretBytes, ike::SignInFailure> find_password(const std::string& /*ide
 std::vector<Bytes> make_seeds() {
   const ike::PasswordClient client(1, "alice", "password");
   std::vector<Step> steps;
-  ike::EapAuthenticator authenticator;
-  SeededRandom random(1);
+  ike::EapAuthenticator authenticator{Bytes(crypto::mschap_challenge_size)};
   for (Bytes request = authenticator.make_identity_request(); !authenticator.has_succeeded();) {
     steps.push_back({0, client.make_eap_response(request)});
-    request = authenticator.handle_response(steps.back().payload, find_password, random).value();
+    request = authenticator.handle_response(steps.back().payload, find_password).value();
   }
   return {encode_steps(steps), client.first_request.configuration_body};
 }
@@ -30,10 +29,9 @@ void run_input(ByteSpan input) {
   if (const auto addresses = ike::parse_requested_addresses(input)) {
     IPSECGW_CHECK(addresses->size() <= 2, "{} addresses for two families", addresses->size());
   }
-  ike::EapAuthenticator authenticator;
-  SeededRandom random(1);
+  ike::EapAuthenticator authenticator{Bytes(crypto::mschap_challenge_size)};
   for (const Step& step : decode_steps(input)) {
-    if (!authenticator.handle_response(step.payload, find_password, random)) return;
+    if (!authenticator.handle_response(step.payload, find_password)) return;
     if (!authenticator.has_succeeded()) continue;
     IPSECGW_CHECK(!authenticator.get_master_session_key().empty(), "EAP succeeded without a key");
     return;

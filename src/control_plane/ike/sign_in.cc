@@ -6,11 +6,12 @@
 namespace ipsecgw::ike {
 
 SignIn::SignIn(HalfOpenSa half_open_sa, AuthRequest first_request, ByteSpan first_message,
-               RandomSource& random)
+               Bytes eap_challenge, RandomSource& random)
     : half_open_sa_(std::move(half_open_sa)),
       first_request_(std::move(first_request)),
       random_(random),
-      message_id_(auth_message_id) {
+      message_id_(auth_message_id),
+      eap_(std::move(eap_challenge)) {
   result_.set_first_request(copy_to_string(first_message));
 }
 
@@ -60,7 +61,7 @@ void SignIn::refuse_request(NotifyType cause) {
 Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
                                                    const PasswordLookup& find_password) {
   if (!eap_.has_succeeded()) {
-    const auto packet = eap_.handle_response(request.eap_body, find_password, random_);
+    const auto packet = eap_.handle_response(request.eap_body, find_password);
     set_response({.eap_body = packet ? *packet : eap_.make_failure_packet()});
     if (packet) return {};
     stage_ = Stage::refused;

@@ -15,7 +15,7 @@ class SignIn {
  public:
   // first_request is half_open_sa.read_auth_request(first_message).
   SignIn(HalfOpenSa half_open_sa, AuthRequest first_request, ByteSpan first_message,
-         RandomSource& random);
+         Bytes eap_challenge, RandomSource& random);
 
   [[nodiscard]] const HalfOpenSa& get_half_open_sa() const { return half_open_sa_; }
   [[nodiscard]] const AuthRequest& get_first_request() const { return first_request_; }
@@ -35,6 +35,8 @@ class SignIn {
 
   // The datagrams that answer the latest request. Empty while it has no answer.
   [[nodiscard]] const std::vector<Bytes>& get_response() const { return response_; }
+  [[nodiscard]] bool is_running_eap() const { return stage_ == Stage::eap; }
+  [[nodiscard]] MessageId get_message_id() const { return message_id_; }
   [[nodiscard]] bool is_authenticated() const { return stage_ == Stage::authenticated; }
   [[nodiscard]] const proto::ike::CompletedSignIn& get_result() const { return result_; }
 
@@ -50,7 +52,7 @@ class SignIn {
   HalfOpenSa half_open_sa_;
   AuthRequest first_request_;
   RandomSource& random_;
-  IvAllocator iv_allocator_{0};  // The epochs of shards start at 1.
+  IvAllocator iv_allocator_{half_open_sa_.get_iv_epoch()};
 
   Stage stage_ = Stage::first_request;
   MessageId message_id_;  // Of the latest request.

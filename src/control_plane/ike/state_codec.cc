@@ -422,7 +422,7 @@ SecretBytes HalfOpenSa::serialize_state() const {
   stored::HalfOpenSa& message = stored_state.message;
   encode_value(keys_, message.mutable_keys());
   encode_value(transcript_, message.mutable_transcript());
-  if (sa_init_path_) encode_value(*sa_init_path_, message.mutable_sa_init_path());
+  encode_value(sa_init_path_, message.mutable_sa_init_path());
   message.set_store_revision(store_revision_);
   message.set_uses_encapsulation(uses_encapsulation_);
   message.set_max_message_size(static_cast<std::uint32_t>(max_message_size_));
@@ -437,7 +437,7 @@ Expected<HalfOpenSa> HalfOpenSa::restore_state(ByteSpan serialized) {
   sa.keys_ = decode_value(message.keys());
   RETURN_IF_ERROR(check_suite(sa.keys_.suite));
   sa.transcript_ = decode_value(message.transcript());
-  if (message.has_sa_init_path()) sa.sa_init_path_ = decode_value(message.sa_init_path());
+  sa.sa_init_path_ = decode_value(message.sa_init_path());
   sa.store_revision_ = message.store_revision();
   sa.uses_encapsulation_ = message.uses_encapsulation();
   sa.max_message_size_ = message.max_message_size();

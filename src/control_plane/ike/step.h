@@ -18,15 +18,11 @@ namespace ipsecgw::ike {
 // but the allocators that serve one session over time must have different epochs. Thread-safe.
 class IvAllocator {
  public:
-  // For the one message that a half-open SA can encrypt. allocate_iv() never returns it.
-  static constexpr std::uint64_t reserved_iv = 0;
-
   explicit IvAllocator(Epoch epoch) : epoch_bits_(epoch << 32U) {}
 
-  [[nodiscard]] std::uint64_t allocate_iv() {
-    const std::uint64_t iv = epoch_bits_ | counter_++;
-    return iv == reserved_iv ? allocate_iv() : iv;
-  }
+  [[nodiscard]] std::uint64_t allocate_iv() { return epoch_bits_ | ++counter_; }
+  // For the one message that a half-open SA can encrypt. allocate_iv() never returns it.
+  [[nodiscard]] std::uint64_t get_reserved_iv() const { return epoch_bits_; }
 
  private:
   const std::uint64_t epoch_bits_;

@@ -60,6 +60,12 @@ class CredentialCheck {
 
 }  // namespace
 
+bool CredentialVerdicts::has_valid_credential() const {
+  return !psk_tunnel_uids.empty() || std::ranges::any_of(certificates, [](const auto& entry) {
+    return entry.second.has_value();
+  });
+}
+
 std::optional<CredentialVerdicts> CredentialChecker::poll_verdicts(
     const ike::HalfOpenSa& half_open_sa, const ike::AuthRequest& request,
     const CandidateTunnels& candidates, Task retry) {

@@ -16,6 +16,8 @@ namespace ipsecgw {
 using CandidateTunnels = std::vector<const proto::TunnelRecord*>;
 
 struct CredentialVerdicts {
+  [[nodiscard]] bool has_valid_credential() const;
+
   // By the name of the tenant under whose authorities and revocation lists the request was
   // verified.
   std::map<std::string, ike::CertificateVerdict> certificates;

@@ -22,9 +22,11 @@ Expected<ike::SaInitRequest, ike::SaInitRefusal> screen_request(
 
 }  // namespace
 
-HalfOpenTable::HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry)
+HalfOpenTable::HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry,
+                             HandshakeReplicator& replicator)
     : context_(context),
       telemetry_(telemetry),
+      replicator_(replicator),
       cookie_secret_(context.master_key.derive_key("ike_cookie")),
       expiry_timer_(context.loop) {
   expiry_timer_.start_periodic(1s, [this] { remove_expired_entries(); });
@@ -64,17 +66,29 @@ void HalfOpenTable::handle_sa_init(const IncarnationId& frontend, const ike::Hea
   if (!request) return refuse_request(frontend, datagram.path.remote, request.error());
   if (!admit_source(source)) return;
 
-  entries_.emplace(++last_id_, Entry{initiator, frontend, context_.loop.get_time() + entry_lifetime,
-                                     std::move(*request)});
-  ids_by_initiator_.emplace(initiator, last_id_);
-  sources_.add_entry(source, last_id_);
+  add_entry({initiator, frontend, context_.loop.get_time() + entry_lifetime, std::move(*request)});
   start_key_exchanges();
 }
 
 Handshake* HalfOpenTable::find_handshake(ike::IkeSpi local_spi) {
-  const auto iterator = ids_by_local_spi_.find(local_spi);
-  if (iterator == ids_by_local_spi_.end()) return nullptr;
-  return &std::get<Handshake>(entries_.at(iterator->second).stage);
+  if (!ids_by_local_spi_.contains(local_spi)) {
+    std::optional<ReplicatedHandshake> copy = copies_.take_over_handshake(local_spi);
+    if (!copy) return nullptr;
+    const Initiator initiator{copy->half_open_sa.get_sa_init_path().remote,
+                              copy->half_open_sa.get_keys().initiator_spi};
+    if (!admit_source(initiator.first.address)) return nullptr;
+    add_entry({.initiator = initiator,
+               .expiry_time = context_.loop.get_time() + entry_lifetime,
+               .stage = Handshake{std::move(*copy)}});
+    ids_by_local_spi_.emplace(local_spi, last_id_);
+  }
+  return &std::get<Handshake>(entries_.at(ids_by_local_spi_.at(local_spi)).stage);
+}
+
+void HalfOpenTable::add_entry(Entry entry) {
+  ids_by_initiator_.emplace(entry.initiator, ++last_id_);
+  sources_.add_entry(entry.initiator.first.address, last_id_);
+  entries_.emplace(last_id_, std::move(entry));
 }
 
 // A peer signs the last request that it sent. If it was asked for a cookie, and a retransmission
@@ -125,6 +139,7 @@ void HalfOpenTable::start_key_exchanges() {
     const std::optional<EntryId> next_id = sources_.take_waiting_entry();
     if (!next_id) return;
     const auto iterator = entries_.find(*next_id);
+    if (std::holds_alternative<Handshake>(iterator->second.stage)) continue;  // It was a copy.
     ++key_exchange_count_;
     const auto result = std::make_shared<std::optional<Expected<ike::HalfOpenSa>>>();
     // The scope also covers the work, which must not use the random source of a killed controller.
@@ -152,20 +167,27 @@ void HalfOpenTable::finish_key_exchange(EntryId id, Expected<ike::HalfOpenSa> ha
                                         half_open_sa.error().message);
     return remove_entry(id);
   }
-  send_ike_datagram(context_.transport, entry.frontend, {path, half_open_sa->get_response()});
   ids_by_local_spi_.emplace(half_open_sa->get_local_spi(), id);
-  entry.stage = Handshake{std::move(*half_open_sa), path.remote.address};
+  const Handshake& handshake = entry.stage.emplace<Handshake>(
+      Handshake{ReplicatedHandshake::create(context_, std::move(*half_open_sa))});
+  replicator_.send_copy(handshake,
+                        [this, frontend = entry.frontend,
+                         response = ike::Datagram{path, handshake.half_open_sa.get_response()}] {
+                          send_ike_datagram(context_.transport, frontend, response);
+                        });
 }
 
 // An entry stays until its session is stored, so a slow store also limits new handshakes.
 void HalfOpenTable::remove_stored_entries(const proto::SessionRecord& session) {
   for (const ike::IkeSpi spi : session.local_ike_spis()) {
+    copies_.remove_copy(spi);
     const auto iterator = ids_by_local_spi_.find(spi);
     if (iterator != ids_by_local_spi_.end()) remove_entry(iterator->second);
   }
 }
 
 void HalfOpenTable::remove_expired_entries() {
+  copies_.remove_expired_copies();
   const TimePoint current_time = context_.loop.get_time();
   absl::erase_if(source_cookie_end_times_,
                  [&](const auto& entry) { return entry.second <= current_time; });

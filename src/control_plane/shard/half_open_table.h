@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "control_plane/ike/half_open_sa.h"
+#include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/handshake_sources.h"
 #include "control_plane/shard/shard_telemetry.h"
 #include "control_plane/shard/tunnel_directory.h"
@@ -16,12 +17,10 @@ namespace ipsecgw {
 
 class RemoteSignIn;
 
-struct Handshake {
+struct Handshake : ReplicatedHandshake {
   // The synchronization of the mirror that precedes a refusal.
   enum class MirrorCheck : std::uint8_t { none, running, finished };
 
-  ike::HalfOpenSa half_open_sa;
-  IpAddress source_address;  // Of the IKE_SA_INIT request.
   MirrorCheck mirror_check = MirrorCheck::none;
   // At most one of these is set, and it never changes. The keys thus reach only one session, which
   // accepts them only once.
@@ -46,18 +45,22 @@ class HalfOpenTable {
   // An established tunnel's key exchange waits on the pool behind at most this many handshakes.
   static constexpr std::size_t max_key_exchange_count = 32;
 
-  HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry);
+  HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry,
+                HandshakeReplicator& replicator);
 
   // header must be that of datagram, an IKE_SA_INIT request.
   void handle_sa_init(const IncarnationId& frontend, const ike::Header& header,
                       const ike::Datagram& datagram);
+  void handle_copy(const proto::HandshakeCopy& copy) { copies_.handle_copy(copy); }
 
-  // The result is null, or valid until control returns to the event loop.
+  // Takes over a copy whose origin is deposed. The result is null, or valid until control returns
+  // to the event loop.
   [[nodiscard]] Handshake* find_handshake(ike::IkeSpi local_spi);
   [[nodiscard]] ike::CookieRule get_cookie_rule() const {
     return {cookie_secret_, context_.loop.get_wall_time()};
   }
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_copy_count() const { return copies_.get_entry_count(); }
 
  private:
   using EntryId = HandshakeSources::EntryId;
@@ -75,6 +78,7 @@ class HalfOpenTable {
                       const ike::SaInitRefusal& refusal);
   // Returns false if source may have no further entry. May evict an entry of another source.
   [[nodiscard]] bool admit_source(const IpAddress& source);
+  void add_entry(Entry entry);
   void start_key_exchanges();
   void finish_key_exchange(EntryId id, Expected<ike::HalfOpenSa> half_open_sa);
   void remove_stored_entries(const proto::SessionRecord& session);
@@ -83,6 +87,8 @@ class HalfOpenTable {
 
   ControllerContext& context_;
   ShardTelemetry& telemetry_;
+  HandshakeReplicator& replicator_;
+  HandshakeCopies copies_{context_, max_entry_count, entry_lifetime};
   const SecretBytes cookie_secret_;
 
   std::map<EntryId, Entry> entries_;

@@ -11,9 +11,9 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
       telemetry_(telemetry),
       local_handler_(std::move(local_handler)),
       directory_(context.state, context.master_key),
-      sign_in_services_{context, telemetry, std::move(submit_request),
+      sign_in_services_{context, telemetry, replicator_, std::move(submit_request),
                         std::bind_front(&IkeRouter::send_to_shard, this)},
-      half_open_(context, telemetry) {
+      half_open_(context, telemetry, replicator_) {
   reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
     reassembler_.discard_expired_requests(context_.loop.get_time());
   });
@@ -47,6 +47,10 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
   if (message.has_password_failure()) {
     return sign_in_services_.handle_password_failure(message.password_failure());
   }
+  if (message.has_handshake_copy()) return half_open_.handle_copy(message.handshake_copy());
+  if (message.acknowledged_copy_id() != 0) {
+    return replicator_.handle_acknowledgement(message.acknowledged_copy_id());
+  }
   if (message.tunnel_index() == 0) return handle_broadcast_auth_request(message.datagram());
   if (local_handler_(message)) return;
   defer_attempt([this, message] { return local_handler_(message); }, min_retry_delay);
@@ -54,7 +58,7 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
 
 void IkeRouter::handle_broadcast_auth_request(const proto::IkeDatagram& datagram) {
   const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
-  if (!header) return;
+  if (!header || directory_.find_by_spi(header->get_receiver_spi())) return;
   if (Handshake* handshake = half_open_.find_handshake(header->get_receiver_spi())) {
     std::ignore = route_auth_request(*handshake, datagram);  // On failure, the peer retransmits.
   }
@@ -76,10 +80,15 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     handle_fragment(handshake, datagram);
     return true;
   }
-  if (handshake.sign_in) {
+  const auto continue_sign_in = [&] {
+    if (!handshake.sign_in) {
+      handshake.sign_in = std::make_shared<RemoteSignIn>(sign_in_services_, handshake, datagram,
+                                                         frontend->group().name());
+    }
     handshake.sign_in->handle_request(datagram);
     return true;
-  }
+  };
+  if (handshake.sign_in || !handshake.sign_in_requests.empty()) return continue_sign_in();
   if (!handshake.tunnel && refuse_invalid_request(handshake, datagram)) return true;
   const auto request = handshake.half_open_sa.read_auth_request(as_byte_span(datagram.payload()));
   if (!request) {
@@ -90,29 +99,9 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
   if (!handshake.tunnel && !handshake.failure_response) {
     if (directory_.find_by_gateway_id(*request) == nullptr &&
         sign_in_services_.is_sign_in(*request)) {
-      handshake.sign_in = std::make_shared<RemoteSignIn>(
-          sign_in_services_, handshake.half_open_sa, *request, datagram, frontend->group().name(),
-          handshake.source_address);
-      handshake.sign_in->handle_request(datagram);
-      return true;
+      return continue_sign_in();
     }
-    const auto verdicts = credential_checker_.poll_verdicts(
-        handshake.half_open_sa, *request,
-        directory_.list_candidates(*request).value_or(CandidateTunnels()),
-        [this, datagram] { handle_datagram(datagram); });
-    if (!verdicts) return true;
-    const auto tunnel = directory_.authenticate_peer(*request, *verdicts, frontend->group().name());
-    if (tunnel) {
-      handshake.tunnel = *tunnel;
-    } else if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
-               handshake.half_open_sa.insert_cookie(half_open_.get_cookie_rule())) {
-      // Another controller may have asked for a cookie, in answer to an earlier transmission.
-      return route_auth_request(handshake, datagram);
-    } else {
-      handle_authentication_failure(
-          handshake, datagram, tunnel.error().message,
-          directory_.list_tenant_failures(*request, *verdicts, frontend->group().name()));
-    }
+    authenticate_request(handshake, *request, datagram, frontend->group().name());
   }
   if (handshake.tunnel) {
     return forward_datagram(*handshake.tunnel, datagram, handshake.half_open_sa.serialize_state());
@@ -122,6 +111,36 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
                       {to_ike_datagram(datagram).path, *handshake.failure_response});
   }
   return true;
+}
+
+void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthRequest& request,
+                                     const proto::IkeDatagram& datagram,
+                                     const std::string& frontend_group) {
+  const auto verdicts = credential_checker_.poll_verdicts(
+      handshake.half_open_sa, request,
+      directory_.list_candidates(request).value_or(CandidateTunnels()),
+      [this, datagram] { handle_datagram(datagram); });
+  if (!verdicts) return;
+  const auto tunnel = directory_.authenticate_peer(request, *verdicts, frontend_group);
+  if (!tunnel) {
+    // Another controller may have asked for a cookie, in answer to an earlier transmission.
+    if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
+        !verdicts->has_valid_credential() &&
+        handshake.half_open_sa.insert_cookie(half_open_.get_cookie_rule())) {
+      return authenticate_request(handshake, request, datagram, frontend_group);
+    }
+    return handle_authentication_failure(
+        handshake, datagram, tunnel.error().message,
+        directory_.list_tenant_failures(request, *verdicts, frontend_group));
+  }
+  // The origin and the backup may both be running, and must not give the keys to two tunnels.
+  if (handshake.backup &&
+      !directory_.was_selected_since(request, *tunnel,
+                                     handshake.half_open_sa.get_store_revision()) &&
+      handshake.is_origin_deposed(context_.state)) {
+    return telemetry_.count_refused_message("no_session");
+  }
+  handshake.tunnel = *tunnel;
 }
 
 bool IkeRouter::refuse_invalid_request(Handshake& handshake, const proto::IkeDatagram& datagram) {

@@ -30,6 +30,7 @@ class IkeRouter {
   void handle_shard_message(const proto::ShardMessage& message);
 
   [[nodiscard]] std::size_t get_half_open_count() const { return half_open_.get_entry_count(); }
+  [[nodiscard]] std::size_t get_copy_count() const { return half_open_.get_copy_count(); }
 
  private:
   // A ShardMessage without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
@@ -45,6 +46,9 @@ class IkeRouter {
   // Returns false, and sends nothing, if the request's credentials are to be checked.
   [[nodiscard]] bool refuse_invalid_request(Handshake& handshake,
                                             const proto::IkeDatagram& datagram);
+  // Sets handshake.tunnel or handshake.failure_response, now or when the request is handled again.
+  void authenticate_request(Handshake& handshake, const ike::AuthRequest& request,
+                            const proto::IkeDatagram& datagram, const std::string& frontend_group);
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const std::string& message,
@@ -55,6 +59,7 @@ class IkeRouter {
   ShardTelemetry& telemetry_;
   LocalHandler local_handler_;
   TunnelDirectory directory_;
+  HandshakeReplicator replicator_{context_};
   SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;

@@ -6,6 +6,8 @@
 #include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
+#include "shared/crypto/hash.h"
+#include "shared/crypto/mschapv2.h"
 
 namespace ipsecgw {
 namespace {
@@ -26,6 +28,25 @@ ike::NotifyType get_notify_type(std::string_view event_kind) {
   return ike::NotifyType::authentication_failed;
 }
 
+SecretBytes derive_from_seed(const ReplicatedHandshake& handshake, std::string_view purpose) {
+  return crypto::compute_hmac(crypto::HashAlgorithm::sha256, handshake.sign_in_seed,
+                              {as_byte_span(purpose)});
+}
+
+std::uint64_t derive_integer(const ReplicatedHandshake& handshake, std::string_view purpose) {
+  return read_big_endian<std::uint64_t>(derive_from_seed(handshake, purpose).data());
+}
+
+ike::SignIn start_exchange(const ReplicatedHandshake& handshake, const proto::IkeDatagram& datagram,
+                           RandomSource& random) {
+  const ByteSpan first_message = as_byte_span(
+      handshake.sign_in_requests.empty() ? datagram.payload() : handshake.sign_in_requests.front());
+  const SecretBytes challenge = derive_from_seed(handshake, "eap_challenge");
+  return {handshake.half_open_sa, handshake.half_open_sa.read_auth_request(first_message).value(),
+          first_message,
+          Bytes(challenge.begin(), challenge.begin() + crypto::mschap_challenge_size), random};
+}
+
 }  // namespace
 
 bool SignInServices::is_sign_in(const ike::AuthRequest& request) const {
@@ -43,20 +64,18 @@ void SignInServices::handle_password_failure(const proto::PasswordFailure& failu
       context.loop.get_time());
 }
 
-RemoteSignIn::RemoteSignIn(SignInServices& services, const ike::HalfOpenSa& half_open_sa,
-                           const ike::AuthRequest& first_request,
-                           const proto::IkeDatagram& datagram, std::string frontend_group,
-                           const IpAddress& source_address)
+RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handshake,
+                           const proto::IkeDatagram& datagram, std::string frontend_group)
     : services_(services),
-      exchange_(half_open_sa, first_request, as_byte_span(datagram.payload()),
-                services.context.random),
+      handshake_(handshake),
+      needs_replay_(!handshake.sign_in_requests.empty()),
+      exchange_(start_exchange(handshake, datagram, services.context.random)),
       frontend_group_(std::move(frontend_group)),
-      source_address_(source_address) {
-  RandomSource& random = services.context.random;
-  admission_request_.mutable_request_id()->set_high(random.generate_integer<std::uint64_t>());
-  admission_request_.mutable_request_id()->set_low(random.generate_integer<std::uint64_t>());
+      source_address_(handshake.half_open_sa.get_sa_init_path().remote.address) {
+  admission_request_.mutable_request_id()->set_high(derive_integer(handshake, "request_id_high"));
+  admission_request_.mutable_request_id()->set_low(derive_integer(handshake, "request_id_low"));
   proto::OpenSessionRequest& opening = *admission_request_.mutable_open_session();
-  opening.set_tunnel_uid(random.generate_integer<std::uint64_t>());
+  opening.set_tunnel_uid(derive_integer(handshake, "tunnel_uid"));
   opening.set_name(fmt::format("session-{:016x}", opening.tunnel_uid()));
   opening.mutable_session()->set_uses_password(exchange_.uses_eap());
   opening.mutable_session()->set_start_unix_milliseconds(
@@ -64,6 +83,10 @@ RemoteSignIn::RemoteSignIn(SignInServices& services, const ike::HalfOpenSa& half
 }
 
 void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
+  if (needs_replay_) {
+    latest_request_ = datagram;
+    return continue_sign_in();
+  }
   const auto is_valid = exchange_.handle_request(
       as_byte_span(datagram.payload()), std::bind_front(&RemoteSignIn::find_password, this));
   if (is_valid == false) return services_.telemetry.count_refused_message("invalid_auth_request");
@@ -76,11 +99,20 @@ void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
 }
 
 void RemoteSignIn::continue_sign_in() {
-  send_response();
+  replicate_and_respond();
   if (synchronization_ == Progress::idle) return synchronize_mirror();
   if (!exchange_.is_authenticated()) return;
   if (admission_ == Progress::idle) refuse_on_failure(request_tunnel());
   if (admission_ == Progress::finished) hand_over_to_shard();
+}
+
+Expected<void, ike::SignInFailure> RemoteSignIn::replay_requests() {
+  for (const std::string& request : handshake_.sign_in_requests) {
+    RETURN_IF_ERROR(exchange_.handle_request(as_byte_span(request),
+                                             std::bind_front(&RemoteSignIn::find_password, this)));
+  }
+  handle_request(proto::IkeDatagram(latest_request_));
+  return {};
 }
 
 // The sign-in then sees every password, user and revocation list that the API has confirmed.
@@ -134,6 +166,7 @@ Expected<void, ike::SignInFailure> RemoteSignIn::finish_first_round(FirstRound r
   }
   if (exchange_.uses_eap()) {
     exchange_.start_eap(std::move(round.local_authentication));
+    if (std::exchange(needs_replay_, false)) return replay_requests();
   } else {
     const ike::Identity& identity = exchange_.get_first_request().initiator_id;
     RETURN_IF_ERROR(select_user(services_.directory.find_user_by_certificate(*endpoint_, identity),
@@ -286,6 +319,19 @@ void RemoteSignIn::refuse_on_failure(const Expected<void, Failure>& status) {
   report_failure(status.error());
   exchange_.refuse_request(get_notify_type(status.error().event_kind));
   send_response();
+}
+
+void RemoteSignIn::replicate_and_respond() {
+  std::vector<std::string>& requests = handshake_.sign_in_requests;
+  std::size_t total_size = latest_request_.payload().size();
+  for (const std::string& request : requests) total_size += request.size();
+  // The message IDs of IKE_AUTH start at 1.
+  if (!exchange_.is_running_eap() || exchange_.get_message_id() != requests.size() + 1 ||
+      total_size > ReplicatedHandshake::max_sign_in_size) {
+    return send_response();
+  }
+  requests.push_back(latest_request_.payload());
+  services_.replicator.send_copy(handshake_, scope_.bind_callback([this] { send_response(); }));
 }
 
 void RemoteSignIn::send_response() {

@@ -1,11 +1,12 @@
 // Takes a remote user from the first IKE_AUTH request to an admitted tunnel, on the controller that
-// has the half-open SA. Nothing is stored until the user is authenticated.
+// runs the handshake. Nothing is stored until the user is authenticated.
 #pragma once
 
 #include "control_plane/ike/authentication.h"
 #include "control_plane/ike/sign_in.h"
 #include "control_plane/shard/admin_submitter.h"
 #include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/limited_pool.h"
 #include "control_plane/shard/password_throttle.h"
 #include "control_plane/shard/shard_telemetry.h"
@@ -24,6 +25,7 @@ struct SignInServices {
 
   ControllerContext& context;
   ShardTelemetry& telemetry;
+  HandshakeReplicator& replicator;
   AdminSubmitter submit_request;
   // Sends a message to the shard of the tunnel that it names.
   std::function<void(proto::ShardMessage)> send_to_shard;
@@ -35,11 +37,10 @@ struct SignInServices {
 
 class RemoteSignIn {
  public:
-  // first_request is the content of datagram, which arrived at frontend_group. source_address
-  // received the IKE_SA_INIT response, so unlike the source of a later request it is not forged.
-  RemoteSignIn(SignInServices& services, const ike::HalfOpenSa& half_open_sa,
-               const ike::AuthRequest& first_request, const proto::IkeDatagram& datagram,
-               std::string frontend_group, const IpAddress& source_address);
+  // datagram arrived at frontend_group. It is a valid first request, unless handshake has that.
+  // handshake must outlive this object.
+  RemoteSignIn(SignInServices& services, ReplicatedHandshake& handshake,
+               const proto::IkeDatagram& datagram, std::string frontend_group);
 
   // For each whole IKE_AUTH request, the first included.
   void handle_request(const proto::IkeDatagram& datagram);
@@ -55,6 +56,7 @@ class RemoteSignIn {
   };
 
   void continue_sign_in();
+  [[nodiscard]] Expected<void, Failure> replay_requests();
 
   void synchronize_mirror();
   [[nodiscard]] Expected<void, Failure> start_first_round();
@@ -74,11 +76,16 @@ class RemoteSignIn {
   void report_failure(const Failure& failure);
   // Refuses the sign-in if status is an error.
   void refuse_on_failure(const Expected<void, Failure>& status);
+  // The backup gets each request that the client will not repeat before the response leaves.
+  void replicate_and_respond();
   void send_response();
 
   SignInServices& services_;
+  ReplicatedHandshake& handshake_;
+  bool needs_replay_;  // handshake_ has requests that only its origin has processed.
   ike::SignIn exchange_;
   const std::string frontend_group_;
+  // It received the IKE_SA_INIT response, so unlike the source of a later request it is not forged.
   const IpAddress source_address_;
   proto::IkeDatagram latest_request_;
   Progress synchronization_ = Progress::idle;

@@ -259,5 +259,36 @@ TEST_F(RemoteSignInTest, AnswersAMalformedEapRoundWithInvalidSyntax) {
   EXPECT_EQ(client.responses.at(1).notifies.at(0).type, NotifyType::invalid_syntax);
 }
 
+// The parameter is the number of exchanges after which the origin dies.
+struct InterruptedSignInTest : RemoteSignInTest, testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedSignInTest, BackupCompletesTheSignIn) {
+  const std::size_t origin = add_controller();
+  grant_lease(scheduler_lease_index, origin);
+  loop.run_for(10ms);
+  PasswordClient client = make_client();
+  std::optional<Bytes> request = client.make_sa_init_request(path);
+  for (int exchange_count = 0; request; ++exchange_count) {
+    if (exchange_count == GetParam()) {
+      controllers[origin].reset();
+      grant_lease(scheduler_lease_index, 0);
+      loop.run_for(10ms);
+    }
+    ingress_controller = controllers[origin] ? origin : 1;  // The backup is controller 0.
+    receiver->received_datagrams.clear();
+    send_from_peer({path, *request});
+    loop.run_for(100ms);
+    ASSERT_FALSE(receiver->received_datagrams.empty()) << "exchange " << exchange_count;
+    EXPECT_EQ(receiver->received_datagrams.front().payload,
+              receiver->received_datagrams.back().payload);
+    request = client.handle_response(receiver->received_datagrams.front().payload);
+  }
+  EXPECT_EQ(controllers[origin], nullptr);
+  EXPECT_FALSE(client.responses.back().proposals.empty());
+  EXPECT_EQ(admin_requests.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedSignInTest, testing::Range(1, 6));
+
 }  // namespace
 }  // namespace ipsecgw

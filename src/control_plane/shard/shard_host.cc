@@ -97,6 +97,9 @@ class ShardHost::Implementation {
                                  unconverged_tunnels_.size()));
     metrics.push_back(make_gauge("ipsecgw_ike_half_open_sas", "Handshakes that are not yet stored.",
                                  router_.get_half_open_count()));
+    metrics.push_back(make_gauge("ipsecgw_ike_handshake_copies",
+                                 "Other controllers' handshakes of which it is the backup.",
+                                 router_.get_copy_count()));
     return metrics;
   }
 

@@ -164,6 +164,16 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_p
   return select_tunnel(request, verdicts, frontend_group, candidates);
 }
 
+bool TunnelDirectory::was_selected_since(const ike::AuthRequest& request,
+                                         const TunnelReference& tunnel, Revision revision) const {
+  const Stored<proto::TunnelRecord>& entry = *state_.tunnels.find_entry(tunnel.index);
+  // A new tunnel may restore the gateway_id of a deleted one.
+  if (find_by_gateway_id(request) != nullptr) return entry.create_revision <= revision;
+  return entry.mod_revision <= revision &&
+         (!entry.record.uses_certificates() ||
+          state_.tenants.get_condition(entry.record.tenant()).mod_revision <= revision);
+}
+
 std::vector<AuthenticationFailure> TunnelDirectory::list_tenant_failures(
     const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
     const std::string& frontend_group) const {

@@ -59,6 +59,7 @@ std::size_t ShardCluster::add_controller(EventLoop& controller_loop) {
   controller.transport->set_message_handler(std::bind_front(&ShardHost::handle_message, &host));
   controller.lease_subscription = controller.state.leases.add_listener(
       [&controller, &host](ShardIndex index, const auto* /*previous*/, const auto* current) {
+        if (index == scheduler_lease_index) return;
         const IncarnationId holder = to_incarnation_id(current->record.holder());
         if (holder != controller.transport->get_local_member().incarnation) {
           return host.stop_shard(index);
@@ -70,11 +71,15 @@ std::size_t ShardCluster::add_controller(EventLoop& controller_loop) {
 }
 
 void ShardCluster::grant_leases(std::size_t controller) {
+  for (ShardIndex index = 0; index < shard_count; ++index) grant_lease(index, controller);
+}
+
+void ShardCluster::grant_lease(std::uint32_t lease_index, std::size_t controller) {
   proto::LeaseRecord lease;
   *lease.mutable_holder() =
       to_proto(controllers.at(controller)->transport->get_local_member().incarnation);
-  lease.set_epoch(++lease_epoch_);
-  for (ShardIndex index = 0; index < shard_count; ++index) put_record(state.leases, index, lease);
+  lease.set_epoch(++lease_epochs_[lease_index]);
+  put_record(state.leases, lease_index, lease);
 }
 
 void ShardCluster::replace_controller() {

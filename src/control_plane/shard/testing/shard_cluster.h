@@ -44,6 +44,8 @@ class ShardCluster {
   std::size_t add_controller() { return add_controller(loop); }
   // controller_loop must run its tasks on loop.
   std::size_t add_controller(EventLoop& controller_loop);
+  void grant_lease(std::uint32_t lease_index, std::size_t controller);
+  // Those of all shards.
   void grant_leases(std::size_t controller);
   // Kills the newest controller, and gives its shards and IKE ingress to a new one.
   void replace_controller();
@@ -108,7 +110,7 @@ class ShardCluster {
   void check_acknowledged_child(const proto::ChildSaParameters& peer_child);
 
   std::map<IpAddress, TestPeer*> peers_by_address_;
-  Epoch lease_epoch_ = 0;
+  std::map<std::uint32_t, Epoch> lease_epochs_;
 };
 
 }  // namespace ipsecgw

@@ -1,0 +1,143 @@
+#include "control_plane/shard/handshake_replication.h"
+
+#include <absl/algorithm/container.h>
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::size_t sign_in_seed_size = 32;
+
+// Controllers hold equal shares of the shards, so they get similar shares of the copies.
+std::optional<IncarnationId> select_backup(const ClusterState& state, const IncarnationId& origin,
+                                           ike::IkeSpi local_spi) {
+  for (ShardIndex offset = 0; offset < shard_count; ++offset) {
+    const proto::LeaseRecord* lease =
+        state.leases.find_record(static_cast<ShardIndex>((local_spi + offset) % shard_count));
+    if (lease != nullptr && to_incarnation_id(lease->holder()) != origin) {
+      return to_incarnation_id(lease->holder());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ReplicatedHandshake ReplicatedHandshake::create(const ControllerContext& context,
+                                                ike::HalfOpenSa half_open_sa) {
+  ReplicatedHandshake handshake{.half_open_sa = std::move(half_open_sa),
+                                .origin = context.transport.get_local_member().incarnation,
+                                .sign_in_seed = Bytes(sign_in_seed_size)};
+  context.random.fill_bytes(handshake.sign_in_seed);
+  if (!handshake.is_origin_deposed(context.state)) {
+    handshake.backup =
+        select_backup(context.state, handshake.origin, handshake.half_open_sa.get_local_spi());
+  }
+  return handshake;
+}
+
+bool ReplicatedHandshake::is_origin_deposed(const ClusterState& state) const {
+  const Revision sa_init_revision = half_open_sa.get_store_revision();
+  return state.get_revision() >= sa_init_revision &&
+         absl::c_none_of(state.leases.get_entries(), [&](const auto& entry) {
+           return entry.second.mod_revision <= sa_init_revision &&
+                  to_incarnation_id(entry.second.record.holder()) == origin;
+         });
+}
+
+void HandshakeReplicator::send_copy(const ReplicatedHandshake& handshake, Task send_response) {
+  if (!handshake.backup || handshake.origin != context_.transport.get_local_member().incarnation) {
+    return send_response();
+  }
+  proto::ControlMessage message;
+  proto::HandshakeCopy& copy = *message.mutable_shard_message()->mutable_handshake_copy();
+  *copy.mutable_origin() = to_proto(handshake.origin);
+  copy.set_copy_id(++last_copy_id_);
+  copy.set_half_open_sa(copy_to_string(handshake.half_open_sa.serialize_state()));
+  copy.set_sign_in_seed(copy_to_string(handshake.sign_in_seed));
+  for (const std::string& request : handshake.sign_in_requests) copy.add_sign_in_requests(request);
+  context_.transport.send_message(*handshake.backup, std::move(message));
+  pending_copies_[last_copy_id_] = {context_.loop.get_time() + acknowledgement_timeout,
+                                    std::move(send_response)};
+  if (!timer_.is_pending()) expire_copies();
+}
+
+void HandshakeReplicator::handle_acknowledgement(std::uint64_t copy_id) {
+  if (const auto entry = pending_copies_.extract(copy_id)) entry.mapped().send_response();
+}
+
+void HandshakeReplicator::expire_copies() {
+  while (!pending_copies_.empty()) {
+    const auto& [copy_id, copy] = *pending_copies_.begin();
+    const Duration remaining_time = copy.deadline - context_.loop.get_time();
+    if (remaining_time > 0s) return timer_.start_once(remaining_time, [this] { expire_copies(); });
+    handle_acknowledgement(copy_id);
+  }
+}
+
+void HandshakeCopies::handle_copy(const proto::HandshakeCopy& copy) {
+  auto half_open_sa = ike::HalfOpenSa::restore_state(as_byte_span(copy.half_open_sa()));
+  if (!half_open_sa) return;
+  const IncarnationId origin = to_incarnation_id(copy.origin());
+  add_copy({.half_open_sa = std::move(*half_open_sa),
+            .origin = origin,
+            .backup = context_.transport.get_local_member().incarnation,
+            .sign_in_seed = {copy.sign_in_seed().begin(), copy.sign_in_seed().end()},
+            .sign_in_requests = {copy.sign_in_requests().begin(), copy.sign_in_requests().end()}});
+  proto::ControlMessage acknowledgement;
+  acknowledgement.mutable_shard_message()->set_acknowledged_copy_id(copy.copy_id());
+  context_.transport.send_message(origin, std::move(acknowledgement));
+}
+
+std::optional<ReplicatedHandshake> HandshakeCopies::take_over_handshake(ike::IkeSpi local_spi) {
+  const auto id = ids_by_local_spi_.find(local_spi);
+  if (id == ids_by_local_spi_.end()) return std::nullopt;
+  const ReplicatedHandshake& copy = entries_.at(id->second).handshake;
+  if (!copy.is_origin_deposed(context_.state)) return std::nullopt;
+  ReplicatedHandshake handshake = copy;
+  handshake.half_open_sa.set_iv_epoch(next_iv_epoch_--);
+  remove_entry(id->second);
+  return handshake;
+}
+
+void HandshakeCopies::remove_copy(ike::IkeSpi local_spi) {
+  const auto id = ids_by_local_spi_.find(local_spi);
+  if (id != ids_by_local_spi_.end()) remove_entry(id->second);
+}
+
+void HandshakeCopies::remove_expired_copies() {
+  while (!entries_.empty() && entries_.begin()->second.expiry_time <= context_.loop.get_time()) {
+    remove_entry(entries_.begin()->first);
+  }
+}
+
+void HandshakeCopies::add_copy(ReplicatedHandshake handshake) {
+  const ike::IkeSpi local_spi = handshake.half_open_sa.get_local_spi();
+  if (const auto id = ids_by_local_spi_.find(local_spi); id != ids_by_local_spi_.end()) {
+    ReplicatedHandshake& previous = entries_.at(id->second).handshake;
+    if (previous.sign_in_requests.size() < handshake.sign_in_requests.size()) {
+      previous = std::move(handshake);
+    }
+    return;
+  }
+  const IpAddress source = handshake.half_open_sa.get_sa_init_path().remote.address;
+  if (entries_.size() >= max_entry_count_) {
+    const std::optional<EntryId> evicted_id = sources_.find_evictable_entry(source);
+    if (!evicted_id) return;
+    remove_entry(*evicted_id);
+  }
+  entries_.emplace(++last_id_,
+                   Entry{context_.loop.get_time() + entry_lifetime_, std::move(handshake)});
+  ids_by_local_spi_.emplace(local_spi, last_id_);
+  sources_.add_entry(source, last_id_);
+}
+
+void HandshakeCopies::remove_entry(EntryId id) {
+  const auto entry = entries_.extract(id);
+  const ike::HalfOpenSa& half_open_sa = entry.mapped().handshake.half_open_sa;
+  sources_.remove_entry(half_open_sa.get_sa_init_path().remote.address, id);
+  ids_by_local_spi_.erase(half_open_sa.get_local_spi());
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,95 @@
+// Keeps a copy of each handshake in the memory of a second controller, which continues it if the
+// first one fails. See journal/handshake-backups.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "control_plane/ike/half_open_sa.h"
+#include "control_plane/shard/handshake_sources.h"
+#include "control_plane/store/controller_context.h"
+
+namespace ipsecgw {
+
+struct ReplicatedHandshake {
+  // Of sign_in_requests together. A larger sign-in has no backup.
+  static constexpr std::size_t max_sign_in_size = 16 << 10;
+
+  // For a handshake whose IKE_SA_INIT this controller answers.
+  [[nodiscard]] static ReplicatedHandshake create(const ControllerContext& context,
+                                                  ike::HalfOpenSa half_open_sa);
+
+  // Whether origin has lost every lease that it had at IKE_SA_INIT. The backup acts only then.
+  // Once true for a revision of state, it is true for every later one.
+  [[nodiscard]] bool is_origin_deposed(const ClusterState& state) const;
+
+  ike::HalfOpenSa half_open_sa;
+  IncarnationId origin;  // The controller that answered IKE_SA_INIT.
+  std::optional<IncarnationId> backup;
+  // A sign-in derives its random values from the seed, so its requests determine its state.
+  Bytes sign_in_seed;
+  std::vector<std::string> sign_in_requests;
+};
+
+// The origin's side.
+class HandshakeReplicator {
+ public:
+  // A backup that is dead, overloaded or of release 0.2.0 delays a response by this much.
+  static constexpr Duration acknowledgement_timeout = 50ms;
+
+  explicit HandshakeReplicator(ControllerContext& context) : context_(context) {}
+
+  // Calls send_response once the backup has handshake, or at once if there is no backup.
+  void send_copy(const ReplicatedHandshake& handshake, Task send_response);
+  void handle_acknowledgement(std::uint64_t copy_id);
+
+ private:
+  struct PendingCopy {
+    TimePoint deadline;
+    Task send_response;
+  };
+
+  void expire_copies();
+
+  ControllerContext& context_;
+  std::map<std::uint64_t, PendingCopy> pending_copies_;
+  std::uint64_t last_copy_id_ = 0;
+  Timer timer_{context_.loop};
+};
+
+// The backup's side. When it is full, the source with the most copies loses its oldest.
+class HandshakeCopies {
+ public:
+  HandshakeCopies(ControllerContext& context, std::size_t max_entry_count, Duration entry_lifetime)
+      : context_(context), max_entry_count_(max_entry_count), entry_lifetime_(entry_lifetime) {}
+
+  void handle_copy(const proto::HandshakeCopy& copy);
+  // Removes and returns the copy if its origin is deposed.
+  [[nodiscard]] std::optional<ReplicatedHandshake> take_over_handshake(ike::IkeSpi local_spi);
+  void remove_copy(ike::IkeSpi local_spi);
+  void remove_expired_copies();
+
+  [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
+
+ private:
+  using EntryId = HandshakeSources::EntryId;
+
+  struct Entry {
+    TimePoint expiry_time;
+    ReplicatedHandshake handshake;
+  };
+
+  void add_copy(ReplicatedHandshake handshake);
+  void remove_entry(EntryId id);
+
+  ControllerContext& context_;
+  const std::size_t max_entry_count_;
+  const Duration entry_lifetime_;
+  std::map<EntryId, Entry> entries_;
+  absl::flat_hash_map<ike::IkeSpi, EntryId> ids_by_local_spi_;
+  EntryId last_id_ = 0;
+  HandshakeSources sources_;
+  // It descends, so it differs from the origin's epoch of 0 and from the epochs of shards.
+  std::uint32_t next_iv_epoch_ = std::numeric_limits<std::uint32_t>::max();
+};
+
+}  // namespace ipsecgw

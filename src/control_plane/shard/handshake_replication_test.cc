@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include "control_plane/shard/half_open_table.h"
+#include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+// Controller 1 is the origin. Controller 0 is the backup, and runs the tunnels.
+struct HandshakeReplicationTest : ::testing::Test, ShardCluster {
+  HandshakeReplicationTest() {
+    ingress_controller = add_controller();
+    grant_lease(scheduler_lease_index, ingress_controller);
+    create_tunnel(1);
+    loop.run_for(10ms);
+  }
+
+  // Returns a peer that has received the IKE_SA_INIT response, and has not handled it.
+  TestPeer& run_sa_init() {
+    TestPeer& peer = add_peer(1);
+    peer.is_paused = true;
+    peer.start_handshake();
+    EXPECT_TRUE(loop.run_until([&] { return !peer.received_datagrams.empty(); }, 500ms));
+    peer.is_paused = false;
+    return peer;
+  }
+
+  void send_auth_request(TestPeer& peer, std::size_t controller) {
+    ingress_controller = controller;
+    peer.handle_datagram(ike::Datagram(peer.received_datagrams.front()));
+    loop.run_for(500ms);
+  }
+
+  double count_copies() { return get_metric("ipsecgw_ike_handshake_copies"); }
+};
+
+TEST_F(HandshakeReplicationTest, ResponseWaitsForTheCopyFromWhichTheBackupContinues) {
+  network.set_delivery_policy([](const Member&, const Member&, const auto& message) {
+    return std::vector<Duration>{message.shard_message().has_handshake_copy() ? 20ms : 1ms};
+  });
+  const Revision revision = state.get_revision();
+  TestPeer& peer = run_sa_init();
+  EXPECT_EQ(count_copies(), 1);
+  EXPECT_EQ(state.get_revision(), revision);
+
+  controllers[1].reset();
+  grant_lease(scheduler_lease_index, 0);
+  send_auth_request(peer, 0);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(count_copies() + get_metric("ipsecgw_ike_half_open_sas"), 0);
+}
+
+TEST_F(HandshakeReplicationTest, DeadBackupCostsNoRetransmission) {
+  controllers[0].reset();
+  EXPECT_EQ(run_sa_init().sent_datagrams.size(), 1);
+}
+
+TEST_F(HandshakeReplicationTest, LateDuplicatesGiveTheKeysToNoSecondSession) {
+  proto::ControlMessage copy;
+  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
+    if (message.shard_message().has_handshake_copy()) copy = message;
+    return std::vector<Duration>{100us};
+  });
+  TestPeer& peer = run_sa_init();
+  peer.policy.remote_id = ike::Identity::parse("192.0.2.1").value();
+  send_auth_request(peer, 1);
+  ASSERT_NE(state.sessions.find_record(1), nullptr);
+  const ike::Datagram auth_request = peer.sent_datagrams.at(1);
+  peer.run_step(&ike::Session::delete_all_sas);
+  loop.run_for(1min);
+  controllers[1].reset();
+  grant_lease(scheduler_lease_index, 0);
+  ingress_controller = 0;
+  const auto send_duplicates = [&] {
+    observer.transport->send_to_controllers(proto::ControlMessage(copy));
+    loop.run_for(10ms);
+    EXPECT_EQ(count_copies(), 1);
+    send_from_peer(auth_request);
+    loop.run_for(1s);
+    EXPECT_EQ(count_copies(), 0);
+  };
+
+  send_duplicates();
+  EXPECT_TRUE(state.sessions.find_record(1)->local_ike_spis().empty());
+
+  mark_tunnel_deleted(1);
+  create_tunnel(2, {.peer_id = "office-1.example"});
+  loop.run_for(1min);
+  send_duplicates();
+  EXPECT_EQ(state.sessions.find_record(2), nullptr);
+}
+
+TEST_F(HandshakeReplicationTest, CopiesAreBoundedSharedBetweenSourcesAndExpire) {
+  constexpr std::size_t max_entry_count = 4;
+  HandshakeCopies copies(observer.context, max_entry_count, /*entry_lifetime=*/30s);
+  ike::Datagram request = run_sa_init().sent_datagrams.front();
+  const auto add_copy = [&](std::string_view source) {
+    request.path.remote.address = IpAddress::parse(source).value();
+    const auto half_open_sa = ike::HalfOpenSa::create(
+        ike::screen_sa_init(request, {}, std::nullopt).value(), 1, observer.random);
+    proto::HandshakeCopy copy;
+    copy.set_half_open_sa(copy_to_string(half_open_sa->serialize_state()));
+    copies.handle_copy(copy);
+    return half_open_sa->get_local_spi();
+  };
+
+  for (std::size_t count = 0; count < 2 * max_entry_count; ++count) add_copy("198.19.0.1");
+  const ike::IkeSpi spi = add_copy("198.19.0.2");
+  add_copy("198.19.0.1");
+  EXPECT_EQ(copies.get_entry_count(), max_entry_count);
+  EXPECT_NE(copies.take_over_handshake(spi).value().half_open_sa.get_iv_epoch(), 0);
+
+  loop.run_for(30s);
+  copies.remove_expired_copies();
+  EXPECT_EQ(copies.get_entry_count(), 0);
+}
+
+}  // namespace
+}  // namespace ipsecgw
