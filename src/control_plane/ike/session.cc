@@ -229,6 +229,10 @@ bool Session::is_established() const {
       state_.children, [&](const ChildSa& child) { return state_.is_outbound_enabled(child); });
 }
 
+bool Session::is_connecting() const {
+  return std::ranges::any_of(state_.ike_sas, is_connecting_sa);
+}
+
 bool Session::needs_handshake() const {
   return std::ranges::none_of(state_.ike_sas, [](const IkeSa& sa) {
     return sa.lifecycle.phase <= SaPhase::established && !sa.reauthentication.is_requested();

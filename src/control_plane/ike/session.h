@@ -95,6 +95,8 @@ class Session {
   [[nodiscard]] bool uses_encapsulation() const;
   // Whether some child has is_outbound_enabled.
   [[nodiscard]] bool is_established() const;
+  // Whether a handshake of the local end is in progress.
+  [[nodiscard]] bool is_connecting() const;
   // Whether no handshake of the local end is in progress, and every established IKE SA awaits its
   // reauthentication.
   [[nodiscard]] bool needs_handshake() const;

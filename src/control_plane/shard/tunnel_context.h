@@ -3,6 +3,7 @@
 
 #include "control_plane/shard/command_outbox.h"
 #include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/shard/initiation_limiter.h"
 #include "control_plane/shard/large_write_limiter.h"
 #include "control_plane/shard/lifetime_clock.h"
 #include "control_plane/shard/move_limiter.h"
@@ -42,6 +43,7 @@ struct ShardServices {
   MoveLimiter move_limiter{work_queue};
   Pacer ike_timeout_pacer{ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};
+  InitiationLimiter initiation_limiter{controller.loop};
   LargeWriteLimiter large_write_limiter;
   PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
   ShardTelemetry telemetry;

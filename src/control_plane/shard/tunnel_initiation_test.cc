@@ -9,7 +9,7 @@
 namespace ipsecgw {
 namespace {
 
-// The peer never answers, and each attempt ends after one transmission.
+// The peer never answers, and each attempt of tunnel 1 ends after one transmission.
 struct TunnelInitiationTest : ::testing::Test, ShardCluster {
   TunnelInitiationTest() {
     set_gateway_address("192.0.2.1");
@@ -27,12 +27,12 @@ struct TunnelInitiationTest : ::testing::Test, ShardCluster {
     put_record(state.frontend_groups, std::string("default"), group);
   }
 
-  void configure_tunnel() {
+  void configure_tunnel(TunnelIndex index = 1, const std::string& address = "203.0.113.7") {
     loop.run_for(1ms);
-    proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
-    tunnel.set_peer_address(to_proto(IpAddress::parse("203.0.113.7").value()));
-    tunnel.set_dpd_timeout_seconds(1);
-    put_record(state.tunnels, TunnelIndex{1}, tunnel);
+    proto::TunnelRecord tunnel = *state.tunnels.find_record(index);
+    tunnel.set_peer_address(to_proto(IpAddress::parse(address).value()));
+    if (index == 1) tunnel.set_dpd_timeout_seconds(1);
+    put_record(state.tunnels, index, tunnel);
   }
 
   int count_requests(Duration duration) {
@@ -62,6 +62,35 @@ TEST_F(TunnelInitiationTest, StopsWhenThePeerAddressBecomesTheGateways) {
   EXPECT_EQ(count_requests(100s), 0);
   EXPECT_THAT(state.tunnel_events.find_record(1)->DebugString(),
               ::testing::HasSubstr("unusable_peer_address"));
+}
+
+TEST_F(TunnelInitiationTest, ThousandTunnelsShareTheBudgetOfOneNetwork) {
+  controllers.back().reset();
+  for (TunnelIndex index = 2; index <= 1000; ++index) {
+    create_tunnel(index);
+    configure_tunnel(index, fmt::format("203.0.113.{}", 1 + index % 200));
+  }
+  replace_controller();
+  EXPECT_NEAR(count_requests(10s), InitiationLimiter::burst_size + 9, 1);
+  EXPECT_NEAR(count_requests(100s), 100, 1);
+
+  create_tunnel(1001, {.tenant = "globex"});
+  configure_tunnel(1001);
+  loop.run_for(3s);
+  EXPECT_NE(state.sessions.find_record(1001), nullptr);
+}
+
+TEST(InitiationLimiterTest, SuccessAndCancellationCostNoToken) {
+  VirtualEventLoop loop;
+  InitiationLimiter limiter(loop);
+  const IpAddress address = IpAddress::parse("203.0.113.7").value();
+  std::vector<std::shared_ptr<const InitiationLimiter::TokenRequest>> requests(100);
+  for (auto& request : requests) request = limiter.request_token(address, "acme", [] {});
+  requests.erase(requests.begin(), requests.end() - 2);
+  EXPECT_FALSE(requests.front()->is_granted);
+  limiter.refund_token(address);
+  EXPECT_TRUE(requests.front()->is_granted);
+  EXPECT_FALSE(requests.back()->is_granted);
 }
 
 TEST(LivenessScheduleTest, ChecksOnlyAPeerWithoutARecentRequestAndPacesTheChecks) {

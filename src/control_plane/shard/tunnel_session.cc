@@ -133,8 +133,9 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   const bool is_write_delayed = unstored_state_id_ && context.current_time < next_write_time_;
   if (unstored_state_id_ && !writer_.is_busy() && !is_write_delayed) store_session(context);
   schedule_handshake(context);
-  return std::min(is_write_delayed ? next_write_time_ : get_timeout_deadline(context),
-                  liveness_.get_deadline());
+  const bool awaits_token = token_request_ && !token_request_->is_granted;
+  const TimePoint timeout_deadline = awaits_token ? no_deadline : get_timeout_deadline(context);
+  return std::min(is_write_delayed ? next_write_time_ : timeout_deadline, liveness_.get_deadline());
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
@@ -209,16 +210,40 @@ void TunnelSession::queue_handshake(const TunnelContext& context) {
 }
 
 void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
-  if (get_timeout_deadline(context) > context.current_time) return;
+  if (get_timeout_deadline(context) > context.current_time && !paced_timeout_time_) {
+    return token_request_.reset();
+  }
+  if (!poll_initiation_token(context) || get_timeout_deadline(context) > context.current_time)
+    return;
   if (!paced_timeout_time_) {
     paced_timeout_time_ =
         context.services.ike_timeout_pacer.reserve_start_time(context.current_time);
     if (*paced_timeout_time_ > context.current_time) return;
   }
   paced_timeout_time_.reset();
+  token_request_.reset();
   if (initiation_.get_start_time() <= context.current_time) return queue_handshake(context);
   queued_steps_.push_back(
       {.function = &ike::Session::handle_timeout, .may_need_key_exchange = true});
+}
+
+bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
+  if (!tunnel.peer_address().empty() && !session_) restore_session(context);
+  if (tunnel.peer_address().empty() ||
+      (initiation_.get_start_time() > context.current_time && !session_->is_connecting())) {
+    token_request_.reset();
+    return true;
+  }
+  const IpAddress address = to_ip_address(tunnel.peer_address());
+  if (!token_request_ || token_request_->address != address) {
+    token_request_ = context.services.initiation_limiter.request_token(
+        address, tunnel.tenant(),
+        [&work_queue = context.services.work_queue, index = context.index] {
+          work_queue.add_ready(index);
+        });
+  }
+  return token_request_->is_granted;
 }
 
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
@@ -308,6 +333,10 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
     if (event.kind == ike::EventKind::ike_sa_established) {
       has_unstored_handshake_ = true;
       initiation_.reset_backoff();
+      const std::optional<ike::Path> path = session_->get_path();
+      if (event.initiator == ike::Side::local && path) {
+        context.services.initiation_limiter.refund_token(path->remote.address);
+      }
     }
   }
   if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);

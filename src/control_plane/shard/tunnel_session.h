@@ -62,6 +62,8 @@ class TunnelSession {
   void queue_handshake(const TunnelContext& context);
   void schedule_handshake(const TunnelContext& context);
   void queue_timeout_if_due(const TunnelContext& context);
+  // Returns false while the timeout, which may send to an unauthenticated peer_address, must wait.
+  [[nodiscard]] bool poll_initiation_token(const TunnelContext& context);
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
   void restore_session(const TunnelContext& context);
@@ -87,6 +89,7 @@ class TunnelSession {
 
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
   InitiationSchedule initiation_;
+  std::shared_ptr<const InitiationLimiter::TokenRequest> token_request_;
   LivenessSchedule liveness_;
 
   IncarnationId last_ingress_frontend_;

@@ -1,0 +1,55 @@
+#include "control_plane/shard/initiation_limiter.h"
+
+namespace ipsecgw {
+namespace {
+
+IpAddress get_destination_prefix(const IpAddress& address) {
+  return address.fill_host_bits(address.is_ipv4() ? 24 : 48, false);
+}
+
+}  // namespace
+
+std::shared_ptr<const InitiationLimiter::TokenRequest> InitiationLimiter::request_token(
+    const IpAddress& address, const std::string& tenant, Task on_grant) {
+  if (!timer_.is_pending()) timer_.start_periodic(token_interval, [this] { serve_destinations(); });
+  Destination& destination = destinations_[get_destination_prefix(address)];
+  const bool is_granted =
+      destination.requests_by_tenant.empty() && destination.bucket.take_tokens(loop_.get_time());
+  auto request =
+      std::make_shared<TokenRequest>(TokenRequest{address, std::move(on_grant), is_granted});
+  if (!is_granted) destination.requests_by_tenant[tenant].push_back(request);
+  return request;
+}
+
+void InitiationLimiter::refund_token(const IpAddress& address) {
+  const auto entry = destinations_.find(get_destination_prefix(address));
+  if (entry == destinations_.end()) return;
+  entry->second.bucket.charge_tokens(loop_.get_time(), -1);
+  grant_tokens(entry->second);
+}
+
+void InitiationLimiter::grant_tokens(Destination& destination) {
+  auto& queues = destination.requests_by_tenant;
+  while (!queues.empty() && destination.bucket.get_available_time() <= loop_.get_time()) {
+    auto queue = queues.upper_bound(destination.last_served_tenant);
+    if (queue == queues.end()) queue = queues.begin();
+    const std::shared_ptr<TokenRequest> request = queue->second.front().lock();
+    queue->second.pop_front();
+    if (request) {
+      destination.last_served_tenant = queue->first;
+      destination.bucket.charge_tokens(loop_.get_time());
+      request->is_granted = true;
+      request->on_grant();
+    }
+    if (queue->second.empty()) queues.erase(queue);
+  }
+}
+
+void InitiationLimiter::serve_destinations() {
+  for (auto& [prefix, destination] : destinations_) grant_tokens(destination);
+  std::erase_if(destinations_, [&](const auto& entry) {
+    return entry.second.requests_by_tenant.empty() && entry.second.bucket.is_full(loop_.get_time());
+  });
+}
+
+}  // namespace ipsecgw
