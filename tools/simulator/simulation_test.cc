@@ -135,6 +135,25 @@ TEST_F(SimulationTest, SuccessorRekeysAlthoughPredecessorsClockWasAhead) {
   EXPECT_EQ(fleet.get_findings().rekey_count, 1);
 }
 
+TEST_F(SimulationTest, SystemClocksOfControllersDoNotChangeALifetime) {
+  const TimePoint start_time = cluster.loop.get_time();
+  connect_tunnel(
+      {.profile = {.rekey_initiator = peer::RekeyInitiator::gateway, .lifetimes = {.child = 30s}}});
+  run_for(3s);
+  Duration clock_offset = 100h;
+  for (Process& controller : cluster.controllers) {
+    controller.shift_wall_clock(clock_offset);
+    clock_offset *= -2;
+    crash_processes(cluster, {&controller})();
+    run_for(3s);
+  }
+
+  run_for(start_time + 26s - cluster.loop.get_time());
+  EXPECT_EQ(fleet.get_findings().rekey_count, 0);
+  run_for(6s);
+  EXPECT_EQ(fleet.get_findings().rekey_count, 1);
+}
+
 TEST_F(SimulationTest, TunnelSurvivesTakeoverAfterHundredsOfUnstoredLivenessChecks) {
   const TunnelId id = connect_tunnel({.profile = {.liveness_interval = 1ms}});
   const AvailabilityMonitor monitor(cluster, fleet);

@@ -60,8 +60,4 @@ void Controller::handle_lease_lost(std::uint32_t lease_index) {
   scheduler_.reset();
 }
 
-void Controller::extend_heartbeat(proto::ControllerHeartbeat& heartbeat) {
-  shard_host_.add_lifetime_clock(heartbeat);
-}
-
 }  // namespace ipsecgw

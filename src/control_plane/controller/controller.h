@@ -28,7 +28,6 @@ class Controller final : private LeaseManager::Listener {
   void handle_message(const Member& sender, const proto::ControlMessage& message);
   void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) override;
   void handle_lease_lost(std::uint32_t lease_index) override;
-  void extend_heartbeat(proto::ControllerHeartbeat& heartbeat) override;
 
   ControllerContext& context_;
   Duration failure_timeout_;

@@ -15,11 +15,9 @@ constexpr Duration peer_retention = 1h;
 
 }  // namespace
 
-ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout,
-                                     HeartbeatExtender extend_heartbeat)
+ControllerMonitor::ControllerMonitor(ControllerContext& context, Duration failure_timeout)
     : context_(context),
       incarnation_(context.transport.get_local_member().incarnation),
-      extend_heartbeat_(std::move(extend_heartbeat)),
       liveness_(failure_timeout, context.loop.get_time()),
       store_check_timer_(context.loop) {
   check_store();
@@ -107,7 +105,6 @@ void ControllerMonitor::send_heartbeat() {
       *heartbeat.add_connected_controllers() = to_proto(incarnation);
     }
   }
-  extend_heartbeat_(heartbeat);
   context_.transport.send_to_controllers(message);
 }
 

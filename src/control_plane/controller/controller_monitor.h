@@ -19,10 +19,8 @@ class ControllerMonitor {
   static constexpr Duration tick_interval = 50ms;
 
   // Sets the fields that do not serve failure detection.
-  using HeartbeatExtender = std::function<void(proto::ControllerHeartbeat&)>;
 
-  ControllerMonitor(ControllerContext& context, Duration failure_timeout,
-                    HeartbeatExtender extend_heartbeat);
+  ControllerMonitor(ControllerContext& context, Duration failure_timeout);
 
   // Call every tick_interval.
   void handle_tick();
@@ -50,7 +48,6 @@ class ControllerMonitor {
 
   ControllerContext& context_;
   IncarnationId incarnation_;
-  HeartbeatExtender extend_heartbeat_;
   LivenessMonitor liveness_;
   Duration observation_start_time_{};
   std::map<IncarnationId, Peer> peers_;

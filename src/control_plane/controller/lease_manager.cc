@@ -19,8 +19,7 @@ LeaseManager::LeaseManager(ControllerContext& context, const LeaseOptions& optio
       incarnation_(context.transport.get_local_member().incarnation),
       options_(options),
       listener_(listener),
-      monitor_(context, options.failure_timeout,
-               std::bind_front(&Listener::extend_heartbeat, &listener)),
+      monitor_(context, options.failure_timeout),
       tick_timer_(context.loop),
       start_timer_(context.loop) {
   subscription_ = context.state.leases.add_listener(

@@ -27,7 +27,6 @@ class LeaseManager {
     virtual void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) = 0;
     // Called from a table listener, as soon as the state shows the loss.
     virtual void handle_lease_lost(std::uint32_t lease_index) = 0;
-    virtual void extend_heartbeat(proto::ControllerHeartbeat& /*heartbeat*/) {}
   };
 
   LeaseManager(ControllerContext& context, const LeaseOptions& options, Listener& listener);

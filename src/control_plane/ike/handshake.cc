@@ -280,7 +280,7 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
   if (!request) return;
   const auto authentication =
       authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
-                        request->payloads, transition.context.wall_time);
+                        request->payloads, transition.context.system_time);
   // IKE_SA_INIT selected the suite before the tunnel, and so its policy, was known.
   const auto suite_check = check_ike_suite(transition.policy.ike, half_open_sa.get_keys().suite);
   if (!authentication || !suite_check) {
@@ -320,7 +320,7 @@ void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task,
     return;
   }
   const auto authentication = authenticate_peer(transition.policy, sa.keys, task.transcript,
-                                                payloads, transition.context.wall_time);
+                                                payloads, transition.context.system_time);
   if (!authentication) {
     report_rejected_credential(transition, Side::local, authentication.error());
     sa.lifecycle.phase = SaPhase::deleting;

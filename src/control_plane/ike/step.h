@@ -32,9 +32,10 @@ class IvAllocator {
 struct StepContext {
   const Policy& policy;
   TimePoint current_time;
-  WallTime wall_time;
+  WallTime wall_time;  // SAs age by it.
   RandomSource& random;
   IvAllocator& iv_allocator;
+  WallTime system_time = wall_time;  // Certificates expire by it.
 };
 
 enum class Side : std::uint8_t { local, peer };

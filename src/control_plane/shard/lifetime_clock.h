@@ -1,51 +1,37 @@
 #pragma once
 
-#include <algorithm>
-
-#include "shared/common/time.h"
+#include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
 
-// The wall time by which SAs age. It follows a step of the system's clock gradually, because a step
-// forward would make every SA due for its rekey at once.
+// The time by which SAs age, which is the same on every controller. It starts from the system clock
+// of the cluster's first controller and then only follows monotonic clocks, so neither a step of a
+// system clock nor a difference between two makes an SA due. See journal/lifetime-clock.md.
 //
-// A new controller starts from the time of the others, because they may still be absorbing a step,
-// and SAs that pass between controllers would age by the difference.
+// The holder of the scheduler lease is the reference. A new controller takes the time of any that
+// is synchronized, and is synchronized by itself only if it is the reference and gets no answer.
 class LifetimeClock {
  public:
-  // While it catches up, lifetimes are this fraction shorter or longer.
-  static constexpr int slew_divisor = 10;
-  // A smaller difference from another controller may be the delay of its message.
-  static constexpr Duration min_adopted_difference = 1s;
+  static constexpr Duration initial_query_interval = 100ms;
+  static constexpr Duration query_interval = 5s;
+  static constexpr int max_unanswered_query_count = 20;
+  // An answer that took longer is ignored.
+  static constexpr Duration max_round_trip_time = 1s;
 
-  LifetimeClock(TimePoint current_time, WallTime system_time)
-      : last_time_(current_time), wall_time_(system_time) {}
+  explicit LifetimeClock(ControllerContext& context);
 
-  [[nodiscard]] WallTime advance_time(TimePoint current_time, WallTime system_time) {
-    const Duration elapsed_time = current_time - last_time_;
-    const Duration max_slew = elapsed_time / slew_divisor;
-    last_time_ = current_time;
-    wall_time_ += elapsed_time;
-    wall_time_ += std::clamp<Duration>(system_time - wall_time_, -max_slew, max_slew);
-    return wall_time_;
-  }
-
-  // Takes the time of another controller, unless SAs already age by this clock.
-  void adopt_time(TimePoint current_time, WallTime peer_time) {
-    const Duration difference = peer_time - (wall_time_ + (current_time - last_time_));
-    if (!is_in_use_ && std::chrono::abs(difference) >= min_adopted_difference) {
-      last_time_ = current_time;
-      wall_time_ = peer_time;
-    }
-  }
-
-  void mark_in_use() { is_in_use_ = true; }
-  [[nodiscard]] bool is_in_use() const { return is_in_use_; }
+  [[nodiscard]] WallTime get_time() const;
+  void handle_message(const IncarnationId& sender, const proto::LifetimeClockMessage& message);
 
  private:
-  TimePoint last_time_;
-  WallTime wall_time_;
-  bool is_in_use_ = false;
+  [[nodiscard]] bool is_reference(const IncarnationId& controller) const;
+  void send_query();
+
+  ControllerContext& context_;
+  WallTime monotonic_epoch_;  // The time at which the event loop's clock was zero.
+  bool is_synchronized_ = false;
+  int unanswered_query_count_ = 0;
+  Timer timer_{context_.loop};
 };
 
 }  // namespace ipsecgw

@@ -93,7 +93,7 @@ void summarize_session(const TunnelContext& context, const ike::Session& session
   for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
   record.set_is_liveness_unconfirmed(session.is_liveness_unconfirmed());
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
-  const WallTime wall_time = context.services.read_lifetime_clock();
+  const WallTime wall_time = context.services.lifetime_clock.get_time();
   record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);
   if (const auto deadline = session.get_next_deadline(context.current_time, wall_time)) {
     const Duration unix_time = wall_time.time_since_epoch() + (*deadline - context.current_time);
@@ -124,7 +124,7 @@ TimePoint get_stored_deadline(const TunnelContext& context) {
   if (context.session.deadline_unix_milliseconds() == 0) return no_deadline;
   const WallTime deadline(std::chrono::milliseconds(context.session.deadline_unix_milliseconds()));
   const WallTime write_time(std::chrono::milliseconds(context.session.write_unix_milliseconds()));
-  const WallTime wall_time = context.services.read_lifetime_clock();
+  const WallTime wall_time = context.services.lifetime_clock.get_time();
   // The writer's clock was ahead. The session's first step moves its timers to this clock.
   if (wall_time + max_deadline_error < write_time) return context.current_time;
   return context.current_time + (deadline - wall_time);

@@ -40,7 +40,6 @@ class ShardHost::Implementation {
 
   void start_shard(ShardIndex shard_index, Lease lease) {
     shards_.at(shard_index) = Shard{std::move(lease)};
-    services_.lifetime_clock.mark_in_use();
     const TimePoint current_time = services_.controller.loop.get_time();
     for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
       // In a listener, the index may still have a tunnel that the same update deletes.
@@ -69,19 +68,12 @@ class ShardHost::Implementation {
       }
     } else if (message.has_ike_datagram()) {
       router_.handle_datagram(message.ike_datagram());
+    } else if (message.shard_message().has_lifetime_clock()) {
+      services_.lifetime_clock.handle_message(sender.incarnation,
+                                              message.shard_message().lifetime_clock());
     } else if (message.has_shard_message()) {
       router_.handle_shard_message(message.shard_message());
-    } else if (const auto time = message.controller_heartbeat().lifetime_unix_nanoseconds();
-               time != 0) {
-      services_.lifetime_clock.adopt_time(services_.controller.loop.get_time(),
-                                          WallTime(Duration(time)));
     }
-  }
-
-  void add_lifetime_clock(proto::ControllerHeartbeat& heartbeat) {
-    if (!services_.lifetime_clock.is_in_use()) return;
-    heartbeat.set_lifetime_unix_nanoseconds(services_.read_lifetime_clock().time_since_epoch() /
-                                            1ns);
   }
 
   [[nodiscard]] std::vector<Metric> collect_metrics() const {
@@ -269,10 +261,6 @@ void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard
 
 void ShardHost::handle_message(const Member& sender, const proto::ControlMessage& message) {
   implementation_->handle_message(sender, message);
-}
-
-void ShardHost::add_lifetime_clock(proto::ControllerHeartbeat& heartbeat) {
-  implementation_->add_lifetime_clock(heartbeat);
 }
 
 std::vector<Metric> ShardHost::collect_metrics() const {

@@ -30,12 +30,8 @@ class ShardHost {
   // Does nothing unless the shard is running. A table listener may call it.
   void stop_shard(ShardIndex shard_index);
 
-  // Handles TunnelStatuses, SteerAcknowledgement, IkeDatagram, ShardMessage and
-  // ControllerHeartbeat. Ignores the rest.
+  // Handles TunnelStatuses, SteerAcknowledgement, IkeDatagram and ShardMessage. Ignores the rest.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
-
-  // Adds the time by which SAs age, for controllers that start later.
-  void add_lifetime_clock(proto::ControllerHeartbeat& heartbeat);
 
   [[nodiscard]] std::vector<Metric> collect_metrics() const;
 

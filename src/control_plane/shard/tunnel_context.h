@@ -31,12 +31,8 @@ struct ShardServices {
         work_queue(context.loop, std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
         telemetry(context) {}
 
-  [[nodiscard]] WallTime read_lifetime_clock() {
-    return lifetime_clock.advance_time(controller.loop.get_time(), controller.loop.get_wall_time());
-  }
-
   ControllerContext& controller;
-  LifetimeClock lifetime_clock{controller.loop.get_time(), controller.loop.get_wall_time()};
+  LifetimeClock lifetime_clock{controller};
   PlacementIndex index;
   CommandOutbox outbox;
   WorkQueue work_queue;

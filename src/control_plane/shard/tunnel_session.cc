@@ -251,7 +251,7 @@ TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) cons
   if (is_step_running_ || unstored_state_id_ || !held_datagrams_.empty()) return no_deadline;
   if (paced_timeout_time_) return *paced_timeout_time_;
   if (!session_) return get_stored_deadline(context);
-  const WallTime wall_time = context.services.read_lifetime_clock();
+  const WallTime wall_time = context.services.lifetime_clock.get_time();
   return std::min(
       initiation_.get_start_time(),
       session_->get_next_deadline(context.current_time, wall_time).value_or(no_deadline));
@@ -297,13 +297,16 @@ void TunnelSession::run_step(const TunnelContext& context, Step step) {
         has_unstored_handshake_ || *step.sa_init_revision < get_handshake_revision(context);
   }
   ControllerContext& controller = context.services.controller;
-  auto advance_session =
-      [function = std::move(step.function),
-       policy = step.policy ? std::move(*step.policy) : create_ike_policy(context),
-       current_time = context.current_time, wall_time = context.services.read_lifetime_clock(),
-       &random = controller.random, iv_allocator = iv_allocator_](ike::Session& session) {
-        return function(session, {policy, current_time, wall_time, random, *iv_allocator});
-      };
+  auto advance_session = [function = std::move(step.function),
+                          policy =
+                              step.policy ? std::move(*step.policy) : create_ike_policy(context),
+                          current_time = context.current_time,
+                          wall_time = context.services.lifetime_clock.get_time(),
+                          system_time = controller.loop.get_wall_time(),
+                          &random = controller.random,
+                          iv_allocator = iv_allocator_](ike::Session& session) {
+    return function(session, {policy, current_time, wall_time, random, *iv_allocator, system_time});
+  };
   if (!step.may_need_key_exchange) {
     unapplied_effects_ = advance_session(*session_);
     return;
