@@ -254,10 +254,11 @@ Still not covered: keepalived, AF_XDP, overload, the autoscaler, backup and rest
 15. **Tunnels were rekeyed early after the controllers' clocks stepped back,** 3 to 8 in a run, without loss. A running controller
     absorbs a step slowly, so it was 2 h ahead of one that had restarted. A new controller now adopts the others' lifetime clock.
     It takes the last heartbeat before its first shard, so a delayed heartbeat or one skewed controller can shift it.
-16. **Open: INVALID_IKE_SPI for an IKE SA that the gateway proposed.** A request that follows the peer's rekey response at once can
+16. **INVALID_IKE_SPI for an IKE SA that the gateway proposed.** A request that follows the peer's rekey response at once can
     arrive before the new SA is stored. The gateway sends the unprotected notification, and answers once it has the SA. Nothing is
     lost, and RFC 7296, section 2.4, forbids a peer to conclude a failure from it. The audit counts those that precede the SA's first
     protected message, 98 in the last run. In seed 206 a copy arrived 11 ms after that message, which it reports under P3.
+    The session's record now lists the proposed SPI, and no controller refuses that.
 17. **A mistake of the audit.** A laptop's IKE_AUTH response was lost in a partition. The gateway rightly used the SA, for which the
     audit had no key, so it reported 28 violations of P6.
 18. **Open: after the power loss of every machine,** one tunnel once resumed 3.07 s after the cluster was ready. The audit allows 3 s.

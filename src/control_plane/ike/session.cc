@@ -214,6 +214,14 @@ std::vector<IkeSpi> Session::get_local_ike_spis() const {
   return spis;
 }
 
+std::vector<IkeSpi> Session::get_proposed_ike_spis() const {
+  std::vector<IkeSpi> spis;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (const auto* task = sa.find_task<RekeyIkeTask>()) spis.push_back(task->new_local_spi);
+  }
+  return spis;
+}
+
 std::optional<Path> Session::get_path() const {
   const IkeSa* sa = state_.find_newest_usable_ike_sa();
   return sa != nullptr ? std::optional(sa->path) : std::nullopt;

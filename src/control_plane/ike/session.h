@@ -87,6 +87,8 @@ class Session {
   // The SPIs of requested children, on which the peer may send before its response arrives.
   [[nodiscard]] std::vector<Spi> get_pending_inbound_spis() const;
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
+  // The SPIs of requested IKE SAs, on which the peer may likewise send.
+  [[nodiscard]] std::vector<IkeSpi> get_proposed_ike_spis() const;
   // Of each IKE SA that a certificate authenticated and that is not being deleted.
   [[nodiscard]] std::vector<const proto::CertificatePath*> list_peer_certificates() const;
   // The path of the newest authenticated IKE SA, which ESP uses too.

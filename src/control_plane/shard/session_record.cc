@@ -90,6 +90,7 @@ void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) 
 void summarize_session(const TunnelContext& context, const ike::Session& session,
                        proto::SessionRecord& record) {
   for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
+  for (const ike::IkeSpi spi : session.get_proposed_ike_spis()) record.add_proposed_ike_spis(spi);
   for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
   record.set_is_liveness_unconfirmed(session.is_liveness_unconfirmed());
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);

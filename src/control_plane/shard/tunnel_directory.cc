@@ -69,9 +69,13 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
     if (previous != nullptr) {
       for (const auto spi : previous->record.local_ike_spis())
         tunnels_by_spi_.remove_entry(spi, key);
+      for (const auto spi : previous->record.proposed_ike_spis())
+        tunnels_by_proposed_spi_.remove_entry(spi, key);
     }
     if (current != nullptr) {
       for (const auto spi : current->record.local_ike_spis()) tunnels_by_spi_.add_entry(spi, key);
+      for (const auto spi : current->record.proposed_ike_spis())
+        tunnels_by_proposed_spi_.add_entry(spi, key);
     }
   };
   const auto index_tenant = [this](const std::string& name, const auto* previous,
@@ -94,6 +98,10 @@ std::optional<TunnelReference> TunnelDirectory::find_by_spi(ike::IkeSpi local_sp
   const std::vector<TunnelIndex> indexes = tunnels_by_spi_.list_values(local_spi, 1);
   if (indexes.empty()) return std::nullopt;
   return TunnelReference{indexes.front(), state_.tunnels.find_record(indexes.front())->uid()};
+}
+
+bool TunnelDirectory::is_known_spi(ike::IkeSpi local_spi) const {
+  return find_by_spi(local_spi) || !tunnels_by_proposed_spi_.list_values(local_spi, 1).empty();
 }
 
 TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& request,

@@ -43,6 +43,8 @@ class TunnelDirectory {
       const ike::AuthRequest& request) const;
   // Searches the stored sessions.
   [[nodiscard]] std::optional<TunnelReference> find_by_spi(ike::IkeSpi local_spi) const;
+  // Whether a stored session has that IKE SA, or a pending rekey that creates it.
+  [[nodiscard]] bool is_known_spi(ike::IkeSpi local_spi) const;
 
   // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the
   // candidates are the tunnels whose peer_id is IDi. One with certificates is then a candidate only
@@ -93,6 +95,7 @@ class TunnelDirectory {
   const ClusterState& state_;
   const MasterKey& master_key_;
   SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_spi_;
+  SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_proposed_spi_;
   SecondaryIndex<std::string, Candidate> tunnels_by_gateway_id_;
   absl::btree_set<PeerEntry> tunnels_by_peer_id_;
   SecondaryIndex<std::string, std::string> tenants_by_identity_;

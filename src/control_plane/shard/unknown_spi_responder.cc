@@ -35,7 +35,7 @@ void UnknownSpiResponder::handle_datagram(const ike::Header& header,
   context_.store.synchronize_watch(scope_.bind_callback(
       [this, frontend = to_incarnation_id(datagram.frontend()), response = std::move(*response),
        spi = header.get_receiver_spi()](bool is_synchronized) {
-        if (is_synchronized && !directory_.find_by_spi(spi)) {
+        if (is_synchronized && !directory_.is_known_spi(spi)) {
           send_ike_datagram(context_.transport, frontend, response);
         }
       }));

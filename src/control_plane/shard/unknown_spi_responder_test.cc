@@ -69,5 +69,22 @@ TEST_F(UnknownSpiResponderTest, AnswersOnlyRequestsOfALaterMajorVersion) {
   EXPECT_TRUE(send_copies(1).empty());
 }
 
+TEST_F(UnknownSpiResponderTest, IgnoresTheSpiOfAPendingRekey) {
+  TestPeer& rekeyed_peer = connect_tunnel(2, {.ike_lifetime_seconds = 10});
+  // The peer's requests arrive, and its responses do not.
+  network.set_delivery_policy([](const Member& sender, const Member&, const auto& message) {
+    const auto sent_header = ike::parse_header(as_byte_span(message.ike_datagram().payload()));
+    const bool is_lost = sender.role == Role::frontend && sent_header && sent_header->is_response;
+    return std::vector<Duration>(is_lost ? 0 : 1, 100us);
+  });
+  ASSERT_TRUE(loop.run_until(
+      [&] { return rekeyed_peer.count_events(ike::EventKind::ike_sa_rekeyed) == 1; }, 20s));
+  rekeyed_peer.received_datagrams.clear();
+  rekeyed_peer.rekey_child();
+  loop.run_for(900ms);
+  EXPECT_EQ(get_metric("ipsecgw_ike_refused_messages_total", "no_session"), 1);
+  EXPECT_TRUE(rekeyed_peer.received_datagrams.empty());
+}
+
 }  // namespace
 }  // namespace ipsecgw
