@@ -44,17 +44,6 @@ void plan_difference(Transition& transition, ChainId chain_id, const ChildSelect
              filter_selectors(required.remote, std::not_fn(has_remote)));
 }
 
-// A state that the previous release stored has no policy_selectors.
-ChildSelectors get_previous_selectors(const SessionState& state) {
-  if (!state.policy_selectors.is_empty()) return state.policy_selectors;
-  ChildSelectors selectors;
-  for (const ChildSa& child : state.children) {
-    std::ranges::copy(child.selectors.local, std::back_inserter(selectors.local));
-    std::ranges::copy(child.selectors.remote, std::back_inserter(selectors.remote));
-  }
-  return selectors;
-}
-
 void plan_added_prefixes(Transition& transition, const ChildSelectors& allowed,
                          ChildSelectors previous) {
   SessionState& state = transition.state;
@@ -73,15 +62,14 @@ void plan_added_prefixes(Transition& transition, const ChildSelectors& allowed,
 void apply_prefix_change(Transition& transition) {
   SessionState& state = transition.state;
   const ChildSelectors allowed = get_policy_selectors(transition.policy);
-  const ChildSelectors previous = get_previous_selectors(state);
-  if (state.ike_sas.empty() || allowed == previous) return;
+  if (state.ike_sas.empty() || allowed == state.policy_selectors) return;
   for (ChildSa& child : state.children) {
     if (child.lifecycle.is_established() && child.selectors.narrow_to(allowed).is_empty()) {
       transition.begin_deletion(child, std::string(excluded_selectors_reason));
     }
   }
   if (transition.policy.requests_missing_children)
-    plan_added_prefixes(transition, allowed, previous);
+    plan_added_prefixes(transition, allowed, state.policy_selectors);
   state.policy_selectors = allowed;
   transition.effects.must_store = true;
 }
