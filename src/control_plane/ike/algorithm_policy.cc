@@ -43,6 +43,12 @@ IkePolicy derive_prfs(IkePolicy policy) {
 
 IkePolicy make_widest_ike_policy() { return derive_prfs(allow_weak_algorithms(IkePolicy())); }
 
+std::vector<IkePolicy> list_ike_policies_with_one_weak_algorithm() {
+  const IkePolicy widest = make_widest_ike_policy();
+  return {{.groups = widest.groups},
+          {.prfs = widest.prfs, .integrity_algorithms = widest.integrity_algorithms}};
+}
+
 EspPolicy make_widest_esp_policy() {
   return allow_weak_algorithms(
       EspPolicy{.ciphers = {Cipher::aes_256_gcm, Cipher::aes_128_gcm, Cipher::chacha20_poly1305,

@@ -10,6 +10,9 @@ namespace ipsecgw::ike {
 [[nodiscard]] IkePolicy make_widest_ike_policy();
 [[nodiscard]] EspPolicy make_widest_esp_policy();
 
+// Returns the default policy with each one of the weak algorithms added.
+[[nodiscard]] std::vector<IkePolicy> list_ike_policies_with_one_weak_algorithm();
+
 // Each ignores algorithms that a later release has stored. A list without others has its default.
 [[nodiscard]] IkePolicy make_ike_policy(const proto::TunnelRecord& tunnel);
 [[nodiscard]] EspPolicy make_esp_policy(const proto::TunnelRecord& tunnel);

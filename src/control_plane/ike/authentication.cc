@@ -111,8 +111,13 @@ void add_local_authentication(const Policy& policy, const IkeSaKeys& keys,
   std::optional<LocalCredential> credential;
   if (policy.select_credential) credential = policy.select_credential(requested_id);
   const Identity& identity = credential ? credential->identity : policy.local_id;
+  const auto is_requested = [&](const std::optional<Identity>& candidate) {
+    return requested_id && candidate &&
+           requested_id->get_lookup_key() == candidate->get_lookup_key();
+  };
   // A peer may compare identity types, so the response repeats the form that it asked for.
-  const bool is_match = requested_id && requested_id->get_lookup_key() == identity.get_lookup_key();
+  const bool is_match =
+      is_requested(identity) || (!credential && is_requested(policy.alternative_local_id));
   Bytes& id_body = keys.is_initiator() ? output.initiator_id_body : output.responder_id_body;
   id_body = encode_identity(is_match ? *requested_id : identity);
   if (!credential) {

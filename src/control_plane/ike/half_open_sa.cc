@@ -93,6 +93,7 @@ Bytes encode_sa_init_response(const SaInitRequest& request, const IkeSaKeys& key
   if (request.payloads.find_notify(NotifyType::signature_hash_algorithms) != nullptr) {
     response.notifies.push_back(make_signature_hash_notify());
   }
+  response.notifies.push_back({NotifyType::childless_ikev2_supported});
   // The tenant is unknown, so the request names no authority (RFC 4945, section 3.2.7.2).
   response.certificate_request.emplace();
   return encode_plain_message(header, response);
@@ -210,6 +211,11 @@ Expected<AuthRequest> HalfOpenSa::read_auth_request(ByteSpan message) const {
   }
   request.payloads = std::move(*payloads);
   return request;
+}
+
+Negotiated<void> HalfOpenSa::check_policy(const IkePolicy& policy) const {
+  return check_ike_suite(policy, keys_.suite,
+                         parse_plain_message(transcript_.request).value().proposals);
 }
 
 bool HalfOpenSa::verify_psk(const AuthRequest& request, ByteSpan psk) const {

@@ -79,6 +79,8 @@ class HalfOpenSa {
 
   // Fails unless message is a well-formed IKE_AUTH request under this SA's keys. Drop it then.
   [[nodiscard]] Expected<AuthRequest> read_auth_request(ByteSpan message) const;
+  // Fails unless policy, which was unknown at IKE_SA_INIT, allows the selected suite.
+  [[nodiscard]] Negotiated<void> check_policy(const IkePolicy& policy) const;
   [[nodiscard]] bool verify_psk(const AuthRequest& request, ByteSpan psk) const;
   // Returns why an IKE_AUTH request under this SA's keys fails whatever its credentials: it is
   // malformed (RFC 7296, section 2.21.2) or has crossed a NAT that it prohibits.

@@ -154,6 +154,9 @@ Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, con
 
 Negotiated<void> answer_first_child(Transition& transition, const IkeSa& sa, const Nonces& nonces,
                                     const Payloads& request, Payloads& response) {
+  if (request.proposals.empty() && !request.initiator_selectors && !request.responder_selectors) {
+    return {};  // A childless IKE SA (RFC 6023).
+  }
   const ChildConstraints constraints{Role::responder, sa.chain_id,
                                      get_policy_selectors(transition.policy)};
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
@@ -281,8 +284,7 @@ void answer_auth(Transition& transition, const HalfOpenSa& half_open_sa, const D
   const auto authentication =
       authenticate_peer(transition.policy, half_open_sa.get_keys(), half_open_sa.get_transcript(),
                         request->payloads, transition.context.system_time);
-  // IKE_SA_INIT selected the suite before the tunnel, and so its policy, was known.
-  const auto suite_check = check_ike_suite(transition.policy.ike, half_open_sa.get_keys().suite);
+  const auto suite_check = half_open_sa.check_policy(transition.policy.ike);
   if (!authentication || !suite_check) {
     if (authentication) {
       transition.report_failure(Side::peer, suite_check.error());

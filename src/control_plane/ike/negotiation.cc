@@ -183,14 +183,18 @@ Negotiated<Selection<EspSuite>> select_proposal(const EspPolicy& policy,
   return select_first_match<EspSuite>(policy, offered, offered_group);
 }
 
-Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite) {
+Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite,
+                                 std::span<const Proposal> offered) {
   const Proposal proposal{.ciphers = {suite.cipher},
                           .integrity_algorithms = std::vector(
                               suite.integrity == Integrity::none ? 0 : 1, suite.integrity),
                           .prfs = {suite.prf},
                           .groups = {suite.group}};
-  RETURN_IF_ERROR(select_proposal(policy, {&proposal, 1}, suite.group));
-  return {};
+  if (match_proposal(policy, proposal, suite.group)) return {};
+  return make_failure(
+      NotifyType::no_proposal_chosen,
+      "offered {}; allowed {}; selected {} before the tunnel was known", format_proposals(offered),
+      format_proposals(make_proposals(policy, 0, policy.groups.front())), suite.to_string());
 }
 
 DhGroup choose_group(const std::vector<DhGroup>& allowed_groups, DhGroup previous_group) {

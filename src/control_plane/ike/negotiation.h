@@ -34,7 +34,8 @@ struct Selection {
                                                               DhGroup offered_group);
 
 // Fails with NO_PROPOSAL_CHOSEN unless policy allows suite.
-[[nodiscard]] Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite);
+[[nodiscard]] Negotiated<void> check_ike_suite(const IkePolicy& policy, const IkeSuite& suite,
+                                               std::span<const Proposal> offered);
 
 // Returns the group for a request's KE payload: previous_group unless it is no longer allowed.
 [[nodiscard]] DhGroup choose_group(const std::vector<DhGroup>& allowed_groups,

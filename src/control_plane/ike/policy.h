@@ -58,8 +58,9 @@ struct TrustPolicy;
 using CredentialSelector = std::function<LocalCredential(const std::optional<Identity>&)>;
 
 struct Policy {
-  // Only Session::accept_handshake() and an initiator's handshake read these five.
+  // Only Session::accept_handshake() and an initiator's handshake read these six.
   Identity local_id;
+  std::optional<Identity> alternative_local_id;  // It replaces local_id if the peer asks for it.
   Identity remote_id;
   SecretBytes psk;
   CredentialSelector select_credential;  // If set, it replaces local_id and psk for the local end.

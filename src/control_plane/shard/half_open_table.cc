@@ -6,8 +6,8 @@
 namespace ipsecgw {
 namespace {
 
-// The tunnel is unknown until IKE_AUTH, which checks the suite against its policy. A weak suite is
-// selected only for a peer that offers no other.
+// The tunnel is unknown until IKE_AUTH, which checks the suite against its policy. The suite has
+// as few weak algorithms as the peer's offer permits.
 Expected<ike::SaInitRequest, ike::SaInitRefusal> screen_request(
     const ike::Datagram& datagram, const std::optional<ike::CookieRule>& cookie_rule,
     bool forces_encapsulation) {
@@ -15,9 +15,17 @@ Expected<ike::SaInitRequest, ike::SaInitRefusal> screen_request(
     policy.forces_encapsulation = forces_encapsulation;
     return ike::screen_sa_init(datagram, policy, cookie_rule);
   };
+  const auto has_no_proposal = [](const auto& result) {
+    return !result && result.error().cause == ike::SaInitRefusal::Cause::no_proposal;
+  };
   auto request = screen_with_policy({});
-  if (request || request.error().cause != ike::SaInitRefusal::Cause::no_proposal) return request;
-  return screen_with_policy(ike::make_widest_ike_policy());
+  if (!has_no_proposal(request)) return request;
+  for (const ike::IkePolicy& policy : ike::list_ike_policies_with_one_weak_algorithm()) {
+    auto alternative = screen_with_policy(policy);
+    if (alternative) return alternative;
+    if (has_no_proposal(request)) request = std::move(alternative);
+  }
+  return has_no_proposal(request) ? screen_with_policy(ike::make_widest_ike_policy()) : request;
 }
 
 }  // namespace

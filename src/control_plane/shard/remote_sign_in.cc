@@ -250,8 +250,8 @@ void RemoteSignIn::report_password_failure() {
 }
 
 Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
-  const auto suite_check = ike::check_ike_suite(ike::make_ike_policy(endpoint_->tunnel_template()),
-                                                exchange_.get_half_open_sa().get_keys().suite);
+  const auto suite_check =
+      exchange_.get_half_open_sa().check_policy(ike::make_ike_policy(endpoint_->tunnel_template()));
   if (!suite_check) return make_failure("negotiation_failed", suite_check.error().to_string());
   const auto addresses =
       ike::parse_requested_addresses(exchange_.get_first_request().payloads.configuration_body);

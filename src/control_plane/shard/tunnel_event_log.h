@@ -21,7 +21,7 @@ class TunnelEventLog {
   static constexpr Limits unauthenticated_limits{.event_count = 4, .write_count = 1};
   static constexpr Duration write_interval = 500ms;
   static constexpr std::size_t max_waiting_tunnel_count = 1'024;
-  static constexpr std::size_t max_message_size = 1'300;
+  static constexpr std::size_t max_message_size = 2'200;
 
   // The users of an endpoint share its record, which therefore keeps more events.
   static constexpr int endpoint_event_count_factor = 4;

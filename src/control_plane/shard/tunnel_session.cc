@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/shard/gateway_identity.h"
 #include "control_plane/shard/ike_datagrams.h"
 #include "control_plane/shard/remote_session.h"
 #include "control_plane/shard/session_record.h"
@@ -44,7 +45,7 @@ void TunnelSession::handle_message(const TunnelContext& context,
 }
 
 Expected<TunnelSession::Step> TunnelSession::create_message_step(
-    const TunnelContext& context, const proto::ShardMessage& message) {
+    const TunnelContext& context, const proto::ShardMessage& message) const {
   ike::Datagram datagram = to_ike_datagram(message.datagram());
   Step step;
   if (message.half_open_sa().empty()) {
@@ -52,6 +53,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
     step.may_need_key_exchange = header.may_need_key_exchange();
     if (header.is_response && header.exchange_type <= ike::ExchangeType::ike_auth) {
       ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+      select_initiator_identity(context, refusal_count_, *step.policy);
       step.may_need_key_exchange = true;  // A signature costs as much.
     }
     step.is_fragment = ike::find_fragment_position(datagram.payload).has_value();
@@ -69,6 +71,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
     return step;
   }
   ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
+  select_responder_identity(context, *step.policy);
   step.may_need_key_exchange = static_cast<bool>(step.policy->select_credential);
   // A peer that stays on the IKE port has found no NAT in the response, whatever its own hashes
   // said. OpenIKED hashes the wildcard address to which its socket is bound.
@@ -333,6 +336,10 @@ void TunnelSession::run_step(const TunnelContext& context, Step step) {
 void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects effects) {
   for (const ike::Event& event : effects.events) {
     context.services.telemetry.report_ike_event(context.tunnel.record, event);
+    if (event.kind == ike::EventKind::authentication_failed &&
+        event.initiator == ike::Side::local && event.cause.empty()) {
+      ++refusal_count_;
+    }
     if (event.kind == ike::EventKind::ike_sa_established) {
       has_unstored_handshake_ = true;
       initiation_.reset_backoff();

@@ -53,8 +53,8 @@ class TunnelSession {
     bool must_install = false;
   };
 
-  [[nodiscard]] static Expected<Step> create_message_step(const TunnelContext& context,
-                                                          const proto::ShardMessage& message);
+  [[nodiscard]] Expected<Step> create_message_step(const TunnelContext& context,
+                                                   const proto::ShardMessage& message) const;
   void queue_step(const TunnelContext& context, Step step);
   void queue_lost_child_removal(const TunnelContext& context);
   void queue_distrusted_sa_removal(const TunnelContext& context);
@@ -90,6 +90,7 @@ class TunnelSession {
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
   InitiationSchedule initiation_;
   std::shared_ptr<const InitiationLimiter::TokenRequest> token_request_;
+  unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.
   LivenessSchedule liveness_;
 
   IncarnationId last_ingress_frontend_;

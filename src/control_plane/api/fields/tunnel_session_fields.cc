@@ -69,6 +69,19 @@ void add_tunnel_session_fields(FieldTable<Tunnel>& fields) {
                       FieldFlag::nullable, "ADDRESS"},
                      "peer_address", make_optional_parser<std::string>(parse_address_bytes),
                      set_peer_address, get_peer_address);
+  fields.add_setting(
+      {"default_identity", FieldType::text,
+       "The gateway's identity for a device with a key that asks for none: gateway_address or "
+       "gateway_id",
+       FieldFlag::none, "FIELD", "gateway_address"},
+      "uses_address_identity",
+      [](std::string_view text) {
+        return parse_choice(text, {"gateway_id", "gateway_address"});
+      },
+      [](Tunnel& tunnel, std::size_t choice) { tunnel.set_uses_address_identity(choice == 1); },
+      [](const Tunnel& tunnel) {
+        return tunnel.uses_address_identity() ? "gateway_address" : "gateway_id";
+      });
   add_number({"route_priority", FieldType::integer,
               "Lets tunnels share a remote prefix: the lowest that is up carries it. Or none"},
              "route_priority", IntegerParser<std::uint32_t>{1, 65'535}, &Tunnel::set_route_priority,

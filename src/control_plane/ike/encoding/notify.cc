@@ -54,6 +54,8 @@ std::string to_string(NotifyType type) {
       return "COOKIE2";
     case NotifyType::no_nats_allowed:
       return "NO_NATS_ALLOWED";
+    case NotifyType::childless_ikev2_supported:
+      return "CHILDLESS_IKEV2_SUPPORTED";
     case NotifyType::fragmentation_supported:
       return "IKEV2_FRAGMENTATION_SUPPORTED";
     case NotifyType::signature_hash_algorithms:

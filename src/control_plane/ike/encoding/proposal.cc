@@ -124,7 +124,7 @@ Bytes encode_proposals(std::span<const Proposal> proposals) {
 }
 
 std::string format_proposals(std::span<const Proposal> proposals) {
-  constexpr std::size_t max_length = 600;
+  constexpr std::size_t max_length = 1'500;
   std::string text;
   std::string_view separator;
   for (const Proposal& proposal : proposals) {
