@@ -3,6 +3,30 @@
 #include <algorithm>
 
 namespace ipsecgw::checker {
+namespace {
+
+// The thread that detects a stall may read the clock this much later than the CPU resumed.
+constexpr Duration stall_end_tolerance = 200us;
+
+// Returns how much of transit one CPU's stalls explain. A packet that a stall holds cannot arrive
+// before its end, and the backlog that follows lasts no longer than the stall. If the packet then
+// neither arrives nor meets the next stall, it was waiting for something else.
+Duration measure_stall_delay(const std::map<TimePoint, TimePoint>& begin_times,
+                             const TimeRange& transit) {
+  Duration delay{};
+  TimePoint explained_time = transit.end;
+  for (auto stall =
+           std::reverse_iterator(begin_times.upper_bound(transit.end + stall_end_tolerance));
+       stall != begin_times.rend(); ++stall) {
+    const auto& [end, begin] = *stall;
+    if (end <= transit.begin || explained_time - end > end - begin) break;
+    delay += std::min(end, transit.end) - std::max(begin, transit.begin);
+    explained_time = begin;
+  }
+  return delay;
+}
+
+}  // namespace
 
 void StallLog::add_stall(int cpu_index, TimeRange stall) {
   for (auto index = stall.begin.time_since_epoch() / bucket_duration;
@@ -27,18 +51,15 @@ bool StallLog::may_overlap_stall(const TimeRange& range) const {
   return false;
 }
 
-Duration StallLog::measure_overlap(const TimeRange& range) const {
+Duration StallLog::get_max_stall_time() const {
   const std::scoped_lock lock(mutex_);
-  Duration max_overlap{};
+  Duration max_total{};
   for (const auto& [cpu_index, begin_times] : begin_times_) {
-    Duration overlap{};
-    for (auto stall = begin_times.upper_bound(range.begin);
-         stall != begin_times.end() && stall->second < range.end; ++stall) {
-      overlap += std::min(stall->first, range.end) - std::max(stall->second, range.begin);
-    }
-    max_overlap = std::max(max_overlap, overlap);
+    Duration total{};
+    for (const auto& [end, begin] : begin_times) total += end - begin;
+    max_total = std::max(max_total, total);
   }
-  return max_overlap;
+  return max_total;
 }
 
 void StallLog::subtract_from_delay(PacketRecord& packet) const {
@@ -46,7 +67,12 @@ void StallLog::subtract_from_delay(PacketRecord& packet) const {
   const TimePoint entry_time = packet.send_time + packet.wan_delay;
   const TimeRange range{entry_time, entry_time + packet.added_delay};
   if (!may_overlap_stall(range)) return;
-  packet.added_delay -= std::chrono::floor<Microseconds>(measure_overlap(range));
+  const std::scoped_lock lock(mutex_);
+  Duration max_delay{};
+  for (const auto& [cpu_index, begin_times] : begin_times_) {
+    max_delay = std::max(max_delay, measure_stall_delay(begin_times, range));
+  }
+  packet.added_delay -= std::chrono::floor<Microseconds>(max_delay);
 }
 
 }  // namespace ipsecgw::checker

@@ -17,11 +17,11 @@ class StallLog {
 
   void add_stall(int cpu_index, TimeRange stall);
 
-  // Returns the largest part of range that the stalls of one CPU cover. Short stalls of many CPUs
-  // would together cover almost any range.
-  [[nodiscard]] Duration measure_overlap(const TimeRange& range) const;
+  // Returns the total of the CPU that stalled longest.
+  [[nodiscard]] Duration get_max_stall_time() const;
 
-  // Shortens packet.added_delay by the stalls that occurred while the packet was in the gateway.
+  // Shortens packet.added_delay by the stalls that can have held the packet. They are those of one
+  // CPU, because short stalls of many CPUs would together cover almost any delay.
   void subtract_from_delay(PacketRecord& packet) const;
 
  private:

@@ -407,7 +407,7 @@ TEST_F(TunnelCheckerTest, MachineStallExcusesOnlyTheDelayThatItCovers) {
 
   EXPECT_EQ(find_violations(), "P4");
   EXPECT_EQ(findings_.min_move_throughput_ratio.value, 0.6);
-  EXPECT_EQ(stalls->measure_overlap({TimePoint(), time_}), 110ms);
+  EXPECT_EQ(stalls->get_max_stall_time(), 110ms);
   EXPECT_GE(findings_.measured_delays.get_quantile(1), 100ms);
 }
 

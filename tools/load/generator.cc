@@ -149,7 +149,7 @@ GeneratorResults Generator::collect_results() {
     completions[index].get();
     results.merge(thread_results[index]);
   }
-  results.machine_stall_time = stalls_->measure_overlap({TimePoint(), Clock::now()});
+  results.machine_stall_time = stalls_->get_max_stall_time();
   return results;
 }
 
