@@ -20,13 +20,13 @@ from audit.check_api import check_api
 from audit.check_safety import check_safety
 from audit.check_service import check_service
 from audit.external_faults import probe_periodically, read_episodes
-from audit.faults import FaultInjector
+from audit.faults import SINGLE_FAULT_COUNT, FaultInjector
 from audit.record import Findings, Record
 from audit.run import PSK_PREFIX, AuditRun, FaultPhase
 from audit.sites import DeployedSite, LocalSite, Site
 from audit.traffic import MAX_PACKET_SIZE, MIN_PACKET_SIZE, Shape
 
-# A run that exercised less proves too little.
+# A run that exercised less proves too little. These counts depend on the host's speed.
 MINIMUM_FIGURES = {
     "delivered_packet_count": 100_000, "replayed_packet_count": 10_000, "peer_rekey_count": 100,
     "gateway_rekey_count": 100, "checked_move_count": 100, "checked_move_bin_count": 10,
@@ -37,8 +37,8 @@ MINIMUM_FIGURES = {
     "searched_log_count": 4}
 
 
-def check_record(record: Record, log_directory: Path) -> Findings:
-    findings = Findings()
+def check_record(record: Record, log_directory: Path, has_time_limits: bool = True) -> Findings:
+    findings = Findings(has_time_limits)
     packets = check_safety(record, findings)
     check_access(record, packets, findings)
     check_service(record, [packet for packet in packets
@@ -53,8 +53,10 @@ def check_record(record: Record, log_directory: Path) -> Findings:
         if any(secret in text for secret in secrets):
             findings.add_violation("P6", f"{path} contains a key")
     for name, minimum in MINIMUM_FIGURES.items():
-        if findings.figures.get(name, 0) < minimum:
-            findings.add_violation("validity", f"{name} is below {minimum}")
+        if not findings.figures.get(name):
+            findings.add_violation("validity", f"{name} is 0")
+        elif findings.figures[name] < minimum:
+            findings.add_timing_violation("validity", f"{name} is below {minimum}")
     if record.error:
         findings.add_violation("validity", f"the run ended early: {record.error}")
     return findings
@@ -92,10 +94,12 @@ def audit_local_cluster(arguments: argparse.Namespace) -> int:
         site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments)
         return site, lambda request_probes: FaultInjector(
             site.cluster, site.topology.gateway, random.Random(f"faults {arguments.seed}"),
-            request_probes, record.episodes).run_all_episodes(arguments.overlapping_episodes)
+            request_probes, record.episodes).run_all_episodes(
+                arguments.single_episodes, arguments.overlapping_episodes)
 
     record = create_record(arguments, open_site)
-    if exit_status := report_findings(check_record(record, directory / "cluster" / "logs")):
+    findings = check_record(record, directory / "cluster" / "logs", not arguments.untimed)
+    if exit_status := report_findings(findings):
         (directory / "record.pickle").write_bytes(pickle.dumps(record))
         print(f"The record and the logs are in {directory}.")
     else:
@@ -147,6 +151,11 @@ def parse_arguments() -> argparse.Namespace:
     local.set_defaults(run_command=audit_local_cluster)
     local.add_argument("--overlapping-episodes", type=int, default=4,
                        help="episodes of 3 to 7 overlapping faults (default: %(default)s)")
+    local.add_argument("--single-episodes", type=int, default=SINGLE_FAULT_COUNT, metavar="COUNT",
+                       choices=range(SINGLE_FAULT_COUNT + 1),
+                       help="episodes of one fault (default: all %(default)s)")
+    local.add_argument("--untimed", action="store_true",
+                       help="check safety, loss and order, but no limit on a duration or a rate")
     local.add_argument("--output-dir", type=lambda text: Path(text).resolve(),
                        help="gets the record and the logs of a failed run (default: TMPDIR)")
     local.add_argument("cluster_arguments", nargs="*", help="after --, options of `cluster up`")

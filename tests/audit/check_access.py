@@ -22,7 +22,8 @@ def _check_revocation(grant: Grant, last_use_time: float, episodes: list[Episode
     findings.increment_figure(f"{grant.kind.replace(' ', '_')}_count", last_use_time > 0)
     description = f"{grant.kind} of {grant.tunnel.name} at {grant.revocation_end_time:.3f}"
     if last_use_time > deadline:
-        findings.add_violation("revocation", f"a packet passed {delay} s after the {description}")
+        findings.add_timing_violation("revocation",
+                                      f"a packet passed {delay} s after the {description}")
     if grant.has_reconnected:
         findings.add_violation("revocation", f"a sign-in succeeded after the {description}")
 

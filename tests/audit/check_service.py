@@ -62,7 +62,7 @@ def _check_outage(episode: Episode, packets: list[Packet], findings: Findings) -
     outage = end_time - episode.start_time
     findings.figures[f"outage_seconds ({episode.description})"] = round(outage, 3)
     if outage >= OUTAGE_LIMIT_SECONDS:
-        findings.add_violation("P3", f"outage of {outage:.3f} s: {episode.description}")
+        findings.add_timing_violation("P3", f"outage of {outage:.3f} s: {episode.description}")
     return end_time
 
 
@@ -111,7 +111,8 @@ def _check_throughput(tunnel: TunnelRecord, packets: list[Packet], move_bins: se
     findings.increment_figure("checked_move_bin_count", len(ratios))
     for ratio, time in ratios:
         if ratio < MIN_THROUGHPUT_RATIO:
-            findings.add_violation("P4", f"{tunnel.name} had {ratio:.1%} throughput at {time:.1f}")
+            findings.add_timing_violation(
+                "P4", f"{tunnel.name} had {ratio:.1%} throughput at {time:.1f}")
 
 
 def _check_commitment(tunnel: TunnelRecord, packets: list[Packet], findings: Findings) -> None:

@@ -25,6 +25,8 @@ PARTITION_SIDES = {"cut off": "sd", "block sends of": "s", "block receives of": 
 LEDGER_PARTITION = "block ledger of"
 # It outlasts the limit of P3, so the repair cannot be what restores the tunnels.
 LONG_FAULT_SECONDS = 3.6
+# A kill, a pause and a partition of each role, and LEDGER_PARTITION.
+SINGLE_FAULT_COUNT = 3 * len(ROLES) + 1
 
 
 class Fault(NamedTuple):
@@ -46,17 +48,19 @@ class FaultInjector:
         self._api_ports = {int(endpoint.rsplit(":", 1)[1])
                            for endpoint in cluster.run_json("cluster status")["api_endpoints"]}
 
-    def run_all_episodes(self, overlapping_episode_count: int) -> None:
+    def run_all_episodes(self, single_episode_count: int, overlapping_episode_count: int) -> None:
         """Kill, pause and cut off each role alone, between episodes of overlapping faults."""
         single_faults = [(effect, role) for role in ROLES
                          for effect in ("kill", "pause", self._random.choice([*PARTITION_SIDES]))]
-        plan = [*single_faults, (LEDGER_PARTITION, "node"), *[None] * overlapping_episode_count]
+        single_faults.append((LEDGER_PARTITION, "node"))
+        plan = [*self._random.sample(single_faults, single_episode_count),
+                *[None] * overlapping_episode_count]
         for single_fault in self._random.sample(plan, len(plan)):
             if single_fault:
                 effect, role = single_fault
                 self._run_episode([Fault(effect, self._select_process(role))], is_tolerated=True)
             else:
-                self._run_episode(self._draw_overlapping_faults(), is_tolerated=False)
+                self._run_episode(self._sample_overlapping_faults(), is_tolerated=False)
         self._run_episode([Fault("kill", name) for name in self._list_names("controller", "store")],
                           is_tolerated=True)
         self._run_episode([Fault("kill", name, duration=0.2) for name in self._list_names(*ROLES)],
@@ -74,7 +78,7 @@ class FaultInjector:
         members = self._cluster.run_json("store status")["members"] if role == "store" else []
         return next((member["name"] for member in members if member["state"] == "leader"), name)
 
-    def _draw_overlapping_faults(self) -> list[Fault]:
+    def _sample_overlapping_faults(self) -> list[Fault]:
         return [Fault(self._random.choice(("kill", "pause") * 2 + (*PARTITION_SIDES,)), name,
                       self._random.uniform(0, 1), self._random.uniform(0.1, 1.5))
                 for name in self._random.sample([*self._processes], self._random.randint(3, 7))]

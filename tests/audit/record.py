@@ -122,11 +122,17 @@ class Record:
 
 @dataclass
 class Findings:
+    has_time_limits: bool = True
     violations: dict[str, list[str]] = field(default_factory=dict)
     figures: dict[str, float] = field(default_factory=dict)
 
     def add_violation(self, promise: str, description: str) -> None:
         self.violations.setdefault(promise, []).append(description)
+
+    def add_timing_violation(self, promise: str, description: str) -> None:
+        """For a limit that a slow host can exceed by delay alone."""
+        if self.has_time_limits:
+            self.add_violation(promise, description)
 
     def increment_figure(self, name: str, amount: int = 1) -> None:
         self.figures[name] = self.figures.get(name, 0) + amount

@@ -14,7 +14,7 @@ from audit.api_clients import LIMITED_TENANT_PATH, TUNNEL_QUOTA, ApiClient
 from audit.peer import Peer
 from audit.record import Record, TunnelRecord
 from audit.sites import Site
-from audit.traffic import Flow, Shape, TrafficGenerator, build_vxlan_header, draw_shapes
+from audit.traffic import Flow, Shape, TrafficGenerator, build_vxlan_header, sample_shapes
 from harness.cluster import CLOUD_PREFIX, PEER_ID, ROUTER_MAC, Resource
 from harness.ike_initiator import InitiatorConfig
 from harness.process import TIMEOUT_SECONDS
@@ -86,7 +86,7 @@ class AuditRun:
 
     def _create_tenants(self, extra_shapes: list[Shape]) -> None:
         self._create_network(LIMITED_TENANT_PATH.rsplit("/", 1)[1], 99, max_tunnels=TUNNEL_QUOTA)
-        shapes = iter(draw_shapes(self._random, TENANT_COUNT * TUNNELS_PER_TENANT))
+        shapes = iter(sample_shapes(self._random, TENANT_COUNT * TUNNELS_PER_TENANT))
         for tenant_index in range(TENANT_COUNT):
             network = self._create_network(f"tenant-{tenant_index}", 100 + tenant_index)
             for index in range(TUNNELS_PER_TENANT):

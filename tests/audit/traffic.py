@@ -28,16 +28,16 @@ class Shape:
     max_size: int = MAX_PACKET_SIZE
 
 
-def draw_shapes(generator: random.Random, count: int) -> list[Shape]:
+def sample_shapes(generator: random.Random, count: int) -> list[Shape]:
     """Return one fast tunnel, and a mix of idle, slow, one-way, bursty and ordinary ones."""
-    def draw_shape(index: int) -> Shape:
+    def sample_shape(index: int) -> Shape:
         one_direction = (generator.choice((INBOUND, OUTBOUND)),)
         rate = min(15 * generator.paretovariate(1.5), 150)
         return [Shape(0, ()), Shape(1, one_direction), Shape(rate, one_direction),
                 Shape(rate + 40, run_length=generator.randint(2, 44)),
                 Shape(rate, max_size=100), Shape(rate)][index % 6]
 
-    return [Shape(600, max_size=200), *map(draw_shape, range(count - 1))]
+    return [Shape(600, max_size=200), *map(sample_shape, range(count - 1))]
 
 
 @dataclass
