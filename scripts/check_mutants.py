@@ -3,6 +3,10 @@
 Each patch is applied to a copy of the source files that it names. The copies are compiled as the
 build compiles the originals, and linked ahead of the libraries, whose objects they thus replace.
 A patch may therefore change only .cc files.
+
+Each mutant first runs on its pinned seed. Any change of the simulated code can alter what a seed
+does, so the seeds are searched in order if that one passes. Pins thus save time, and never decide
+the result.
 """
 
 import argparse
@@ -19,6 +23,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = ROOT / "build/release"
 PATCH_DIRECTORY = ROOT / "tools/simulator/mutants"
+PINNED_SEEDS_PATH = ROOT / "tools/simulator/mutant_seeds.json"
+SEED_COUNT = 50_000
 
 
 def find_compile_command(source: Path) -> list[str]:
@@ -58,40 +64,51 @@ def build_mutant(patch: Path) -> Path:
     return simulator
 
 
-def passes_without_patch(seed: str) -> bool:
+def passes_without_patch(seed: int) -> bool:
     command = [str(BUILD_DIRECTORY / "bin/ipsecgw-sim"), "seeds", f"--first={seed}"]
     return subprocess.run(command, stdout=subprocess.DEVNULL).returncode == 0
 
 
-def search_seeds(patch: Path, simulator: Path, seed_count: int) -> bool:
-    """Returns whether the patch makes some seed violate a property of its `Violates:` line."""
+def search_seeds(patch: Path, simulator: Path, seeds: range) -> int | None:
+    """Return a seed that the patch makes violate a property of its `Violates:` line."""
     [properties] = re.findall(r"^Violates: (.+)", patch.read_text(), re.MULTILINE)
     pattern = re.compile(rf"seed (\d+): ({properties}) violated.*")
-    command = [str(simulator), "seeds", "--keep-going", f"--count={seed_count}"]
+    command = [str(simulator), "seeds", "--keep-going", f"--first={seeds.start}",
+               f"--count={len(seeds)}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
         matches = filter(None, map(pattern.match, process.stdout))
-        finding = next((match[0] for match in matches if passes_without_patch(match[1])), None)
+        finding = next((match for match in matches if passes_without_patch(int(match[1]))), None)
         process.terminate()
-    print(f"{patch.stem}: {finding or f'NOT FOUND in {seed_count} seeds'}", flush=True)
-    return finding is not None
+    result = finding[0] if finding else f"not found in seeds {seeds[0]} to {seeds[-1]}"
+    print(f"{patch.stem}: {result}", flush=True)
+    return int(finding[1]) if finding else None
 
 
-def main() -> int:
+def find_seed(patch: Path, simulator: Path, pinned_seed: int) -> int | None:
+    seed = search_seeds(patch, simulator, range(pinned_seed, pinned_seed + 1))
+    return search_seeds(patch, simulator, range(SEED_COUNT)) if seed is None else seed
+
+
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patches", nargs="*", type=Path, help="default: all of them")
-    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds to try for each")
-    parser.add_argument("--build-only", action="store_true", help="apply and compile the patches")
+    parser.add_argument("--pin", action="store_true", help=f"update {PINNED_SEEDS_PATH.name}")
     arguments = parser.parse_args()
     patches = sorted(path.resolve() for path in arguments.patches or PATCH_DIRECTORY.iterdir())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         simulators = list(executor.map(build_mutant, patches))
-    if arguments.build_only:
-        return 0
-    results = [search_seeds(patch, simulator, arguments.seeds)
-               for patch, simulator in zip(patches, simulators)]
-    return 0 if results and all(results) else 1
+    pinned_seeds = json.loads(PINNED_SEEDS_PATH.read_text())
+    seeds = {patch.stem: seed for patch, simulator in zip(patches, simulators)
+             if (seed := find_seed(patch, simulator, pinned_seeds.get(patch.stem, 0))) is not None}
+    if arguments.pin:
+        new_pins = pinned_seeds | seeds if arguments.patches else seeds
+        PINNED_SEEDS_PATH.write_text(json.dumps(new_pins, indent=2, sort_keys=True) + "\n")
+    elif seeds.items() - pinned_seeds.items():
+        print("Some pinned seeds are outdated. `make pin-mutants` saves the search next time.")
+    if undetected_names := [patch.stem for patch in patches if patch.stem not in seeds]:
+        sys.exit(f"no seed below {SEED_COUNT} detects {', '.join(undetected_names)}")
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()
