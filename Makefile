@@ -3,18 +3,19 @@ PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
 GUEST_IMAGE := build/guest/initramfs.cpio
-NO_TESTS_STATUS := 5
 PREFIX := /usr/local
 PREVIOUS_RELEASE := 05fcbc45fe918ff6cd44f7f601a2eb605da91fab
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
-LONG_UNIT_TESTS := '^(simulator|replay)_test'
+STEP_DURATIONS := build/test-durations.txt
+PYTEST := $(AS_ROOT) $(PYTHON) -B -m pytest --numprocesses $$(($$(nproc) / 3))
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
-.PHONY: simulator simulation-test simulation-full simulation-mutants
+.PHONY: simulator simulation-test simulation-full simulation-mutants pin-mutants
 .PHONY: acceptance audit bench bench-build interop interop-build
 .PHONY: installable-files install package previous-release
-.PHONY: quick-lint clang-tidy quick-unit-test long-unit-test cpu-bound-steps end-to-end-build
+.PHONY: quick-lint clang-tidy release-build release-test asan-build asan-test end-to-end-build
+.PHONY: main-steps side-steps
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
 endif
@@ -38,14 +39,27 @@ package: installable-files
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-# long-unit-test takes minutes on one core, in virtual time. No test that uses real time runs
-# beside another step.
-test: quick-lint quick-unit-test
-	$(MAKE) --jobs=2 ALLOW_PARALLEL=1 long-unit-test cpu-bound-steps
-	$(MAKE) --assume-old=end-to-end-build end-to-end-test
+# Some ASan tests take minutes on one core, so they start early and run beside the other steps.
+test:
+	scripts/install-packages.sh build test package interop
+	@mkdir -p build && rm -f $(STEP_DURATIONS)
+	@$(MAKE) step-asan-build
+	@$(MAKE) --jobs=2 ALLOW_PARALLEL=1 main-steps side-steps; \
+	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
-cpu-bound-steps:
-	nice $(MAKE) ALLOW_PARALLEL= clang-tidy simulation-test end-to-end-build
+main-steps:
+	@nice $(MAKE) ALLOW_PARALLEL= step-release-build step-clang-tidy step-simulation-test \
+	  step-simulation-mutants step-end-to-end-build
+	@$(MAKE) ALLOW_PARALLEL= step-release-test step-end-to-end-test
+
+side-steps:
+	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-asan-test
+
+# Makes one target, and prints its duration.
+step-%:
+	@start_time=$$(date +%s); $(MAKE) $* && result=passed || result=FAILED; \
+	  printf 'Step %-20s %s in %4d s\n' $* $$result $$(($$(date +%s) - start_time)) \
+	  | tee --append $(STEP_DURATIONS); [ $$result = passed ]
 
 test-packages:
 	scripts/install-packages.sh build test
@@ -64,19 +78,18 @@ clang-tidy: test-packages build
 	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
 	  || { grep -vE '^clang-tidy|warnings? generated' build/clang-tidy.log; exit 1; }
 
-unit-test: quick-unit-test long-unit-test
+unit-test: release-test asan-test
 
-quick-unit-test: test-packages build
+release-build: test-packages
+	cmake --preset release
 	cmake --build --preset release
-	ctest --preset release --parallel $$(nproc)
-	cmake --preset asan
-	cmake --build --preset asan
-	ctest --preset asan --parallel $$(nproc) --exclude-regex $(LONG_UNIT_TESTS)
 
-long-unit-test: test-packages
+asan-build: test-packages
 	cmake --preset asan
 	cmake --build --preset asan
-	ctest --preset asan --parallel $$(nproc) --tests-regex $(LONG_UNIT_TESTS)
+
+release-test asan-test: %-test: %-build
+	ctest --preset $* --parallel $$(nproc)
 
 simulator: test-packages build
 	cmake --build --preset release --target ipsecgw-sim
@@ -89,7 +102,6 @@ simulation-test: simulator
 	$(SIMULATOR) seeds --count 100 --jobs 5 | diff build/simulation-summary.txt -
 	$(SIMULATOR) interleavings --stride 7
 	$(SIMULATOR) takeovers
-	$(PYTHON) -B scripts/check_mutants.py --build-only
 
 simulation-full: simulator
 	$(SIMULATOR) seeds --count 100000
@@ -98,6 +110,9 @@ simulation-full: simulator
 
 simulation-mutants: simulator
 	$(PYTHON) -B scripts/check_mutants.py
+
+pin-mutants: simulator
+	$(PYTHON) -B scripts/check_mutants.py --pin
 
 previous-release: build
 	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
@@ -108,8 +123,7 @@ end-to-end-build: package interop-build
 
 # Some tests create network namespaces and TUN devices, which needs root.
 end-to-end-test: end-to-end-build
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "exclusive and not acceptance"
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "not exclusive and not acceptance" --numprocesses $$(($$(nproc) / 6))
+	$(PYTEST)
 
 interop-build: test-packages build $(GUEST_IMAGE)
 	scripts/install-packages.sh interop
@@ -123,8 +137,7 @@ $(GUEST_IMAGE): scripts/build-guest-image.sh scripts/guest-init.sh
 interop: interop-build
 	cmake --build --preset release --target simulator_test
 	build/release/bin/simulator_test --gtest_filter='*FieldCase*'
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and exclusive and not acceptance" || [ $$? = $(NO_TESTS_STATUS) ]
-	$(AS_ROOT) $(PYTHON) -B -m pytest -m "interop and not exclusive and not acceptance" --numprocesses $$(($$(nproc) / 6))
+	$(PYTEST) -m "interop and not acceptance"
 
 # Scenarios and the audit need only the two programs.
 acceptance: test-packages build \

@@ -8,6 +8,13 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster, manage_cluster  # noqa: E402
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
+from harness.timing import Timing  # noqa: E402
+
+
+@pytest.fixture(params=["untimed", pytest.param("timed", marks=pytest.mark.acceptance)])
+def timing(request: pytest.FixtureRequest) -> Timing:
+    """Runs a test without its wall-clock limits in `make test`, and with them in acceptance."""
+    return Timing(has_limits=request.param == "timed")
 
 
 @pytest.fixture

@@ -10,6 +10,7 @@ import pytest
 from harness.cluster import IPSECGW, Resource
 from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment, manage_deployment
 from harness.process import BINARY_DIRECTORY, wait_until
+from harness.timing import Timing
 
 IPSECGW_LOAD = BINARY_DIRECTORY / "ipsecgw-load"
 MACHINES: list[Resource] = [
@@ -43,7 +44,8 @@ def wait_for_parts(deployment: Deployment, message: str) -> None:
     wait_until(lambda: all(message in log.read_text() for log in logs), message)
 
 
-def test_parts_measure_external_faults_behind_a_load_balancer(deployment: Deployment) -> None:
+def test_parts_measure_external_faults_behind_a_load_balancer(deployment: Deployment,
+                                                              timing: Timing) -> None:
     directory = deployment.directory
     scenario = directory / "scenario.yaml"
     scenario.write_text(SCENARIO)
@@ -62,7 +64,7 @@ def test_parts_measure_external_faults_behind_a_load_balancer(deployment: Deploy
     for part in parts:
         part.wait(RUN_TIMEOUT_SECONDS)
     result = deployment.run_command(IPSECGW_LOAD, "merge", scenario, "2.record", "1.record",
-                                    "--report", "merged.json")
+                                    "--report", "merged.json", *timing.get_arguments())
 
     assert result.returncode == 0, result.stdout + result.stderr
     merged, *reports = (json.loads((directory / f"{name}.json").read_text())

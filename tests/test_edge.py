@@ -11,8 +11,8 @@ from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, scrape_metrics
 from harness.process import TIMEOUT_SECONDS, run_command, wait_until
 from harness.routed_site import WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import build_udp_packet
+from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
-MAX_OUTAGE_SECONDS = 3
 FRAGMENTED_PAYLOAD_SIZE = 3000
 
 for_each_ip_version = pytest.mark.parametrize("ip_version", [4, 6])
@@ -49,7 +49,7 @@ def kill_receiving_frontend(site: RoutedSite) -> None:
 @for_each_ip_version
 @pytest.mark.parametrize("edge", ["sockets", "xdp"])
 def test_raw_esp_survives_move_and_failures(tmp_path: Path, resources: contextlib.ExitStack,
-                                            edge: str, ip_version: int) -> None:
+                                            edge: str, ip_version: int, timing: Timing) -> None:
     site = RoutedSite(tmp_path, resources, ip_version, edge=edge, raw_esp="on")
     site.connect_peer(uses_raw_esp=True)
     for payload_size in (0, 1, 500, 1372, FRAGMENTED_PAYLOAD_SIZE):
@@ -63,9 +63,9 @@ def test_raw_esp_survives_move_and_failures(tmp_path: Path, resources: contextli
     node = site.cluster.run_json("tunnel move acme/office")["node"]
     site.check_round_trip()
     site.cluster.signal_process(node, signal.SIGKILL)
-    site.wait_for_delivery(MAX_OUTAGE_SECONDS)
+    site.wait_for_delivery(timing.get_timeout(OUTAGE_LIMIT_SECONDS))
     kill_receiving_frontend(site)
-    site.wait_for_delivery(MAX_OUTAGE_SECONDS)
+    site.wait_for_delivery(timing.get_timeout(OUTAGE_LIMIT_SECONDS))
 
 
 def test_udp_copy_of_raw_esp_does_not_redirect_tunnel(tmp_path: Path,
@@ -85,7 +85,7 @@ def test_udp_copy_of_raw_esp_does_not_redirect_tunnel(tmp_path: Path,
 
 @for_each_ip_version
 def test_xdp_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.ExitStack,
-                                          ip_version: int) -> None:
+                                          ip_version: int, timing: Timing) -> None:
     site = RoutedSite(tmp_path, resources, ip_version, edge="xdp", raw_esp="on")
     router, other_router = (site.make_address(WAN_SUBNET, host) for host in (2, 3))
     site.connect_peer()
@@ -97,14 +97,14 @@ def test_xdp_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.
         site.outside.run_commands("sysctl net.ipv4.conf.wan0.arp_notify=1",
                                   "sysctl net.ipv6.conf.wan0.ndisc_notify=1",
                                   "ip link set wan0 address 02:00:00:00:02:02")
-        site.wait_for_delivery(MAX_OUTAGE_SECONDS)
+        site.wait_for_delivery(timing.get_timeout(OUTAGE_LIMIT_SECONDS))
 
         site.gateway.run_commands(
             f"ip neighbor replace {router} dev wan0 lladdr 02:00:00:00:02:02",
             f"ip neighbor replace {other_router} dev wan0 lladdr 02:00:00:00:02:03")
         site.outside.run_commands("ip link set wan0 address 02:00:00:00:02:03")
         site.set_device_route(f"via {other_router} mtu 1280")
-        site.wait_for_delivery(MAX_OUTAGE_SECONDS)
+        site.wait_for_delivery(timing.get_timeout(OUTAGE_LIMIT_SECONDS))
 
     site.outside.run_commands("ip link set wan0 mtu 1280")
     site.check_round_trip(1372)

@@ -18,9 +18,9 @@ from harness.loopback_site import LoopbackSite
 from harness.namespace_site import EDGES, NamespaceSite
 from harness.process import run_command, wait_until
 from harness.strongswan import run_strongswan
+from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 from harness.traffic_history import Exchange, IkeRequest
 
-MAX_OUTAGE_SECONDS = 3
 # Longer than the watchdog's timeout, and than keepalived needs to react to any check.
 LONG_FAULT_SECONDS = 3
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -78,7 +78,7 @@ def list_negotiations(site: NamespaceSite) -> set[IkeRequest]:
 
 
 @contextlib.contextmanager
-def check_tunnel_survives(site: NamespaceSite) -> Iterator[None]:
+def check_tunnel_survives(site: NamespaceSite, timing: Timing) -> Iterator[HostTraffic]:
     """Start a tunnel with traffic, and on exit check what its two hosts saw."""
     site.cluster.run_json("tunnel create acme/office", **make_tunnel_options())
     config = site.cluster.run_text("tunnel device-config acme/office", device="strongswan")
@@ -88,12 +88,10 @@ def check_tunnel_survives(site: NamespaceSite) -> Iterator[None]:
     expected_negotiations = list_negotiations(site)
 
     with site.replay_latest_packets():
-        yield
+        yield traffic
         traffic.wait_for_progress()
 
-    outage_seconds = traffic.get_max_outage_seconds()
-    print(f"outage: {outage_seconds:.3f} s")
-    assert outage_seconds < MAX_OUTAGE_SECONDS
+    timing.check_outage(traffic.get_max_outage_seconds())
     assert list_negotiations(site) == expected_negotiations
     assert traffic.get_duplicate_ping_count() == 0
     site.read_history().check_safety()
@@ -102,26 +100,28 @@ def check_tunnel_survives(site: NamespaceSite) -> Iterator[None]:
 @pytest.mark.parametrize("inject_fault", PROCESS_FAULTS)
 @pytest.mark.parametrize("edge", EDGES)
 @pytest.mark.interop
-def test_sibling_on_same_machine_takes_over(tmp_path: Path, resources: contextlib.ExitStack,
-                                            inject_fault: ProcessFault, edge: str) -> None:
+def test_sibling_on_same_machine_takes_over(
+        tmp_path: Path, resources: contextlib.ExitStack, inject_fault: ProcessFault, edge: str,
+        timing: Timing) -> None:
     site = NamespaceSite(tmp_path, resources, edge)
 
-    with check_tunnel_survives(site):
+    with check_tunnel_survives(site, timing):
         inject_fault(find_receiving_frontend(site)["pid"], resources)
 
 
 @pytest.mark.parametrize("edge", EDGES)
 @pytest.mark.interop
 def test_sibling_on_same_machine_takes_over_during_partition(
-        tmp_path: Path, resources: contextlib.ExitStack, edge: str) -> None:
+        tmp_path: Path, resources: contextlib.ExitStack, edge: str, timing: Timing) -> None:
     site = NamespaceSite(tmp_path, resources, edge)
 
-    with check_tunnel_survives(site):
+    with check_tunnel_survives(site, timing) as traffic:
         frontend = find_receiving_frontend(site)
         sockets = run_command([*site.gateway.command_prefix, "ss", "-uanp"]).stdout
         [link_port] = re.findall(rf"127[\d.]+:(\d+) .*pid={frontend['pid']},", sockets)
         site.gateway.drop_outgoing_packets(f"udp sport {link_port}")
-        time.sleep(MAX_OUTAGE_SECONDS + 0.5)
+        time.sleep(OUTAGE_LIMIT_SECONDS + 0.5)
+        traffic.wait_for_progress()
         site.gateway.stop_dropping_packets()
         packet_count = count_peer_packets(site, frontend)
         log_path = site.cluster.state_directory / "logs" / f"{frontend['name']}.log"
@@ -152,11 +152,11 @@ def test_stall_of_whole_machine_kills_no_front_end(new_cluster: Cluster) -> None
     *(("sockets", fault) for fault in PROCESS_FAULTS), ("xdp", stop_process)])
 @pytest.mark.interop
 def test_keepalived_moves_addresses_from_failed_front_end(
-        tmp_path: Path, resources: contextlib.ExitStack, edge: str,
-        inject_fault: ProcessFault) -> None:
+        tmp_path: Path, resources: contextlib.ExitStack, edge: str, inject_fault: ProcessFault,
+        timing: Timing) -> None:
     site = KeepalivedSite(tmp_path, resources, edge)
 
-    with check_tunnel_survives(site):
+    with check_tunnel_survives(site, timing):
         active, standby = site.wait_for_roles()
         inject_fault(active.frontend.pid, resources)
         wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses have moved")
@@ -165,10 +165,11 @@ def test_keepalived_moves_addresses_from_failed_front_end(
 @pytest.mark.parametrize("unreachable_side", PARTITIONS)
 @pytest.mark.interop
 def test_keepalived_moves_addresses_from_partitioned_front_end(
-        tmp_path: Path, resources: contextlib.ExitStack, unreachable_side: str) -> None:
+        tmp_path: Path, resources: contextlib.ExitStack, unreachable_side: str,
+        timing: Timing) -> None:
     site = KeepalivedSite(tmp_path, resources)
 
-    with check_tunnel_survives(site):
+    with check_tunnel_survives(site, timing):
         active, standby = site.wait_for_roles()
         PARTITIONS[unreachable_side](active)
         wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses have moved")
@@ -176,10 +177,10 @@ def test_keepalived_moves_addresses_from_partitioned_front_end(
 
 @pytest.mark.interop
 def test_without_controllers_only_front_end_with_table_holds_addresses(
-        tmp_path: Path, resources: contextlib.ExitStack) -> None:
+        tmp_path: Path, resources: contextlib.ExitStack, timing: Timing) -> None:
     site = KeepalivedSite(tmp_path, resources)
 
-    with check_tunnel_survives(site):
+    with check_tunnel_survives(site, timing):
         active, standby = site.wait_for_roles()
         for process in site.cluster.list_processes().values():
             if process["role"] == "controller":

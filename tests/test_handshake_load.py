@@ -22,7 +22,7 @@ from harness.office import Office, OfficeSite
 from harness.process import run_in_background, wait_until
 from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER
 
-pytestmark = [pytest.mark.interop, pytest.mark.exclusive]
+pytestmark = pytest.mark.interop
 
 PEER_COUNT, NAT_PEER_COUNT = 2000, 50
 PSK = "the key of every peer"

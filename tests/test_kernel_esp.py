@@ -20,11 +20,11 @@ from harness.kernel_devices import (CertifiedLibreswan, KernelDevice, KernelStro
                                     OpenIked)
 from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS, NamespaceSite
 from harness.process import run_command, wait_until
+from harness.timing import Timing
 from harness.traffic_history import Exchange, TrafficHistory
 
 pytestmark = pytest.mark.interop
 
-MAX_OUTAGE_SECONDS = 3
 PATH_MTU = 1300
 
 
@@ -95,13 +95,13 @@ class GuestOffice:
         frame_size = max(len(packet.frame) for packet in self._read_history().outbound_esp)
         assert PATH_MTU - 16 < frame_size - 14 <= PATH_MTU, f"{mtu=} is not the largest that fits"
 
-    def check_promises(self) -> None:
+    def check_promises(self, timing: Timing) -> None:
         history = self._read_history()
         for packets in (history.inbound_esp, history.outbound_esp):
             assert {packet.destination_port for packet in packets} == {RAW_ESP_PORT}
         assert history.count_requests(Exchange.IKE_AUTH, is_from_gateway=False) == 1
         assert self.traffic.get_duplicate_ping_count() == 0
-        assert self.traffic.get_max_outage_seconds() < MAX_OUTAGE_SECONDS
+        timing.check_outage(self.traffic.get_max_outage_seconds())
         state = self._guest.run_script("/bin/ip xfrm state; cat /proc/net/xfrm_stat")
         for pattern in [*self._device.expected_sa_patterns,
                         r"XfrmInStateSeqError\s+0\n", r"XfrmInStateProtoError\s+0\n"]:
@@ -116,7 +116,8 @@ class GuestOffice:
         return self._history
 
 
-def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path) -> None:
+def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path,
+                                                              timing: Timing) -> None:
     with contextlib.ExitStack() as resources:
         site = NamespaceSite(tmp_path, resources, raw_esp="on")
         site.office.run_commands("sysctl net.ipv4.ip_forward=1")
@@ -149,4 +150,4 @@ def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path) ->
         site.read_history().check_safety()
         for office in offices:
             office.check_path_mtu_discovery()
-            office.check_promises()
+            office.check_promises(timing)

@@ -16,6 +16,7 @@ from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment, manage_deploymen
 from harness.loopback_site import LoopbackSite
 from harness.process import REPOSITORY_DIRECTORY, wait_until
 from harness.scapy_endpoints import ScapyPeer
+from harness.timing import Timing
 
 # `make previous-release` builds it.
 PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
@@ -68,7 +69,7 @@ def serve_watched_port(deployment: Deployment) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def run_under_load(deployment: Deployment) -> Iterator[None]:
+def run_under_load(deployment: Deployment, timing: Timing) -> Iterator[None]:
     """Require every promise, and no renegotiation, during the context."""
     directory = deployment.directory
     (directory / "scenario.yaml").write_text(SCENARIO)
@@ -77,7 +78,7 @@ def run_under_load(deployment: Deployment) -> Iterator[None]:
             "load", deployment.executable.with_name("ipsecgw-load"), "run",
             directory / "scenario.yaml", *deployment.api_options, "--address", "127.0.2.1",
             "--frontend-group", "edge", "--report", directory / "report.json",
-            "--next-hop", "127.0.1.4:7410,127.0.1.5:7410,127.0.1.7:7410")
+            "--next-hop", "127.0.1.4:7410,127.0.1.5:7410,127.0.1.7:7410", *timing.get_arguments())
         wait_until(lambda: "end: expecting" in read_log(deployment, "load"),
                    "traffic flows", RUN_TIMEOUT_SECONDS)
         yield
@@ -133,15 +134,15 @@ def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:
 @pytest.mark.acceptance
 @pytest.mark.parametrize("executable", [PREVIOUS_IPSECGW], ids=["previous"])
 def test_release_is_upgraded(deployment: Deployment) -> None:
-    with run_under_load(deployment):
+    with run_under_load(deployment, Timing(has_limits=True)):
         deployment.executable = IPSECGW
         restart_in_turn(deployment, *ROLES)
 
 
-def test_each_role_is_added_and_replaced(deployment: Deployment) -> None:
+def test_each_role_is_added_and_replaced(deployment: Deployment, timing: Timing) -> None:
     added_machines = [make_machine(6, "store", "controller", "node"),
                       make_machine(7, "frontend", "node")]
-    with run_under_load(deployment):
+    with run_under_load(deployment, timing):
         deployment.generate_files(MACHINES + added_machines).check_returncode()
         for name in ("store-m6", "controller-m6", "node-m6", "frontend-m7", "node-m7"):
             deployment.start_role(name)
@@ -155,11 +156,11 @@ def test_each_role_is_added_and_replaced(deployment: Deployment) -> None:
         restart_in_turn(deployment, "controller", "store")
 
 
-def test_authorities_and_certificates_are_rotated(deployment: Deployment) -> None:
+def test_authorities_and_certificates_are_rotated(deployment: Deployment, timing: Timing) -> None:
     credentials = deployment.directory / "out/credentials"
     old_files = {path.name: path.read_text() for path in credentials.glob("*.*")}
     change_credentials(deployment, "add-authorities")  # The load is an API client, and needs them.
-    with run_under_load(deployment):
+    with run_under_load(deployment, timing):
         restart_in_turn(deployment, *ROLES)
         change_credentials(deployment, "renew-certificates", *ROLES)
         change_credentials(deployment, "remove-old-authorities", *ROLES)
@@ -171,12 +172,12 @@ def test_authorities_and_certificates_are_rotated(deployment: Deployment) -> Non
     assert not any(old_files[path.name] in path.read_text() for path in distributed_paths)
 
 
-def test_master_key_is_rotated(deployment: Deployment) -> None:
+def test_master_key_is_rotated(deployment: Deployment, timing: Timing) -> None:
     def run_with_controller_file(*arguments: str) -> subprocess.CompletedProcess[str]:
         return deployment.run_command(IPSECGW, "store", *arguments,
                                       "--config", deployment.get_config_path("controller-m1"))
 
-    with run_under_load(deployment):
+    with run_under_load(deployment, timing):
         run_store_command(deployment, "backup", "old.backup")
         change_credentials(deployment, "add-master-key")
         assert "3 of 3 running controllers lack" in run_with_controller_file("rotate-key").stderr

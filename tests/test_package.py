@@ -12,6 +12,7 @@ import pytest
 from harness.cluster import IPSECGW, Cluster
 from harness.process import REPOSITORY_DIRECTORY, TIMEOUT_SECONDS, run_command, run_in_background
 from harness.store import kill_processes
+from harness.timing import Timing
 
 UNITS = ("controller", "frontend", "frontend@2", "node", "store")
 AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
@@ -27,10 +28,10 @@ def root() -> Iterator[Path]:
         yield Path(directory)
 
 
-@pytest.mark.exclusive
-def test_demo_runs_without_root(root: Path) -> None:
+def test_demo_runs_without_root(root: Path, timing: Timing) -> None:
     result = run_command([*AS_NOBODY, "env", "--ignore-environment", "--chdir=/",
-                          f"PATH={root}/usr/bin:/usr/bin", "ipsecgw-load", "demo"], timeout=300)
+                          f"PATH={root}/usr/bin:/usr/bin", "ipsecgw-load", "demo",
+                          *timing.get_arguments()], timeout=300)
 
     assert all(f"P{number}  held" in result.stdout for number in range(1, 7))
 

@@ -10,6 +10,7 @@ from harness.cluster import CLOUD_HOST, OFFICE_HOST, make_tunnel_options
 from harness.namespace_site import NamespaceSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.strongswan import run_strongswan
+from harness.timing import Timing
 
 pytestmark = pytest.mark.interop
 
@@ -30,7 +31,8 @@ def measure_goodput(site: NamespaceSite, client_options: str) -> float:
 
 
 @pytest.mark.parametrize("client_options", ["", "--reverse"], ids=["inbound", "outbound"])
-def test_tcp_reaches_peak_rate_and_no_more(tmp_path: Path, client_options: str) -> None:
+def test_tcp_reaches_peak_rate_and_no_more(tmp_path: Path, client_options: str,
+                                           timing: Timing) -> None:
     with contextlib.ExitStack() as resources:
         site = NamespaceSite(tmp_path, resources)
         site.cluster.run_json(f"tunnel create {TUNNEL}", **make_tunnel_options(
@@ -40,4 +42,6 @@ def test_tcp_reaches_peak_rate_and_no_more(tmp_path: Path, client_options: str) 
         wait_until(lambda: "INSTALLED" in device.run_swanctl("--list-sas"), "the tunnel is up")
         ratio = measure_goodput(site, client_options) / PEAK_BITS_PER_SECOND
         print(f"goodput_ratio={ratio:.3f}")
-        assert 0.9 <= ratio <= 1.05
+        assert 0 < ratio <= 1.05
+        if timing.has_limits:
+            assert ratio >= 0.9

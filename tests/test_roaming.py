@@ -14,6 +14,7 @@ from harness.namespace_site import DEVICE_ADDRESS
 from harness.office import Office, OfficeSite, probe_path
 from harness.process import wait_until
 from harness.strongswan import StrongSwan
+from harness.timing import Timing
 from harness.traffic_history import Exchange
 
 pytestmark = pytest.mark.interop
@@ -46,7 +47,8 @@ def rekey_from_device(daemon: StrongSwan) -> None:
 
 
 @pytest.mark.parametrize("authentication", ["password", "certificate"])
-def test_laptop_keeps_session_and_lease(site: OfficeSite, authentication: str) -> None:
+def test_laptop_keeps_session_and_lease(site: OfficeSite, authentication: str,
+                                        timing: Timing) -> None:
     cluster = site.cluster
     endpoint = RemoteEndpoint(site, site.resources, child_lifetime="5s", ike_lifetime="7s")
     laptop = Laptop(endpoint, authentication)
@@ -84,8 +86,7 @@ def test_laptop_keeps_session_and_lease(site: OfficeSite, authentication: str) -
     history.check_safety()
     assert history.count_requests(Exchange.IKE_SA_INIT, is_from_gateway=False) == 1
     assert traffic.get_duplicate_ping_count() == 0
-    assert traffic.get_max_outage_seconds() < 3
-    print(f"max_outage_seconds={traffic.get_max_outage_seconds():.3f}")
+    timing.check_outage(traffic.get_max_outage_seconds())
 
 
 def test_idle_office_is_reached_at_new_address(site: OfficeSite) -> None:

@@ -14,6 +14,7 @@ import pytest
 
 from harness.cluster import Cluster, Resource
 from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, wait_until
+from harness.timing import Timing
 
 TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
@@ -79,16 +80,17 @@ def load_tool(tmp_path: Path) -> Iterator[LoadTool]:
             assert bytes(tool.temporary_directory) not in (path / "cmdline").read_bytes()
 
 
-@pytest.mark.exclusive
-def test_demo_measures_every_promise(load_tool: LoadTool) -> None:
+def test_demo_measures_every_promise(load_tool: LoadTool, timing: Timing) -> None:
     html_path = load_tool.directory / "report.html"
-    output = load_tool.run_command("demo", "--html", html_path)
+    output = load_tool.run_command("demo", "--html", html_path, *timing.get_arguments())
     for number in range(1, 7):
         assert f"P{number}  held" in output
     report = load_tool.read_report()
     assert set(INTERFACE_FIELDS) <= report.keys()
-    assert 0 < report["max_outage_ms"] < 3000
-    assert report["min_move_throughput_ratio"] >= 0.9
+    assert report["max_outage_ms"] > 0
+    timing.check_outage(report["max_outage_ms"] / 1000)
+    if timing.has_limits:
+        assert report["min_move_throughput_ratio"] >= 0.9
     for role in ("node", "frontend", "controller", "store"):
         assert report["cpu_seconds"][role] > 0
     assert (load_tool.directory / "logs" / "node-1.log").read_text()
@@ -102,8 +104,8 @@ def test_demo_measures_every_promise(load_tool: LoadTool) -> None:
 
 
 @pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])
-def test_small_scenario_passes(load_tool: LoadTool, path: Path) -> None:
-    load_tool.run_command("run", path)
+def test_small_scenario_passes(load_tool: LoadTool, path: Path, timing: Timing) -> None:
+    load_tool.run_command("run", path, *timing.get_arguments())
     assert load_tool.read_report()["failures"] == []
 
 
@@ -121,7 +123,7 @@ def test_invalid_scenario_is_refused(load_tool: LoadTool) -> None:
     assert not (load_tool.directory / "report.json").exists()
 
 
-def test_slow_failure_detection_violates_p3(load_tool: LoadTool) -> None:
+def test_slow_failure_detection_violates_p3(load_tool: LoadTool, timing: Timing) -> None:
     path = load_tool.write_scenario(GROUP + """
 duration: 1s
 cluster: {controllers: 1, failure_timeout: 3500ms}
@@ -132,14 +134,16 @@ minimums: {move_count: 1}
     assert "P3 is violated" in output
     assert "move_count is 0, but the scenario's minimum is 1" in output
     report = load_tool.read_report()
-    assert report["is_valid"]
+    if timing.has_limits:
+        assert report["is_valid"]
     assert report["max_outage_ms"] > 3000
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
-def test_signal_ends_run_with_paused_node(load_tool: LoadTool, signal_number: int) -> None:
+def test_signal_ends_run_with_paused_node(load_tool: LoadTool, signal_number: int,
+                                          timing: Timing) -> None:
     path = load_tool.write_scenario(GROUP + "duration: 60s\nevents: [{at: 0s, action: pause}]")
-    process = load_tool.start_process("run", path)
+    process = load_tool.start_process("run", path, *timing.get_arguments())
     assert process.stdout is not None
     assert any("pause: node-" in line for line in process.stdout)
     process.send_signal(signal_number)
@@ -147,7 +151,8 @@ def test_signal_ends_run_with_paused_node(load_tool: LoadTool, signal_number: in
     assert load_tool.read_report()["failures"] == ["interrupted"]
 
 
-def test_attached_run_restores_cluster(load_tool: LoadTool, new_cluster: Cluster) -> None:
+def test_attached_run_restores_cluster(load_tool: LoadTool, new_cluster: Cluster,
+                                       timing: Timing) -> None:
     new_cluster.run_json("cluster up", nodes=5, controllers=1)
     new_cluster.run_json("tenant create acme")
     path = load_tool.write_scenario(GROUP + """
@@ -156,7 +161,8 @@ events:
   - {at: 0s, action: drain, process: node-1}
   - {after: drain, action: kill, select: previous}
 """)
-    load_tool.run_command("run", path, "--state-dir", new_cluster.state_directory)
+    load_tool.run_command("run", path, "--state-dir", new_cluster.state_directory,
+                          *timing.get_arguments())
     assert load_tool.read_report()["tunnel_count"] == 8
     assert [tenant["name"] for tenant in new_cluster.run_json("tenant list")["tenants"]] == ["acme"]
     wait_until(lambda: new_cluster.get_node_states().get("node-1") == "active", "node-1 is active")

@@ -14,6 +14,7 @@ from harness.host_traffic import HostTraffic
 from harness.namespace_site import EDGES, NamespaceSite
 from harness.process import wait_until
 from harness.strongswan import run_strongswan
+from harness.timing import Timing
 from harness.traffic_history import Exchange
 
 pytestmark = pytest.mark.interop
@@ -92,19 +93,18 @@ class LoadedTunnel:
             wait_until(lambda: cluster.get_node_states().get(node) == "active", f"{node} rejoins")
             self.traffic.wait_for_progress()
 
-    def check_promises(self) -> None:
+    def check_promises(self, timing: Timing) -> None:
         history = self._site.read_history()
         history.check_safety()
         assert self.traffic.get_duplicate_ping_count() == 0
-        assert self.traffic.get_max_outage_seconds() < 3
+        timing.check_outage(self.traffic.get_max_outage_seconds())
         for exchange in (Exchange.IKE_SA_INIT, Exchange.IKE_AUTH):
             assert history.count_requests(exchange, is_from_gateway=False) == 1
             assert history.count_requests(exchange, is_from_gateway=True) == 0
         count_replays = functools.partial(self._site.cluster.get_drop_count, "replayed")
         assert self._site.gateway.call_function(count_replays) > 0, "no replay reached a node"
         print(f"delivered_packet_count={len(history.delivered_packets)} "
-              f"outbound_packet_count={len(history.outbound_esp)} "
-              f"max_outage_seconds={self.traffic.get_max_outage_seconds():.3f}")
+              f"outbound_packet_count={len(history.outbound_esp)}")
 
 
 @pytest.fixture
@@ -118,7 +118,8 @@ def site(tmp_path: Path, edge: str) -> Iterator[NamespaceSite]:
         yield NamespaceSite(tmp_path, resources, edge)
 
 
-def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSite) -> None:
+def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSite,
+                                                              timing: Timing) -> None:
     tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS, child_lifetime=CHILD_LIFETIME_SECONDS)
 
     for sa_kind in itertools.islice(itertools.cycle(["child", "child", "ike"]), MOVE_COUNT):
@@ -137,7 +138,7 @@ def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSit
     tunnel.fail_node(signal.SIGKILL)
     tunnel.resume_node(tunnel.fail_node(signal.SIGSTOP))
 
-    tunnel.check_promises()
+    tunnel.check_promises(timing)
     assert tunnel.count_rekeys(is_from_gateway=False) == MOVE_COUNT
     start_times = site.read_history().get_outbound_sa_start_times()[last_scripted_index:]
     sa_ages = [later - earlier for earlier, later in itertools.pairwise(start_times)]
@@ -145,7 +146,8 @@ def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSit
 
 
 @pytest.mark.parametrize("edge", EDGES)
-def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite) -> None:
+def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite,
+                                                            timing: Timing) -> None:
     tunnel = LoadedTunnel(site)
 
     for _ in range(MOVE_COUNT):
@@ -154,12 +156,13 @@ def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite)
     tunnel.fail_node(signal.SIGKILL)
     tunnel.resume_node(tunnel.fail_node(signal.SIGSTOP))
 
-    tunnel.check_promises()
+    tunnel.check_promises(timing)
     assert tunnel.count_rekeys(is_from_gateway=True) == 0
     assert tunnel.count_rekeys(is_from_gateway=False) == 0
 
 
-def test_gateway_rekeys_ike_sa_of_tunnel_with_unusual_psk(site: NamespaceSite) -> None:
+def test_gateway_rekeys_ike_sa_of_tunnel_with_unusual_psk(site: NamespaceSite,
+                                                          timing: Timing) -> None:
     psk_path = site.directory / "psk"
     psk_path.write_text('0x"} #\\n pässword ${HOME}\r\n', encoding="utf-8-sig")
     tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS, ike_lifetime="5s", psk_file=psk_path,
@@ -170,5 +173,5 @@ def test_gateway_rekeys_ike_sa_of_tunnel_with_unusual_psk(site: NamespaceSite) -
     with tunnel.rekey_from_device("child"):
         tunnel.move_to_other_node()
 
-    tunnel.check_promises()
+    tunnel.check_promises(timing)
     assert tunnel.traffic.get_lost_ping_ratio() < 0.001

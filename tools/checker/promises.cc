@@ -37,10 +37,11 @@ PromiseResult evaluate_duplicates(const Findings& findings) {
                       duplicate_count, packet_count, findings.replayed_packet_count)};
 }
 
-PromiseResult evaluate_failover(const Findings& findings) {
+PromiseResult evaluate_failover(const Findings& findings, TimeLimits time_limits) {
   const std::optional<Duration>& outage = findings.max_outage.value;
-  const bool is_violated = outage >= outage_limit || findings.renegotiations.count > 0 ||
-                           findings.unreachable_tunnels.count > 0;
+  const bool is_slow = time_limits == TimeLimits::enforced && outage >= outage_limit;
+  const bool is_violated =
+      is_slow || findings.renegotiations.count > 0 || findings.unreachable_tunnels.count > 0;
   return {"P3", "A tunnel resumes within 3 s of a fault, without renegotiating",
           get_verdict(outage.has_value(), is_violated),
           fmt::format(
@@ -49,12 +50,13 @@ PromiseResult evaluate_failover(const Findings& findings) {
               findings.renegotiations.count, findings.unreachable_tunnels.count)};
 }
 
-PromiseResult evaluate_moves(const Findings& findings) {
+PromiseResult evaluate_moves(const Findings& findings, TimeLimits time_limits) {
   const std::optional<double>& loss = findings.max_move_loss_ratio.value;
   const std::optional<double>& throughput = findings.min_move_throughput_ratio.value;
+  const bool is_slow =
+      time_limits == TimeLimits::enforced && throughput.value_or(1) < min_move_throughput;
   return {"P4", "A planned move loses under 0.1% and keeps throughput within 10%",
-          get_verdict(loss.has_value(),
-                      loss >= move_loss_limit || throughput.value_or(1) < min_move_throughput),
+          get_verdict(loss.has_value(), loss >= move_loss_limit || is_slow),
           fmt::format("worst loss {}, worst throughput in 100 ms {}", format_percentage(loss),
                       format_percentage(throughput))};
 }
@@ -76,10 +78,10 @@ PromiseResult evaluate_isolation(const Findings& findings) {
 
 }  // namespace
 
-std::vector<PromiseResult> evaluate_promises(const Findings& findings) {
-  return {evaluate_sequence_numbers(findings), evaluate_duplicates(findings),
-          evaluate_failover(findings),         evaluate_moves(findings),
-          evaluate_commitments(findings),      evaluate_isolation(findings)};
+std::vector<PromiseResult> evaluate_promises(const Findings& findings, TimeLimits time_limits) {
+  return {evaluate_sequence_numbers(findings),      evaluate_duplicates(findings),
+          evaluate_failover(findings, time_limits), evaluate_moves(findings, time_limits),
+          evaluate_commitments(findings),           evaluate_isolation(findings)};
 }
 
 }  // namespace ipsecgw::checker

@@ -92,8 +92,8 @@ Expected<TimePoint> EventRunner::wait_for_trigger(const scenario::Trigger& trigg
   if (!trigger.previous_event_index && trigger.minimums.empty()) return start_time_ + trigger.delay;
   std::vector<std::string> unmet_bounds;
   const auto are_minimums_reached = [&] {
-    unmet_bounds =
-        find_unmet_bounds(context_.record.access_value(compute_figures), trigger.minimums, {});
+    unmet_bounds = find_unmet_bounds(context_.record.access_value(compute_figures),
+                                     trigger.minimums, {}, checker::TimeLimits::enforced);
     return unmet_bounds.empty();
   };
   ASSIGN_OR_RETURN(const bool is_triggered,

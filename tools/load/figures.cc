@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "checker/promises.h"
-
 namespace ipsecgw::load {
 namespace {
 
@@ -190,6 +188,12 @@ std::vector<Figure> compute_resource_figures(const RunRecord& record) {
   };
 }
 
+bool is_duration(std::string_view name) {
+  return name.ends_with("_seconds") || name.ends_with("_ms") || name.ends_with("_us");
+}
+
+bool is_rate(std::string_view name) { return name.ends_with("_second") || name.ends_with("_gbps"); }
+
 }  // namespace
 
 std::vector<Figure> compute_figures(const RunRecord& record) {
@@ -207,7 +211,9 @@ std::vector<std::string_view> get_figure_names() {
 std::vector<std::string> find_unmet_efficiency_conditions(const RunRecord& record) {
   const checker::Findings& findings = record.generator.findings;
   std::vector<std::string> reasons;
-  if (!find_invalidity_reasons(record).empty()) reasons.emplace_back("the run is invalid");
+  if (!find_invalidity_reasons(record, checker::TimeLimits::enforced).empty()) {
+    reasons.emplace_back("the run is invalid");
+  }
   for (const checker::PromiseResult& promise : checker::evaluate_promises(findings)) {
     if (promise.verdict == checker::Verdict::violated)
       reasons.push_back(promise.id + " is violated");
@@ -225,14 +231,15 @@ std::vector<std::string> find_unmet_efficiency_conditions(const RunRecord& recor
   return reasons;
 }
 
-std::vector<std::string> find_invalidity_reasons(const RunRecord& record) {
+std::vector<std::string> find_invalidity_reasons(const RunRecord& record,
+                                                 checker::TimeLimits time_limits) {
   const GeneratorResults& generator = record.generator;
   std::vector<std::string> reasons = record.errors;
   if (reasons.empty() && generator.findings.delivered.packet_count == 0) {
     reasons.emplace_back("no packet was delivered");
   }
   if (const Value share = compute_sent_share(generator.statistics);
-      share && *share < min_sent_share) {
+      time_limits == checker::TimeLimits::enforced && share && *share < min_sent_share) {
     reasons.push_back(fmt::format("the generator sent {:.2f}% of the planned packets, under {}%",
                                   100 * *share, 100 * min_sent_share));
   }
@@ -246,10 +253,13 @@ std::vector<std::string> find_invalidity_reasons(const RunRecord& record) {
 
 std::vector<std::string> find_unmet_bounds(const std::vector<Figure>& figures,
                                            std::span<const scenario::FigureBound> minimums,
-                                           std::span<const scenario::FigureBound> maximums) {
+                                           std::span<const scenario::FigureBound> maximums,
+                                           checker::TimeLimits time_limits) {
   std::vector<std::string> messages;
-  const auto check_bounds = [&](auto bounds, auto is_within, std::string_view kind) {
+  const auto check_bounds = [&](auto bounds, auto is_within, auto is_time_limit,
+                                std::string_view kind) {
     for (const scenario::FigureBound& bound : bounds) {
+      if (time_limits == checker::TimeLimits::ignored && is_time_limit(bound.figure)) continue;
       const auto figure = std::ranges::find(figures, bound.figure, &Figure::name);
       IPSECGW_CHECK(figure != figures.end(), "unknown figure {}", bound.figure);
       if (figure->value && is_within(*figure->value, bound.value)) continue;
@@ -258,8 +268,8 @@ std::vector<std::string> find_unmet_bounds(const std::vector<Figure>& figures,
                                      kind, bound.value));
     }
   };
-  check_bounds(minimums, std::greater_equal(), "minimum");
-  check_bounds(maximums, std::less_equal(), "maximum");
+  check_bounds(minimums, std::greater_equal(), is_rate, "minimum");
+  check_bounds(maximums, std::less_equal(), is_duration, "maximum");
   return messages;
 }
 

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "checker/promises.h"
 #include "load/run_record.h"
 #include "scenario/event.h"
 
@@ -21,11 +22,14 @@ struct Figure {
 [[nodiscard]] std::vector<std::string> find_unmet_efficiency_conditions(const RunRecord& record);
 
 // Returns the reasons why the run proves nothing about the gateway.
-[[nodiscard]] std::vector<std::string> find_invalidity_reasons(const RunRecord& record);
+[[nodiscard]] std::vector<std::string> find_invalidity_reasons(const RunRecord& record,
+                                                               checker::TimeLimits time_limits);
 
 // Returns one message for each bound that does not hold. A figure without a value meets no bound.
+// The time limits are the maximums of durations and the minimums of rates, which the unit at the
+// end of a name identifies.
 [[nodiscard]] std::vector<std::string> find_unmet_bounds(
     const std::vector<Figure>& figures, std::span<const scenario::FigureBound> minimums,
-    std::span<const scenario::FigureBound> maximums);
+    std::span<const scenario::FigureBound> maximums, checker::TimeLimits time_limits);
 
 }  // namespace ipsecgw::load

@@ -31,6 +31,7 @@ struct Arguments {
   std::optional<std::string> state_directory;
   std::optional<std::string> log_directory;
   bool is_dry_run = false;
+  checker::TimeLimits time_limits = checker::TimeLimits::enforced;
   DeploymentArguments deployment;
   std::optional<std::string> record_path;
   std::vector<std::string> merged_record_paths;  // Empty unless the command is `merge`.
@@ -82,6 +83,9 @@ void define_report_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--report", arguments.report_path, "Write the JSON report")->type_name("FILE");
   command.add_option("--html", arguments.html_path, "Write a page with charts of each event")
       ->type_name("FILE");
+  command.add_flag_callback(
+      "--untimed", [&arguments] { arguments.time_limits = checker::TimeLimits::ignored; },
+      "Check safety and loss, but no limit on a duration or a rate");
 }
 
 void define_deployment_options(CLI::App& run, Arguments& arguments) {
@@ -194,8 +198,10 @@ Expected<bool> merge_records(const Arguments& arguments, const scenario::Scenari
     records.push_back(std::move(*record));
   }
   ASSIGN_OR_RETURN(RunRecord record,
-                   merge_part_records(std::move(records), scenario::describe_scenario(scenario)));
-  return ReportFiles(arguments).publish_report(Report(scenario, std::move(record)));
+                   merge_part_records(std::move(records), scenario::describe_scenario(scenario),
+                                      arguments.time_limits));
+  return ReportFiles(arguments).publish_report(
+      Report(scenario, std::move(record), arguments.time_limits));
 }
 
 // Returns whether the run passed.
@@ -224,7 +230,7 @@ Expected<bool> run_command(const Arguments& arguments) {
   const PartRecord record{part, scenario::describe_scenario(scenario),
                           run_scenario(part_scenario, options, watch_termination_signals())};
   RETURN_IF_ERROR(record_file.write_text(encode_part_record(record)));
-  return report_files.publish_report(Report(part_scenario, record.run));
+  return report_files.publish_report(Report(part_scenario, record.run, arguments.time_limits));
 }
 
 }  // namespace

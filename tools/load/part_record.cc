@@ -143,7 +143,8 @@ Expected<PartRecord> decode_part_record(std::string_view text) {
 }
 
 Expected<RunRecord> merge_part_records(std::vector<PartRecord> records,
-                                       std::string_view scenario_description) {
+                                       std::string_view scenario_description,
+                                       checker::TimeLimits time_limits) {
   std::ranges::sort(records, {}, [](const PartRecord& record) { return record.part.index; });
   RunRecord total;
   for (std::uint32_t index = 0; index < records.size(); ++index) {
@@ -157,7 +158,7 @@ Expected<RunRecord> merge_part_records(std::vector<PartRecord> records,
                         part.to_string());
     }
     // A part that was invalid by itself must not disappear in the totals.
-    run.errors = find_invalidity_reasons(run);
+    run.errors = find_invalidity_reasons(run, time_limits);
     for (std::string& error : run.errors) error.insert(0, "part " + part.to_string() + ": ");
     if (index == 0) {
       total = std::move(run);

@@ -1,6 +1,7 @@
 // The measurements of one part of a run as a file, and their combination.
 #pragma once
 
+#include "checker/promises.h"
 #include "load/run_record.h"
 #include "scenario/part.h"
 
@@ -19,7 +20,8 @@ struct PartRecord {
 
 // Takes decoded records in any order. Fails unless they are all parts of one run of a scenario with
 // scenario_description, each once.
-[[nodiscard]] Expected<RunRecord> merge_part_records(std::vector<PartRecord> records,
-                                                     std::string_view scenario_description);
+[[nodiscard]] Expected<RunRecord> merge_part_records(
+    std::vector<PartRecord> records, std::string_view scenario_description,
+    checker::TimeLimits time_limits = checker::TimeLimits::enforced);
 
 }  // namespace ipsecgw::load

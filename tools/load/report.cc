@@ -127,25 +127,29 @@ std::string format_losses(const RunRecord& record) {
 
 }  // namespace
 
-Report::Report(const scenario::Scenario& scenario, RunRecord record)
+Report::Report(const scenario::Scenario& scenario, RunRecord record,
+               checker::TimeLimits time_limits)
     : title_(scenario.description.empty() ? "ipsecgw-load" : scenario.description),
       record_(std::move(record)),
+      time_limits_(time_limits),
       figures_(compute_figures(record_)),
-      promises_(checker::evaluate_promises(record_.generator.findings)),
-      failures_(find_invalidity_reasons(record_)) {
+      promises_(checker::evaluate_promises(record_.generator.findings, time_limits)),
+      failures_(find_invalidity_reasons(record_, time_limits)) {
   for (const checker::PromiseResult& promise : promises_) {
     if (promise.verdict != checker::Verdict::violated) continue;
     failures_.push_back(fmt::format("{} is violated: {}", promise.id, promise.evidence));
   }
   if (!record_.errors.empty()) return;  // The error explains any unmet bound.
-  for (std::string& message : find_unmet_bounds(figures_, scenario.minimums, scenario.maximums)) {
+  for (std::string& message :
+       find_unmet_bounds(figures_, scenario.minimums, scenario.maximums, time_limits)) {
     failures_.push_back(std::move(message));
   }
 }
 
 std::string Report::format_json() const {
   Json report{{"has_passed", has_passed()},
-              {"is_valid", find_invalidity_reasons(record_).empty()},
+              {"is_valid", find_invalidity_reasons(record_, time_limits_).empty()},
+              {"is_timed", time_limits_ == checker::TimeLimits::enforced},
               {"failures", failures_},
               {"seed", record_.seed}};
   for (const Figure& figure : figures_) {
@@ -180,7 +184,9 @@ std::string Report::format_summary() const {
     }
     text += '\n' + format_speed() + format_losses(record_) + '\n';
   }
-  text += fmt::format("{} (seed {})\n", has_passed() ? "PASSED" : "FAILED", record_.seed);
+  text += fmt::format("{}{} (seed {})\n", has_passed() ? "PASSED" : "FAILED",
+                      time_limits_ == checker::TimeLimits::ignored ? " without time limits" : "",
+                      record_.seed);
   for (const std::string& failure : failures_) text += fmt::format("  {}\n", failure);
   return text;
 }

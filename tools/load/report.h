@@ -9,7 +9,8 @@ namespace ipsecgw::load {
 
 class Report {
  public:
-  Report(const scenario::Scenario& scenario, RunRecord record);
+  Report(const scenario::Scenario& scenario, RunRecord record,
+         checker::TimeLimits time_limits = checker::TimeLimits::enforced);
 
   // Whether the run is valid, violated no promise and met the scenario's minimums and maximums.
   [[nodiscard]] bool has_passed() const { return failures_.empty(); }
@@ -24,6 +25,7 @@ class Report {
 
   std::string title_;
   RunRecord record_;
+  checker::TimeLimits time_limits_;
   std::vector<Figure> figures_;
   std::vector<checker::PromiseResult> promises_;
   std::vector<std::string> failures_;

@@ -20,7 +20,7 @@ class ReportTest : public testing::Test {
   }
 
   nlohmann::json make_report() {
-    return nlohmann::json::parse(Report(scenario_, record_).format_json());
+    return nlohmann::json::parse(Report(scenario_, record_, time_limits_).format_json());
   }
 
   void expect_outcome(bool is_valid, bool has_passed, bool has_efficiency) {
@@ -32,6 +32,7 @@ class ReportTest : public testing::Test {
 
   scenario::Scenario scenario_;
   RunRecord record_;
+  checker::TimeLimits time_limits_ = checker::TimeLimits::enforced;
   checker::Findings& findings_ = record_.generator.findings;
 };
 
@@ -93,6 +94,32 @@ TEST_F(ReportTest, EachUnmetBoundIsFailure) {
             nlohmann::json({"move_count is 49, but the scenario's minimum is 50",
                             "move_count is 49, but the scenario's maximum is 48",
                             "max_outage_ms is null, but the scenario's maximum is 300"}));
+}
+
+TEST_F(ReportTest, UntimedRunIgnoresWhatDelayAloneCanViolate) {
+  ++record_.generator.statistics.skipped_packet_count;
+  findings_.max_outage.add_sample(3s, 0);
+  findings_.min_move_throughput_ratio.add_sample(0.89, 0);
+  scenario_.minimums = {{"delivered_gbps", 1}, {"delivered_packets_per_second", 1e6}};
+  scenario_.maximums = {{"max_outage_ms", 1}, {"p99_delay_us", 1}};
+  EXPECT_EQ(make_report().at("failures").size(), 7U);
+
+  time_limits_ = checker::TimeLimits::ignored;
+  expect_outcome(/*is_valid=*/true, /*has_passed=*/true, /*has_efficiency=*/false);
+  EXPECT_EQ(make_report().at("is_timed"), false);
+}
+
+TEST_F(ReportTest, UntimedRunChecksSafetyLossAndOtherBounds) {
+  time_limits_ = checker::TimeLimits::ignored;
+  findings_.sequence_reuses.add_incident({});
+  findings_.duplicate_deliveries.add_incident({});
+  findings_.renegotiations.add_incident({});
+  findings_.max_move_loss_ratio.add_sample(0.001, 0);
+  findings_.min_committed_delivery_ratio.add_sample(0.998, 0);
+  findings_.misdeliveries.add_incident({});
+  scenario_.minimums = {{"move_count", 1}, {"max_outage_ms", 1}};
+  scenario_.maximums = {{"loss_ratio", 0}, {"delivered_gbps", 0.1}};
+  EXPECT_EQ(make_report().at("failures").size(), 10U);
 }
 
 }  // namespace
