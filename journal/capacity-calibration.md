@@ -45,3 +45,26 @@ No buffer has overflowed since.
 One constant cannot fit every fan-in. At a limit of 10%, the model now states about 35 kpps where 51 were measured with
 four front ends, so the scenario's 81% of calibrated capacity is only about half of that saturation rate. At 20% the model
 states about 120 kpps, as measured.
+
+## Identical nodes disagreed
+
+On a busy machine they stated 147 to 351 kpps, although the measurement already used thread CPU time. All 11 batches ran on
+one core within a few milliseconds, and a core's speed depends on its other hardware thread. Each round now runs on another
+core, and has every cipher. These are the least and the most of 20 runs, in nanoseconds for a 64-byte packet, at a load
+average of 37:
+
+| Estimate | Node, AES-GCM | Front end |
+|---|---|---|
+| One batch on one core | 871-1,699 | 6,027-10,195 |
+| Fastest of 16 rounds | 811-1,075 | 5,955-7,582 |
+| Fastest of 48 rounds | 811-906 | 5,942-6,318 |
+| Median of 16 rounds | 1,086-1,267 | 7,602-9,490 |
+
+The guess was that the fastest batch would be the most repeatable. It is only with about 48 rounds, which take a node 0.7 s,
+and its cost per byte varied twofold with 16. So a node uses the median of 15 rounds. A front end has one workload, and uses
+the fastest of 64, which unlike the median does not follow the machine's load.
+
+| Three clusters of 16 nodes and 2 front ends | Nodes, kpps | What the front ends admit, kpps |
+|---|---|---|
+| Before | 237-399 | 52.8-65.9 |
+| After | 264-359 | 30.2-30.9, with the [new factor](frontend-admission.md) |

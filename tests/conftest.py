@@ -26,9 +26,9 @@ def new_cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """A running cluster with default options, which the tests of one module share."""
+    """A running cluster that the tests of one module share. Their tunnels fit on any machine."""
     with manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster:
-        managed_cluster.run_json("cluster up")
+        managed_cluster.run_json("cluster up", frontend_rate="400M", frontend_packet_rate="100k")
         yield managed_cluster
 
 

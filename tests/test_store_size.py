@@ -16,7 +16,7 @@ from harness.store import (STORE_MEMBERS, kill_processes, make_etcdctl_command,
 SCENARIO = """
 duration: 28s
 peers: [{name: frequent, child_lifetime: 2s}]
-groups: [{name: offices, count: 200, peer: frequent, committed_rate: 1M}]
+groups: [{name: offices, count: 200, peer: frequent, committed_rate: 100k}]
 """
 WINDOW_COUNT = 9  # Of the writes. Each has about 1.7 rekeys of each tunnel.
 

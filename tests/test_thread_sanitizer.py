@@ -9,7 +9,7 @@ from harness.timing import Timing
 SUPPRESSIONS_PATH = REPOSITORY_DIRECTORY / "tests/thread_sanitizer.supp"
 SCENARIO = """
 duration: 6s
-groups: [{name: offices, count: 12, committed_rate: 2M, traffic: {packet_rate: 600}}]
+groups: [{name: offices, count: 12, committed_rate: 500k, traffic: {packet_rate: 600}}]
 events:
   - {at: 1s, action: move, with_rekey: true}
   - {after: move, delay: 1500ms, action: kill, select: busiest}

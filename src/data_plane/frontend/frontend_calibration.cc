@@ -8,12 +8,17 @@
 namespace ipsecgw {
 namespace {
 
-constexpr TunnelIndex tunnel_index = 1;
-constexpr Vni vni = 1;
+constexpr std::size_t worker_count = 8;
+// Each is in a network of its own, and has one packet per direction in a batch. A front end that
+// keeps up with its commitments has batches of about this size.
+constexpr TunnelIndex tunnel_count = 32;
 constexpr TimePoint virtual_time{1h};
+// The fastest batch costs the same on an idle and on a busy machine. Under real traffic, sending
+// also wakes threads on other cores, packets are in those cores' caches, and the core's other
+// hardware thread is busy. See journal/frontend-admission.md.
+constexpr CalibrationPlan plan{.round_count = 64, .quantile = 0, .load_factor = 2.4};
 
-// A forwarder with one tunnel, between one socket that plays the peer and the VTEP and one that
-// plays the worker.
+// A forwarder between sockets that play its workers, and one that plays the peers and VTEPs.
 class Calibration {
  public:
   Expected<void> start_forwarder(const IpAddress& address, std::size_t mtu) {
@@ -22,10 +27,13 @@ class Calibration {
       ASSIGN_OR_RETURN(*socket, open_calibration_socket(address, drops, /*uses_gso=*/false));
     }
     ASSIGN_OR_RETURN(link_socket_, open_calibration_socket(address, drops));
-    ASSIGN_OR_RETURN(worker_socket_, open_calibration_socket(address, drops));
-
-    worker_port_.emplace(make_link_member_id(worker_), mtu, *worker_socket_, drops);
-    worker_port_->add_member(make_link_member_id(incarnation_), link_socket_->get_local_endpoint());
+    for (Worker& worker : workers_) {
+      worker.id = {OwnerId::generate(random_), 0};
+      ASSIGN_OR_RETURN(worker.socket, open_calibration_socket(address, drops));
+      worker.port.emplace(make_link_member_id(worker.id), mtu, *worker.socket, drops);
+      worker.port->add_member(make_link_member_id(incarnation_),
+                              link_socket_->get_local_endpoint());
+    }
     forwarder_.emplace(ForwarderConfig{.incarnation = incarnation_, .mtu = mtu}, *link_socket_,
                        counters_, virtual_time);
     forwarder_->handle_message({}, make_steering_update(), virtual_time);
@@ -45,56 +53,65 @@ class Calibration {
     std::ignore = forwarder_->finish_iteration(virtual_time);
     const Duration cpu_time = read_thread_cpu_time() - start.cpu_time;
     drain_input(*remote_socket_, [](auto /*batch*/) {});
-    drain_input(*worker_socket_, [](auto /*batch*/) {});
+    for (const Worker& worker : workers_) drain_input(*worker.socket, [](auto /*batch*/) {});
     return {cpu_time, get_forwarded_count() - start.forwarded_count};
   }
 
  private:
+  struct Worker {
+    WorkerId id;
+    std::unique_ptr<UdpSocket> socket;
+    std::optional<LinkPort> port;
+  };
+
   [[nodiscard]] proto::ControlMessage make_steering_update() const {
     const Endpoint& remote = remote_socket_->get_local_endpoint();
     const proto::IpPrefix prefix = to_proto(IpPrefix{remote.address.fill_host_bits(0, false), 0});
     proto::ControlMessage message;
     proto::SteeringUpdate& update = *message.mutable_steering_update();
+    for (const Worker& worker : workers_) {
+      proto::SteeringNode& node = *update.add_nodes();
+      *node.mutable_owner() = to_proto(worker.id.owner);
+      *node.add_link_endpoints() = to_proto(worker.socket->get_local_endpoint());
+    }
+    for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+      proto::NetworkRecord& network = *update.add_networks();
+      network.set_vni(index);
+      proto::VxlanRoute& route = *network.add_routes();
+      *route.mutable_prefix() = prefix;
+      *route.mutable_vtep() = to_proto(remote);
 
-    proto::SteeringNode& node = *update.add_nodes();
-    *node.mutable_owner() = to_proto(worker_.owner);
-    *node.add_link_endpoints() = to_proto(worker_socket_->get_local_endpoint());
-
-    proto::NetworkRecord& network = *update.add_networks();
-    network.set_vni(vni);
-    proto::VxlanRoute& route = *network.add_routes();
-    *route.mutable_prefix() = prefix;
-    *route.mutable_vtep() = to_proto(remote);
-
-    proto::SteeringTunnel& tunnel = *update.add_tunnels();
-    tunnel.set_vni(vni);
-    *tunnel.add_remote_prefixes() = prefix;
-    tunnel.mutable_target()->set_tunnel_index(tunnel_index);
-    tunnel.mutable_target()->set_epoch(1);
-    *tunnel.mutable_target()->mutable_worker() = to_proto(worker_);
+      proto::SteeringTunnel& tunnel = *update.add_tunnels();
+      tunnel.set_vni(index);
+      *tunnel.add_remote_prefixes() = prefix;
+      tunnel.mutable_target()->set_tunnel_index(index);
+      tunnel.mutable_target()->set_epoch(1);
+      *tunnel.mutable_target()->mutable_worker() = to_proto(workers_[index % worker_count].id);
+    }
     return message;
   }
 
-  // Queues a batch in the edge sockets, and as many packets from the worker in the link socket.
+  // Queues a batch in the edge sockets, and as many packets from the workers in the link socket.
   void send_packets(std::size_t packet_size) {
     const Endpoint& remote = remote_socket_->get_local_endpoint();
-    Bytes esp_packet(packet_size);
-    write_big_endian(esp_packet.data(), make_inbound_spi(tunnel_index, 1));
-    Bytes vxlan_packet(vxlan_headers_size + packet_size);
-    write_vxlan_headers(vxlan_packet,
-                        {.vni = vni, .ether_type = get_ether_type(remote.address.get_family())});
-    write_udp_packet_headers(std::span(vxlan_packet).subspan(vxlan_headers_size), remote, remote);
-
     const LinkMemberId frontend = make_link_member_id(incarnation_);
-    for (std::size_t count = 0; count < calibration_batch_size / 2; ++count) {
+    Bytes esp_packet(packet_size);
+    Bytes vxlan_packet(vxlan_headers_size + packet_size);
+    write_udp_packet_headers(std::span(vxlan_packet).subspan(vxlan_headers_size), remote, remote);
+    for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+      write_big_endian(esp_packet.data(), make_inbound_spi(index, 1));
+      write_vxlan_headers(
+          vxlan_packet, {.vni = index, .ether_type = get_ether_type(remote.address.get_family())});
       remote_socket_->send_datagram(nat_t_socket_->get_local_endpoint(), esp_packet);
       remote_socket_->send_datagram(vxlan_socket_->get_local_endpoint(), vxlan_packet);
-      worker_port_->write_record(
-          frontend, {.type = LinkRecordType::peer_datagram, .endpoint = remote}, esp_packet);
-      worker_port_->write_record(
-          frontend, {.type = LinkRecordType::vtep_datagram, .endpoint = remote}, vxlan_packet);
+      LinkPort& port = *workers_[index % worker_count].port;
+      port.write_record(frontend, {.type = LinkRecordType::peer_datagram, .endpoint = remote},
+                        esp_packet);
+      port.write_record(frontend, {.type = LinkRecordType::vtep_datagram, .endpoint = remote},
+                        vxlan_packet);
+      // A worker wakes more often than a loaded front end, so its messages have few packets.
+      port.flush_segments();
     }
-    worker_port_->flush_segments();
   }
 
   [[nodiscard]] std::uint64_t get_forwarded_count() const {
@@ -103,14 +120,12 @@ class Calibration {
 
   SecureRandom random_;
   const IncarnationId incarnation_ = IncarnationId::generate(random_);
-  const WorkerId worker_{OwnerId::generate(random_), 0};
   PacketCounters counters_;
   std::unique_ptr<UdpSocket> remote_socket_;
   std::unique_ptr<UdpSocket> nat_t_socket_;
   std::unique_ptr<UdpSocket> vxlan_socket_;
   std::unique_ptr<UdpSocket> link_socket_;
-  std::unique_ptr<UdpSocket> worker_socket_;
-  std::optional<LinkPort> worker_port_;
+  std::array<Worker, worker_count> workers_;
   std::optional<Forwarder> forwarder_;
 };
 
@@ -122,9 +137,11 @@ Expected<proto::CostModel> calibrate_frontend(const IpAddress& address, std::siz
   RETURN_IF_ERROR(calibration.start_forwarder(address, mtu));
   proto::CostModel model;
   model.set_cpu_share(static_cast<float>(cpu_share));
-  ASSIGN_OR_RETURN(*model.add_costs(), measure_packet_cost([&](std::size_t size) {
-    return calibration.run_batch(size);
-  }));
+  const auto run_batch = [&](std::size_t /*workload_index*/, std::size_t packet_size) {
+    return calibration.run_batch(packet_size);
+  };
+  ASSIGN_OR_RETURN(const auto costs, measure_packet_costs(/*workload_count=*/1, plan, run_batch));
+  *model.add_costs() = costs.front();
   return model;
 }
 

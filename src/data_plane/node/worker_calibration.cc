@@ -17,9 +17,10 @@ constexpr std::size_t tunnels_per_message = 4;
 // The share of a core that a loaded worker spends on wake-ups and sparsely filled link messages,
 // whatever its packet rate. See journal/capacity-calibration.md.
 constexpr double fixed_cpu_share = 0.06;
-// The measurement may run while the core's other hardware thread is idle, and traffic while it is
-// busy. Identical nodes measure up to about this multiple of their median packet rate.
-constexpr float contention_factor = 1.3F;
+// A round has every cipher, so there are too few for the fastest batch to be repeatable. The
+// measurement may run while the cores' other hardware threads are idle, and traffic while they are
+// busy.
+constexpr CalibrationPlan plan{.round_count = 15, .quantile = 0.5, .load_factor = 1.3};
 
 // A worker, its witnesses and a front end, all on one thread and in virtual time.
 class Calibration {
@@ -41,7 +42,7 @@ class Calibration {
     return {};
   }
 
-  Expected<proto::CipherCost> measure_cipher(proto::EspCipher cipher) {
+  std::vector<TunnelIndex> add_tunnels(proto::EspCipher cipher) {
     std::vector<TunnelIndex> indexes;
     while (indexes.size() < tunnel_count) {
       const proto::AcquireCommand command = frontend_->add_tunnel(cipher);
@@ -49,13 +50,21 @@ class Calibration {
       indexes.push_back(command.tunnel_index());
     }
     commit_round();
-    ASSIGN_OR_RETURN(proto::CipherCost cost, measure_packet_cost([&](std::size_t size) {
-                       return run_batch(indexes, size);
-                     }));
-    cost.set_cipher(cipher);
-    cost.set_nanoseconds_per_packet(contention_factor * cost.nanoseconds_per_packet());
-    cost.set_nanoseconds_per_byte(contention_factor * cost.nanoseconds_per_byte());
-    return cost;
+    return indexes;
+  }
+
+  BatchCost run_batch(std::span<const TunnelIndex> indexes, std::size_t packet_size) {
+    for (const TunnelIndex index : indexes) {
+      frontend_->write_inbound_packet(index, packet_size);
+      frontend_->write_outbound_packet(index, packet_size);
+      if (index % tunnels_per_message == 0) frontend_->flush_packets();
+    }
+    const BatchCost start{read_thread_cpu_time(), get_forwarded_count()};
+    drain_input(*link_socket_, [&](auto batch) { worker_->handle_link_datagrams(batch, time_); });
+    commit_round();
+    const Duration cpu_time = read_thread_cpu_time() - start.cpu_time;
+    drain_input(*frontend_socket_, [](auto /*batch*/) {});
+    return {cpu_time, get_forwarded_count() - start.forwarded_count};
   }
 
  private:
@@ -76,20 +85,6 @@ class Calibration {
     *member.mutable_incarnation() = to_proto(options.incarnation);
     *member.mutable_endpoint() = to_proto(witness.socket->get_local_endpoint());
     return {};
-  }
-
-  BatchCost run_batch(std::span<const TunnelIndex> indexes, std::size_t packet_size) {
-    for (const TunnelIndex index : indexes) {
-      frontend_->write_inbound_packet(index, packet_size);
-      frontend_->write_outbound_packet(index, packet_size);
-      if (index % tunnels_per_message == 0) frontend_->flush_packets();
-    }
-    const BatchCost start{read_thread_cpu_time(), get_forwarded_count()};
-    drain_input(*link_socket_, [&](auto batch) { worker_->handle_link_datagrams(batch, time_); });
-    commit_round();
-    const Duration cpu_time = read_thread_cpu_time() - start.cpu_time;
-    drain_input(*frontend_socket_, [](auto /*batch*/) {});
-    return {cpu_time, get_forwarded_count() - start.forwarded_count};
   }
 
   void commit_round() {
@@ -127,10 +122,20 @@ Expected<proto::CostModel> calibrate_worker(const IpAddress& address, std::size_
   RETURN_IF_ERROR(calibration.start_worker(address, mtu));
   proto::CostModel model;
   model.set_cpu_share(static_cast<float>(std::max(cpu_share - fixed_cpu_share, cpu_share / 4)));
+  std::vector<proto::EspCipher> ciphers;
+  std::vector<std::vector<TunnelIndex>> tunnels;
   for (int number = proto::ESP_CIPHER_UNSPECIFIED + 1; number <= proto::EspCipher_MAX; ++number) {
     if (!proto::EspCipher_IsValid(number)) continue;
-    ASSIGN_OR_RETURN(*model.add_costs(),
-                     calibration.measure_cipher(static_cast<proto::EspCipher>(number)));
+    ciphers.push_back(static_cast<proto::EspCipher>(number));
+    tunnels.push_back(calibration.add_tunnels(ciphers.back()));
+  }
+  const auto run_batch = [&](std::size_t index, std::size_t packet_size) {
+    return calibration.run_batch(tunnels[index], packet_size);
+  };
+  ASSIGN_OR_RETURN(auto costs, measure_packet_costs(ciphers.size(), plan, run_batch));
+  for (std::size_t index = 0; index < ciphers.size(); ++index) {
+    costs[index].set_cipher(ciphers[index]);
+    *model.add_costs() = costs[index];
   }
   return model;
 }

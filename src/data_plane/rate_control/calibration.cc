@@ -4,52 +4,74 @@
 
 #include <algorithm>
 
+#include "shared/capacity/core_rotation.h"
+
 namespace ipsecgw {
 namespace {
 
 constexpr std::size_t small_packet_size = 64;
 constexpr std::size_t large_packet_size = 1400;
-// The median ignores the first batches, which pay for page faults, and any that lose their cache.
-constexpr int batch_count = 11;
 constexpr std::size_t receive_message_count = 16;
 constexpr std::chrono::milliseconds delivery_timeout = 200ms;
 // That of one copy in memory. It keeps the bit rate finite if noise hides the difference in size.
 constexpr double min_nanoseconds_per_byte = 0.05;
 
-double find_median(std::vector<double> values) {
+// The nanoseconds per packet of each batch of one workload.
+struct CostSamples {
+  std::vector<double> small_packets;
+  std::vector<double> large_packets;
+};
+
+double find_quantile(std::vector<double> values, double quantile) {
   std::ranges::sort(values);
-  return values[values.size() / 2];
+  return values[static_cast<std::size_t>(quantile * static_cast<double>(values.size() - 1))];
+}
+
+Expected<double> get_cost_per_packet(const BatchCost& batch) {
+  if (batch.forwarded_count == 0) {
+    return make_error(ErrorCode::unavailable,
+                      "cannot calibrate the capacity: UDP from this process to its own address "
+                      "is not delivered; check the loopback interface and the firewall");
+  }
+  return static_cast<double>(batch.cpu_time.count()) / static_cast<double>(batch.forwarded_count);
+}
+
+proto::CipherCost fit_cost(const CostSamples& samples, const CalibrationPlan& plan) {
+  const double small_cost = find_quantile(samples.small_packets, plan.quantile);
+  const double large_cost = find_quantile(samples.large_packets, plan.quantile);
+  const double cost_per_byte =
+      std::max((large_cost - small_cost) / (large_packet_size - small_packet_size),
+               min_nanoseconds_per_byte);
+  // The lower bound keeps the cost positive whatever noise does to the slope.
+  const double cost_per_packet =
+      std::max(small_cost - cost_per_byte * small_packet_size, small_cost / 2);
+  proto::CipherCost cost;
+  cost.set_nanoseconds_per_byte(static_cast<float>(plan.load_factor * cost_per_byte));
+  cost.set_nanoseconds_per_packet(static_cast<float>(plan.load_factor * cost_per_packet));
+  return cost;
 }
 
 }  // namespace
 
-Expected<proto::CipherCost> measure_packet_cost(
-    absl::FunctionRef<BatchCost(std::size_t packet_size)> run_batch) {
-  std::vector<double> small_costs;
-  std::vector<double> large_costs;
-  for (int count = 0; count < batch_count; ++count) {
-    for (const std::size_t size : {large_packet_size, small_packet_size}) {
-      const BatchCost batch = run_batch(size);
-      if (batch.forwarded_count == 0) {
-        return make_error(ErrorCode::unavailable,
-                          "cannot calibrate the capacity: UDP from this process to its own address "
-                          "is not delivered; check the loopback interface and the firewall");
-      }
-      (size == small_packet_size ? small_costs : large_costs)
-          .push_back(static_cast<double>(batch.cpu_time.count()) /
-                     static_cast<double>(batch.forwarded_count));
+Expected<std::vector<proto::CipherCost>> measure_packet_costs(std::size_t workload_count,
+                                                              const CalibrationPlan& plan,
+                                                              BatchRunner run_batch) {
+  std::vector<CostSamples> samples(workload_count);
+  CoreRotation cores;
+  for (int round = 0; round < plan.round_count; ++round) {
+    cores.move_to_next_core();
+    std::ignore = run_batch(0, large_packet_size);  // Loads the caches of the core.
+    for (std::size_t index = 0; index < workload_count; ++index) {
+      ASSIGN_OR_RETURN(samples[index].large_packets.emplace_back(),
+                       get_cost_per_packet(run_batch(index, large_packet_size)));
+      ASSIGN_OR_RETURN(samples[index].small_packets.emplace_back(),
+                       get_cost_per_packet(run_batch(index, small_packet_size)));
     }
   }
-  const double small_cost = find_median(small_costs);
-  const double cost_per_byte =
-      std::max((find_median(large_costs) - small_cost) / (large_packet_size - small_packet_size),
-               min_nanoseconds_per_byte);
-  proto::CipherCost cost;
-  cost.set_nanoseconds_per_byte(static_cast<float>(cost_per_byte));
-  // The lower bound keeps the cost positive whatever noise does to the slope.
-  cost.set_nanoseconds_per_packet(
-      static_cast<float>(std::max(small_cost - cost_per_byte * small_packet_size, small_cost / 2)));
-  return cost;
+  std::vector<proto::CipherCost> costs;
+  costs.reserve(workload_count);
+  for (const CostSamples& entry : samples) costs.push_back(fit_cost(entry, plan));
+  return costs;
 }
 
 Expected<std::unique_ptr<UdpSocket>> open_calibration_socket(const IpAddress& address,

@@ -1,6 +1,5 @@
 // What the calibrations of nodes and front ends share. They run the production packet path on local
-// sockets and read the thread's CPU time, so other load on the machine delays them but barely
-// changes their result.
+// sockets and read the thread's CPU time. See journal/capacity-calibration.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,10 +17,23 @@ struct BatchCost {
   std::uint64_t forwarded_count = 0;
 };
 
-// Fits a cost per packet and per byte to the median batches of two packet sizes. Fails if
-// run_batch, which takes the size of the inner packets, forwards nothing.
-[[nodiscard]] Expected<proto::CipherCost> measure_packet_cost(
-    absl::FunctionRef<BatchCost(std::size_t packet_size)> run_batch);
+// packet_size is that of the inner packets.
+using BatchRunner =
+    absl::FunctionRef<BatchCost(std::size_t workload_index, std::size_t packet_size)>;
+
+struct CalibrationPlan {
+  int round_count = 0;  // Each runs a batch of every workload and of two packet sizes.
+  double quantile = 0;  // Selects the batch that counts. Zero is the fastest.
+  // The cost under real traffic on a busy machine, divided by the cost in that batch.
+  double load_factor = 1;
+};
+
+// Returns a cost per packet and per byte for each workload. Fails if a batch forwards nothing.
+//
+// Each round runs on another core, because the speed of any one core varies twofold with the load
+// on its caches and on its other hardware thread.
+[[nodiscard]] Expected<std::vector<proto::CipherCost>> measure_packet_costs(
+    std::size_t workload_count, const CalibrationPlan& plan, BatchRunner run_batch);
 
 // Opens a socket on an ephemeral port, with small user-space buffers.
 [[nodiscard]] Expected<std::unique_ptr<UdpSocket>> open_calibration_socket(const IpAddress& address,

@@ -4,23 +4,35 @@
 
 #include "proto/membership.pb.h"
 #include "shared/capacity/capacity_override.h"
+#include "shared/capacity/cpu_quota.h"
 
 namespace ipsecgw {
 namespace {
 
 TEST(CalibrationTest, FitIgnoresSlowBatches) {
   int batch_count = 0;
-  const auto cost = measure_packet_cost([&](std::size_t size) {
+  const auto run_batch = [&](std::size_t workload_index, std::size_t size) {
     const int slowdown = ++batch_count % 3 == 0 ? 50 : 1;
-    return BatchCost{Duration(slowdown * 100 * (1000 + 2 * size)), 100};
-  });
-  ASSERT_TRUE(cost);
-  EXPECT_FLOAT_EQ(cost->nanoseconds_per_packet(), 1000);
-  EXPECT_FLOAT_EQ(cost->nanoseconds_per_byte(), 2);
+    return BatchCost{Duration(slowdown * 100 * (1000 + (workload_index + 1) * size)), 100};
+  };
+  const auto costs = measure_packet_costs(
+      /*workload_count=*/2, {.round_count = 11, .quantile = 0.5, .load_factor = 3}, run_batch);
+  ASSERT_TRUE(costs);
+  ASSERT_EQ(costs->size(), 2);
+  EXPECT_FLOAT_EQ(costs->at(0).nanoseconds_per_packet(), 3000);
+  EXPECT_FLOAT_EQ(costs->at(0).nanoseconds_per_byte(), 3);
+  EXPECT_FLOAT_EQ(costs->at(1).nanoseconds_per_packet(), 3000);
+  EXPECT_FLOAT_EQ(costs->at(1).nanoseconds_per_byte(), 6);
 }
 
-TEST(CalibrationTest, FailsIfNothingIsForwarded) {
-  EXPECT_FALSE(measure_packet_cost([](std::size_t /*size*/) { return BatchCost{1ms, 0}; }));
+TEST(CalibrationTest, FailsIfNothingIsForwardedAndRestoresAffinity) {
+  const unsigned expected_core_count = count_available_cores();
+  const auto run_batch = [](std::size_t /*workload_index*/, std::size_t /*size*/) {
+    EXPECT_EQ(count_available_cores(), 1);
+    return BatchCost{1ms, 0};
+  };
+  EXPECT_FALSE(measure_packet_costs(/*workload_count=*/1, {.round_count = 1}, run_batch));
+  EXPECT_EQ(count_available_cores(), expected_core_count);
 }
 
 TEST(CalibrationTest, SuppliesBoundThatOverrideOmits) {

@@ -1,0 +1,41 @@
+# Admitting what the front ends carry
+
+## Problem
+
+A default cluster was filled to refusal with 219 tunnels of 1 Mbit/s, and lost one of its two front ends. The other delivered
+59 to 64 of 107 kpps, with a whole core. The outage of 12 s was no slow failover: the full receive buffer delayed every packet
+by 0.7 s until the run ended. All figures are from 16 cores of a 32-vCPU EPYC VM whose other cores were compiling.
+
+## The cost of a packet
+
+Calibration stated 7.6 µs, and the survivor spent 16. In its profile, `sendmmsg` had 81% of the time, and waking the receivers
+alone had 27%. A calibration on one thread wakes nobody, finds every packet in its own cache, and sent to one worker. Within
+one run the saturated rate also moved between 66 and 100 kpps, with no change of the offered load.
+
+| Option | Result |
+|---|---|
+| Receivers on other threads during the calibration | Not built. A wake-up's cost depends on whether the other core is idle, so the result would follow the load at the start. |
+| Correct the capacity from the running cost | Not built. Commitments are admitted before their traffic exists, and an idle front end's cost per packet is mostly wake-ups. |
+| Eight workers, 32 networks and two packets in a link message; the fastest batch times 2 | 147 tunnels. Nothing was lost, but the survivor was saturated, with a p99 delay of 80 ms. |
+| The same, times 2.4 (chosen) | About 120 tunnels. |
+
+The factor is fitted on loopback, where a sender also pays for the receiver's softirq. It was not measured with a physical NIC.
+
+## How many front ends count
+
+- With keepalived, three machines counted as two, and one carries the traffic. Front ends now record that they have virtual addresses.
+- A load balancer divides flows between machines, so a machine with fewer front ends gives each a larger share.
+- Admission compared the total with the sum of the survivors, but hashes place tunnels independently. Two tunnels of 60%
+  overload one of two survivors half of the time.
+
+| Bound on the busiest survivor | Verdict, by calculation |
+|---|---|
+| Mean plus three standard deviations | Admits three tunnels of 60% on 20 front ends, which collide with a probability of 15%. |
+| Bernstein's inequality | One large tunnel limits any group to a single front end. |
+| Chernoff's bound at 16 fixed exponents (chosen) | Valid for any mix of sizes. Each exponent needs one sum, so admission takes constant time. |
+
+## Default quotas
+
+A tenant's token could reserve 1 Gbit/s, eight times a default cluster. A fixed fraction of the capacity would still let a few
+tenants take everything. A tenant without quotas must now leave as much free as it holds, as dynamic thresholds do in a
+switch's shared buffer. Its refusals therefore show the spare capacity once that is below twice the default quota.
