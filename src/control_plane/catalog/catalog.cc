@@ -327,6 +327,15 @@ Expected<void> Catalog::check_peak_rates(const proto::TenantRecord& tenant) cons
   return {};
 }
 
+Rate Catalog::get_required_headroom(const proto::TunnelRecord& tunnel) const {
+  const Tenant& tenant = tenants_.at(tunnel.tenant());
+  QuotaUsage usage = tenant.usage;
+  const auto previous = tunnels_.find({tunnel.tenant(), tunnel.name()});
+  if (previous != tunnels_.end()) usage.remove_tunnel(previous->second);
+  usage.add_tunnel(tunnel);
+  return compute_quota_headroom(tenant.record, usage, tokens_.has_writable_token(tunnel.tenant()));
+}
+
 Expected<void> Catalog::check_tenant_exists(const std::string& name) const {
   if (!tenants_.contains(name)) return make_not_found_error("tenant", name);
   return {};

@@ -52,6 +52,8 @@ class Catalog {
   [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
     return networks_.at(vni).record.frontend_group();
   }
+  // Returns compute_quota_headroom() of the tenant, as if the prepared tunnel were admitted.
+  [[nodiscard]] Rate get_required_headroom(const proto::TunnelRecord& tunnel) const;
   [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks an endpoint against the routes and site-to-site tunnels of its network.
   [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;

@@ -7,18 +7,21 @@
 namespace ipsecgw {
 
 void NodePool::add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor) {
-  const auto unused_index = static_cast<FailureDomainIndex>(domain_indexes_.size() + 1);
   const WorkerReservation worker(CapacityModel::from_node(descriptor), options_.overcommit_ratio);
-  PoolNode node{
-      .owner = owner,
-      .name = descriptor.name(),
-      .domain =
-          domain_indexes_.try_emplace(descriptor.failure_domain(), unused_index).first->second,
-      .workers = std::vector(descriptor.workers_size(), worker),
-      .total = worker};
+  PoolNode node{.owner = owner,
+                .name = descriptor.name(),
+                .domain = intern_domain(descriptor.failure_domain()),
+                .workers = std::vector(descriptor.workers_size(), worker),
+                .total = worker};
   // Owner IDs are random, so in their order a run of neighbors is a random sample of the pool.
   nodes_.insert(std::ranges::lower_bound(nodes_, owner, {}, &PoolNode::owner), std::move(node));
   refresh_nodes();
+}
+
+FailureDomainIndex NodePool::intern_domain(const std::string& name) {
+  const auto [entry, is_new] = domain_indexes_.try_emplace(name, domains_.size());
+  if (is_new) domains_.push_back({name});
+  return entry->second;
 }
 
 void NodePool::remove_node(const OwnerId& owner) {
@@ -27,12 +30,12 @@ void NodePool::remove_node(const OwnerId& owner) {
 }
 
 void NodePool::add_frontend(const proto::FrontendRecord& record) {
-  frontend_groups_.add_frontend(record);
+  frontend_groups_.get_group(record.group().name()).add_frontend(record);
   refresh_nodes();
 }
 
 void NodePool::remove_frontend(const proto::FrontendRecord& record) {
-  frontend_groups_.remove_frontend(record);
+  frontend_groups_.get_group(record.group().name()).remove_frontend(record);
   refresh_nodes();
 }
 
@@ -54,7 +57,8 @@ void NodePool::add_reservation(const TunnelReservation& tunnel) {
     update_worker(source, [&](auto& worker) { worker.add_departing(rate); });
   }
   add_load(tunnel.worker, tunnel.load);
-  frontend_groups_.add_commitment(tunnel.frontend_group, rate);
+  frontend_groups_.get_group(tunnel.frontend_group).add_commitment(rate);
+  ++domains_.at(tunnel.domain).tunnel_count;
   ++tunnel_counts_[tunnel.tenant][tunnel.domain];
 }
 
@@ -66,7 +70,8 @@ void NodePool::remove_reservation(const TunnelReservation& tunnel) {
     update_worker(source, [&](auto& worker) { worker.remove_departing(rate); });
   }
   add_load(tunnel.worker, -tunnel.load);
-  frontend_groups_.remove_commitment(tunnel.frontend_group, rate);
+  frontend_groups_.get_group(tunnel.frontend_group).remove_commitment(rate);
+  --domains_.at(tunnel.domain).tunnel_count;
   CountsByDomain& counts = tunnel_counts_.at(tunnel.tenant);
   if (--counts.at(tunnel.domain) == 0) counts.erase(tunnel.domain);
   if (counts.empty()) tunnel_counts_.erase(tunnel.tenant);

@@ -32,6 +32,7 @@ struct TunnelReservation {
   FailureDomainIndex domain = 0;  // Of worker, or zero if unknown.
   WorkerId fallback;              // Its owner is zero if there is none.
   std::set<WorkerId> sources;     // Workers that an unfinished move has not yet left.
+  std::string original_domain;    // As in AssignmentRecord.
   Load load = 0;
   bool has_moved_since_summary = false;  // The next one then covers only part of its traffic.
 };
@@ -54,6 +55,20 @@ class NodePool {
   void add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
   // An owner is never added again, so what is reserved on its workers is simply dropped.
   void remove_node(const OwnerId& owner);
+
+  // An index stays valid when the domain has no nodes.
+  [[nodiscard]] FailureDomainIndex intern_domain(const std::string& name);
+  // The name of index zero is empty.
+  [[nodiscard]] const std::string& get_domain_name(FailureDomainIndex domain) const {
+    return domains_.at(domain).name;
+  }
+  [[nodiscard]] std::size_t get_tunnel_count(FailureDomainIndex domain) const {
+    return domains_.at(domain).tunnel_count;
+  }
+  // Returns zero if name is unknown.
+  [[nodiscard]] FailureDomainIndex find_domain(const std::string& name) const {
+    return domain_indexes_.contains(name) ? domain_indexes_.at(name) : 0;
+  }
 
   void add_frontend(const proto::FrontendRecord& record);
   void remove_frontend(const proto::FrontendRecord& record);
@@ -92,6 +107,11 @@ class NodePool {
   [[nodiscard]] const CountsByDomain* find_tunnel_counts(const std::string& tenant) const;
 
  private:
+  struct Domain {
+    std::string name;
+    std::size_t tunnel_count = 0;
+  };
+
   // Applies update to the worker and to its node's total, unless the node has failed.
   template <typename Update>
   void update_worker(const WorkerId& worker_id, Update update);
@@ -103,6 +123,7 @@ class NodePool {
   absl::flat_hash_map<OwnerId, std::size_t> node_indexes_;
   std::set<std::string> draining_names_;
   std::map<std::string, FailureDomainIndex> domain_indexes_;
+  std::vector<Domain> domains_ = std::vector<Domain>(1);
   CountsByDomain node_counts_;
   absl::flat_hash_map<std::string, CountsByDomain> tunnel_counts_;
 };

@@ -22,6 +22,7 @@ proto::AssignmentRecord make_assignment_record(const TunnelReservation& tunnel) 
   proto::AssignmentRecord record;
   *record.mutable_worker() = to_proto(tunnel.worker);
   if (!tunnel.fallback.owner.is_zero()) *record.mutable_fallback() = to_proto(tunnel.fallback);
+  record.set_original_domain(tunnel.original_domain);
   return record;
 }
 
@@ -54,6 +55,7 @@ void ReservationTable::insert_tunnel(TunnelIndex index, TunnelReservation tunnel
   reservation_count_ += 1 + tunnel.sources.size();
   tunnels_by_owner_[tunnel.worker.owner].insert(index);
   tunnels_by_owner_[tunnel.fallback.owner].insert(index);
+  if (!tunnel.original_domain.empty()) displaced_tunnels_.insert(index);
   const bool is_new = tunnels_.insert({index, std::move(tunnel)}).second;
   IPSECGW_CHECK(is_new, "tunnel index {} already has a reservation", index);
 }
@@ -63,6 +65,7 @@ TunnelReservation ReservationTable::extract_tunnel(TunnelIndex index) {
   IPSECGW_CHECK(!entry.empty(), "tunnel index {} has no reservation", index);
   TunnelReservation tunnel = std::move(entry.mapped());
   pool_.remove_reservation(tunnel);
+  displaced_tunnels_.erase(index);
   reservation_count_ -= 1 + tunnel.sources.size();
   for (const OwnerId& owner : {tunnel.worker.owner, tunnel.fallback.owner}) {
     auto& indexes = tunnels_by_owner_[owner];
@@ -107,16 +110,17 @@ bool ReservationTable::update_node(const OwnerId& owner) {
 void ReservationTable::load_tunnel(const proto::TunnelRecord& record) {
   const proto::AssignmentRecord& assignment = *state_.assignments.find_record(record.index());
   const WorkerId worker = to_worker_id(assignment.worker());
-  const PoolNode* node = pool_.find_node(worker.owner);
+  const proto::NodeRecord* node = state_.nodes.find_record(worker.owner);
   const proto::NetworkRecord& network = *state_.networks.find_record(record.vni());
   insert_tunnel(record.index(),
                 {.tenant = record.tenant(),
                  .frontend_group = network.frontend_group(),
                  .rate = get_reserved_rate(record),
                  .worker = worker,
-                 .domain = node == nullptr ? 0 : node->domain,
+                 .domain = node == nullptr ? 0 : pool_.intern_domain(node->node().failure_domain()),
                  .fallback = to_worker_id(assignment.fallback()),
-                 .sources = list_sources(state_.placements.find_record(record.index()), worker)});
+                 .sources = list_sources(state_.placements.find_record(record.index()), worker),
+                 .original_domain = assignment.original_domain()});
 }
 
 void ReservationTable::release_sources(TunnelIndex index) {

@@ -44,8 +44,14 @@ class ReservationTable {
   // Omits those for which owner has only the fallback.
   [[nodiscard]] std::vector<TunnelIndex> list_assigned_tunnels(const OwnerId& owner) const;
 
+  // The tunnels that have an original_domain.
+  [[nodiscard]] const auto& get_displaced_tunnels() const { return displaced_tunnels_; }
+
   // Counts one for each tunnel, and one for each source that an unfinished move still holds.
   [[nodiscard]] std::size_t get_reservation_count() const { return reservation_count_; }
+  [[nodiscard]] std::size_t get_source_count() const {
+    return reservation_count_ - tunnels_.size();
+  }
   [[nodiscard]] const NodePool& get_pool() const { return pool_; }
   void set_draining(const std::string& name, bool is_draining) {
     pool_.set_draining(name, is_draining);
@@ -60,6 +66,7 @@ class ReservationTable {
   NodePool pool_;
   absl::flat_hash_map<TunnelIndex, TunnelReservation> tunnels_;
   std::map<OwnerId, absl::btree_set<TunnelIndex>> tunnels_by_owner_;
+  absl::btree_set<TunnelIndex> displaced_tunnels_;
   std::size_t reservation_count_ = 0;
   std::vector<Subscription> subscriptions_;
 };

@@ -41,4 +41,11 @@ Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage&
                      usage.committed.packets_per_second);
 }
 
+Rate compute_quota_headroom(const proto::TenantRecord& tenant, const QuotaUsage& usage,
+                            bool has_writable_token) {
+  if (!has_writable_token) return {};
+  return {tenant.has_max_committed_rate() ? 0 : usage.committed.bits_per_second,
+          tenant.has_max_committed_packet_rate() ? 0 : usage.committed.packets_per_second};
+}
+
 }  // namespace ipsecgw

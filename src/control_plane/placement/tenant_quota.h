@@ -21,4 +21,10 @@ struct QuotaUsage {
 [[nodiscard]] Expected<void> check_quotas(const proto::TenantRecord& tenant,
                                           const QuotaUsage& usage, bool has_writable_token);
 
+// Returns the capacity that the tenant must leave free: as much as it uses, in each dimension that
+// has only the default quota. That may exceed a small cluster, which no tenant must be able to
+// fill.
+[[nodiscard]] Rate compute_quota_headroom(const proto::TenantRecord& tenant,
+                                          const QuotaUsage& usage, bool has_writable_token);
+
 }  // namespace ipsecgw

@@ -35,7 +35,11 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
               .on_implied_change = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
       session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
       reservations_(state_, options,
-                    {.on_node_change = [this] { repair_loop_.handle_pool_change(); },
+                    {.on_node_change =
+                         [this] {
+                           repair_loop_.handle_pool_change();
+                           failback_planner_.handle_pool_change();
+                         },
                      .on_move_completion = [this] { repair_loop_.handle_capacity_release(); }}),
       planner_(state_, reservations_, context.random.generate_integer<std::uint64_t>()),
       repair_loop_(loop_, reservations_, planner_, commits_),
@@ -45,6 +49,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                   [this] {
                     if (autoscaler_) autoscaler_->request_growth(1);
                   }),
+      failback_planner_(loop_, reservations_, planner_, commits_),
       evaluation_timer_(loop_) {
   if (options.max_node_count > 0)
     autoscaler_.emplace(context, reservations_, commits_, *provisioner);
@@ -122,6 +127,7 @@ void AdminService::evaluate_pool() {
   const bool is_load_known = load_tracker_.is_complete();
   if (is_load_known && reservations_.get_pool().get_options().placement == PlacementBasis::load) {
     rebalancer_.start_pass();
+    failback_planner_.plan_batch();
   }
   if (!autoscaler_) return;
   const std::set<std::string> surplus_names = autoscaler_->resize_pool(is_load_known);
@@ -181,10 +187,10 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
 }
 
 Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
-    const proto::TunnelRecord& tunnel, const std::string& frontend_group) {
+    const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints) {
   const bool is_update = reservations_.find_tunnel(tunnel.index()) != nullptr;
   auto assignment =
-      admit_commitment(reservations_, planner_, tunnel, frontend_group,
+      admit_commitment(reservations_, planner_, tunnel, constraints,
                        [&](Error refusal) { return request_capacity(tunnel, std::move(refusal)); });
   if (assignment && is_update) repair_loop_.handle_capacity_release();
   return assignment;

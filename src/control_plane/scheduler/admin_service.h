@@ -6,6 +6,7 @@
 #include "control_plane/catalog/audit_trimmer.h"
 #include "control_plane/scheduler/autoscaler.h"
 #include "control_plane/scheduler/drain_planner.h"
+#include "control_plane/scheduler/failback_planner.h"
 #include "control_plane/scheduler/load_tracker.h"
 #include "control_plane/scheduler/rebalancer.h"
 #include "control_plane/scheduler/record_restorer.h"
@@ -51,7 +52,7 @@ class AdminService {
   void start_drain(const RequestId& request_id, const proto::SetDrainingRequest& request);
   [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
-      const proto::TunnelRecord& tunnel, const std::string& frontend_group);
+      const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
   void release_capacity(TunnelIndex index);
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
@@ -86,6 +87,7 @@ class AdminService {
   std::optional<DrainPlanner> drain_planner_;
   LoadTracker load_tracker_;
   Rebalancer rebalancer_;
+  FailbackPlanner failback_planner_;
   std::optional<Autoscaler> autoscaler_;
   std::map<RequestId, TimePoint> growth_deadlines_;
   Timer evaluation_timer_;

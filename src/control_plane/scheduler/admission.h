@@ -6,11 +6,16 @@
 
 namespace ipsecgw {
 
+struct AdmissionConstraints {
+  std::string frontend_group;
+  Rate headroom;  // What must stay free after an increase. See compute_quota_headroom().
+};
+
 // Reserves capacity for a new tunnel, or for the new commitment of an existing one. A refusal that
 // more running nodes could lift passes through handle_shortage.
 [[nodiscard]] Expected<proto::AssignmentRecord> admit_commitment(
     const ReservationTable& reservations, AssignmentPlanner& planner,
-    const proto::TunnelRecord& tunnel, const std::string& frontend_group,
+    const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints,
     absl::FunctionRef<Error(Error)> handle_shortage);
 
 }  // namespace ipsecgw

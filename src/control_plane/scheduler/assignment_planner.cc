@@ -60,11 +60,14 @@ Expected<Change> AssignmentPlanner::move_tunnel(TunnelIndex index, const std::st
                             target == nullptr ? "not active" : "draining");
   }
   const TunnelReservation original = reservations_.extract_tunnel(index);
+  TunnelReservation tunnel = original;
+  tunnel.original_domain.clear();
   if (target != nullptr && target->owner == original.worker.owner) {
+    if (!original.original_domain.empty()) return reassign_tunnel(index, std::move(tunnel));
     reservations_.insert_tunnel(index, original);
     return Change{};
   }
-  auto moved = place_tunnel(original, [&](const PoolNode& node) {
+  auto moved = place_tunnel(std::move(tunnel), [&](const PoolNode& node) {
     if (target != nullptr) return node.owner == target->owner;
     return accepts_tunnels(node) && node.owner != original.worker.owner;
   });
@@ -90,6 +93,24 @@ Expected<Change> AssignmentPlanner::rebalance_tunnel(TunnelIndex index) {
   if (moved && moved->worker != original.worker) return reassign_tunnel(index, std::move(*moved));
   reservations_.insert_tunnel(index, original);
   return make_error(ErrorCode::resource_exhausted, "no other worker has capacity for the tunnel");
+}
+
+std::optional<Change> AssignmentPlanner::fail_back_tunnel(TunnelIndex index) {
+  const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
+  const FailureDomainIndex domain = pool_.find_domain(tunnel.original_domain);
+  if (!tunnel.sources.empty() ||
+      (pool_.get_tunnel_count(domain) + 1) * pool_.get_node_count(tunnel.domain) >=
+          pool_.get_tunnel_count(tunnel.domain) * pool_.get_node_count(domain)) {
+    return std::nullopt;
+  }
+  const TunnelReservation original = reservations_.extract_tunnel(index);
+  const auto is_candidate = [&](const PoolNode& node) {
+    return accepts_tunnels(node) && node.domain == domain;
+  };
+  auto moved = place_tunnel(original, is_candidate, CapacityCheck::enforce_with_load);
+  if (moved) return reassign_tunnel(index, std::move(*moved));
+  reservations_.insert_tunnel(index, original);
+  return std::nullopt;
 }
 
 std::vector<OwnerId> AssignmentPlanner::list_owners_to_repair() const {
@@ -161,11 +182,17 @@ bool AssignmentPlanner::has_usable_fallback(const TunnelReservation& tunnel) con
 }
 
 void AssignmentPlanner::set_worker(TunnelReservation& tunnel, const WorkerId& worker) const {
-  if (pool_.find_node(tunnel.worker.owner) != nullptr) tunnel.sources.insert(tunnel.worker);
+  if (pool_.find_node(tunnel.worker.owner) != nullptr) {
+    tunnel.sources.insert(tunnel.worker);
+  } else if (tunnel.original_domain.empty()) {
+    tunnel.original_domain = pool_.get_domain_name(tunnel.domain);
+  }
   tunnel.sources.erase(worker);
   tunnel.has_moved_since_summary |= !tunnel.sources.empty();
   tunnel.worker = worker;
   tunnel.domain = pool_.find_node(worker.owner)->domain;
+  if (tunnel.original_domain == pool_.get_domain_name(tunnel.domain))
+    tunnel.original_domain.clear();
 }
 
 void AssignmentPlanner::repair_worker(TunnelReservation& tunnel) {

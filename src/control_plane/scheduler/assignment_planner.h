@@ -30,6 +30,10 @@ class AssignmentPlanner {
   // node.
   [[nodiscard]] Expected<Change> rebalance_tunnel(TunnelIndex index);
 
+  // Moves a tunnel to its original domain. Returns nullopt if that has no capacity for it, or would
+  // then have as many tunnels per node as the present domain has now.
+  [[nodiscard]] std::optional<Change> fail_back_tunnel(TunnelIndex index);
+
   // Returns the owners whose tunnels repair_tunnel() may be able to improve.
   [[nodiscard]] std::vector<OwnerId> list_owners_to_repair() const;
 

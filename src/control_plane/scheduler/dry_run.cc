@@ -28,10 +28,10 @@ Expected<void> DryRun::check_request(const proto::AdminRequest& request) {
   return {};
 }
 
-Expected<proto::AssignmentRecord> DryRun::reserve_capacity(const proto::TunnelRecord& tunnel,
-                                                           const std::string& frontend_group) {
+Expected<proto::AssignmentRecord> DryRun::reserve_capacity(
+    const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints) {
   if (!reservations_) return proto::AssignmentRecord();
-  return admit_commitment(*reservations_, *planner_, tunnel, frontend_group, [this](Error refusal) {
+  return admit_commitment(*reservations_, *planner_, tunnel, constraints, [this](Error refusal) {
     const NodePool& pool = reservations_->get_pool();
     if (pool.get_nodes().size() < pool.get_options().max_node_count) {
       refusal.message += "; a dry run does not count the nodes that the autoscaler could start";

@@ -19,7 +19,7 @@ class DryRun {
 
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
-      const proto::TunnelRecord& tunnel, const std::string& frontend_group);
+      const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
   void load_tunnel(const proto::TunnelRecord& tunnel);
   void release_capacity(TunnelIndex index);
 

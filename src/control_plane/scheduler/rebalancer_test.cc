@@ -112,7 +112,7 @@ class FrontendGroupTest : public testing::Test, public LoadHarness {
 
 TEST_F(FrontendGroupTest, AdmitsWhatTheGroupCarriesAfterOneFailure) {
   add_nodes(4);
-  const QualifiedName east = add_group("east", 3, {10'000'000, 100'000});
+  const QualifiedName east = add_group("east", 2, {20'000'000, 100'000});
   const QualifiedName west = add_group("west", 3, {10'000'000, 100'000});
 
   ASSERT_EQ(create_tunnels(1, {.network = east}), 1);
@@ -123,6 +123,24 @@ TEST_F(FrontendGroupTest, AdmitsWhatTheGroupCarriesAfterOneFailure) {
       HasSubstr("group 'east' has free beside its failure reserve, which is at most 1 Mbit/s"));
   EXPECT_EQ(create_tunnels(1, {.rate = {11'000'000, 1}, .network = west}), 0);
   EXPECT_EQ(create_tunnels(1, {.rate = {10'000'000, 1}, .network = west}), 1);
+}
+
+TEST_F(FrontendGroupTest, DefaultQuotaLeavesAsMuchFreeAsTheTenantHas) {
+  add_nodes(2, {.capacity = {101'000'000, 1'000'000}});
+  const QualifiedName east = add_group("east", 2, {21'000'000, 100'000});
+  proto::AdminRequest token_creation;
+  token_creation.mutable_create_token()->set_tenant("acme");
+  token_creation.mutable_create_token()->set_name("admin");
+  ASSERT_EQ(format_outcome(run_request(token_creation)), "ok");
+
+  EXPECT_EQ(create_tunnels(1, {.rate = {1, 50'001}, .network = east}), 0);
+  ASSERT_EQ(create_tunnels(1, {.network = east}), 1);
+  EXPECT_EQ(create_tunnels(30, {.network = east}), 9);
+  EXPECT_EQ(create_tunnels(100), 40);  // Only the nodes limit the network "prod".
+  EXPECT_THAT(format_outcome(run_request(make_update_commitment({"acme", "t1"}, {2'000'000, 100}))),
+              HasSubstr("tenant 'acme' would exceed its quota"));
+  EXPECT_EQ(format_outcome(run_request(make_update_commitment({"acme", "t1"}, {500'000, 100}))),
+            "ok");
 }
 
 TEST_F(FrontendGroupTest, GroupPrefersItsShareOfTheNodesButCanUseAll) {

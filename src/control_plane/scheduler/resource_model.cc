@@ -168,13 +168,18 @@ void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
   callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
 }
 
+Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
+    const proto::TunnelRecord& tunnel) const {
+  return callbacks_.reserve_capacity(
+      tunnel, {catalog_.get_frontend_group(tunnel.vni()), catalog_.get_required_headroom(tunnel)});
+}
+
 Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& request) {
   ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
   RETURN_IF_ERROR(remote_access_.check_outside_pools(tunnel));
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(tunnel));
   RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
-  ASSIGN_OR_RETURN(const auto assignment,
-                   callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
+  ASSIGN_OR_RETURN(const auto assignment, reserve_capacity(tunnel));
   Change change = catalog_.create_tunnel(tunnel);
   credentials_.set_tunnel(tunnel);
   remote_access_.add_session(tunnel);
@@ -192,8 +197,7 @@ Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& 
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
   RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
   tunnel.set_has_shared_psk(tunnel.has_shared_psk() && credentials_.has_same_credential(tunnel));
-  ASSIGN_OR_RETURN(const auto assignment,
-                   callbacks_.reserve_capacity(tunnel, catalog_.get_frontend_group(tunnel.vni())));
+  ASSIGN_OR_RETURN(const auto assignment, reserve_capacity(tunnel));
   Change change = catalog_.update_tunnel(tunnel);
   credentials_.set_tunnel(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), assignment);

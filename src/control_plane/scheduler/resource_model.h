@@ -5,6 +5,7 @@
 #include "control_plane/catalog/credential_index.h"
 #include "control_plane/catalog/remote_access_catalog.h"
 #include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/admission.h"
 #include "control_plane/scheduler/incremental_job.h"
 #include "control_plane/store/peer_address_filter.h"
 
@@ -20,7 +21,7 @@ class ResourceModel {
     std::function<void(const proto::TunnelRecord&)> on_tunnel_load;
     // Admits a new tunnel, or the new commitment of an existing one.
     std::function<Expected<proto::AssignmentRecord>(const proto::TunnelRecord&,
-                                                    const std::string& frontend_group)>
+                                                    const AdmissionConstraints&)>
         reserve_capacity;
     std::function<void(TunnelIndex)> release_capacity;
     // Takes a change that no request asks for. The deletion of a session precedes the change that
@@ -41,6 +42,8 @@ class ResourceModel {
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
 
  private:
+  [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
+      const proto::TunnelRecord& tunnel) const;
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);

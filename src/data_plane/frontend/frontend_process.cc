@@ -36,6 +36,7 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
   record.set_name(config.member.name);
   record.set_failure_domain(config.member.failure_domain);
   *record.mutable_link_endpoint() = to_proto(link_endpoint);
+  record.set_has_virtual_addresses(config.edge.has_virtual_addresses);
   proto::FrontendGroupRecord& group = *record.mutable_group();
   group.set_name(config.group);
   *group.mutable_ike_endpoint() =

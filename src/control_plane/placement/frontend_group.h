@@ -1,0 +1,51 @@
+// The capacity of one front-end group, and what is committed on it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control_plane/placement/hashed_load.h"
+#include "control_plane/placement/reservation.h"
+#include "proto/membership.pb.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+// Hashes select a tunnel's front ends: the routers' for its input, and the nodes' for its output.
+// So any tunnel may be on the weakest front end, and some front ends get more than the mean.
+class FrontendGroup {
+ public:
+  void add_frontend(const proto::FrontendRecord& record);
+  // A group that loses its last front end keeps the capacity of that one.
+  void remove_frontend(const proto::FrontendRecord& record);
+  [[nodiscard]] std::size_t get_frontend_count() const { return members_.size(); }
+
+  void add_commitment(const Rate& rate);
+  void remove_commitment(const Rate& rate);
+
+  // Whether every front end carries its tunnels after any one failure, if one tunnel's commitment
+  // changes from previous_rate to rate, and the group keeps headroom free. A group that never had a
+  // front end has no known limit.
+  [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
+                                  const Rate& headroom = {}) const;
+
+ private:
+  void update_capacity();
+  // Of the front end for which it is highest.
+  [[nodiscard]] double get_utilization(const Rate& rate) const;
+
+  std::map<IncarnationId, proto::FrontendRecord> members_;
+  Rate total_commitment_;
+  // By bit rate and packet rate.
+  absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> tunnel_counts_;
+
+  std::vector<CapacityModel> capacities_;
+  // After any one failure, no front end is selected with a probability above 1 / share_count_.
+  std::size_t share_count_ = 1;
+  HashedLoad utilizations_;
+};
+
+}  // namespace ipsecgw
