@@ -32,7 +32,10 @@ void RemoteAccessCatalog::load_endpoint(const proto::RemoteEndpointRecord& recor
 void RemoteAccessCatalog::load_user(const proto::UserRecord& record) {
   User& user = users_by_tenant_[record.tenant()][record.name()];
   user.record = record;
+  users_by_certificate_.erase({record.tenant(), user.certificate_key});
   user.certificate_key = get_certificate_key(record);
+  if (user.certificate_key.empty()) return;
+  users_by_certificate_[{record.tenant(), user.certificate_key}] = record.name();
 }
 
 void RemoteAccessCatalog::add_session(const proto::TunnelRecord& tunnel) {
@@ -120,6 +123,7 @@ Expected<Change> RemoteAccessCatalog::update_user(const proto::UpdateUserRequest
 Expected<Change> RemoteAccessCatalog::delete_user(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const User* user, find_user(name));
   close_sessions(*user, [](Vni /*vni*/) { return true; });
+  users_by_certificate_.erase({name.tenant, user->certificate_key});
   UsersByName& users = users_by_tenant_.at(name.tenant);
   users.erase(name.name);
   if (users.empty()) users_by_tenant_.erase(name.tenant);
@@ -239,12 +243,10 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
   for (const std::string& network : user.networks()) {
     RETURN_IF_ERROR(catalog_.find_vni({user.tenant(), network}));
   }
-  const std::string certificate_key = get_certificate_key(user);
-  for (const auto& [name, other] : get_users(user.tenant())) {
-    if (certificate_key.empty()) break;
-    if (name == user.name() || other.certificate_key != certificate_key) continue;
+  const auto holder = users_by_certificate_.find({user.tenant(), get_certificate_key(user)});
+  if (holder != users_by_certificate_.end() && holder->second != user.name()) {
     return make_field_error(ErrorCode::already_exists, "certificate_id", "user '{}' also has {}",
-                            name, user.certificate_id());
+                            holder->second, user.certificate_id());
   }
   load_user(user);
   Change change;

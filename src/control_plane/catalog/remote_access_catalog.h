@@ -73,6 +73,8 @@ class RemoteAccessCatalog {
   std::map<Vni, proto::RemoteEndpointRecord> endpoints_;
   std::set<std::string> gateway_ids_;  // Of endpoints_.
   std::map<std::string, UsersByName> users_by_tenant_;
+  // The names of users, by tenant and certificate_key.
+  std::map<std::pair<std::string, std::string>, std::string> users_by_certificate_;
   AddressLeases leases_;
 };
 

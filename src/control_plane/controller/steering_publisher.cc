@@ -29,22 +29,25 @@ void append_node(const ClusterState& state, const OwnerId& owner, proto::Steerin
   }
 }
 
-void append_network(const ClusterState& state, const std::string& group, Vni vni,
-                    proto::SteeringUpdate& update) {
+// Returns the number of prefixes that it adds.
+int append_network(const ClusterState& state, const std::string& group, Vni vni,
+                   proto::SteeringUpdate& update) {
   const proto::NetworkRecord* network = state.networks.find_record(vni);
   if (network == nullptr || network->frontend_group() != group) {
     update.add_removed_vnis(vni);
-    return;
+    return 0;
   }
   *update.add_networks() = *network;
+  return network->routes_size();
 }
 
-void append_tunnel(const ClusterState& state, const std::string& group, TunnelIndex index,
-                   proto::SteeringUpdate& update) {
+// Returns the number of prefixes that it adds.
+int append_tunnel(const ClusterState& state, const std::string& group, TunnelIndex index,
+                  proto::SteeringUpdate& update) {
   const proto::NetworkRecord* network = find_tunnel_network(state, index);
   if (network == nullptr || network->frontend_group() != group) {
     update.add_removed_tunnel_indexes(index);
-    return;
+    return 0;
   }
   const proto::TunnelRecord& record = *state.tunnels.find_record(index);
   proto::SteeringTunnel& tunnel = *update.add_tunnels();
@@ -60,6 +63,7 @@ void append_tunnel(const ClusterState& state, const std::string& group, TunnelIn
     *target.mutable_worker() = placement->worker();
     tunnel.set_is_target_active(placement->is_active());
   }
+  return record.remote_prefixes_size();
 }
 
 template <typename Key, typename Record>
@@ -238,17 +242,23 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
 
   std::size_t entry_count = 0;
   const auto consume_keys = [&entry_count](auto& keys, const auto& append_entry) {
-    for (; !keys.empty() && entry_count < max_update_entry_count; ++entry_count) {
-      append_entry(*keys.begin());
+    int prefix_count = 0;
+    for (; !keys.empty() && entry_count < max_update_entry_count &&
+           prefix_count < max_update_prefix_count;
+         ++entry_count) {
+      prefix_count += append_entry(*keys.begin());
       keys.erase(keys.begin());
     }
   };
-  consume_keys(stream.pending_owners,
-               [&](const OwnerId& owner) { append_node(state, owner, update); });
+  consume_keys(stream.pending_owners, [&](const OwnerId& owner) {
+    append_node(state, owner, update);
+    return 0;
+  });
   consume_keys(stream.pending_vnis,
-               [&](Vni vni) { append_network(state, stream.group, vni, update); });
-  consume_keys(stream.pending_tunnels,
-               [&](TunnelIndex index) { append_tunnel(state, stream.group, index, update); });
+               [&](Vni vni) { return append_network(state, stream.group, vni, update); });
+  consume_keys(stream.pending_tunnels, [&](TunnelIndex index) {
+    return append_tunnel(state, stream.group, index, update);
+  });
   update.set_is_complete(!stream.has_pending_entries());
   return message;
 }

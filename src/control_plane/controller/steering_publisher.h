@@ -16,6 +16,8 @@ class SteeringPublisher {
  public:
   // Bounds the time that one update takes from this event loop and from the packet thread.
   static constexpr std::size_t max_update_entry_count = 512;
+  // The networks of an update end once they have this many prefixes, and so do its tunnels.
+  static constexpr int max_update_prefix_count = 1024;
   // A front end that has been silent for this long gets a new stream when it returns. If its table
   // was complete at most this long ago, a new stream names only the entries that changed since.
   static constexpr Duration stream_timeout = 10s;

@@ -85,6 +85,16 @@ Expected<ike::CredentialSelector> GatewayCredentials::create_selector(
   return selector;
 }
 
+std::shared_ptr<const ike::TrustPolicy> GatewayCredentials::share_trust_policy(
+    const std::string& tenant_name) {
+  std::erase_if(trust_policies_, [](const auto& entry) { return entry.second.expired(); });
+  const Revision revision = context_.state.tenants.get_condition(tenant_name).mod_revision;
+  std::weak_ptr<const ike::TrustPolicy>& shared_policy = trust_policies_[{tenant_name, revision}];
+  std::shared_ptr<const ike::TrustPolicy> policy = shared_policy.lock();
+  if (!policy) shared_policy = policy = create_trust_policy(context_.state, tenant_name);
+  return policy;
+}
+
 Expected<void> GatewayCredentials::load_authority() {
   if (authority_) return {};
   const proto::GatewayAuthorityRecord* record = context_.state.gateway_authority.find_record("");

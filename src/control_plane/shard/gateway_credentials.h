@@ -33,11 +33,17 @@ class GatewayCredentials {
       const std::string& tenant_name, const std::string& gateway_id,
       const std::string& frontend_group);
 
+  // As create_trust_policy(), with one copy for all the tenant's handshakes in progress.
+  [[nodiscard]] std::shared_ptr<const ike::TrustPolicy> share_trust_policy(
+      const std::string& tenant_name);
+
  private:
   [[nodiscard]] Expected<void> load_authority();
 
   const ControllerContext& context_;
   std::shared_ptr<const GatewayAuthority> authority_;  // Constant within a cluster generation.
+  // By the tenant's name and the revision of its record.
+  std::map<std::pair<std::string, Revision>, std::weak_ptr<const ike::TrustPolicy>> trust_policies_;
 };
 
 }  // namespace ipsecgw

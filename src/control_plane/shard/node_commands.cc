@@ -9,9 +9,11 @@
 namespace ipsecgw {
 namespace {
 
-void fill_spec(const TunnelRecords& records, proto::TunnelSpec& spec) {
-  spec.set_revision(records.get_spec_revision());
-  *spec.mutable_network() = records.network.record;
+void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
+               proto::TunnelSpec& spec) {
+  const proto::NodeDescriptor& node = records.get_target_node();
+  spec.set_revision(networks.get_spec_revision(records, node));
+  networks.fill_network(records, node, spec);
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
   spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
@@ -59,7 +61,6 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
                 context.index);
   const proto::PlacementRecord& placement = *context.placement;
-  const auto* node = context.state.nodes.find_record(to_owner_id(placement.worker().owner()));
   proto::AcquireCommand command;
   command.set_tunnel_index(context.index);
   command.set_shard_epoch(context.lease.epoch);
@@ -67,7 +68,7 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   command.set_is_steered(content.is_steered);
   *command.mutable_worker() = placement.worker();
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
-  if (content.includes_spec) fill_spec(context, *command.mutable_spec());
+  if (content.includes_spec) fill_spec(context, context.services.networks, *command.mutable_spec());
   if (content.includes_sa_set) {
     auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
     if (!sa_set) return false;
@@ -76,7 +77,7 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
     fill_counter_source(context, predecessor.worker(), *command.add_predecessors());
   }
-  context.services.outbox.add_acquire(to_incarnation_id(node->node().incarnation()),
+  context.services.outbox.add_acquire(to_incarnation_id(context.get_target_node().incarnation()),
                                       std::move(command));
   return true;
 }

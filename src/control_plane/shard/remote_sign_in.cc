@@ -141,7 +141,7 @@ Expected<void, ike::SignInFailure> RemoteSignIn::start_first_round() {
   if (!selector) return make_failure("gateway_error", selector.error().message);
   ike::Policy policy{.select_credential = std::move(*selector)};
   if (!exchange_.uses_eap()) {
-    policy.trust = create_trust_policy(services_.context.state, endpoint_->tenant());
+    policy.trust = services_.credentials.share_trust_policy(endpoint_->tenant());
   }
   const auto round = std::make_shared<FirstRound>();
   services_.signature_pool.post_task(

@@ -40,9 +40,9 @@ const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
 
 // first_epoch comes from the stored set, never from memory: of several attempts to store one child
 // SA under different placements, only the store knows which was applied.
-proto::SaSet create_sa_set(const TunnelRecords& records, const ike::Session& session,
+proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& session,
                            const proto::SaSet& stored_set) {
-  const ike::Policy policy = create_ike_policy(records);
+  const ike::Policy policy = create_ike_policy(context);
   proto::SaSet sa_set;
   std::optional<ike::Path> path = session.get_path();
   if (path && !session.uses_encapsulation()) path->remote.port = raw_esp_port;
@@ -51,7 +51,7 @@ proto::SaSet create_sa_set(const TunnelRecords& records, const ike::Session& ses
     if (const proto::ChildSa* stored_child = find_child_sa(stored_set, parameters.sa_id())) {
       child = *stored_child;
     } else {
-      child.set_first_epoch(records.get_new_sa_epoch());
+      child.set_first_epoch(context.get_new_sa_epoch());
     }
     *child.mutable_parameters() = std::move(parameters);
     if (path) *child.mutable_peer() = to_proto(path->remote);

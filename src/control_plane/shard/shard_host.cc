@@ -6,11 +6,15 @@
 
 #include "control_plane/shard/ike_router.h"
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/shard/route_publisher.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
+
+// Between the tunnels of one tenant. It bounds the commands and store writes that follow a change.
+constexpr Duration fan_out_interval = 250us;
 
 // The previous holder of a shard may have stored an SA set or spec without installing it, so its
 // successor queries the node of every tunnel, behind all other work. The time depends only on
@@ -30,7 +34,9 @@ class ShardHost::Implementation {
  public:
   Implementation(ControllerContext& context, AdminSubmitter submit_request)
       : state_(context.state),
-        services_(context, [this](TunnelIndex index) { return reconcile_tunnel(index); }),
+        services_(
+            context, [this](TunnelIndex index) { return reconcile_tunnel(index); },
+            [this](TunnelIndex index) { schedule_fan_out(index); }),
         router_(
             context, services_.telemetry,
             [this](const proto::ShardMessage& message) { return deliver_message(message); },
@@ -66,6 +72,8 @@ class ShardHost::Implementation {
       for (const auto& target : message.steer_acknowledgement().targets()) {
         handle_steer_acknowledgement(sender.incarnation, target);
       }
+    } else if (message.has_route_table_request()) {
+      route_publisher_.handle_request(sender.incarnation, message.route_table_request());
     } else if (message.has_ike_datagram()) {
       router_.handle_datagram(message.ike_datagram());
     } else if (message.shard_message().has_lifetime_clock()) {
@@ -120,6 +128,16 @@ class ShardHost::Implementation {
 
   void schedule_tunnel(TunnelIndex index) {
     if (find_shard(index)) services_.work_queue.add_ready(index);
+  }
+
+  // For a change that many tunnels share, and that must not delay another tenant's failover.
+  void schedule_fan_out(TunnelIndex index) {
+    const proto::TunnelRecord* tunnel = state_.tunnels.find_record(index);
+    if (tunnel == nullptr || !find_shard(index)) return;
+    fan_outs_.add_task(tunnel->tenant(), index, [this, index] {
+      services_.work_queue.set_deadline(index, reconcile_tunnel(index));
+      return fan_out_interval;
+    });
   }
 
   TimePoint reconcile_tunnel(TunnelIndex index) {
@@ -219,7 +237,7 @@ class ShardHost::Implementation {
     for (auto iterator = tunnels.lower_bound({tenant, ""});
          iterator != tunnels.end() && iterator->first.tenant == tenant; ++iterator) {
       const TunnelIndex index = iterator->second;
-      if (!vni || state_.tunnels.find_record(index)->vni() == vni) schedule_tunnel(index);
+      if (!vni || state_.tunnels.find_record(index)->vni() == vni) schedule_fan_out(index);
     }
   }
 
@@ -241,6 +259,9 @@ class ShardHost::Implementation {
 
   const ClusterState& state_;
   ShardServices services_;
+  RoutePublisher route_publisher_{services_.controller, services_.networks};
+  TenantPacedQueue<TunnelIndex> fan_outs_{services_.controller.loop,
+                                          [this] { services_.outbox.flush_messages(); }};
   IkeRouter router_;
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;

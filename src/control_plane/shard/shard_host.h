@@ -30,7 +30,8 @@ class ShardHost {
   // Does nothing unless the shard is running. A table listener may call it.
   void stop_shard(ShardIndex shard_index);
 
-  // Handles TunnelStatuses, SteerAcknowledgement, IkeDatagram and ShardMessage. Ignores the rest.
+  // Handles TunnelStatuses, SteerAcknowledgement, route table requests, IkeDatagram and
+  // ShardMessage. Ignores the rest.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
   [[nodiscard]] std::vector<Metric> collect_metrics() const;

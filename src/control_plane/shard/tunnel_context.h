@@ -7,6 +7,7 @@
 #include "control_plane/shard/large_write_limiter.h"
 #include "control_plane/shard/lifetime_clock.h"
 #include "control_plane/shard/move_limiter.h"
+#include "control_plane/shard/network_index.h"
 #include "control_plane/shard/pacing.h"
 #include "control_plane/shard/placement_index.h"
 #include "control_plane/shard/shard_telemetry.h"
@@ -24,9 +25,11 @@ struct ShardServices {
   static constexpr Duration ike_timeout_interval = 500us;
   static constexpr Duration liveness_check_interval = 2ms;
 
-  ShardServices(ControllerContext& context, WorkQueue::Handler reconcile_tunnel)
+  ShardServices(ControllerContext& context, WorkQueue::Handler reconcile_tunnel,
+                NetworkIndex::NestedChangeHandler handle_nested_change)
       : controller(context),
         index(context.state),
+        networks(context.state, std::move(handle_nested_change)),
         outbox(context.transport),
         work_queue(context.loop, std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
         telemetry(context) {}
@@ -34,6 +37,7 @@ struct ShardServices {
   ControllerContext& controller;
   LifetimeClock lifetime_clock{controller};
   PlacementIndex index;
+  NetworkIndex networks;
   CommandOutbox outbox;
   WorkQueue work_queue;
   MoveLimiter move_limiter{work_queue};

@@ -112,7 +112,9 @@ void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerI
 TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
   if (!context.list_lost_sa_ids().empty()) return no_deadline;  // The session removes them.
 
-  CommandVersion version{context.session.sa_set_version(), context.get_spec_revision()};
+  CommandVersion version{
+      context.session.sa_set_version(),
+      context.services.networks.get_spec_revision(context, context.get_target_node())};
   if (progress_.phase >= proto::TUNNEL_PHASE_ACTIVE &&
       progress_.active_sa_set_version >= version.sa_set_version &&
       progress_.received_spec_revision >= version.spec_revision) {

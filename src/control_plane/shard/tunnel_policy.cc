@@ -1,7 +1,6 @@
 #include "control_plane/shard/tunnel_policy.h"
 
 #include "control_plane/ike/algorithm_policy.h"
-#include "control_plane/ike/network_selectors.h"
 #include "control_plane/shard/remote_session.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "control_plane/store/tunnel_secrets.h"
@@ -29,18 +28,18 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
 
 }  // namespace
 
-ike::Policy create_ike_policy(const TunnelRecords& records) {
-  const proto::TunnelRecord& tunnel = records.tunnel.record;
+ike::Policy create_ike_policy(const TunnelContext& context) {
+  const proto::TunnelRecord& tunnel = context.tunnel.record;
   ike::Policy policy{.ike = ike::make_ike_policy(tunnel), .esp = ike::make_esp_policy(tunnel)};
-  policy.local_prefixes = list_split_routes(records);
+  policy.local_prefixes = list_split_routes(context);
   if (policy.local_prefixes.empty()) {
-    policy.local_prefixes = ike::list_selector_prefixes(records.network.record);
+    policy.local_prefixes = context.services.networks.get_selector_prefixes(context);
   }
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     policy.remote_prefixes.push_back(to_ip_prefix(prefix));
   }
-  set_session_policy(records, policy);
-  policy.inbound_spis = {make_inbound_spi(records.index, 0), spi_slot_count};
+  set_session_policy(context, policy);
+  policy.inbound_spis = {make_inbound_spi(context.index, 0), spi_slot_count};
   if (tunnel.child_lifetime_seconds() != 0) {
     policy.child_lifetime = std::chrono::seconds(tunnel.child_lifetime_seconds());
   }
@@ -56,7 +55,7 @@ Expected<ike::Policy> create_handshake_policy(const TunnelContext& context) {
   ASSIGN_OR_RETURN(policy.local_id, ike::Identity::parse(tunnel.gateway_id()));
   ASSIGN_OR_RETURN(policy.remote_id, ike::Identity::parse(tunnel.peer_id()));
   if (tunnel.uses_certificates()) {
-    policy.trust = create_trust_policy(context.state, tunnel.tenant());
+    policy.trust = context.services.gateway_credentials.share_trust_policy(tunnel.tenant());
     ASSIGN_OR_RETURN(policy.select_credential, context.services.gateway_credentials.create_selector(
                                                    tunnel.tenant(), tunnel.gateway_id(),
                                                    context.network.record.frontend_group()));

@@ -7,7 +7,7 @@
 namespace ipsecgw {
 
 // Leaves out the identities and the credentials, which only a handshake needs.
-[[nodiscard]] ike::Policy create_ike_policy(const TunnelRecords& records);
+[[nodiscard]] ike::Policy create_ike_policy(const TunnelContext& context);
 
 // As create_ike_policy(), with the identities and the credentials.
 [[nodiscard]] Expected<ike::Policy> create_handshake_policy(const TunnelContext& context);

@@ -33,10 +33,13 @@ Epoch TunnelRecords::get_new_sa_epoch() const {
   return get_epoch() + (has_target_failed ? 1 : 0);
 }
 
-Revision TunnelRecords::get_spec_revision() const {
+Revision TunnelRecords::get_settings_revision() const {
   const auto* endpoint = find_endpoint();
-  return std::max({tunnel.mod_revision, network.mod_revision,
-                   endpoint != nullptr ? endpoint->mod_revision : 0});
+  return std::max(tunnel.mod_revision, endpoint != nullptr ? endpoint->mod_revision : 0);
+}
+
+const proto::NodeDescriptor& TunnelRecords::get_target_node() const {
+  return state.nodes.find_record(to_owner_id(placement->worker().owner()))->node();
 }
 
 const Stored<proto::RemoteEndpointRecord>* TunnelRecords::find_endpoint() const {

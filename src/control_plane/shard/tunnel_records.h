@@ -16,10 +16,13 @@ struct TunnelRecords {
   [[nodiscard]] Epoch get_epoch() const;
   // Returns the lowest epoch whose target can get an SA that is stored under this placement.
   [[nodiscard]] Epoch get_new_sa_epoch() const;
-  [[nodiscard]] Revision get_spec_revision() const;
+  // Returns the revision of the last change of the tunnel or its endpoint.
+  [[nodiscard]] Revision get_settings_revision() const;
   // Returns null unless the tunnel is a remote user's. A deleted one can outlive its endpoint.
   [[nodiscard]] const Stored<proto::RemoteEndpointRecord>* find_endpoint() const;
 
+  // Requires a placement whose owner has a record.
+  [[nodiscard]] const proto::NodeDescriptor& get_target_node() const;
   // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
   [[nodiscard]] std::optional<WorkerId> choose_target() const;
 

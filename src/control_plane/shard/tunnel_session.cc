@@ -182,8 +182,9 @@ void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
 // The step precedes every other one, and so every write with the new policy_revision_.
 void TunnelSession::queue_policy_change(const TunnelContext& context) {
   if (policy_revision_ == 0) policy_revision_ = get_policy_revision(context);
-  if (policy_revision_ >= context.get_spec_revision() || is_step_running_) return;
-  policy_revision_ = context.get_spec_revision();
+  const Revision revision = context.services.networks.get_policy_revision(context);
+  if (policy_revision_ >= revision || is_step_running_) return;
+  policy_revision_ = revision;
   initiation_.reset_backoff();
   if (!session_ && context.session.local_ike_spis().empty()) return;
   queued_steps_.push_front({&ike::Session::apply_policy});

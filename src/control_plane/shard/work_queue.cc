@@ -56,6 +56,7 @@ void WorkQueue::run_batch() {
     if (!tunnel_index) break;
     // A deadline that has already passed waits for the timer, so it cannot cause a busy loop.
     store_deadline(*tunnel_index, std::max(handler_(*tunnel_index), start_time + 1ns));
+    if (loop_.get_time() - start_time >= max_batch_duration) break;
   }
   on_batch_end_();
   is_batch_posted_ = false;

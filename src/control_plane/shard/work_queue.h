@@ -21,6 +21,8 @@ inline constexpr TimePoint no_deadline = TimePoint::max();
 class WorkQueue {
  public:
   static constexpr std::size_t max_batch_size = 256;
+  // A tunnel with the most selectors takes a thousand times as long as a usual one.
+  static constexpr Duration max_batch_duration = 4ms;
 
   // Returns the tunnel's next deadline, which replaces the earlier one, or no_deadline.
   using Handler = std::function<TimePoint(TunnelIndex)>;

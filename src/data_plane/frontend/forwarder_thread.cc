@@ -76,8 +76,8 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
 
 void ForwarderThread::post_message(const IncarnationId& controller,
                                    const proto::ControlMessage& message) {
-  thread_->post_task([this, controller, message] {
-    forwarder_->handle_message(controller, message, Clock::now());
+  thread_->post_task([this, controller, converted = ForwarderMessage(message)]() mutable {
+    forwarder_->handle_message(controller, std::move(converted), Clock::now());
   });
 }
 

@@ -70,6 +70,11 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
     handle_directive(sender.incarnation, message.node_directive());
   } else if (message.has_tunnel_commands()) {
     handle_commands(sender.incarnation, message.tunnel_commands());
+  } else if (message.has_route_table_update()) {
+    for (const auto& [controller, commands] :
+         route_cache_.apply_update(message.route_table_update())) {
+      handle_commands(controller, commands);
+    }
   } else if (message.has_seal_request()) {
     handle_seal_request(sender.incarnation, message.seal_request());
   } else if (message.has_traffic_request() &&
@@ -119,18 +124,20 @@ bool NodeAgent::accept_command(const IncarnationId& controller, const Command& c
 
 void NodeAgent::handle_commands(const IncarnationId& controller,
                                 const proto::TunnelCommands& commands) {
-  std::map<WorkerIndex, proto::TunnelCommands> batches;
+  std::map<WorkerIndex, WorkerCommands> batches;
   for (const proto::AcquireCommand& command : commands.acquires()) {
     if (!accept_command(controller, command)) continue;
-    *batches[command.worker().index()].add_acquires() = command;
+    if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
+      batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
+    }
   }
   for (const proto::DiscardCommand& command : commands.discards()) {
     if (!accept_command(controller, command)) continue;
-    *batches[command.worker().index()].add_discards() = command;
+    batches[command.worker().index()].discards.push_back(command);
   }
   for (auto& [worker_index, batch] : batches) {
     const HostBinding<WorkerHost>& worker = workers_[worker_index];
-    const auto shared_batch = std::make_shared<proto::TunnelCommands>(std::move(batch));
+    const auto shared_batch = std::make_shared<WorkerCommands>(std::move(batch));
     worker.post_task([host = worker.host, shared_batch] { host->queue_commands(shared_batch); });
   }
 }
@@ -170,6 +177,7 @@ void NodeAgent::send_node_status() {
   proto::ControlMessage message;
   proto::NodeStatus& status = *message.mutable_node_status();
   *status.mutable_node() = descriptor_;
+  status.mutable_node()->set_fetches_route_tables(true);
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);

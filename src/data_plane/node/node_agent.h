@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "data_plane/node/route_cache.h"
 #include "data_plane/node/traffic_outbox.h"
 #include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker_host.h"
@@ -83,6 +84,7 @@ class NodeAgent {
   IncarnationId scheduler_;  // The sender of the newest directive. Each new scheduler sends one.
   WitnessReport witness_report_;
   std::array<ShardHolder, shard_count> shard_holders_;
+  RouteCache route_cache_{loop_, transport_};
   std::uint64_t status_count_ = 0;
   Timer status_timer_;
   Timer departure_timer_{loop_};

@@ -188,6 +188,9 @@ PacketPath::Result PacketPath::decrypt_packet(HostedTunnel& tunnel, const Receiv
                                       datagram.subspan(vxlan_headers_size), icv, ledger_));
   tunnel.has_received = true;
   const auto& [packet, info] = inner_packet;
+  if (!tunnel.routes.is_source_allowed(info.source, get_tunnel_index(header.spi))) {
+    return make_unexpected(DropReason::selector_mismatch);
+  }
   RETURN_IF_ERROR(decapsulate_ecn(packet, record.ds_field));
   if (is_tcp_syn(packet, info)) [[unlikely]] {
     clamp_tcp_mss(packet, info, path_mtus_.get_tcp_mtu(tunnel, *sa));

@@ -5,17 +5,32 @@
 
 namespace ipsecgw {
 
-TenantRoutes::TenantRoutes(const proto::NetworkRecord& network) {
-  if (network.routes_size() > 1) table_ = std::make_unique<PrefixTable<NextHop>>();
+TenantRoutes::TenantRoutes(const proto::NetworkRecord& network, SharedRoutes tables)
+    : tables_(std::move(tables)) {
+  const auto table = network.routes_size() > 1 ? std::make_shared<RouteTable>() : nullptr;
   for (const proto::VxlanRoute& route : network.routes()) {
     const IpPrefix prefix = to_ip_prefix(route.prefix());
     const NextHop next_hop{to_endpoint(route.vtep()), to_mac_address(route.router_mac())};
-    if (table_) {
-      table_->insert_prefix(prefix, next_hop);
+    if (table) {
+      table->insert_prefix(prefix, {next_hop});
     } else {
       only_route_ = Route{prefix.address, prefix.get_last_address(), next_hop};
     }
   }
+  if (table) tables_.vtep_routes = table;
+}
+
+const NextHop* TenantRoutes::find_next_hop_in_table(const IpAddress& destination) const {
+  if (!tables_.vtep_routes) return nullptr;
+  const RouteTarget* target = tables_.vtep_routes->find_longest_match(destination);
+  return target != nullptr ? &target->next_hop : nullptr;
+}
+
+// A source without a route is a router's, whose ICMP error the selectors have admitted.
+bool TenantRoutes::is_source_allowed_by_table(const IpAddress& source,
+                                              TunnelIndex tunnel_index) const {
+  const RouteTarget* target = tables_.tunnel_routes->find_longest_match(source);
+  return target == nullptr || std::ranges::count(target->tunnel_indexes, tunnel_index) != 0;
 }
 
 }  // namespace ipsecgw

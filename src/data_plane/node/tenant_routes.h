@@ -3,16 +3,17 @@
 #include <memory>
 #include <optional>
 
-#include "shared/packet/prefix_table.h"
+#include "shared/packet/route_table.h"
 
 namespace ipsecgw {
 namespace proto {
 class NetworkRecord;
 }
 
-struct NextHop {
-  Endpoint vtep;
-  MacAddress router_mac;
+// The tables that a TunnelSpec names. One that it does not name is null.
+struct SharedRoutes {
+  std::shared_ptr<const RouteTable> vtep_routes;
+  std::shared_ptr<const RouteTable> tunnel_routes;
 };
 
 // The routes of a tenant network. A network with one route, the usual case, is looked up without
@@ -21,14 +22,21 @@ class TenantRoutes {
  public:
   // Has no route.
   TenantRoutes() = default;
-  explicit TenantRoutes(const proto::NetworkRecord& network);
+  // network has no routes if tables.vtep_routes is set.
+  TenantRoutes(const proto::NetworkRecord& network, SharedRoutes tables);
 
   // Returns the next hop of the longest prefix that contains destination, or null.
   [[nodiscard]] const NextHop* find_next_hop(const IpAddress& destination) const {
-    if (!only_route_) return table_ ? table_->find_longest_match(destination) : nullptr;
+    if (!only_route_) return find_next_hop_in_table(destination);
     const bool is_match =
         only_route_->first_address <= destination && destination <= only_route_->last_address;
     return is_match ? &only_route_->next_hop : nullptr;
+  }
+
+  // Returns false if the longest remote prefix that contains source is not one of tunnel_index.
+  // For a tunnel without tunnel_routes, the selectors of its SAs already ensure that it is.
+  [[nodiscard]] bool is_source_allowed(const IpAddress& source, TunnelIndex tunnel_index) const {
+    return !tables_.tunnel_routes || is_source_allowed_by_table(source, tunnel_index);
   }
 
  private:
@@ -38,7 +46,11 @@ class TenantRoutes {
     NextHop next_hop;
   };
 
-  std::unique_ptr<PrefixTable<NextHop>> table_;
+  [[nodiscard]] const NextHop* find_next_hop_in_table(const IpAddress& destination) const;
+  [[nodiscard]] bool is_source_allowed_by_table(const IpAddress& source,
+                                                TunnelIndex tunnel_index) const;
+
+  SharedRoutes tables_;
   std::optional<Route> only_route_;
 };
 

@@ -53,7 +53,8 @@ TransferDriver::TransferDriver(const WorkerId& worker, TunnelTable& tunnels, Pac
       counters_(counters),
       outbox_(channel) {}
 
-void TransferDriver::handle_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
+void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
+                                    const SharedRoutes& routes, TimePoint current_time) {
   if (to_worker_id(command.worker()) != worker_) return;
   if (command.spec().has_network()) start_acquire(command, current_time);
   HostedTunnel* tunnel = tunnels_.find_tunnel(command.tunnel_index());
@@ -63,7 +64,7 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command, TimePo
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
     tunnel->is_steered |= command.is_steered();
     tunnel->unanswered_report_count = 0;
-    tunnels_.apply_spec(*tunnel, command.spec());
+    tunnels_.apply_spec(*tunnel, command.spec(), routes);
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
     for (const proto::CounterSource& source : command.predecessors()) {
       apply_counter_source(*tunnel, command.epoch(), source);

@@ -16,7 +16,8 @@ class TransferDriver {
                  WorkerCounters& counters);
 
   // Each ignores a command for another worker.
-  void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time);
+  void handle_acquire(const proto::AcquireCommand& command, const SharedRoutes& routes,
+                      TimePoint current_time);
   void handle_discard(const proto::DiscardCommand& command);
 
   // message has the kind transfer.

@@ -57,7 +57,8 @@ void TunnelTable::collect_traffic(HostedTunnel& tunnel, bool is_departure) {
   traffic_.has_departure |= is_departure;
 }
 
-void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec) {
+void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec,
+                             const SharedRoutes& routes) {
   if (spec.revision() <= tunnel.spec_revision) return;
   tunnel.spec_revision = spec.revision();
   const proto::NetworkRecord& network = spec.network();
@@ -68,7 +69,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
                                   ? TunnelMtu::unlimited
                                   : static_cast<std::uint16_t>(std::clamp<std::size_t>(
                                         spec.mtu(), min_ipv4_mtu, TunnelMtu::unlimited));
-  tunnel.routes = TenantRoutes(network);
+  tunnel.routes = TenantRoutes(network, routes);
   tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
                           static_cast<double>(spec.peak_bits_per_second()));
   tunnel.dpd_delay_seconds = spec.dpd_delay_seconds();

@@ -44,7 +44,7 @@ class TunnelTable {
   void erase_tunnel(HostedTunnel& tunnel);
 
   // Ignores a spec that is not newer than the tunnel's.
-  void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec);
+  void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec, const SharedRoutes& routes);
   // Returns false, and changes nothing, unless sa_set is newer than the tunnel's. Keeps the
   // counters of the SAs that remain. The caller registers the new ones before their use.
   bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);

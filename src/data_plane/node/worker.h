@@ -39,8 +39,9 @@ class Worker {
 
   // Applies the witness sets and the front ends. directive is not older than an earlier one.
   void handle_directive(const proto::NodeDirective& directive, TimePoint current_time);
-  void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
-    transfers_.handle_acquire(command, current_time);
+  void handle_acquire(const proto::AcquireCommand& command, TimePoint current_time,
+                      const SharedRoutes& routes = {}) {
+    transfers_.handle_acquire(command, routes, current_time);
   }
   void handle_discard(const proto::DiscardCommand& command) { transfers_.handle_discard(command); }
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);

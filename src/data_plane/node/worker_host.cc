@@ -11,8 +11,7 @@ void WorkerHost::stop_owner() {
   context_.counters.ledger_entry_count = 0;
 }
 
-void WorkerHost::queue_commands(std::shared_ptr<proto::TunnelCommands> commands) {
-  if (commands->acquires().empty() && commands->discards().empty()) return;
+void WorkerHost::queue_commands(std::shared_ptr<WorkerCommands> commands) {
   command_batches_.push_back(std::move(commands));
 }
 
@@ -38,8 +37,8 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
   }
   if (!worker_) return TimePoint::max();
 
-  for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty(); ++count) {
-    run_next_command(current_time);
+  for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty();) {
+    count += run_next_command(current_time);
   }
   const TimePoint deadline = worker_->run_iteration(current_time);
   send_report();
@@ -48,18 +47,23 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
 
 // Commands tolerate any order. Taking the last one lets each be freed as soon as it has run, where
 // freeing a whole batch at once would stall the thread.
-void WorkerHost::run_next_command(TimePoint current_time) {
-  proto::TunnelCommands& commands = *command_batches_.front();
-  if (commands.acquires().empty()) {
-    const std::unique_ptr<proto::DiscardCommand> command(
-        commands.mutable_discards()->ReleaseLast());
-    worker_->handle_discard(*command);
+int WorkerHost::run_next_command(TimePoint current_time) {
+  auto& [acquires, discards] = *command_batches_.front();
+  int selector_count = 0;
+  if (acquires.empty()) {
+    worker_->handle_discard(discards.back());
+    discards.pop_back();
   } else {
-    const std::unique_ptr<proto::AcquireCommand> command(
-        commands.mutable_acquires()->ReleaseLast());
-    worker_->handle_acquire(*command, current_time);
+    const auto& [command, routes] = acquires.back();
+    for (const proto::ChildSa& child : command.sa_set().child_sas()) {
+      selector_count +=
+          child.parameters().local_selectors_size() + child.parameters().remote_selectors_size();
+    }
+    worker_->handle_acquire(command, current_time, routes);
+    acquires.pop_back();
   }
-  if (commands.acquires().empty() && commands.discards().empty()) command_batches_.pop_front();
+  if (acquires.empty() && discards.empty()) command_batches_.pop_front();
+  return 1 + selector_count / selectors_per_command;
 }
 
 void WorkerHost::send_report() {

@@ -17,6 +17,16 @@ struct WorkerReport {
   TrafficBatch traffic;
 };
 
+struct WorkerCommands {
+  struct Acquire {
+    proto::AcquireCommand command;
+    SharedRoutes routes;
+  };
+
+  std::vector<Acquire> acquires;
+  std::vector<proto::DiscardCommand> discards;
+};
+
 // Sans-I/O and not thread-safe. Call run_iteration() after each batch of other calls, and again by
 // the time that it returns.
 class WorkerHost {
@@ -25,6 +35,8 @@ class WorkerHost {
 
   // A command takes a few microseconds, so a failover's thousands delay no packet by much.
   static constexpr int max_commands_per_iteration = 32;
+  // This many traffic selectors take as long as one command, and count as one.
+  static constexpr int selectors_per_command = 16;
 
   explicit WorkerHost(const WorkerContext& context) : context_(context) {}
 
@@ -38,20 +50,22 @@ class WorkerHost {
   }
   // Wipes the keys of the current owner, and drops its packets and commands.
   void stop_owner();
-  void queue_commands(std::shared_ptr<proto::TunnelCommands> commands);
+  // commands is not empty.
+  void queue_commands(std::shared_ptr<WorkerCommands> commands);
 
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
 
  private:
-  void run_next_command(TimePoint current_time);
+  // Returns the number of commands that it counts as.
+  [[nodiscard]] int run_next_command(TimePoint current_time);
   void send_report();
 
   WorkerContext context_;
   ReportHandler report_handler_;
   std::shared_ptr<const proto::NodeDirective> directive_;
-  std::deque<std::shared_ptr<proto::TunnelCommands>> command_batches_;  // None is empty.
+  std::deque<std::shared_ptr<WorkerCommands>> command_batches_;  // None is empty.
   std::unique_ptr<Worker> worker_;
   LedgerHealth reported_health_;
 };

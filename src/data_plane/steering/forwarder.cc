@@ -10,11 +10,14 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
       table_(node_links_),
       packet_router_(table_, port_, node_links_, ike_queue_, config.read_busy_time, counters) {}
 
-void Forwarder::handle_message(const IncarnationId& controller,
-                               const proto::ControlMessage& message, TimePoint current_time) {
-  if (message.has_steering_update()) apply_update(message.steering_update(), current_time);
-  if (message.has_ike_datagram()) packet_router_.send_ike_datagram(message.ike_datagram());
-  for (const proto::TunnelTarget& target : message.steer_command().targets()) {
+void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage message,
+                               TimePoint current_time) {
+  const proto::ControlMessage& body = message.body;
+  if (body.has_steering_update()) {
+    apply_update(body.steering_update(), std::move(message.networks), current_time);
+  }
+  if (body.has_ike_datagram()) packet_router_.send_ike_datagram(body.ike_datagram());
+  for (const proto::TunnelTarget& target : body.steer_command().targets()) {
     if (!acknowledge_target(controller, target)) {
       deferred_targets_[target.tunnel_index()] = {controller, target,
                                                   current_time + timings_.failure_timeout};
@@ -52,8 +55,9 @@ ForwarderEvents Forwarder::take_events() {
   return std::exchange(events_, {});
 }
 
-void Forwarder::apply_update(const proto::SteeringUpdate& update, TimePoint current_time) {
-  table_.apply_update(update);
+void Forwarder::apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks,
+                             TimePoint current_time) {
+  table_.apply_update(update, std::move(networks));
   if (std::exchange(is_member_, update.is_member()) != update.is_member()) {
     node_links_.reset_probes();
   }

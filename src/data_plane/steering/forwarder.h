@@ -29,7 +29,7 @@ class Forwarder {
   [[nodiscard]] const SteeringTable& get_table() const { return table_; }
 
   // Handles what FrontendControl passes on: SteeringUpdate, SteerCommand and IkeDatagram.
-  void handle_message(const IncarnationId& controller, const proto::ControlMessage& message,
+  void handle_message(const IncarnationId& controller, ForwarderMessage message,
                       TimePoint current_time);
 
   // Runs timers and sends the records for the nodes. Returns when to call it again at the latest.
@@ -50,7 +50,8 @@ class Forwarder {
     TimePoint expiry_time;
   };
 
-  void apply_update(const proto::SteeringUpdate& update, TimePoint current_time);
+  void apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks,
+                    TimePoint current_time);
   // Returns false if the table cannot apply target yet.
   bool acknowledge_target(const IncarnationId& controller, const proto::TunnelTarget& target);
 

@@ -327,5 +327,28 @@ TEST_F(FrontendControlTest, WithholdsAccusationsJustAfterAPartition) {
   EXPECT_EQ(count_reported_accusations(), 1);
 }
 
+TEST_F(FrontendControlTest, UpdateCarriesOneLargeNetworkAndAlsoTunnels) {
+  constexpr Vni network_count = 20;
+  put_tunnel(1, 0);
+  ASSERT_TRUE(wait_for_table(1s));
+  int max_network_count = 0;
+  network_.set_message_rewriter([&](const proto::ControlMessage& message) {
+    max_network_count = std::max(max_network_count, message.steering_update().networks_size());
+  });
+
+  for (Vni vni = 1; vni <= network_count; ++vni) {
+    proto::NetworkRecord record = make_network_record(vni, "198.51.100.2:4789");
+    while (record.routes_size() < 2000) *record.add_routes() = record.routes(0);
+    put_record(tables_.networks, vni, record);
+  }
+  put_tunnel(2, 0);
+
+  ASSERT_TRUE(wait_for_table(1s));
+  EXPECT_EQ(forwarder_.get_table().find_network(network_count), nullptr);
+  loop_.run_for(100ms);
+  EXPECT_NE(forwarder_.get_table().find_network(network_count), nullptr);
+  EXPECT_EQ(max_network_count, 1);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -18,13 +18,14 @@ std::vector<typename Map::key_type> find_stale_keys(const Map& entries,
 
 }  // namespace
 
-void SteeringTable::apply_update(const proto::SteeringUpdate& update) {
+void SteeringTable::apply_update(const proto::SteeringUpdate& update,
+                                 NetworkConfigurations networks) {
   if (update.sequence_number() == 1 && !update.is_resumed()) ++stream_number_;
   for (const proto::Id128& owner : update.removed_owners()) remove_node(to_owner_id(owner));
   for (const Vni vni : update.removed_vnis()) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
-  for (const proto::NetworkRecord& network : update.networks()) set_network(network);
+  for (auto& [vni, configuration] : networks) set_network(vni, std::move(configuration));
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
   if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
@@ -58,9 +59,9 @@ void SteeringTable::set_node(const proto::SteeringNode& node) {
   listener_.handle_node_added(owner, workers);
 }
 
-void SteeringTable::set_network(const proto::NetworkRecord& record) {
-  Network& entry = networks_[record.vni()];
-  entry.network.configure_network(record);
+void SteeringTable::set_network(Vni vni, NetworkConfiguration configuration) {
+  Network& entry = networks_[vni];
+  entry.network.set_configuration(std::move(configuration));
   entry.stream_number = stream_number_;
 }
 
@@ -109,7 +110,7 @@ void SteeringTable::remove_node(const OwnerId& owner) {
 
 void SteeringTable::remove_network(Vni vni) {
   TenantNetwork& network = networks_[vni].network;
-  network.configure_network({});
+  network.set_configuration({});
   if (!network.has_routes()) networks_.erase(vni);
 }
 

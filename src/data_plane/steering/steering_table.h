@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "data_plane/packet_io/link/link_record.h"
+#include "data_plane/steering/forwarder_message.h"
 #include "data_plane/steering/tenant_network.h"
 #include "proto/steering.pb.h"
 
@@ -29,8 +30,8 @@ class SteeringTable {
   explicit SteeringTable(Listener& listener) : listener_(listener) {}
 
   // update is the first of a stream, or follows the last one applied. The entries of an earlier
-  // stream stay in use until the new one is complete.
-  void apply_update(const proto::SteeringUpdate& update);
+  // stream stay in use until the new one is complete. networks replaces update.networks().
+  void apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks);
 
   // Applies the target of a SteerCommand. Returns true if both directions of the tunnel are now
   // steered at its epoch or a later one, and false, with no change, if the table lacks the tunnel,
@@ -78,7 +79,7 @@ class SteeringTable {
   };
 
   void set_node(const proto::SteeringNode& node);
-  void set_network(const proto::NetworkRecord& record);
+  void set_network(Vni vni, NetworkConfiguration configuration);
   void set_tunnel(const proto::SteeringTunnel& message);
   void set_target(Tunnel& tunnel, const proto::TunnelTarget& target);
 

@@ -7,13 +7,6 @@
 namespace ipsecgw {
 namespace {
 
-bool has_first_host(std::span<const IpPrefix> prefixes, const IpAddress& address) {
-  const IpAddress even_address = address.fill_host_bits(address.get_bit_count() - 1, false);
-  return address != even_address && std::ranges::any_of(prefixes, [&](const IpPrefix& prefix) {
-           return prefix.address == even_address && prefix.contains(address);
-         });
-}
-
 // All fragments of a packet have the same hash, because an office may reassemble on each device.
 std::uint64_t hash_flow(const IpPacketInfo& packet) {
   std::uint64_t hash = packet.protocol;
@@ -37,17 +30,8 @@ std::uint64_t hash_flow(const IpPacketInfo& packet) {
 
 }  // namespace
 
-void TenantNetwork::configure_network(const proto::NetworkRecord& record) {
-  gateway_mac_ = to_mac_address(record.gateway_mac());
-  vteps_.clear();
-  router_macs_.clear();
-  local_prefixes_.clear();
-  for (const proto::VxlanRoute& route : record.routes()) {
-    vteps_.push_back(to_endpoint(route.vtep()));
-    router_macs_.push_back(to_mac_address(route.router_mac()));
-    local_prefixes_.push_back(to_ip_prefix(route.prefix()));
-  }
-  std::ranges::sort(vteps_);
+void TenantNetwork::set_configuration(NetworkConfiguration configuration) {
+  configuration_ = std::move(configuration);
 }
 
 void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
@@ -77,12 +61,6 @@ void TenantNetwork::select_tunnels(const IpPrefix& remote_prefix) {
   routes_.insert_prefix(remote_prefix, std::move(tunnels));
 }
 
-const Endpoint* TenantNetwork::find_vtep(const IpAddress& address) const {
-  if (vteps_.size() == 1) return vteps_[0].address == address ? vteps_.data() : nullptr;
-  const Endpoint* vtep = std::ranges::lower_bound(vteps_, address, {}, &Endpoint::address);
-  return vtep != vteps_.end() && vtep->address == address ? vtep : nullptr;
-}
-
 std::optional<TunnelIndex> TenantNetwork::find_tunnel(const IpPacketInfo& packet) const {
   const TunnelList* tunnels = routes_.find_longest_match(packet.destination);
   if (tunnels == nullptr) return std::nullopt;
@@ -92,10 +70,12 @@ std::optional<TunnelIndex> TenantNetwork::find_tunnel(const IpPacketInfo& packet
 bool TenantNetwork::is_next_hop(const MacAddress& requester, const IpAddress& target) const {
   static const std::array link_local_prefixes = {IpPrefix::parse("169.254.0.0/16").value(),
                                                  IpPrefix::parse("fe80::/64").value()};
-  return std::ranges::find(router_macs_, requester) != router_macs_.end() &&
-         (has_first_host(local_prefixes_, target) || has_first_host(link_local_prefixes, target) ||
-          (routes_.find_longest_match(target) != nullptr &&
-           !contains_address(local_prefixes_, target) &&
+  static const std::array link_local_next_hops = {IpAddress::parse("169.254.0.1").value(),
+                                                  IpAddress::parse("fe80::1").value()};
+  return configuration_.has_router(requester) &&
+         (configuration_.is_first_host(target) ||
+          std::ranges::count(link_local_next_hops, target) != 0 ||
+          (routes_.find_longest_match(target) != nullptr && !configuration_.has_route_to(target) &&
            !contains_address(link_local_prefixes, target)));
 }
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "proto/configuration.pb.h"
+#include "data_plane/steering/network_configuration.h"
 #include "shared/common/identifiers.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/packet/prefetch.h"
@@ -25,8 +25,8 @@ struct RoutePreference {
 // What a front end knows about one VNI. Routes and configuration may arrive in either order.
 class TenantNetwork {
  public:
-  // An empty record removes the configuration and keeps the routes.
-  void configure_network(const proto::NetworkRecord& record);
+  // An empty configuration removes the previous one and keeps the routes.
+  void set_configuration(NetworkConfiguration configuration);
 
   // While a prefix passes from a deleted tunnel to a new one, both hold it and the later is used.
   void add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
@@ -34,17 +34,21 @@ class TenantNetwork {
   // The route must have been added.
   void remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index);
 
-  [[nodiscard]] bool is_configured() const { return !vteps_.empty(); }
+  [[nodiscard]] bool is_configured() const { return !configuration_.is_empty(); }
   [[nodiscard]] bool has_routes() const { return !routes_.is_empty(); }
-  [[nodiscard]] const MacAddress& get_gateway_mac() const { return gateway_mac_; }
+  [[nodiscard]] const MacAddress& get_gateway_mac() const {
+    return configuration_.get_gateway_mac();
+  }
 
   // Returns null unless address is that of one of the network's VTEPs.
-  [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const;
+  [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const {
+    return configuration_.find_vtep(address);
+  }
   // Returns the tunnel with the longest remote prefix that contains packet.destination. Of several
   // with equal preference, every front end returns the same one for a flow.
   [[nodiscard]] std::optional<TunnelIndex> find_tunnel(const IpPacketInfo& packet) const;
   // Starts loading what find_tunnel() reads in a network with few routes.
-  void prefetch_routes() const { prefetch_range(&routes_, &gateway_mac_); }
+  void prefetch_routes() const { prefetch_range(&routes_, &candidates_); }
 
   // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
   // It answers only the network's routers, and only for addresses that no tenant host should have:
@@ -60,11 +64,8 @@ class TenantNetwork {
 
   void select_tunnels(const IpPrefix& remote_prefix);
 
-  absl::InlinedVector<Endpoint, 1> vteps_;  // Sorted.
-  PrefixTable<TunnelList> routes_;          // The preferred ones of candidates_.
-  MacAddress gateway_mac_;
-  std::vector<MacAddress> router_macs_;
-  std::vector<IpPrefix> local_prefixes_;
+  NetworkConfiguration configuration_;
+  PrefixTable<TunnelList> routes_;  // The preferred ones of candidates_.
   std::map<IpPrefix, absl::InlinedVector<Candidate, 1>> candidates_;  // In order of addition.
 };
 

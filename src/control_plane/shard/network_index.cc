@@ -1,0 +1,178 @@
+#include "control_plane/shard/network_index.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/ike/network_selectors.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+bool has_routes(const Stored<proto::TunnelRecord>* tunnel) {
+  return tunnel != nullptr && !tunnel->record.is_deleted();
+}
+
+bool have_equal_routes(const proto::TunnelRecord& left, const proto::TunnelRecord& right) {
+  return left.vni() == right.vni() &&
+         absl::c_equal(left.remote_prefixes(), right.remote_prefixes(),
+                       [](const auto& left_prefix, const auto& right_prefix) {
+                         return to_ip_prefix(left_prefix) == to_ip_prefix(right_prefix);
+                       });
+}
+
+}  // namespace
+
+NetworkIndex::NetworkIndex(const ClusterState& state, NestedChangeHandler handle_nested_change)
+    : state_(state),
+      start_revision_(state.get_revision()),
+      handle_nested_change_(std::move(handle_nested_change)) {
+  subscriptions_ = {
+      state.networks.add_listener([this](Vni vni, const auto* /*previous*/, const auto* current) {
+        handle_network_change(vni, current);
+      }),
+      state.tunnels.watch_entries(
+          [this](TunnelIndex /*index*/, const auto* previous, const auto* current) {
+            handle_tunnel_change(previous, current);
+          })};
+}
+
+const std::vector<IpPrefix>& NetworkIndex::get_selector_prefixes(const TunnelRecords& records) {
+  const Stored<proto::NetworkRecord>& network = records.network;
+  const auto [entry, is_new] = selectors_.try_emplace(network.record.vni());
+  if (is_new) entry->second = {ike::list_selector_prefixes(network.record), network.mod_revision};
+  return entry->second.prefixes;
+}
+
+Revision NetworkIndex::get_policy_revision(const TunnelRecords& records) const {
+  const auto entry = selectors_.find(records.network.record.vni());
+  return std::max(records.get_settings_revision(), entry != selectors_.end()
+                                                       ? entry->second.revision
+                                                       : records.network.mod_revision);
+}
+
+Revision NetworkIndex::get_spec_revision(const TunnelRecords& records,
+                                         const proto::NodeDescriptor& node) const {
+  const Revision revision = std::max(records.get_settings_revision(), records.network.mod_revision);
+  if (!node.fetches_route_tables()) return revision;
+  const auto change = nested_change_revisions_.find(records.index);
+  return std::max({revision, get_history_revision(),
+                   change != nested_change_revisions_.end() ? change->second : 0});
+}
+
+void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeDescriptor& node,
+                                proto::TunnelSpec& spec) const {
+  const proto::NetworkRecord& record = records.network.record;
+  proto::NetworkRecord& network = *spec.mutable_network();
+  network.set_vni(record.vni());
+  network.set_tenant(record.tenant());
+  network.set_gateway_mac(record.gateway_mac());
+  network.set_frontend_group(record.frontend_group());
+  if (record.routes_size() <= max_inline_route_count || !node.fetches_route_tables()) {
+    *network.mutable_routes() = record.routes();
+  } else {
+    *spec.mutable_vtep_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_VTEP);
+  }
+  const auto table = tunnel_tables_.find(record.vni());
+  if (table != tunnel_tables_.end() &&
+      absl::c_any_of(records.tunnel.record.remote_prefixes(), [&](const proto::IpPrefix& prefix) {
+        return table->second.has_longer_prefix_within(to_ip_prefix(prefix));
+      })) {
+    *spec.mutable_tunnel_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_TUNNEL);
+  }
+}
+
+std::optional<proto::RouteTableUpdate> NetworkIndex::create_update(
+    const proto::RouteTableVersion& known_version) {
+  const Vni vni = known_version.vni();
+  const bool is_vtep_table = known_version.kind() == proto::ROUTE_TABLE_KIND_VTEP;
+  const auto* network = state_.networks.find_entry(vni);
+  if (network == nullptr || network->create_revision != known_version.network_create_revision() ||
+      (!is_vtep_table && !tunnel_tables_.contains(vni))) {
+    return std::nullopt;
+  }
+  proto::RouteTableUpdate update;
+  *update.mutable_version() = get_version(*network, known_version.kind());
+  const Revision known_revision = known_version.revision();
+  if (known_revision >= update.version().revision()) return std::nullopt;
+
+  const auto [table, is_new] =
+      (is_vtep_table ? vtep_tables_ : tunnel_tables_).try_emplace(vni, network->mod_revision);
+  if (is_new) table->second.replace_routes(network->record, network->mod_revision);
+  table->second.fill_update(known_revision >= get_history_revision() ? known_revision : 0, update);
+  return update;
+}
+
+void NetworkIndex::handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network) {
+  // A snapshot may hide a change and its reversal.
+  if (network == nullptr || network->mod_revision <= state_.get_snapshot_revision()) {
+    selectors_.erase(vni);
+    vtep_tables_.erase(vni);
+    return;
+  }
+  if (const auto entry = selectors_.find(vni); entry != selectors_.end()) {
+    std::vector<IpPrefix> prefixes = ike::list_selector_prefixes(network->record);
+    if (prefixes != entry->second.prefixes) {
+      entry->second = {std::move(prefixes), network->mod_revision};
+    }
+  }
+  if (const auto table = vtep_tables_.find(vni); table != vtep_tables_.end()) {
+    table->second.replace_routes(network->record, network->mod_revision);
+  }
+}
+
+void NetworkIndex::handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
+                                        const Stored<proto::TunnelRecord>* current) {
+  if (has_routes(previous)) {
+    if (has_routes(current) && have_equal_routes(previous->record, current->record)) return;
+    change_tunnel_routes(previous->record, /*is_addition=*/false);
+    nested_change_revisions_.erase(previous->record.index());
+  }
+  if (has_routes(current)) change_tunnel_routes(current->record, /*is_addition=*/true);
+}
+
+void NetworkIndex::change_tunnel_routes(const proto::TunnelRecord& tunnel, bool is_addition) {
+  const Revision revision = state_.get_revision();
+  VersionedRouteTable& table = tunnel_tables_.try_emplace(tunnel.vni(), revision).first->second;
+  for (const proto::IpPrefix& message : tunnel.remote_prefixes()) {
+    const IpPrefix prefix = to_ip_prefix(message);
+    RouteTarget target = table.get_target(prefix);
+    auto& indexes = target.tunnel_indexes;
+    indexes.erase(std::remove(indexes.begin(), indexes.end(), tunnel.index()), indexes.end());
+    if (is_addition) indexes.push_back(tunnel.index());
+    table.set_target(prefix, target, revision);
+    if (revision > start_revision_) mark_covering_tunnels(table, prefix);
+  }
+  if (table.is_empty()) tunnel_tables_.erase(tunnel.vni());
+}
+
+void NetworkIndex::mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix) {
+  const Revision revision = state_.get_revision();
+  while (prefix.length > 0) {
+    prefix.address = prefix.address.fill_host_bits(--prefix.length, false);
+    for (const TunnelIndex index : table.get_target(prefix).tunnel_indexes) {
+      if (std::exchange(nested_change_revisions_[index], revision) != revision) {
+        handle_nested_change_(index);
+      }
+    }
+  }
+}
+
+Revision NetworkIndex::get_history_revision() const {
+  return std::max(start_revision_, state_.get_snapshot_revision());
+}
+
+proto::RouteTableVersion NetworkIndex::get_version(const Stored<proto::NetworkRecord>& network,
+                                                   proto::RouteTableKind kind) const {
+  const Vni vni = network.record.vni();
+  proto::RouteTableVersion version;
+  version.set_vni(vni);
+  version.set_network_create_revision(network.create_revision);
+  version.set_kind(kind);
+  version.set_revision(
+      kind == proto::ROUTE_TABLE_KIND_VTEP
+          ? network.mod_revision
+          : std::max(tunnel_tables_.at(vni).get_revision(), get_history_revision()));
+  return version;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,67 @@
+// What all tunnels of a network share, derived from the mirror once for each change.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "control_plane/shard/tunnel_records.h"
+#include "control_plane/shard/versioned_route_table.h"
+
+namespace ipsecgw {
+
+// Each revision that it returns is one since which the value has not changed. Controllers may
+// return different ones for the same value, but a higher one never has an older value.
+class NetworkIndex {
+ public:
+  // A spec carries this many routes itself, which spares a failover one round trip.
+  static constexpr int max_inline_route_count = 8;
+
+  // Called for a tunnel when another tunnel's prefix within one of its own has changed.
+  using NestedChangeHandler = std::function<void(TunnelIndex)>;
+
+  NetworkIndex(const ClusterState& state, NestedChangeHandler handle_nested_change);
+
+  // The result is valid until the next update of the mirror.
+  [[nodiscard]] const std::vector<IpPrefix>& get_selector_prefixes(const TunnelRecords& records);
+  // Returns the revision of the tunnel's IKE policy, which most route changes do not affect.
+  [[nodiscard]] Revision get_policy_revision(const TunnelRecords& records) const;
+
+  // Returns the revision of the spec that node must have for the tunnel.
+  [[nodiscard]] Revision get_spec_revision(const TunnelRecords& records,
+                                           const proto::NodeDescriptor& node) const;
+  // Fills network, vtep_routes and tunnel_routes.
+  void fill_network(const TunnelRecords& records, const proto::NodeDescriptor& node,
+                    proto::TunnelSpec& spec) const;
+
+  // Returns what a node with known_version lacks, or nullopt if the mirror has no later version.
+  [[nodiscard]] std::optional<proto::RouteTableUpdate> create_update(
+      const proto::RouteTableVersion& known_version);
+
+ private:
+  struct Selectors {
+    std::vector<IpPrefix> prefixes;
+    Revision revision = 0;
+  };
+
+  void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network);
+  void handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
+                            const Stored<proto::TunnelRecord>* current);
+  void change_tunnel_routes(const proto::TunnelRecord& tunnel, bool is_addition);
+  void mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix);
+
+  // A deleted tunnel leaves no record, so any tunnel table may have changed up to this revision.
+  [[nodiscard]] Revision get_history_revision() const;
+  [[nodiscard]] proto::RouteTableVersion get_version(const Stored<proto::NetworkRecord>& network,
+                                                     proto::RouteTableKind kind) const;
+
+  const ClusterState& state_;
+  const Revision start_revision_;
+  NestedChangeHandler handle_nested_change_;
+  // An element of these two is created on first use.
+  absl::node_hash_map<Vni, Selectors> selectors_;
+  absl::node_hash_map<Vni, VersionedRouteTable> vtep_tables_;
+  absl::node_hash_map<Vni, VersionedRouteTable> tunnel_tables_;  // None is empty.
+  absl::flat_hash_map<TunnelIndex, Revision> nested_change_revisions_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,136 @@
+#include "control_plane/shard/network_index.h"
+
+#include <gmock/gmock.h>
+
+#include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class NetworkIndexTest : public testing::Test, public ShardCluster {
+ protected:
+  NetworkIndexTest() {
+    node_.set_fetches_route_tables(true);
+    create_tunnel(1);
+    loop.run_for(10ms);
+    restart_index();
+  }
+
+  void restart_index() {
+    index_.emplace(state, [this](TunnelIndex index) { notified_tunnels_.push_back(index); });
+  }
+
+  // The routes are 10.2.N.0/24 for each key N, with the value as the VTEP's port.
+  void set_routes(const std::map<int, std::uint16_t>& ports_by_subnet) {
+    proto::NetworkRecord record = *state.networks.find_record(vni);
+    record.clear_routes();
+    for (const auto& [subnet, port] : ports_by_subnet) {
+      proto::VxlanRoute& route = *record.add_routes();
+      *route.mutable_prefix() =
+          to_proto(IpPrefix::parse(fmt::format("10.2.{}.0/24", subnet)).value());
+      *route.mutable_vtep() = to_proto(Endpoint{.port = port});
+    }
+    put_record(state.networks, vni, record);
+    loop.run_for(1ms);
+  }
+
+  void add_tunnel(TunnelIndex index, std::string_view remote_prefix) {
+    proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+    tunnel.set_index(index);
+    tunnel.set_name(fmt::format("office-{}", index));
+    *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse(remote_prefix).value());
+    put_record(state.tunnels, index, tunnel);
+    loop.run_for(1ms);
+  }
+
+  [[nodiscard]] proto::TunnelSpec get_spec(TunnelIndex index) const {
+    const TunnelRecords records = TunnelRecords::find(state, index).value();
+    proto::TunnelSpec spec;
+    spec.set_revision(index_->get_spec_revision(records, node_));
+    index_->fill_network(records, node_, spec);
+    return spec;
+  }
+
+  proto::NodeDescriptor node_;
+  std::vector<TunnelIndex> notified_tunnels_;
+  std::optional<NetworkIndex> index_;
+};
+
+TEST_F(NetworkIndexTest, SpecOmitsManyRoutesOnlyForANodeThatFetchesThem) {
+  std::map<int, std::uint16_t> routes;
+  for (int subnet = 0; subnet < 100; ++subnet) routes[subnet] = 1;
+  set_routes(routes);
+  EXPECT_TRUE(get_spec(1).has_vtep_routes());
+  EXPECT_EQ(get_spec(1).network().routes_size(), 0);
+
+  node_.set_fetches_route_tables(false);
+  EXPECT_FALSE(get_spec(1).has_vtep_routes());
+  EXPECT_EQ(get_spec(1).network().routes_size(), 100);
+}
+
+TEST_F(NetworkIndexTest, UpdatesBringANodeThatSkipsRevisionsToTheStoredRoutes) {
+  const auto sample_below = [&](unsigned limit) {
+    return static_cast<std::uint16_t>(observer.random.generate_integer<unsigned>() % limit);
+  };
+  proto::RouteTableVersion known_version;
+  known_version.set_vni(vni);
+  known_version.set_network_create_revision(state.networks.find_entry(vni)->create_revision);
+  std::map<int, std::uint16_t> node_routes;
+  int partial_update_count = 0;
+  for (int round = 0; round < 500; ++round) {
+    std::map<int, std::uint16_t> expected_routes;
+    for (int count = sample_below(60); count >= 0; --count) {
+      expected_routes[sample_below(20)] = 1 + sample_below(2);
+    }
+    set_routes(expected_routes);
+    if (sample_below(20) == 0) restart_index();
+    if (sample_below(2) == 0) continue;
+
+    const proto::RouteTableUpdate update = index_->create_update(known_version).value();
+    known_version = update.version();
+    if (update.base_revision() == 0) node_routes.clear();
+    partial_update_count += update.base_revision() != 0 ? 1 : 0;
+    proto::RouteEntries changes;
+    ASSERT_TRUE(changes.ParseFromString(update.entries()));
+    for (const proto::RouteEntry& entry : changes.entries()) {
+      const int subnet = to_ip_prefix(entry.prefix()).address.get_bytes()[2];
+      node_routes[subnet] = to_endpoint(entry.vtep()).port;
+      if (!entry.has_vtep()) node_routes.erase(subnet);
+    }
+    ASSERT_EQ(node_routes, expected_routes) << "round " << round;
+  }
+  EXPECT_GT(partial_update_count, 50);
+}
+
+TEST_F(NetworkIndexTest, OnlyACoveringTunnelGetsTheOtherTunnelsPrefixes) {
+  add_tunnel(2, "10.7.0.0/24");
+  EXPECT_THAT(notified_tunnels_, IsEmpty());
+  const proto::TunnelSpec previous_spec = get_spec(1);
+  EXPECT_FALSE(previous_spec.has_tunnel_routes());
+
+  add_tunnel(3, "10.1.0.128/25");
+
+  EXPECT_THAT(notified_tunnels_, ElementsAre(1));
+  EXPECT_GT(get_spec(1).revision(), previous_spec.revision());
+  EXPECT_TRUE(get_spec(1).has_tunnel_routes());
+  EXPECT_FALSE(get_spec(3).has_tunnel_routes());
+}
+
+TEST_F(NetworkIndexTest, LaterControllerReplacesASpecThatPrecedesADeletion) {
+  add_tunnel(2, "10.1.0.128/25");
+  const proto::TunnelSpec previous_spec = get_spec(1);
+  mark_tunnel_deleted(2);
+  loop.run_for(100ms);
+
+  restart_index();
+
+  EXPECT_GT(get_spec(1).revision(), previous_spec.revision());
+  EXPECT_FALSE(get_spec(1).has_tunnel_routes());
+}
+
+}  // namespace
+}  // namespace ipsecgw
