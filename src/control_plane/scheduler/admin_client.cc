@@ -5,7 +5,11 @@
 namespace ipsecgw {
 namespace {
 
-constexpr Duration retry_interval = 100ms;
+// Both controllers spend time on each byte of a copy. If large requests were repeated as often as
+// small ones, a tenant's copies would arrive faster than the scheduler can discard them.
+Duration get_retry_interval(const proto::ControlMessage& message) {
+  return 100ms + static_cast<std::int64_t>(message.ByteSizeLong() / 1000) * 2ms;
+}
 
 }  // namespace
 
@@ -51,7 +55,8 @@ void AdminClient::send_request(const RequestId& request_id) {
   if (const auto* lease = context_.state.leases.find_record(scheduler_lease_index)) {
     context_.transport.send_message(to_incarnation_id(lease->holder()), pending.message);
   }
-  pending.retry_timer.start_once(retry_interval, [this, request_id] { send_request(request_id); });
+  pending.retry_timer.start_once(get_retry_interval(pending.message),
+                                 [this, request_id] { send_request(request_id); });
 }
 
 void AdminClient::complete_request(const RequestId& request_id, const Expected<void>& outcome) {
