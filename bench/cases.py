@@ -70,8 +70,7 @@ BULK = Case(shape="bulk", options=("--vxlan-gro=on", SHORT_ROUNDS), gso=1, front
             napi_cores=1, coalescing_us=100)
 # Without the large capacity, the rebalancer would spread the tunnels.
 NODE = replace(MIXED, tunnels=2000, node="node-1", packet_rate=750_000, coalescing_us=100,
-               options=("--edge=xdp", "--ledger-hedging=on", "--node-rate=100G",
-                        "--node-packet-rate=20M"))
+               options=("--edge=xdp", "--node-rate=100G", "--node-packet-rate=20M"))
 # A competitor has the tunnels of one node.
 DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=1, coalescing_us=200)
 

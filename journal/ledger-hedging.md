@@ -45,3 +45,9 @@ of two answers, not the second of three, and p99 was worse in all six pairs. **A
 The resend timer is at least 2 ms, which is the whole delay limit. Now a round that is still outstanding when the next one
 is due goes to the third witness too. At 1 Mpps hedging then saved 2 to 4% of the nodes' time in three pairs of runs. Its p99
 was 2.8, 2.1 and 2.1 ms against 2.4, 2.1 and 1.7, with more steal time in the first and third. It stays off by default.
+
+## Deleted
+
+No operator would trade the p99 delay for 2% of the gateway's CPU time, and the switch doubled the ledger's property tests.
+Commit 600c46a still has it, as does release 0.2.0, whose `node` benchmark ran with it. Role files may keep the field, which has
+no effect.

@@ -119,7 +119,7 @@ class RunPhases {
     set_load_factor(1);
 
     std::optional<MoveObserver> move_observer;
-    if (scenario.cluster.pool.max_node_count > 0) move_observer.emplace(context_);
+    if (scenario.cluster.get_pool_options().max_node_count > 0) move_observer.emplace(context_);
     const EventRunner events(context_, lifecycle_, changes_, start_time, seed_);
     const auto get_end_time = [](const RunRecord& record) { return record.observation_end_time; };
     while (!events.is_finished() ||

@@ -38,8 +38,9 @@ std::string describe_scenario(const Scenario& scenario) {
       "duration: {}, measured from {} until {}\n"
       "cluster: {} nodes with {} workers each, {} front ends, {} controllers\n",
       format_duration(scenario.duration), format_duration(scenario.measurement.begin),
-      format_duration(scenario.measurement.end), cluster.node_count, cluster.workers_per_node,
-      cluster.frontend_count, cluster.controller_count);
+      format_duration(scenario.measurement.end), cluster.node_count,
+      cluster.settings.get_text("workers").value(), cluster.frontend_count,
+      cluster.controller_count);
   for (const TunnelGroup& group : scenario.groups) text += describe_group(group);
   for (const Event& event : scenario.events) text += describe_event(event, scenario.events);
   for (const FigureBound& bound : scenario.minimums) {

@@ -5,7 +5,6 @@
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "scenario/event_reader.h"
 #include "scenario/field_parsers.h"
-#include "shared/capacity/cpu_quota.h"
 
 namespace ipsecgw::scenario {
 namespace {
@@ -183,25 +182,10 @@ std::vector<TunnelGroup> read_groups(FieldReader& reader) {
 }
 
 LocalClusterOptions read_cluster(FieldReader& reader) {
-  const IntegerParser<std::uint32_t> parse_process_count{1, 1000};
   LocalClusterOptions options;
-  read_override(reader, "nodes", parse_process_count, options.node_count);
-  read_override(reader, "controllers", parse_process_count, options.controller_count);
-  read_override(reader, "frontends", parse_process_count, options.frontend_count);
-  read_override(reader, "workers_per_node", parse_process_count, options.workers_per_node);
-  read_override(reader, "nodes_per_failure_domain", parse_process_count,
-                options.nodes_per_failure_domain);
-  options.machine_count = reader.read_optional("machines", parse_process_count);
-  options.node_bits_per_second = reader.read_optional("node_rate", parse_bit_rate);
-  options.node_packets_per_second = reader.read_optional("node_packet_rate", parse_packet_rate);
-  options.node_cpu_limit = reader.read_optional("node_cpu_limit", parse_cpu_limit);
-  options.frontend_bits_per_second = reader.read_optional("frontend_rate", parse_bit_rate);
-  options.frontend_packets_per_second =
-      reader.read_optional("frontend_packet_rate", parse_packet_rate);
-  options.failure_timeout = reader.read_optional("failure_timeout", DurationParser{1ms});
-  read_override(reader, "mtu", IntegerParser<std::uint32_t>{1280, 65'535}, options.mtu);
-  options.uses_vxlan_gro = reader.read_optional("vxlan_gro", parse_boolean);
-  read_scaling_options(reader, options);
+  read_process_options(reader, options);
+  if (!reader.has_field("workers"))
+    options.settings.read_field(reader, "workers", "workers_per_node");
   return options;
 }
 

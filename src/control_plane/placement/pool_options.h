@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <string>
 
 #include "shared/common/time.h"
 
@@ -48,7 +46,5 @@ struct PoolOptions {
 
 // Returns options with each field that reader has replaced. Leaves other fields unread.
 [[nodiscard]] PoolOptions read_pool_options(FieldReader& reader, PoolOptions options);
-// Returns the fields from which read_pool_options() restores options.
-[[nodiscard]] std::map<std::string, std::string> format_pool_options(const PoolOptions& options);
 
 }  // namespace ipsecgw

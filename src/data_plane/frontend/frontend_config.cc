@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "data_plane/frontend/frontend_settings.h"
+#include "data_plane/packet_io/packet_settings.h"
 #include "shared/common/field_reader.h"
 #include "shared/packet/ip_packet.h"
 
@@ -55,14 +57,13 @@ std::optional<XdpConfig> read_xdp_config(FieldReader& reader, bool has_virtual_a
 }
 
 EdgeConfig read_edge_config(FieldReader& reader) {
-  EdgeConfig edge{
-      .ike_endpoint = read_edge_endpoint(reader, "ike_endpoint"),
-      .nat_t_endpoint = read_edge_endpoint(reader, "nat_t_endpoint"),
-      .vxlan_endpoint = read_edge_endpoint(reader, "vxlan_endpoint"),
-      .uses_vxlan_gro = reader.read_optional("vxlan_gro", parse_boolean).value_or(false),
-      .has_virtual_addresses =
-          reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
-      .accepts_raw_esp = reader.read_optional("raw_esp", parse_boolean).value_or(false)};
+  EdgeConfig edge{.ike_endpoint = read_edge_endpoint(reader, "ike_endpoint"),
+                  .nat_t_endpoint = read_edge_endpoint(reader, "nat_t_endpoint"),
+                  .vxlan_endpoint = read_edge_endpoint(reader, "vxlan_endpoint"),
+                  .uses_vxlan_gro = settings::vxlan_gro.read_value(reader),
+                  .has_virtual_addresses =
+                      reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
+                  .accepts_raw_esp = settings::raw_esp.read_value(reader)};
   edge.xdp = read_xdp_config(reader, edge.has_virtual_addresses);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
   if (edge.nat_t_endpoint == edge.ike_endpoint) {
@@ -83,8 +84,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .address = reader.read_required("address", IpAddress::parse),
       .group =
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
-      .batch_interval = reader.read_optional("batch_interval", parse_batch_interval)
-                            .value_or(default_batch_interval),
+      .batch_interval = settings::batch_interval.read_value(reader),
       .forwarder_core =
           reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),
       .mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_link_mtu, max_link_mtu})

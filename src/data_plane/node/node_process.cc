@@ -1,7 +1,9 @@
 #include "data_plane/node/node_process.h"
 
 #include "data_plane/node/node_agent.h"
+#include "data_plane/node/node_settings.h"
 #include "data_plane/node/worker_calibration.h"
+#include "data_plane/packet_io/packet_settings.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/udp_socket.h"
 #include "shared/capacity/cpu_quota.h"
@@ -16,7 +18,6 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::uint32_t max_worker_count = 256;
 // Each iteration costs a ledger round and a send per front end, so a backlog is read in few of
 // them.
 constexpr std::size_t link_messages_per_iteration = 512;
@@ -165,9 +166,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
     reader.reject_field("address", "must be an address that other members can reach, not " +
                                        config.address.to_string());
   }
-  config.worker_count =
-      reader.read_optional("workers", IntegerParser<std::uint32_t>{1, max_worker_count})
-          .value_or(config.worker_count);
+  config.worker_count = settings::workers.read_value(reader);
   config.worker_cores =
       reader.read_optional_list("worker_cores", IntegerParser<int>{0, max_core_index});
   if (!config.worker_cores.empty() && config.worker_cores.size() != config.worker_count) {
@@ -175,17 +174,12 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
                         fmt::format("expected one core for each of {} workers, got {}",
                                     config.worker_count, config.worker_cores.size()));
   }
-  config.mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_node_mtu, max_link_mtu})
-                   .value_or(config.mtu);
-  config.cpu_limit = reader.read_optional("cpu_limit", parse_cpu_limit).value_or(config.cpu_limit);
-  config.batch_interval =
-      reader.read_optional("batch_interval", parse_batch_interval).value_or(config.batch_interval);
-  config.ledger = {
-      .failure_timeout = config.member.failure_timeout,
-      .min_round_interval = reader.read_optional("ledger_interval", parse_batch_interval)
-                                .value_or(config.ledger.min_round_interval),
-      .uses_hedging = reader.read_optional("ledger_hedging", parse_boolean)
-                          .value_or(config.ledger.uses_hedging)};
+  config.mtu = settings::node_mtu.read_value(reader);
+  config.cpu_limit = settings::cpu_limit.read_value(reader);
+  config.batch_interval = settings::batch_interval.read_value(reader);
+  config.ledger = {.failure_timeout = config.member.failure_timeout,
+                   .min_round_interval = settings::ledger_interval.read_value(reader)};
+  reader.read_optional("ledger_hedging", parse_boolean);  // From release 0.2.0. It has no effect.
   config.capacity = read_capacity_override(reader);
   RETURN_IF_ERROR(reader.get_status());
   return config;

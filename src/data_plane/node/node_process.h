@@ -23,7 +23,7 @@ struct NodeConfig {
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
   Duration batch_interval = default_batch_interval;
-  ReplicatorOptions ledger;  // ledger_interval, ledger_hedging
+  ReplicatorOptions ledger;  // ledger_interval
 };
 
 // Only `address` and the required fields of MemberConfig have no default.

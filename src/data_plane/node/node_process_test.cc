@@ -42,7 +42,6 @@ TEST(NodeConfigTest, ReadsBatchingAndLedgerSettings) {
   EXPECT_EQ(config->batch_interval, 50us);
   EXPECT_EQ(config->ledger.min_round_interval, 1ms);
   EXPECT_EQ(config->ledger.failure_timeout, 2s);
-  EXPECT_TRUE(config->ledger.uses_hedging);
 }
 
 TEST(NodeConfigTest, ErrorNamesTheField) {

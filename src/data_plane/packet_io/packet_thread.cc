@@ -199,13 +199,6 @@ class PollingThread final : public PacketThread {
 
 }  // namespace
 
-Expected<Duration> parse_batch_interval(std::string_view text) {
-  ASSIGN_OR_RETURN(const Duration interval, parse_duration(text));
-  if (interval >= 10us && interval <= 1ms) return interval;
-  return make_error(ErrorCode::invalid_argument, "expected 10 us to 1 ms, got {}",
-                    quote_text(text));
-}
-
 Expected<std::unique_ptr<PacketThread>> PacketThread::create(Duration batch_interval,
                                                              double cpu_limit) {
   FileDescriptor task_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));

@@ -17,8 +17,6 @@ namespace ipsecgw {
 inline constexpr Duration default_batch_interval = 200us;
 inline constexpr int max_core_index = 1023;  // The last in a cpu_set_t.
 
-[[nodiscard]] Expected<Duration> parse_batch_interval(std::string_view text);
-
 // Each iteration runs the posted tasks, passes one batch from each readable input to its handler in
 // the order of add_input(), and calls the iteration handler. Then the thread sleeps until there is
 // a datagram, a task or a deadline.

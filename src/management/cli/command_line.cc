@@ -6,6 +6,7 @@
 
 #include "control_plane/api/openapi.h"
 #include "management/cli/manual.h"
+#include "management/cluster_layout/role_settings.h"
 #include "shared/common/printable_text.h"
 
 namespace ipsecgw::cli {
@@ -108,6 +109,9 @@ void add_reference_commands(CommandTree& tree) {
   const auto print_manual = [&tree](FieldReader& /*arguments*/) {
     return make_text_output(format_manual_page(tree));
   };
+  const auto print_settings = [](FieldReader& /*arguments*/) {
+    return make_text_output(format_settings_reference());
+  };
   const auto print_openapi = [](FieldReader& /*arguments*/) {
     const Json document = make_openapi_document();
     return Output{document, format_json(document)};
@@ -120,6 +124,7 @@ void add_reference_commands(CommandTree& tree) {
                 print_completion,
                 "bash > ~/.local/share/bash-completion/completions/ipsecgw"},
         Command{"manual", "Print the manual page in roff", {}, print_manual, "| man -l -"},
+        Command{"settings", "Print the roles' settings in Markdown", {}, print_settings},
         Command{
             "openapi", "Print the API's OpenAPI document", {}, print_openapi, "> openapi.json"}}) {
     tree.groups.push_back(make_top_level_command(command));

@@ -1,7 +1,7 @@
 // The steps of rotating the credentials of a local cluster or a generated deployment.
 #include "management/cli/connection.h"
-#include "management/local_cluster/credentials.h"
-#include "management/local_cluster/process_launcher.h"
+#include "management/cluster_layout/credentials.h"
+#include "management/cluster_layout/role_file.h"
 
 namespace ipsecgw::cli {
 namespace {

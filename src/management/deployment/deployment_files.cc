@@ -1,109 +1,131 @@
 #include "management/deployment/deployment_files.h"
 
-#include <nlohmann/json.hpp>
-
-#include "management/local_cluster/credentials.h"
-#include "management/local_cluster/process_launcher.h"
+#include "management/cluster_layout/credentials.h"
+#include "management/cluster_layout/role_file.h"
+#include "management/deployment/manual_edits.h"
+#include "management/deployment/role_validator.h"
 #include "shared/common/document.h"
 #include "shared/common/file.h"
 
 namespace ipsecgw {
 namespace {
 
+using Json = nlohmann::ordered_json;
 using std::filesystem::path;
 
 // By ProcessRole. The store's block contains etcd's registered ports.
 constexpr std::array<std::uint16_t, 4> first_ports{2378, 7400, 7410, 7420};
 
-Manifest make_manifest(const Inventory& inventory) {
-  Manifest manifest{.options = inventory.options};
-  for (const InventoryMachine& entry : inventory.machines) {
-    for (const ProcessRole role : entry.roles) {
-      manifest.processes.push_back({.role = role,
-                                    .first_port = first_ports.at(static_cast<std::size_t>(role)),
-                                    .machine = entry.machine});
-    }
-  }
-  return manifest;
+struct PlannedFile {
+  path config_path;
+  std::string text;
+  std::vector<path> credential_paths;
+};
+
+ProcessLayout make_process_layout(const InventoryMachine& machine, ProcessRole role) {
+  return {.role = role,
+          .name = fmt::format("{}-{}", get_process_role_name(role), machine.name),
+          .failure_domain = machine.failure_domain,
+          .data_address = machine.address,
+          .first_endpoint = {machine.address, first_ports.at(static_cast<std::size_t>(role))}};
 }
 
-Expected<void> prepare_credentials(const Manifest& manifest, const path& output_directory) {
+void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address, Json& file) {
+  const bool is_translated = group.addressing == EdgeAddressing::load_balancer;
+  set_edge_endpoints(is_translated
+                         ? make_standard_edge_endpoints(machine_address, machine_address)
+                         : make_standard_edge_endpoints(group.gateway_address, group.vxlan_address),
+                     file);
+  file["group"] = group.name;
+  if (group.addressing == EdgeAddressing::keepalived) file["virtual_addresses"] = true;
+  if (!is_translated) return;
+  file["advertised_gateway_address"] = group.gateway_address.to_string();
+  file["advertised_vxlan_address"] = group.vxlan_address.to_string();
+}
+
+Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMachine& machine,
+                                ProcessRole role, const RoleValidator& validator,
+                                const path& output_directory) {
+  const std::string_view role_name = get_process_role_name(role);
+  PlannedFile plan{get_config_path(output_directory / "machines" / machine.name, role_name)};
+  Json file = make_role_file(cluster, make_process_layout(machine, role));
+  const Json generated_fields = file.flatten();
+  if (role == ProcessRole::frontend) {
+    set_edge_fields(machine.frontend_group.value(), machine.address, file);
+  }
+  for (const Json& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
+  ASSIGN_OR_RETURN(plan.text, format_yaml_document(file).map(prepend_checksum));
+
+  for (const auto& field : generated_fields.items()) {
+    const Json::json_pointer pointer(field.key());
+    if (!field.key().ends_with("_file") || !file.contains(pointer)) continue;
+    Json& value = file[pointer];
+    if (value == field.value()) {
+      plan.credential_paths.push_back(
+          (plan.config_path.parent_path() / value.get<std::string>()).lexically_normal());
+    }
+    if (value.is_string()) value = field.value();  // An operator's own file is only on the machine.
+  }
+  if (const Expected<void> status = validator.validate_file(role, file); !status) {
+    return make_error(ErrorCode::invalid_argument, "the {} of machine '{}': {}", role_name,
+                      machine.name, status.error().to_string());
+  }
+  return plan;
+}
+
+Expected<void> prepare_credentials(const ClusterLayout& cluster, const path& output_directory) {
   std::vector<IpAddress> addresses;
-  for (const ProcessRecord& process : manifest.processes) {
+  for (const ProcessLayout& process : cluster) {
     if (process.role != ProcessRole::store && process.role != ProcessRole::controller) continue;
-    addresses.push_back(process.get_data_address());
+    addresses.push_back(process.first_endpoint.address);
   }
   return create_credentials(get_credentials_directory(output_directory), addresses);
+}
+
+Expected<void> write_private_file(const path& target, std::string_view content) {
+  RETURN_IF_ERROR(create_private_directory(target.parent_path()));
+  return write_file_atomically(target, content);
 }
 
 Expected<void> copy_credential(const path& output_directory, const path& target) {
   ASSIGN_OR_RETURN(const std::string content,
                    read_text_file(get_credentials_directory(output_directory) / target.filename()));
-  RETURN_IF_ERROR(create_private_directory(target.parent_path()));
-  return write_file_atomically(target, content);
-}
-
-// Returns the values of the fields of config, and of its sections, whose names end in "_file".
-std::vector<path> list_referenced_files(const nlohmann::ordered_json& config) {
-  std::vector<path> paths;
-  for (const auto& field : config.items()) {
-    if (field.value().is_object()) {
-      std::ranges::move(list_referenced_files(field.value()), std::back_inserter(paths));
-    } else if (field.key().ends_with("_file")) {
-      paths.emplace_back(field.value().get<std::string>());
-    }
-  }
-  return paths;
-}
-
-void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address,
-                     nlohmann::ordered_json& config) {
-  const bool is_translated = group.addressing == EdgeAddressing::load_balancer;
-  const Manifest addresses{
-      .options = {.gateway_address = is_translated ? machine_address : group.gateway_address,
-                  .vxlan_address = is_translated ? machine_address : group.vxlan_address}};
-  set_edge_endpoints(addresses.get_edge_endpoints(), config);
-  config["group"] = group.name;
-  if (group.addressing == EdgeAddressing::keepalived) config["virtual_addresses"] = true;
-  if (!is_translated) return;
-  config["advertised_gateway_address"] = group.gateway_address.to_string();
-  config["advertised_vxlan_address"] = group.vxlan_address.to_string();
-}
-
-Expected<void> write_role_files(const Manifest& manifest, const ProcessRecord& process,
-                                const InventoryMachine& entry, const path& output_directory) {
-  const path directory = output_directory / "machines" / entry.machine.name;
-  nlohmann::ordered_json config = make_role_config(directory, manifest, process);
-  if (process.role == ProcessRole::frontend) {
-    set_edge_fields(entry.frontend_group.value(), entry.machine.address, config);
-  }
-  const path config_path =
-      get_config_path(directory, std::string(get_process_role_name(process.role)));
-  for (const path& file : list_referenced_files(config)) {
-    RETURN_IF_ERROR(
-        copy_credential(output_directory, (config_path.parent_path() / file).lexically_normal()));
-  }
-  RETURN_IF_ERROR(create_private_directory(config_path.parent_path()));
-  ASSIGN_OR_RETURN(const std::string text, format_yaml_document(config));
-  return write_file_atomically(config_path, text);
+  return write_private_file(target, content);
 }
 
 }  // namespace
 
 Expected<std::vector<std::string>> write_deployment_files(const Inventory& inventory,
-                                                          const path& output_directory) {
-  const Manifest manifest = make_manifest(inventory);
-  RETURN_IF_ERROR(prepare_credentials(manifest, output_directory));
+                                                          const path& output_directory,
+                                                          bool overwrites_manual_edits) {
+  ClusterLayout cluster;
+  for (const InventoryMachine& machine : inventory) {
+    for (const auto& [role, overrides] : machine.overrides_by_role) {
+      cluster.push_back(make_process_layout(machine, role));
+    }
+  }
+  ASSIGN_OR_RETURN(const auto validator, RoleValidator::create());
+  std::vector<PlannedFile> files;
+  for (const InventoryMachine& machine : inventory) {
+    for (const auto& [role, overrides] : machine.overrides_by_role) {
+      PlannedFile& file = files.emplace_back();
+      ASSIGN_OR_RETURN(file, plan_file(cluster, machine, role, *validator, output_directory));
+      if (overwrites_manual_edits) continue;
+      RETURN_IF_ERROR(check_manual_edits(role, file.config_path, file.text));
+    }
+  }
+
+  RETURN_IF_ERROR(prepare_credentials(cluster, output_directory));
   for (const char* name : {"api-token", "api-ca.pem"}) {
     RETURN_IF_ERROR(copy_credential(output_directory, output_directory / "client" / name));
   }
-  auto process = manifest.processes.begin();
-  for (const InventoryMachine& entry : inventory.machines) {
-    for (const auto end = process + std::ssize(entry.roles); process != end; ++process) {
-      RETURN_IF_ERROR(write_role_files(manifest, *process, entry, output_directory));
+  for (const PlannedFile& file : files) {
+    for (const path& credential_path : file.credential_paths) {
+      RETURN_IF_ERROR(copy_credential(output_directory, credential_path));
     }
+    RETURN_IF_ERROR(write_private_file(file.config_path, file.text));
   }
-  return manifest.list_endpoints(ProcessRole::controller, ProcessPort::rest_api);
+  return list_endpoints(cluster, ProcessRole::controller, ProcessPort::rest_api);
 }
 
 }  // namespace ipsecgw

@@ -10,7 +10,10 @@ namespace ipsecgw {
 //   client/                    The token and the CA certificate of the API.
 //   machines/NAME/config/      ROLE.yaml for each role of the machine.
 //   machines/NAME/credentials/ Only those that its roles need.
+//
+// Writes nothing if a role would refuse its file, or if check_manual_edits() fails.
 [[nodiscard]] Expected<std::vector<std::string>> write_deployment_files(
-    const Inventory& inventory, const std::filesystem::path& output_directory);
+    const Inventory& inventory, const std::filesystem::path& output_directory,
+    bool overwrites_manual_edits);
 
 }  // namespace ipsecgw

@@ -1,15 +1,28 @@
 #include "management/deployment/inventory.h"
 
 #include "control_plane/api/fields/value_parsers.h"
-#include "data_plane/node/node_options.h"
-#include "data_plane/packet_io/link/link_port.h"
+#include "management/cluster_layout/role_settings.h"
+#include "shared/common/document.h"
 #include "shared/common/field_reader.h"
-#include "shared/common/units.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
 namespace {
+
+using Json = nlohmann::json;
+
+// Moves the roles' sections out of object, because the roles' own readers check their fields later.
+Json extract_role_sections(Json& object) {
+  Json sections = Json::object();
+  for (const ProcessRole role : process_roles) {
+    const std::string_view name = get_process_role_name(role);
+    if (object.contains(name) && object[name].is_object()) {
+      sections[name] = std::exchange(object[name], nullptr);
+    }
+  }
+  return sections;
+}
 
 IpAddress read_address(FieldReader& reader, std::string_view name) {
   const IpAddress address = reader.read_required(name, IpAddress::parse);
@@ -30,17 +43,33 @@ std::vector<InventoryGroup> read_groups(FieldReader& file) {
   });
 }
 
-InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGroup>& groups) {
-  const EnumParser<ProcessRole> parse_role{{"store", "controller", "frontend", "node"}};
-  const std::string name = reader.read_required("name", parse_resource_name);
-  InventoryMachine entry{{name, read_address(reader, "address"),
-                          reader.read_optional("failure_domain", parse_member_name).value_or(name)},
-                         reader.read_list("roles", parse_role)};
-  std::ranges::sort(entry.roles);
-  if (std::ranges::adjacent_find(entry.roles) != entry.roles.end()) {
-    reader.reject_field("roles", "has a role twice");
+// Appends the settings and the section of each role of overrides.
+void read_overrides(FieldReader& reader, const Json& sections, RoleOverrides& overrides) {
+  for (auto& [role, parts] : overrides) {
+    SettingValues values;
+    for (const RoleSetting& setting : get_role_settings()) {
+      if (setting.roles.contains(role)) values.read_field(reader, setting.name, setting.name);
+    }
+    parts.push_back(values.make_role_fields(role));
+    const std::string_view name = get_process_role_name(role);
+    if (sections.contains(name)) parts.emplace_back(sections[name]);
+    // Refuses a section that is not an object, and so was not extracted.
+    reader.read_optional(name, [](FieldReader& /*section*/) { return true; });
   }
-  if (!std::ranges::binary_search(entry.roles, ProcessRole::frontend)) return entry;
+}
+
+InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGroup>& groups,
+                              const RoleOverrides& common_overrides, const Json& sections) {
+  const std::string name = reader.read_required("name", parse_resource_name);
+  InventoryMachine entry{name, read_address(reader, "address"),
+                         reader.read_optional("failure_domain", parse_member_name).value_or(name)};
+  for (const ProcessRole role : reader.read_list("roles", parse_process_role)) {
+    if (!entry.overrides_by_role.emplace(role, common_overrides.at(role)).second) {
+      reader.reject_field("roles", "has a role twice");
+    }
+  }
+  read_overrides(reader, sections, entry.overrides_by_role);
+  if (!entry.overrides_by_role.contains(ProcessRole::frontend)) return entry;
   const std::string group_name =
       reader.read_optional("frontend_group", parse_resource_name).value_or("default");
   const auto group = std::ranges::find(groups, group_name, &InventoryGroup::name);
@@ -52,21 +81,26 @@ InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGr
   return entry;
 }
 
-std::vector<InventoryMachine> read_machines(FieldReader& file) {
+std::vector<InventoryMachine> read_machines(FieldReader& file, const Json& common_sections,
+                                            Json machine_sections) {
   const std::vector<InventoryGroup> groups = read_groups(file);
   std::set<std::string> names;
   std::set<IpAddress> addresses;
-  std::set missing_roles{ProcessRole::store, ProcessRole::controller, ProcessRole::frontend,
-                         ProcessRole::node};
+  std::set missing_roles(process_roles.begin(), process_roles.end());
+  RoleOverrides common_overrides;
+  for (const ProcessRole role : process_roles) common_overrides.try_emplace(role);
+  read_overrides(file, common_sections, common_overrides);
+  std::size_t index = 0;
   std::vector<InventoryMachine> machines = file.read_list("machines", [&](FieldReader& reader) {
-    InventoryMachine entry = read_machine(reader, groups);
-    if (!names.insert(entry.machine.name).second) {
+    InventoryMachine entry =
+        read_machine(reader, groups, common_overrides, machine_sections[index++]);
+    if (!names.insert(entry.name).second) {
       reader.reject_field("name", "another machine has it");
     }
-    if (!addresses.insert(entry.machine.address).second) {
+    if (!addresses.insert(entry.address).second) {
       reader.reject_field("address", "another machine has it");
     }
-    for (const ProcessRole role : entry.roles) missing_roles.erase(role);
+    for (const auto& [role, overrides] : entry.overrides_by_role) missing_roles.erase(role);
     return entry;
   });
   for (const ProcessRole role : missing_roles) {
@@ -75,23 +109,19 @@ std::vector<InventoryMachine> read_machines(FieldReader& file) {
   return machines;
 }
 
-LocalClusterOptions read_role_options(FieldReader& reader) {
-  using CountParser = IntegerParser<std::uint32_t>;
-  return {.workers_per_node = reader.read_optional("workers", CountParser{1, 64}).value_or(1),
-          .node_bits_per_second = reader.read_optional("node_rate", parse_bit_rate),
-          .node_packets_per_second = reader.read_optional("node_packet_rate", parse_packet_rate),
-          .frontend_bits_per_second = reader.read_optional("frontend_rate", parse_bit_rate),
-          .frontend_packets_per_second =
-              reader.read_optional("frontend_packet_rate", parse_packet_rate),
-          .failure_timeout = reader.read_optional("failure_timeout", parse_failure_timeout),
-          .mtu = reader.read_optional("mtu", CountParser{min_node_mtu, max_link_mtu})
-                     .value_or(default_link_mtu)};
-}
-
 }  // namespace
 
-Expected<Inventory> read_inventory(FieldReader& reader) {
-  Inventory inventory{read_machines(reader), read_role_options(reader)};
+Expected<Inventory> load_inventory(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(Json document, load_yaml_document(path));
+  const Json common_sections = extract_role_sections(document);
+  Json machine_sections;
+  if (document.contains("machines")) {
+    Json& machines = document["machines"];
+    if (machines.is_object()) machines = Json::array({machines});
+    for (Json& machine : machines) machine_sections.push_back(extract_role_sections(machine));
+  }
+  FieldReader reader(std::move(document));
+  Inventory inventory = read_machines(reader, common_sections, std::move(machine_sections));
   RETURN_IF_ERROR(reader.finish_reading());
   return inventory;
 }

@@ -1,11 +1,15 @@
 // An operator's list of machines (docs/configuration.md), parsed and validated.
 #pragma once
 
-#include "management/local_cluster/manifest.h"
+#include <filesystem>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "management/cluster_layout/process_role.h"
+#include "shared/common/address.h"
 
 namespace ipsecgw {
-
-class FieldReader;
 
 // Where the addresses of a front-end group are.
 enum class EdgeAddressing {
@@ -21,17 +25,19 @@ struct InventoryGroup {
   EdgeAddressing addressing = EdgeAddressing::local;
 };
 
+// For each role, the parts that are merged into its generated file, in that order.
+using RoleOverrides = std::map<ProcessRole, std::vector<nlohmann::ordered_json>>;
+
 struct InventoryMachine {
-  Machine machine;
-  std::vector<ProcessRole> roles;
+  std::string name;
+  IpAddress address;
+  std::string failure_domain;
+  RoleOverrides overrides_by_role;               // Has exactly the machine's roles.
   std::optional<InventoryGroup> frontend_group;  // Set if it has that role.
 };
 
-struct Inventory {
-  std::vector<InventoryMachine> machines;
-  LocalClusterOptions options;  // Only the fields that go into role files apply.
-};
+using Inventory = std::vector<InventoryMachine>;
 
-[[nodiscard]] Expected<Inventory> read_inventory(FieldReader& reader);
+[[nodiscard]] Expected<Inventory> load_inventory(const std::filesystem::path& path);
 
 }  // namespace ipsecgw

@@ -49,7 +49,7 @@ const CoreIndexes& get_process_cores() {
 
 CorePartition partition_cores(const LocalClusterOptions& options, const CoreIndexes& cores) {
   // The provisioner starts nodes from a controller, whose cores they would inherit.
-  if (options.node_count < min_node_count || options.pool.max_node_count > 0 ||
+  if (options.node_count < min_node_count || options.get_pool_options().max_node_count > 0 ||
       cores.size() < min_core_count) {
     return {};
   }

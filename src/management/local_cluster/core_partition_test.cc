@@ -29,7 +29,7 @@ TEST(CorePartitionTest, RestrictsNoSmallPoolSmallMachineOrElasticPool) {
   EXPECT_THAT(partition_cores({.node_count = 99}, make_even_cores(32)).nodes, IsEmpty());
   LocalClusterOptions options{.node_count = 100};
   EXPECT_THAT(partition_cores(options, make_even_cores(15)).nodes, IsEmpty());
-  options.pool.max_node_count = 200;
+  options.settings = SettingValues(std::map<std::string, std::string>{{"max_nodes", "200"}});
   EXPECT_THAT(partition_cores(options, make_even_cores(32)).nodes, IsEmpty());
 }
 

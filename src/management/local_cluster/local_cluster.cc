@@ -6,13 +6,11 @@
 #include <csignal>
 #include <thread>
 
+#include "management/cluster_layout/credentials.h"
 #include "management/local_cluster/core_partition.h"
-#include "management/local_cluster/credentials.h"
 #include "management/local_cluster/process_launcher.h"
 #include "management/local_cluster/readiness.h"
-#include "shared/common/field_reader.h"
 #include "shared/common/file.h"
-#include "shared/common/units.h"
 
 namespace ipsecgw {
 namespace {
@@ -74,15 +72,16 @@ Expected<ProcessRecord*> find_node(Manifest& manifest, std::string_view name) {
 
 LocalProcess describe_process(const fs::path& directory, const Manifest& manifest,
                               const ProcessRecord& process) {
-  return {.name = process.get_name(),
+  const ProcessLayout layout = manifest.get_layout(process);
+  return {.name = layout.name,
           .role = process.role,
-          .failure_domain = manifest.get_failure_domain(process),
+          .failure_domain = layout.failure_domain,
           .pid = process.is_running() ? std::optional(process.identity.pid) : std::nullopt,
-          .metrics_endpoint = manifest.get_endpoint(process, ProcessPort::metrics),
+          .metrics_endpoint = layout.get_endpoint(ProcessPort::metrics),
           .log_path = get_log_path(directory, process),
-          .data_address = process.get_data_address(),
-          .server_ports = {manifest.get_endpoint(process, ProcessPort::rpc).port,
-                           manifest.get_endpoint(process, ProcessPort::store_peer).port}};
+          .data_address = layout.data_address,
+          .server_ports = {layout.get_endpoint(ProcessPort::rpc).port,
+                           layout.get_endpoint(ProcessPort::store_peer).port}};
 }
 
 // Kills process unless it exits within grace_period.
@@ -171,19 +170,6 @@ Expected<LocalProcess> launch_and_record(const fs::path& directory, Manifest& ma
 
 }  // namespace
 
-void read_scaling_options(FieldReader& reader, LocalClusterOptions& options) {
-  if (reader.has_field("nodes") && reader.has_field("max_nodes"))
-    options.pool.min_node_count = options.node_count;
-  options.pool = read_pool_options(reader, options.pool);
-  options.node_start_delay =
-      reader.read_optional("node_start_delay", parse_duration).value_or(options.node_start_delay);
-  const std::uint32_t max_count = options.pool.max_node_count;
-  if (max_count > 0 && max_count < options.node_count) {
-    reader.reject_field("max_nodes", fmt::format("{} is below the {} initial nodes", max_count,
-                                                 options.node_count));
-  }
-}
-
 Expected<LocalCluster> LocalCluster::start(const fs::path& state_directory,
                                            const fs::path& executable,
                                            const LocalClusterOptions& options) {
@@ -224,7 +210,8 @@ Expected<ApiClientConfig> LocalCluster::get_api_config() const {
   ASSIGN_OR_RETURN(const Manifest manifest, Manifest::load(directory_));
   ASSIGN_OR_RETURN(const SecretBytes token, read_secret_file(credentials / "api-token"));
   ApiClientConfig config{
-      .endpoints = manifest.list_endpoints(ProcessRole::controller, ProcessPort::rest_api),
+      .endpoints = list_endpoints(manifest.get_cluster_layout(), ProcessRole::controller,
+                                  ProcessPort::rest_api),
       .token = copy_to_string(token)};
   for (std::string& endpoint : config.endpoints) endpoint.insert(0, "https://");
   ASSIGN_OR_RETURN(config.ca_certificate, read_text_file(credentials / "api-ca.pem"));
@@ -264,7 +251,7 @@ Expected<LocalProcess> LocalCluster::add_node() const {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory_));
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory_));
   LocalClusterOptions options = manifest.options;
-  if (options.pool.max_node_count > 0) {
+  if (options.get_pool_options().max_node_count > 0) {
     return make_error(ErrorCode::failed_precondition,
                       "with max_nodes, only the autoscaler adds nodes");
   }

@@ -9,56 +9,9 @@
 #include <vector>
 
 #include "control_plane/api/client.h"
-#include "control_plane/placement/pool_options.h"
-#include "shared/common/address.h"
-#include "shared/common/time.h"
+#include "management/local_cluster/cluster_options.h"
 
 namespace ipsecgw {
-
-enum class ProcessRole { store, controller, frontend, node };
-
-[[nodiscard]] std::string_view get_process_role_name(ProcessRole role);
-
-// An unset field has the default of the role's configuration file.
-enum class LocalEdge : std::uint8_t { sockets, xdp, xdp_generic };
-inline const std::vector<std::string_view> local_edge_names{"sockets", "xdp", "xdp-generic"};
-
-struct LocalClusterOptions {
-  std::uint32_t node_count = 4;
-  PoolOptions pool;
-  Duration node_start_delay{};  // Stands in for the boot time of a machine.
-  std::uint32_t controller_count = 3;
-  std::uint32_t frontend_count = 2;
-  std::uint32_t workers_per_node = 1;
-  std::uint32_t nodes_per_failure_domain = 1;
-  std::optional<std::uint64_t> node_bits_per_second;  // Capacity of each node.
-  std::optional<std::uint64_t> node_packets_per_second;
-  std::optional<double> node_cpu_limit;
-  std::optional<std::uint64_t> frontend_bits_per_second;  // Capacity of each front end.
-  std::optional<std::uint64_t> frontend_packets_per_second;
-  std::optional<Duration> failure_timeout;
-  std::optional<Duration> batch_interval;
-  std::optional<Duration> node_batch_interval;  // Overrides batch_interval.
-  std::optional<Duration> ledger_interval;
-  std::optional<bool> uses_ledger_hedging;
-  std::optional<bool> uses_vxlan_gro;
-  std::uint32_t mtu = 9000;  // Of the internal network, which is the loopback interface.
-  // Each uses the standard ports if it is set, and otherwise a loopback address and free ports.
-  std::optional<IpAddress> gateway_address;
-  std::optional<IpAddress> vxlan_address;
-  LocalEdge edge = LocalEdge::sockets;  // The others need both addresses.
-  bool accepts_raw_esp = false;
-  // If set, the processes of each role are assigned round-robin to the failure domains "machine-1"
-  // to "machine-N", and nodes_per_failure_domain does not apply.
-  std::optional<std::uint32_t> machine_count;
-  // If set, each process starts as `wrapper NAME COMMAND...`, and the wrapper must exec COMMAND.
-  std::optional<std::string> wrapper;
-
-  bool operator==(const LocalClusterOptions&) const = default;
-};
-
-// Reads pool and node_start_delay into options. min_nodes defaults to a "nodes" field of reader.
-void read_scaling_options(FieldReader& reader, LocalClusterOptions& options);
 
 struct LocalProcess {
   std::string name;  // The role and a number from 1: "node-3".

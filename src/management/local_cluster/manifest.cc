@@ -60,7 +60,6 @@ IpAddress offset_address(const IpAddress& address, std::int32_t offset) {
 }  // namespace
 
 std::string ProcessRecord::get_name() const {
-  if (machine) return fmt::format("{}-{}", get_process_role_name(role), machine->name);
   return fmt::format("{}-{}", get_process_role_name(role), number);
 }
 
@@ -71,7 +70,6 @@ bool ProcessRecord::is_running() const {
 }
 
 IpAddress ProcessRecord::get_data_address() const {
-  if (machine) return machine->address;
   const auto offset = static_cast<std::int32_t>((static_cast<std::uint32_t>(role) << 16U) + number);
   return offset_address(IpAddress::parse("127.16.0.0").value(), offset);
 }
@@ -93,7 +91,8 @@ Expected<void> Manifest::apply_options(const LocalClusterOptions& new_options) {
        {std::pair{ProcessRole::store, store_member_count},
         {ProcessRole::controller, options.controller_count},
         {ProcessRole::frontend, options.frontend_count},
-        {ProcessRole::node, std::max(options.node_count, options.pool.max_node_count)}}) {
+        {ProcessRole::node,
+         std::max(options.node_count, options.get_pool_options().max_node_count)}}) {
     for (std::uint32_t number = 1; number <= count; ++number) {
       ProcessRecord& process = new_processes.emplace_back(ProcessRecord{role, number});
       if (const auto existing_process = find_process(process.get_name())) {
@@ -116,7 +115,6 @@ Expected<ProcessRecord*> Manifest::find_process(std::string_view name) {
 }
 
 std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
-  if (process.machine) return process.machine->failure_domain;
   if (options.machine_count) {
     return fmt::format("machine-{}", (process.number - 1) % *options.machine_count + 1);
   }
@@ -126,17 +124,18 @@ std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
   return fmt::format("domain-{}", (process.number - 1) / options.nodes_per_failure_domain + 1);
 }
 
-Endpoint Manifest::get_endpoint(const ProcessRecord& process, ProcessPort port) const {
-  return {process.machine ? process.machine->address : internal_address,
-          static_cast<std::uint16_t>(process.first_port + static_cast<int>(port))};
+ProcessLayout Manifest::get_layout(const ProcessRecord& process) const {
+  return {.role = process.role,
+          .name = process.get_name(),
+          .failure_domain = get_failure_domain(process),
+          .data_address = process.get_data_address(),
+          .first_endpoint = {internal_address, process.first_port}};
 }
 
-std::vector<std::string> Manifest::list_endpoints(ProcessRole role, ProcessPort port) const {
-  std::vector<std::string> endpoints;
-  for (const ProcessRecord& process : processes) {
-    if (process.role == role) endpoints.push_back(get_endpoint(process, port).to_string());
-  }
-  return endpoints;
+ClusterLayout Manifest::get_cluster_layout() const {
+  ClusterLayout cluster;
+  for (const ProcessRecord& process : processes) cluster.push_back(get_layout(process));
+  return cluster;
 }
 
 EdgeEndpoints Manifest::get_edge_endpoints() const {
@@ -146,9 +145,11 @@ EdgeEndpoints Manifest::get_edge_endpoints() const {
   };
   const auto& gateway = options.gateway_address;
   const auto& vxlan = options.vxlan_address;
-  return {.ike = gateway ? Endpoint{*gateway, 500} : get_loopback_endpoint(1, 0),
-          .nat_t = gateway ? Endpoint{*gateway, 4500} : get_loopback_endpoint(1, 1),
-          .vxlan = vxlan ? Endpoint{*vxlan, 4789} : get_loopback_endpoint(2, 2)};
+  const EdgeEndpoints standard =
+      make_standard_edge_endpoints(gateway.value_or(IpAddress()), vxlan.value_or(IpAddress()));
+  return {.ike = gateway ? standard.ike : get_loopback_endpoint(1, 0),
+          .nat_t = gateway ? standard.nat_t : get_loopback_endpoint(1, 1),
+          .vxlan = vxlan ? standard.vxlan : get_loopback_endpoint(2, 2)};
 }
 
 Expected<void> Manifest::check_edge_endpoints() const {

@@ -43,7 +43,7 @@ Expected<void> check_store_members(StoreClient& client, const Manifest& manifest
   for (const ProcessRecord& process : manifest.processes) {
     if (process.role != ProcessRole::store) continue;
     const StoreMemberReport report =
-        inspect_store_member(client, manifest.get_endpoint(process, ProcessPort::rpc));
+        inspect_store_member(client, manifest.get_layout(process).get_endpoint(ProcessPort::rpc));
     if (report.is_in_quorum()) continue;
     status =
         make_error(report.needs_operator ? ErrorCode::failed_precondition : ErrorCode::unavailable,
@@ -71,7 +71,7 @@ Expected<void> check_readiness(ApiClient& client, const LocalClusterOptions& opt
 Expected<void> check_edge_sockets(const Manifest& manifest) {
   for (const ProcessRecord& process : manifest.processes) {
     if (process.role != ProcessRole::frontend) continue;
-    const Endpoint endpoint = manifest.get_endpoint(process, ProcessPort::metrics);
+    const Endpoint endpoint = manifest.get_layout(process).get_endpoint(ProcessPort::metrics);
     boost::asio::ip::tcp::iostream stream;
     stream.expires_after(scrape_timeout);
     stream.connect(endpoint.address.to_string(), std::to_string(endpoint.port));

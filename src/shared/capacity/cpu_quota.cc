@@ -29,14 +29,6 @@ double read_group_quota(const std::filesystem::path& directory, bool is_version_
 
 }  // namespace
 
-Expected<double> parse_cpu_limit(std::string_view text) {
-  constexpr double min_limit = 0.05;
-  ASSIGN_OR_RETURN(const double limit, parse_ratio(text));
-  if (limit >= min_limit) return limit;
-  return make_error(ErrorCode::invalid_argument, "expected {:g}% to 100% of a core, got {:g}%",
-                    100 * min_limit, 100 * limit);
-}
-
 unsigned count_available_cores() {
   cpu_set_t cores;
   IPSECGW_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0, "errno={}", errno);

@@ -6,9 +6,6 @@
 
 namespace ipsecgw {
 
-// Returns a share of a core that suffices for a worker's heartbeats: "0.25", "10%".
-[[nodiscard]] Expected<double> parse_cpu_limit(std::string_view text);
-
 // Returns the number of cores in the calling thread's affinity mask.
 [[nodiscard]] unsigned count_available_cores();
 

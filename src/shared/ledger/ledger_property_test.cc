@@ -14,9 +14,9 @@ namespace {
 // Plays the traffic, the network and the scheduler, whose messages are also late and reordered.
 class RandomRun : public LedgerPool {
  public:
-  RandomRun(std::uint64_t seed, bool uses_hedging) : engine_(seed), loss_percent_(draw_below(30)) {
+  explicit RandomRun(std::uint64_t seed) : engine_(seed), loss_percent_(draw_below(30)) {
     network.set_delivery_policy([this](const auto&) { return draw_delays(); });
-    owner.start_replicator(worker, {.uses_hedging = uses_hedging});
+    owner.start_replicator(worker, {});
     propose_set(max_witness_count);
   }
 
@@ -167,25 +167,22 @@ class RandomRun : public LedgerPool {
   Indices proposed_indices_;
 };
 
-using LedgerPropertyTest = testing::TestWithParam<bool>;
-INSTANTIATE_TEST_SUITE_P(UsesHedging, LedgerPropertyTest, testing::Bool());
-
-TEST_P(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
+TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
   constexpr std::uint64_t seed_count = 100;
   std::size_t checked_count = 0;
   for (std::uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    RandomRun run(seed, GetParam());
+    RandomRun run(seed);
     run.run_steps(run.draw_below(seed % 4 == 0 ? 800 : 200));
     checked_count += run.seal_and_check_recovery();
   }
   EXPECT_GT(checked_count, 50 * seed_count);
 }
 
-TEST_P(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
+TEST(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
   for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    RandomRun run(seed, GetParam());
+    RandomRun run(seed);
     run.run_steps(run.draw_below(600));
     run.stop_faults_and_check_convergence();
   }

@@ -6,8 +6,6 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration min_resend_timeout = 2ms;
-// After a resend, hedging pauses for this long, because one loss or stall predicts more.
-constexpr Duration broadcast_duration = 200ms;
 constexpr WitnessSetKind current_set = WitnessSetKind::current;
 constexpr WitnessSetKind proposed_set = WitnessSetKind::proposed;
 
@@ -68,31 +66,17 @@ void LedgerReplicator::send_round(TimePoint current_time) {
     append_update(current_time);
   } while (entries_.has_unsent_entries() && !is_window_full());
 
-  // A round that is still outstanding when the next one is due counts as late.
-  const WitnessTracker::Witness* const spare_witness =
-      !was_window_empty || needs_all_witnesses(current_time) ? nullptr
-                                                             : witnesses_.find_spare_witness();
   // One witness's datagrams are adjacent, so that the socket sends them with one GSO call.
   for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
-    if (&witness == spare_witness) continue;
-    const bool was_omitted = witness.address.incarnation == omitted_witness_;
-    for (UpdateNumber number = was_omitted ? window_begin_ : first_number; number < window_end_;
-         ++number) {
+    for (UpdateNumber number = first_number; number < window_end_; ++number) {
       queue_update(number, witness.address);
     }
   }
-  omitted_witness_.reset();
-  if (spare_witness != nullptr) omitted_witness_ = spare_witness->address.incarnation;
   if (was_window_empty) restart_resend_timer(current_time);
-  if (spare_witness == nullptr) schedule_heartbeat(current_time);
+  schedule_heartbeat(current_time);
   if (current_time - last_gap_time_ >= timings.steady_duration) {
     heartbeat_time_ = std::min(heartbeat_time_, current_time + timings.steady_heartbeat_delay);
   }
-}
-
-bool LedgerReplicator::needs_all_witnesses(TimePoint current_time) const {
-  return !options_.uses_hedging || closed_round_ == checkpoint_round_ ||
-         current_time >= heartbeat_time_ || current_time < broadcast_end_time_;
 }
 
 void LedgerReplicator::close_round(TimePoint current_time) {
@@ -122,7 +106,6 @@ void LedgerReplicator::resend_updates(TimePoint current_time) {
       if (!is_needed || witness.received.contains(number)) continue;
       queue_update(number, witness.address);
       counters_.resent_datagrams.increment();
-      broadcast_end_time_ = current_time + broadcast_duration;
     }
   }
   resend_timeout_ = std::min(2 * resend_timeout_, witnesses_.get_timings().heartbeat_interval);

@@ -24,10 +24,6 @@ struct ReplicatorOptions {
   Duration min_round_interval = 500us;
   // The time from a deletion to the checkpoint that frees the entry on the witnesses.
   Duration checkpoint_delay = 5s;
-  // Sends a round to a write quorum only, and to the other witness too once an answer is late. It
-  // saves about 3% of a node's CPU time, and is off because it raises the p99 delay. Turn it on if
-  // the internal network is the bottleneck or witnesses are idle. See journal/ledger-hedging.md.
-  bool uses_hedging = false;
 };
 
 struct ReplicatorCounters {
@@ -128,7 +124,6 @@ class LedgerReplicator {
   void request_checkpoint();
   [[nodiscard]] TimePoint get_round_deadline() const;
   void send_round(TimePoint current_time);
-  [[nodiscard]] bool needs_all_witnesses(TimePoint current_time) const;
   void close_round(TimePoint current_time);
   void append_update(TimePoint current_time);
   void resend_updates(TimePoint current_time);
@@ -168,7 +163,6 @@ class LedgerReplicator {
   std::array<Update, update_window_size> window_;  // Holds [window_begin_, window_end_).
   UpdateNumber window_begin_ = 1;
   UpdateNumber window_end_ = 1;
-  std::optional<IncarnationId> omitted_witness_;  // Hedging did not send it the last round.
   Duration round_trip_time_{};
   Duration resend_timeout_{};
 
@@ -177,7 +171,6 @@ class LedgerReplicator {
   TimePoint heartbeat_time_;
   TimePoint last_round_time_;
   TimePoint last_gap_time_;  // Between rounds. See LivenessTimings::steady_duration.
-  TimePoint broadcast_end_time_;
   TimePoint checkpoint_time_ = TimePoint::max();
   TimePoint resend_time_ = TimePoint::max();
 };

@@ -125,53 +125,6 @@ TEST_F(LedgerReplicatorTest, SendsFewerRoundsWhileInputIsBacklogged) {
   EXPECT_GE(count_rounds(100us), 36);
 }
 
-TEST_F(LedgerReplicatorTest, HedgingSendsToQuorumAndKeepsThirdWitnessInformed) {
-  owner.start_replicator(worker, {.uses_hedging = true});
-  set_witnesses(make_set(1, {0, 1, 2}));
-  for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
-    raise_marks(mark);
-    ASSERT_TRUE(wait_for_commit(100us)) << "mark=" << mark;
-    loop.run_for(1ms);
-  }
-  EXPECT_LT(owner.get_counters().sent_datagrams.get_value(), 2 * 1000 + 100);
-  EXPECT_THAT(owner.get_replicator().get_silent_witnesses(), testing::IsEmpty());
-  for (const auto& witness : witnesses) {
-    EXPECT_THAT(witness->get_witness().get_silent_owners(), testing::IsEmpty());
-  }
-}
-
-TEST_F(LedgerReplicatorTest, HedgingWaitsOnlyOnceForAnyDeadWitness) {
-  owner.start_replicator(worker, {.uses_hedging = true});
-  set_witnesses(make_set(1, {0, 1, 2}));
-  std::uint64_t mark = 0;
-  for (const std::size_t index : {1, 2, 0}) {
-    set_paused({index}, true);
-    for (int round_count = 0; round_count < 1000; ++round_count) {
-      raise_marks(++mark);
-      ASSERT_TRUE(wait_for_commit(round_count < 2 ? 3ms : 100us)) << "mark=" << mark;
-      loop.run_for(1ms);
-    }
-    set_paused({index}, false);
-    loop.run_for(1s);
-  }
-  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark(), mark);
-}
-
-TEST_F(LedgerReplicatorTest, NextRoundHedgesBeforeTheResendTimeout) {
-  owner.start_replicator(worker, {.min_round_interval = 200us, .uses_hedging = true});
-  set_witnesses(make_set(1, {0, 1, 2}));
-  std::uint64_t mark = 0;
-  for (const std::size_t index : {1, 2, 0}) {
-    loop.run_for(1s);
-    set_paused({index}, true);
-    raise_marks(++mark);
-    loop.run_for(300us);
-    raise_marks(++mark);
-    EXPECT_TRUE(wait_for_commit(100us)) << "index=" << index;
-    set_paused({index}, false);
-  }
-}
-
 TEST_F(LedgerReplicatorTest, PipelinesRoundsAndAdaptsToLongRoundTrip) {
   network.set_delivery_policy([](const auto&) { return std::vector<Duration>{5ms}; });
   set_witnesses(make_set(1, {0, 1, 2}));

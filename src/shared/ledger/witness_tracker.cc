@@ -90,13 +90,4 @@ bool WitnessTracker::has_contacted_quorum(WitnessSetKind kind) const {
       [](const Witness& witness) { return witness.has_answered; });
 }
 
-const WitnessTracker::Witness* WitnessTracker::find_spare_witness() const {
-  if (proposed_generation_ != 0 || get_write_quorum(witnesses_.size()) == witnesses_.size()) {
-    return nullptr;
-  }
-  return &*std::ranges::min_element(witnesses_, {}, [this](const Witness& witness) {
-    return std::pair(!is_silent(witness), witness.received.highest);
-  });
-}
-
 }  // namespace ipsecgw

@@ -41,10 +41,6 @@ class WitnessTracker {
   // Whether a seal quorum knows that the ledger exists, or the set has no member.
   [[nodiscard]] bool has_contacted_quorum(WitnessSetKind kind) const;
 
-  // Returns the witness that lags the most, or null if a write quorum needs it or a set is
-  // proposed.
-  [[nodiscard]] const Witness* find_spare_witness() const;
-
   [[nodiscard]] std::uint64_t get_generation(WitnessSetKind kind) const {
     return kind == WitnessSetKind::current ? current_generation_ : proposed_generation_;
   }

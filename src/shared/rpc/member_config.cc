@@ -4,18 +4,9 @@
 
 #include "shared/common/field_reader.h"
 #include "shared/common/text.h"
-#include "shared/common/units.h"
+#include "shared/rpc/member_settings.h"
 
 namespace ipsecgw {
-
-Expected<Duration> parse_failure_timeout(std::string_view text) {
-  ASSIGN_OR_RETURN(const Duration timeout, parse_duration(text));
-  if (timeout < 150ms || timeout > 1min) {
-    return make_error(ErrorCode::invalid_argument, "expected 150 ms to 1 min, got {}",
-                      quote_text(text));
-  }
-  return timeout;
-}
 
 Expected<std::string> parse_member_name(std::string_view text) {
   constexpr std::size_t max_length = 253;
@@ -34,15 +25,13 @@ Expected<std::string> parse_member_name(std::string_view text) {
 
 Expected<MemberConfig> read_member_config(FieldReader& reader) {
   const std::string name = reader.read_required("name", parse_member_name);
-  MemberConfig config{
-      .name = name,
-      .failure_domain = absl::AsciiStrToLower(
-          reader.read_optional("failure_domain", parse_member_name).value_or(name)),
-      .controllers = reader.read_list("controllers", Endpoint::parse),
-      .tls = reader.read_required("tls", read_tls_credentials),
-      .metrics_endpoint = reader.read_optional("metrics_endpoint", Endpoint::parse),
-      .failure_timeout = reader.read_optional("failure_timeout", parse_failure_timeout)
-                             .value_or(default_failure_timeout)};
+  MemberConfig config{.name = name,
+                      .failure_domain = absl::AsciiStrToLower(
+                          reader.read_optional("failure_domain", parse_member_name).value_or(name)),
+                      .controllers = reader.read_list("controllers", Endpoint::parse),
+                      .tls = reader.read_required("tls", read_tls_credentials),
+                      .metrics_endpoint = reader.read_optional("metrics_endpoint", Endpoint::parse),
+                      .failure_timeout = settings::failure_timeout.read_value(reader)};
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }

@@ -26,6 +26,5 @@ struct MemberConfig {
 [[nodiscard]] Expected<MemberConfig> read_member_config(FieldReader& reader);
 
 [[nodiscard]] Expected<std::string> parse_member_name(std::string_view text);
-[[nodiscard]] Expected<Duration> parse_failure_timeout(std::string_view text);
 
 }  // namespace ipsecgw

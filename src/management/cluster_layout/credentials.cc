@@ -1,4 +1,4 @@
-#include "management/local_cluster/credentials.h"
+#include "management/cluster_layout/credentials.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "control_plane/placement/pool_options.h"
+#include "shared/common/setting.h"
+
+namespace ipsecgw::settings {
+
+inline constexpr SettingType<PlacementBasis> placement_type{
+    "load|commitments", "a placement basis",
+    [](std::string_view text) {
+      return EnumParser<PlacementBasis>{{"load", "commitments"}}(text);
+    },
+    [](PlacementBasis basis) -> std::string {
+      return basis == PlacementBasis::load ? "load" : "commitments";
+    }};
+
+inline constexpr Setting<std::uint32_t> max_nodes{
+    .path = "pool.max_nodes",
+    .type = setting_types::count,
+    .description = "The autoscaler runs node-1 to node-COUNT. 0 means a fixed pool",
+    .default_value = PoolOptions().max_node_count,
+    .range = {{0, 1000}}};
+
+inline constexpr Setting<std::uint32_t> min_nodes{
+    .path = "pool.min_nodes",
+    .type = setting_types::count,
+    .description = "Size to which the pool may shrink, at most max_nodes",
+    .default_value = PoolOptions().min_node_count,
+    .range = {{1, 1000}}};
+
+inline constexpr Setting<double> target_utilization{
+    .path = "pool.target_utilization",
+    .type = setting_types::ratio,
+    .description = "Load of each worker to aim for",
+    .default_value = PoolOptions().target_utilization,
+    .range = {{0.1, 0.95}}};
+
+inline constexpr Setting<Duration> scale_in_delay{
+    .path = "pool.scale_in_delay",
+    .type = setting_types::duration,
+    .description = "Time for which spare nodes are kept",
+    .default_value = PoolOptions().scale_in_delay};
+
+inline constexpr Setting<Duration> start_timeout{
+    .path = "pool.start_timeout",
+    .type = setting_types::duration,
+    .description = "Time within which a started node must join",
+    .default_value = PoolOptions().start_timeout,
+    .range = {{100ms, std::chrono::days(365)}}};
+
+inline constexpr Setting<Duration> evaluation_interval{
+    .path = "pool.evaluation_interval",
+    .type = setting_types::duration,
+    .description = "Time between evaluations of the pool's load",
+    .default_value = PoolOptions().evaluation_interval,
+    .range = {{100ms, std::chrono::days(365)}}};
+
+inline constexpr Setting<PlacementBasis> placement{
+    .path = "pool.placement",
+    .type = placement_type,
+    .description = "load, or commitments: no rebalancing",
+    .default_value = PoolOptions().placement};
+
+inline constexpr Setting<double> overcommit{
+    .path = "pool.overcommit",
+    .type = setting_types::number,
+    .description =
+        "Commitments per unit of running capacity. Above 1, committed rates are not guaranteed",
+    .default_value = PoolOptions().overcommit_ratio,
+    .range = {{1, 100}}};
+
+inline constexpr Setting<std::uint32_t> tunnel_index_bits{
+    .path = "pool.tunnel_index_bits",
+    .type = setting_types::count,
+    .description = "Least number of random bits in a tunnel's index",
+    .default_value = PoolOptions().tunnel_index_bits,
+    .range = {{1, 20}}};
+
+}  // namespace ipsecgw::settings

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "shared/common/setting.h"
+
+namespace ipsecgw::settings {
+
+inline constexpr Setting<bool> raw_esp{
+    .path = "raw_esp",
+    .type = setting_types::boolean,
+    .description = "Accept ESP without UDP encapsulation. Needs CAP_NET_RAW",
+    .default_value = false};
+
+inline constexpr Setting<bool> vxlan_gro{
+    .path = "vxlan_gro",
+    .type = setting_types::boolean,
+    .description =
+        "Save CPU on bulk traffic. Safe only if every VTEP is behind a physical network card",
+    .default_value = false};
+
+}  // namespace ipsecgw::settings

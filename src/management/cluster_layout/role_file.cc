@@ -1,0 +1,100 @@
+#include "management/cluster_layout/role_file.h"
+
+#include <nlohmann/json.hpp>
+
+namespace ipsecgw {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Returns a path relative to the directory of the role files.
+std::string get_credential_path(const std::string& name) {
+  return get_credentials_directory("..") / name;
+}
+
+Json make_certificate_fields(const std::string& name) {
+  return {{"certificate_file", get_credential_path(name + ".pem")},
+          {"key_file", get_credential_path(name + ".key")}};
+}
+
+void add_controller_fields(const ClusterLayout& cluster, const ProcessLayout& process, Json& file) {
+  file["control_endpoint"] = process.get_endpoint(ProcessPort::rpc).to_string();
+  file["store_endpoints"] = list_endpoints(cluster, ProcessRole::store, ProcessPort::rpc);
+  file["store_tls"] = make_certificate_fields("store-client");
+  file["store_tls"]["ca_file"] = get_credential_path("store-ca.pem");
+  file["master_key_file"] = get_credential_path("master-key");
+  file["api"] = make_certificate_fields("api");
+  file["api"]["token_file"] = get_credential_path("api-token");
+  file["api"]["endpoint"] = process.get_endpoint(ProcessPort::rest_api).to_string();
+}
+
+void add_store_fields(const ClusterLayout& cluster, const ProcessLayout& process, Json& file) {
+  file["data_directory"] = "../data/" + process.name;
+  for (const ProcessLayout& member : cluster) {
+    if (member.role != ProcessRole::store) continue;
+    file["members"].push_back(
+        {{"name", member.name},
+         {"client_endpoint", member.get_endpoint(ProcessPort::rpc).to_string()},
+         {"peer_endpoint", member.get_endpoint(ProcessPort::store_peer).to_string()}});
+  }
+}
+
+}  // namespace
+
+Endpoint ProcessLayout::get_endpoint(ProcessPort port) const {
+  return {first_endpoint.address,
+          static_cast<std::uint16_t>(first_endpoint.port + static_cast<int>(port))};
+}
+
+EdgeEndpoints make_standard_edge_endpoints(const IpAddress& gateway_address,
+                                           const IpAddress& vxlan_address) {
+  return {.ike = {gateway_address, 500},
+          .nat_t = {gateway_address, 4500},
+          .vxlan = {vxlan_address, 4789}};
+}
+
+std::vector<std::string> list_endpoints(const ClusterLayout& cluster, ProcessRole role,
+                                        ProcessPort port) {
+  std::vector<std::string> endpoints;
+  for (const ProcessLayout& process : cluster) {
+    if (process.role == role) endpoints.push_back(process.get_endpoint(port).to_string());
+  }
+  return endpoints;
+}
+
+Json make_role_file(const ClusterLayout& cluster, const ProcessLayout& process) {
+  const bool is_store = process.role == ProcessRole::store;
+  Json file{{"name", process.name},
+            {"metrics_endpoint", process.get_endpoint(ProcessPort::metrics).to_string()},
+            {"tls", make_certificate_fields(std::string(get_process_role_name(process.role)))}};
+  file["tls"]["ca_file"] = get_credential_path(is_store ? "store-ca.pem" : "ca.pem");
+  if (is_store) {
+    add_store_fields(cluster, process, file);
+    return file;
+  }
+  file["failure_domain"] = process.failure_domain;
+  file["controllers"] = list_endpoints(cluster, ProcessRole::controller, ProcessPort::rpc);
+  if (process.role == ProcessRole::controller) {
+    add_controller_fields(cluster, process, file);
+  } else {
+    file["address"] = process.data_address.to_string();
+  }
+  return file;
+}
+
+void set_edge_endpoints(const EdgeEndpoints& edge, Json& frontend_file) {
+  frontend_file["ike_endpoint"] = edge.ike.to_string();
+  frontend_file["nat_t_endpoint"] = edge.nat_t.to_string();
+  frontend_file["vxlan_endpoint"] = edge.vxlan.to_string();
+}
+
+std::filesystem::path get_credentials_directory(const std::filesystem::path& directory) {
+  return directory / "credentials";
+}
+
+std::filesystem::path get_config_path(const std::filesystem::path& directory,
+                                      std::string_view name) {
+  return directory / "config" / fmt::format("{}.yaml", name);
+}
+
+}  // namespace ipsecgw

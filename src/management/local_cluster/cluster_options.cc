@@ -1,0 +1,93 @@
+#include "management/local_cluster/cluster_options.h"
+
+#include <nlohmann/json.hpp>
+
+#include "shared/common/setting.h"
+
+namespace ipsecgw {
+namespace {
+
+using CountParser = IntegerParser<std::uint32_t>;
+
+const EnumParser<LocalEdge> parse_edge{{"sockets", "xdp", "xdp-generic"}};
+
+void read_option(FieldReader& reader, std::string_view name, const auto& parser, auto& option) {
+  if (const auto value = reader.read_optional(name, parser)) option = *value;
+}
+
+Expected<PoolOptions> parse_pool_options(const SettingValues& settings) {
+  FieldReader reader(settings.make_role_fields(ProcessRole::controller)
+                         .value("pool", nlohmann::ordered_json::object()));
+  const PoolOptions pool = read_pool_options(reader, {});
+  RETURN_IF_ERROR(reader.get_status());
+  return pool;
+}
+
+}  // namespace
+
+PoolOptions LocalClusterOptions::get_pool_options() const {
+  return parse_pool_options(settings).value();
+}
+
+void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
+  constexpr CountParser parse_node_count{1, 1000};
+  read_option(reader, "nodes", parse_node_count, options.node_count);
+  read_option(reader, "controllers", CountParser{1, 9}, options.controller_count);
+  read_option(reader, "frontends", CountParser{1, 32}, options.frontend_count);
+  read_option(reader, "nodes_per_failure_domain", parse_node_count,
+              options.nodes_per_failure_domain);
+  read_option(reader, "machines", parse_node_count, options.machine_count);
+  read_option(reader, "node_start_delay", parse_duration, options.node_start_delay);
+  if (reader.has_field("max_nodes")) options.settings.read_field(reader, "min_nodes", "nodes");
+  options.settings.read_fields(reader);
+
+  const Expected<PoolOptions> pool = parse_pool_options(options.settings);
+  if (!pool) return reader.reject_field(pool.error().field, pool.error().message);
+  if (pool->max_node_count > 0 && pool->max_node_count < options.node_count) {
+    reader.reject_field("max_nodes", fmt::format("{} is below the {} initial nodes",
+                                                 pool->max_node_count, options.node_count));
+  }
+}
+
+void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
+  read_option(reader, "gateway_address", IpAddress::parse, options.gateway_address);
+  read_option(reader, "vxlan_address", IpAddress::parse, options.vxlan_address);
+  read_option(reader, "edge", parse_edge, options.edge);
+  if (options.edge != LocalEdge::sockets && !(options.gateway_address && options.vxlan_address)) {
+    reader.reject_field("edge", "needs --gateway-address and --vxlan-address");
+  }
+}
+
+nlohmann::json encode_stored_options(const LocalClusterOptions& options) {
+  nlohmann::json object{{"nodes", options.node_count},
+                        {"controllers", options.controller_count},
+                        {"frontends", options.frontend_count},
+                        {"nodes_per_failure_domain", options.nodes_per_failure_domain},
+                        {"node_start_delay", format_exact_duration(options.node_start_delay)},
+                        {"settings", options.settings.get_texts()},
+                        {"edge", parse_edge.names.at(static_cast<std::size_t>(options.edge))}};
+  if (options.machine_count) object["machines"] = *options.machine_count;
+  if (options.gateway_address) object["gateway_address"] = options.gateway_address->to_string();
+  if (options.vxlan_address) object["vxlan_address"] = options.vxlan_address->to_string();
+  if (options.wrapper) object["wrapper"] = *options.wrapper;
+  return object;
+}
+
+LocalClusterOptions read_stored_options(FieldReader& reader) {
+  LocalClusterOptions options;
+  const auto read_settings = [&](FieldReader& section) {
+    SettingValues settings = options.settings;
+    settings.read_fields(section);
+    return settings;
+  };
+  read_option(reader, "settings", read_settings, options.settings);
+  // Release 0.2.0 wrote these two, and the other settings beside the counts.
+  read_option(reader, "pool", read_settings, options.settings);
+  reader.read_optional("ledger_hedging", parse_boolean);
+  read_process_options(reader, options);
+  read_edge_options(reader, options);
+  read_option(reader, "wrapper", parse_string, options.wrapper);
+  return options;
+}
+
+}  // namespace ipsecgw

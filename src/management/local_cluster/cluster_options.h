@@ -1,0 +1,47 @@
+// The options of a local cluster. `cluster up`, scenarios and cluster.json give them the same
+// names.
+#pragma once
+
+#include "control_plane/placement/pool_options.h"
+#include "management/cluster_layout/role_settings.h"
+#include "shared/common/address.h"
+
+namespace ipsecgw {
+
+enum class LocalEdge : std::uint8_t { sockets, xdp, xdp_generic };
+
+struct LocalClusterOptions {
+  std::uint32_t node_count = 4;
+  std::uint32_t controller_count = 3;
+  std::uint32_t frontend_count = 2;
+  std::uint32_t nodes_per_failure_domain = 1;
+  // If set, the processes of each role are assigned round-robin to the failure domains "machine-1"
+  // to "machine-N", and nodes_per_failure_domain does not apply.
+  std::optional<std::uint32_t> machine_count;
+  Duration node_start_delay{};  // Stands in for the boot time of a machine.
+  // The internal network is the loopback interface.
+  SettingValues settings{std::map<std::string, std::string>{{"mtu", "9000"}}};
+
+  // Each uses the standard ports if it is set, and otherwise a loopback address and free ports.
+  std::optional<IpAddress> gateway_address;
+  std::optional<IpAddress> vxlan_address;
+  LocalEdge edge = LocalEdge::sockets;  // The others need both addresses.
+
+  // If set, each process starts as `wrapper NAME COMMAND...`, and the wrapper must exec COMMAND.
+  std::optional<std::string> wrapper;
+
+  bool operator==(const LocalClusterOptions&) const = default;
+
+  [[nodiscard]] PoolOptions get_pool_options() const;
+};
+
+// Each replaces the options that reader has: those up to settings, or the addresses and the edge.
+// With max_nodes, min_nodes defaults to a "nodes" field of reader.
+void read_process_options(FieldReader& reader, LocalClusterOptions& options);
+void read_edge_options(FieldReader& reader, LocalClusterOptions& options);
+
+// The form of all options in cluster.json.
+[[nodiscard]] nlohmann::json encode_stored_options(const LocalClusterOptions& options);
+[[nodiscard]] LocalClusterOptions read_stored_options(FieldReader& reader);
+
+}  // namespace ipsecgw

@@ -1,0 +1,146 @@
+"""The roles' settings in inventories, in `cluster up` and in the reference."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+
+from harness.cluster import IPSECGW, Cluster, Resource
+from harness.process import REPOSITORY_DIRECTORY, run_command
+
+PROVISIONER = {"start_command": ["machine", "start"], "stop_command": ["machine", "stop"]}
+AUTOSCALER = {"pool": {"max_nodes": 9, "scale_in_delay": "300s"}, "provisioner": PROVISIONER}
+
+
+def load_inventory() -> Resource:
+    path = REPOSITORY_DIRECTORY / "packaging/examples/inventory.yaml"
+    inventory: Resource = yaml.safe_load(path.read_text())
+    return inventory
+
+
+def generate_files(directory: Path, inventory: Resource,
+                   *options: str) -> subprocess.CompletedProcess[str]:
+    (directory / "inventory.yaml").write_text(yaml.safe_dump(inventory))
+    return run_command([IPSECGW, "cluster", "generate", "--inventory", directory / "inventory.yaml",
+                        "--output-dir", directory / "out", *options], check=False)
+
+
+def get_role_path(directory: Path, machine: str, role: str) -> Path:
+    return directory / f"out/machines/{machine}/config/{role}.yaml"
+
+
+def read_role_file(directory: Path, machine: str, role: str) -> Resource:
+    fields: Resource = yaml.safe_load(get_role_path(directory, machine, role).read_text())
+    return fields
+
+
+def edit_role_file(directory: Path, machine: str, role: str, changes: Resource) -> None:
+    fields = read_role_file(directory, machine, role) | changes
+    get_role_path(directory, machine, role).write_text(yaml.safe_dump(fields))
+
+
+def read_output_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.glob("out/**/*") if path.is_file()}
+
+
+def test_reference_is_current() -> None:
+    table = run_command([IPSECGW, "settings"]).stdout
+    assert "| `workers` | node | 1 |" in table
+    assert f"\n\n{table}\n" in (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text()
+
+
+def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    inventory |= {
+        "workers": 200, "max_nodes": 9, "store": {"history_retention": "5min"},
+        "node": {"capacity": {"rate": "1G", "packet_rate": "1M"}},
+        "controller": {"provisioner": PROVISIONER, "api": {"key_file": "/etc/ssl/own.key"}}}
+    inventory["machines"][-1] |= {"workers": 2, "node_rate": "2G", "node": {"worker_cores": [4, 5]}}
+
+    generate_files(tmp_path, inventory).check_returncode()
+
+    controller = read_role_file(tmp_path, "c2", "controller")
+    assert (controller["pool"], controller["provisioner"]) == ({"max_nodes": 9}, PROVISIONER)
+    assert controller["api"]["key_file"] == "/etc/ssl/own.key"
+    assert not (tmp_path / "out/machines/c2/credentials/api.key").exists()
+    assert read_role_file(tmp_path, "c2", "store")["history_retention"] == "5min"
+    assert read_role_file(tmp_path, "n1", "node")["workers"] == 200
+    node = read_role_file(tmp_path, "n4", "node")
+    assert (node["workers"], node["worker_cores"]) == (2, ["4", "5"])
+    assert node["capacity"] == {"rate": 2_000_000_000, "packet_rate": "1M"}
+
+    generate_files(tmp_path, load_inventory()).check_returncode()
+    assert "pool" not in read_role_file(tmp_path, "c2", "controller")
+
+
+@pytest.mark.parametrize("fields, expected_error", [
+    ({"workers": 257}, "workers: expected an integer from 1 to 256"),
+    ({"max_nodes": 9}, "the controller of machine 'c1': provisioner: is required"),
+    ({"node": {"wrokers": 2}}, "the node of machine 'n1': wrokers: unknown field"),
+    ({"node": "fast"}, "node: expected an object"),
+    ({"store": {"tls": "off"}}, "the store of machine 'c1': tls: expected an object"),
+    ({"frontend": {"edge": "xdp"}}, "the frontend of machine 'e1': xdp: needs peer_interface")])
+def test_field_that_a_role_would_refuse_is_refused_at_once(tmp_path: Path, fields: Resource,
+                                                           expected_error: str) -> None:
+    result = generate_files(tmp_path, load_inventory() | fields)
+
+    assert result.returncode == 1 and expected_error in result.stderr
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("fields", [{"workers": 2}, {"node": {"workers": 2}}])
+def test_field_of_a_role_that_the_machine_lacks_is_refused(tmp_path: Path,
+                                                           fields: Resource) -> None:
+    inventory = load_inventory()
+    inventory["machines"][0] |= fields
+
+    assert f"machines[0].{min(fields)}: unknown field" in generate_files(tmp_path, inventory).stderr
+
+
+def test_manual_edit_is_not_discarded(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    generate_files(tmp_path, inventory).check_returncode()
+    edit_role_file(tmp_path, "c3", "controller", AUTOSCALER)
+    expected_files = read_output_files(tmp_path)
+    inventory["machines"].append({"name": "c4", "address": "10.0.0.14", "roles": "controller"})
+
+    result = generate_files(tmp_path, inventory)
+
+    assert result.returncode == 1 and "pool.max_nodes, pool.scale_in_delay, prov" in result.stderr
+    assert read_output_files(tmp_path) == expected_files
+    inventory |= {"max_nodes": 9, "scale_in_delay": "5min",
+                  "controller": {"provisioner": PROVISIONER}}
+    generate_files(tmp_path, inventory).check_returncode()
+
+    edit_role_file(tmp_path, "n1", "node", {"workers": 1})
+    assert "gives it: workers;" in generate_files(tmp_path, inventory).stderr
+    generate_files(tmp_path, inventory, "--overwrite").check_returncode()
+    assert read_role_file(tmp_path, "n1", "node")["workers"] == 2
+
+
+def test_defaults_that_release_0_2_0_wrote_are_not_edits(tmp_path: Path) -> None:
+    generate_files(tmp_path, load_inventory()).check_returncode()
+    edit_role_file(tmp_path, "e1", "frontend", {"mtu": 1500, "raw_esp": False})
+
+    generate_files(tmp_path, load_inventory()).check_returncode()
+
+
+def test_local_cluster_of_release_0_2_0_keeps_its_settings(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    new_cluster.run_json("cluster up", workers=1, batch_interval="0.2 ms")  # The defaults.
+    new_cluster.run_json("cluster down")
+    path = new_cluster.state_directory / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"options": {
+        "nodes": 1, "controllers": 1, "frontends": 1, "nodes_per_failure_domain": 1, "workers": 2,
+        "mtu": 9000, "edge": "sockets", "raw_esp": False, "node_start_delay": "0ns",
+        "batch_interval": "50000ns", "node_batch_interval": "60000ns", "ledger_hedging": True,
+        "pool": {"placement": "commitments", "max_nodes": "0", "min_nodes": "4"}}}))
+
+    new_cluster.run_json("cluster up")
+
+    node = new_cluster.read_role_config("node")
+    assert (node["workers"], node["batch_interval"]) == (2, "60 us")
+    assert new_cluster.read_role_config("frontend")["batch_interval"] == "50 us"
+    assert new_cluster.read_role_config("controller")["pool"]["placement"] == "commitments"
