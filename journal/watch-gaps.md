@@ -4,7 +4,9 @@
 
 etcd documents that a watch never drops events within the history that it has, and that it cancels a watch whose history is
 compacted. The watcher relied on both. Debian 12 has etcd 3.4.23, which keeps neither for a slow watcher. A controller that was
-paused, and resumed behind a slow link after a compaction, accepted a revoked token for good.
+paused, and resumed behind a slow link after a compaction, accepted a revoked token for good. `tests/test_store_integrity.py` repeats
+that: release 0.2.0 lacked a tenant in 2 of 4 runs with later writes. It never failed with the loopback interface's buffer sizes, with
+which etcd's queue has room for the cancellation.
 
 ## The client's assumptions, against etcd's guarantees and `mvcc/watchable_store.go`
 

@@ -3,15 +3,19 @@
 #include <absl/strings/ascii.h>
 
 #include "control_plane/api/api_service.h"
-#include "control_plane/api/http/https_server.h"
+#include "control_plane/api/http/server_messages.h"
 #include "control_plane/api/rate_limiter.h"
 #include "control_plane/dashboard/static_files.h"
 #include "shared/common/file.h"
 #include "shared/common/text.h"
 #include "shared/crypto/hash.h"
+#include "shared/server/http_server.h"
 
 namespace ipsecgw {
 namespace {
+
+// Shared with requests, which the event loop may hold beyond the server's end.
+using LimiterHandle = std::shared_ptr<RequestRateLimiter>;
 
 constexpr std::size_t min_token_size = 16;
 // Requests in progress, of one tenant and of one stored operator token.
@@ -47,69 +51,117 @@ HttpResponse make_rate_limit_response(const RequestRateLimiter& limiter, Duratio
   return response;
 }
 
+void send_response(HttpExchange& exchange, HttpResponse response) {
+  exchange.send_response(to_server_response(std::move(response)));
+}
+
+ServerResponse describe_invalid_request(unsigned status, std::string message) {
+  return to_server_response(make_error_response(
+      static_cast<HttpStatus>(status), {ErrorCode::invalid_argument, "", std::move(message)}));
+}
+
+// The request counts as in progress until the result is released. Returns null after a refusal.
+std::shared_ptr<void> admit_request(const LimiterHandle& limiter, const std::string& client,
+                                    std::size_t body_size, HttpExchange& exchange) {
+  if (const Duration delay = limiter->admit_request(client, body_size, Clock::now()); delay > 0s) {
+    send_response(exchange, make_rate_limit_response(*limiter, delay));
+    return nullptr;
+  }
+  return {limiter.get(), [limiter, client](void* /*pointer*/) { limiter->finish_request(client); }};
+}
+
 class HttpsApiServer final : public ApiServer {
  public:
   HttpsApiServer(const ApiConfig& config, ControllerContext& context, AdminClient& admin_client)
       : configured_token_digest_(compute_token_digest(as_string_view(config.token))),
-        tenant_limiter_(config.tenant_request_rate, max_concurrent_tenant_count),
-        operator_limiter_(config.operator_request_rate, max_concurrent_operator_count),
+        tenant_limiter_(std::make_shared<RequestRateLimiter>(config.tenant_request_rate,
+                                                             max_concurrent_tenant_count)),
+        operator_limiter_(std::make_shared<RequestRateLimiter>(config.operator_request_rate,
+                                                               max_concurrent_operator_count)),
         service_(context, admin_client) {}
 
   Expected<void> start_listening(const ApiConfig& config) {
-    ASSIGN_OR_RETURN(https_server_,
-                     HttpsServer::start(config.endpoint, config.certificate, config.private_key,
-                                        std::bind_front(&HttpsApiServer::handle_request, this)));
+    ASSIGN_OR_RETURN(
+        http_server_,
+        HttpServer::start({.endpoint = config.endpoint,
+                           .tls = ServerIdentity{config.certificate, config.private_key},
+                           .max_body_size = max_request_body_size,
+                           .handle_request = std::bind_front(&HttpsApiServer::handle_request, this),
+                           .describe_invalid_request = describe_invalid_request}));
     return {};
   }
 
-  [[nodiscard]] Endpoint get_endpoint() const override { return https_server_->get_endpoint(); }
+  [[nodiscard]] Endpoint get_endpoint() const override { return http_server_->get_endpoint(); }
 
  private:
-  // Runs on the server's thread, so a request above its rate limit never reaches the event loop.
-  void handle_request(HttpsServer& server, HttpsServer::ConnectionId connection_id,
-                      HttpRequest request) {
-    const auto send_response = [&server, connection_id](HttpResponse response) {
-      server.send_response(connection_id, std::move(response));
-    };
-    if (const auto file = find_static_file(request.target);
-        file && (request.method == "GET" || request.method == "HEAD")) {
-      return send_response({.body = std::string(file->content), .file_type = file->content_type});
+  // Runs on the server's thread, before the body is read. A request without a valid token or above
+  // its limits therefore takes no memory for a body.
+  void handle_request(const ExchangeHandle& exchange) {
+    const RequestHeader& header = exchange->get_header();
+    if (const auto file = find_static_file(header.target);
+        file && (header.method == "GET" || header.method == "HEAD")) {
+      return send_response(*exchange,
+                           {.body = std::string(file->content), .file_type = file->content_type});
     }
-    const Expected<std::string> digest = read_token_digest(request.authorization);
-    if (!digest) return send_response(make_error_response(digest.error()));
+    const Expected<std::string> digest =
+        read_token_digest(get_header_field(header, "Authorization"));
+    if (!digest) return send_response(*exchange, make_error_response(digest.error()));
     if (crypto::are_equal_in_constant_time(as_byte_span(*digest),
                                            as_byte_span(configured_token_digest_))) {
-      return service_.handle_request(std::move(request), send_response);
+      return serve_unlimited_request(exchange);
     }
-    handle_limited_request(std::move(request), send_response, *digest);
+    if (const auto principal = service_.get_tokens().find_principal(*digest)) {
+      return serve_limited_request(exchange, *principal);
+    }
+    verify_unknown_token(exchange, *digest);
   }
 
-  // A token that the mirror lacks may be new, so the service decides once the mirror is current.
-  // All such tokens share the limit of one tenant.
-  void handle_limited_request(HttpRequest request, const Responder& send_response,
-                              const std::string& token_digest) {
-    const std::optional<Principal> principal = service_.get_tokens().find_principal(token_digest);
-    const bool is_operator = principal && principal->is_operator();
-    RequestRateLimiter& limiter = is_operator ? operator_limiter_ : tenant_limiter_;
-    std::string client;
-    if (principal) client = is_operator ? principal->token_name : principal->tenant;
-    if (const Duration delay = limiter.admit_request(client, request.body.size(), Clock::now());
-        delay > 0s) {
-      return send_response(make_rate_limit_response(limiter, delay));
-    }
-    const auto charge_and_send = [&limiter, client, send_response](HttpResponse response) {
-      limiter.finish_request(client, response.body.size() + response.rewritten_byte_count,
-                             response.change_count);
-      send_response(std::move(response));
+  // A token that the mirror lacks may be new. All such tokens share the limit of one tenant.
+  void verify_unknown_token(const ExchangeHandle& exchange, const std::string& token_digest) {
+    const auto reservation = admit_request(tenant_limiter_, "unknown token", 0, *exchange);
+    if (!reservation) return;
+    service_.refresh_tokens([this, exchange, token_digest, reservation] {
+      if (const auto principal = service_.get_tokens().find_principal(token_digest)) {
+        return serve_limited_request(exchange, *principal);
+      }
+      send_response(*exchange, make_error_response(make_invalid_token_error()));
+    });
+  }
+
+  void serve_unlimited_request(const ExchangeHandle& exchange) {
+    exchange->set_authenticated_client("configured token");
+    exchange->read_body(nullptr, [this, exchange](std::string body) {
+      service_.handle_request(
+          to_api_request(exchange->get_header(), std::move(body)),
+          [exchange](HttpResponse response) { send_response(*exchange, std::move(response)); });
+    });
+  }
+
+  void serve_limited_request(const ExchangeHandle& exchange, const Principal& principal) {
+    const LimiterHandle& limiter = principal.is_operator() ? operator_limiter_ : tenant_limiter_;
+    const std::string client =
+        principal.is_operator() ? "operator " + principal.token_name : "tenant " + principal.tenant;
+    const std::size_t declared_size = exchange->get_header().content_length;
+    exchange->set_authenticated_client(client);
+    auto reservation = admit_request(limiter, client, declared_size, *exchange);
+    if (!reservation) return;
+    const auto charge_and_send = [limiter, client, exchange](HttpResponse response) {
+      limiter->charge_request(client, response.body.size() + response.rewritten_byte_count,
+                              response.change_count);
+      send_response(*exchange, std::move(response));
     };
-    service_.handle_request(std::move(request), charge_and_send, token_digest);
+    exchange->read_body(std::move(reservation), [=, this](std::string body) {
+      limiter->charge_request(client, body.size() - declared_size, /*change_count=*/0);
+      service_.handle_request(to_api_request(exchange->get_header(), std::move(body)),
+                              charge_and_send, principal.token_digest);
+    });
   }
 
   std::string configured_token_digest_;
-  RequestRateLimiter tenant_limiter_;
-  RequestRateLimiter operator_limiter_;
+  LimiterHandle tenant_limiter_;
+  LimiterHandle operator_limiter_;
   ApiService service_;
-  std::unique_ptr<HttpsServer> https_server_;  // Last, so that its thread stops first.
+  std::unique_ptr<HttpServer> http_server_;  // Last, so that its thread stops first.
 };
 
 }  // namespace

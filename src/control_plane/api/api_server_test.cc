@@ -10,12 +10,13 @@
 
 #include "control_plane/api/client.h"
 #include "control_plane/api/http/https_client.h"
-#include "control_plane/api/http/https_server.h"
+#include "control_plane/api/http/server_messages.h"
 #include "control_plane/scheduler/testing/test_control_plane.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/field_reader.h"
 #include "shared/common/testing/temporary_directory.h"
 #include "shared/crypto/testing/tls_authority.h"
+#include "shared/server/http_server.h"
 
 namespace ipsecgw {
 namespace {
@@ -175,12 +176,17 @@ TEST_F(ApiServerTest, ClientReachesControllerThatMissesFirstConnectTimeout) {
 TEST_F(ApiServerTest, ChangeIsAppliedOnceIfAControllerPausesBeforeItResponds) {
   std::promise<HttpStatus> first_status;
   std::once_flag is_forwarded;
-  const auto forward_without_response = [&](HttpsServer&, auto, const HttpRequest& request) {
-    std::call_once(is_forwarded, [&] { first_status.set_value(send_request(request).status); });
+  const auto forward_without_response = [&](const ExchangeHandle& exchange) {
+    exchange->read_body(nullptr, [&, exchange](std::string body) {
+      const HttpRequest request = to_api_request(exchange->get_header(), std::move(body));
+      std::call_once(is_forwarded, [&] { first_status.set_value(send_request(request).status); });
+    });
   };
-  const auto paused_server = HttpsServer::start(any_loopback_port, config_.certificate,
-                                                config_.private_key, forward_without_response)
-                                 .value();
+  const auto paused_server =
+      HttpServer::start({any_loopback_port,
+                         ServerIdentity{config_.certificate, config_.private_key},
+                         max_request_body_size, forward_without_response})
+          .value();
   client_config_.endpoints[0] = paused_server->get_endpoint().to_string();
 
   EXPECT_EQ(get_error_text(create_client()->post_resource("/v1/tenants", {{"name", "acme"}})), "");

@@ -19,27 +19,30 @@ void ApiService::handle_request(HttpRequest request, Responder send_response,
                                   max_request_body_size);
   const auto waiting = std::make_shared<WaitingRequest>(WaitingRequest{
       std::move(request), std::move(send_response), std::move(token_digest), std::move(body)});
-  backend_.context.loop.post_task(
-      backend_.scope.bind_callback([this, waiting] { wait_for_mirror(waiting); }));
+  wait_for_mirror(
+      [this, waiting](bool is_synchronized) { run_request(std::move(*waiting), is_synchronized); });
+}
+
+void ApiService::refresh_tokens(Task on_refresh) {
+  wait_for_mirror([on_refresh = std::move(on_refresh)](bool /*is_synchronized*/) { on_refresh(); });
 }
 
 // A current mirror has every revocation of a token, and every change that a read must show.
-void ApiService::wait_for_mirror(const WaitingHandle& waiting) {
-  ControllerContext& context = backend_.context;
-  context.store.synchronize_watch(backend_.scope.bind_callback(
-      [this, waiting](bool is_synchronized) { resume_request(waiting, is_synchronized); }));
-  context.loop.post_delayed_task(synchronization_timeout,
-                                 backend_.scope.bind_callback([this, waiting] {
-                                   resume_request(waiting, /*is_synchronized=*/false);
-                                 }));
-}
-
-void ApiService::resume_request(const WaitingHandle& waiting, bool is_synchronized) {
-  if (std::exchange(waiting->is_resumed, true)) return;
-  backend_.add_job([this, waiting, is_synchronized] {
-    run_request(std::move(*waiting), is_synchronized);
-    return false;
-  });
+void ApiService::wait_for_mirror(Store::SynchronizeCallback callback) {
+  const auto pending_callback = std::make_shared<Store::SynchronizeCallback>(std::move(callback));
+  const auto finish_wait = [this, pending_callback](bool is_synchronized) {
+    if (!*pending_callback) return;
+    backend_.add_job([callback = std::exchange(*pending_callback, nullptr), is_synchronized] {
+      callback(is_synchronized);
+      return false;
+    });
+  };
+  backend_.context.loop.post_task(backend_.scope.bind_callback([this, finish_wait] {
+    backend_.context.store.synchronize_watch(backend_.scope.bind_callback(finish_wait));
+    backend_.context.loop.post_delayed_task(
+        synchronization_timeout,
+        backend_.scope.bind_callback([finish_wait] { finish_wait(/*is_synchronized=*/false); }));
+  }));
 }
 
 void ApiService::run_request(WaitingRequest waiting, bool is_synchronized) {
@@ -53,9 +56,7 @@ void ApiService::run_request(WaitingRequest waiting, bool is_synchronized) {
   call->is_store_available = is_synchronized;
   if (!waiting.token_digest.empty()) {
     const std::optional<Principal> principal = tokens_.find_principal(waiting.token_digest);
-    if (!principal) {
-      return call->send_error({ErrorCode::unauthenticated, "", "the token is not valid"});
-    }
+    if (!principal) return call->send_error(make_invalid_token_error());
     call->principal = *principal;
     // A stale mirror may lack the token's revocation.
     if (const Expected<void> availability = call->check_store_available(); !availability) {

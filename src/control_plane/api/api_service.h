@@ -16,6 +16,9 @@ class ApiService {
   // verified the token of the configuration file.
   void handle_request(HttpRequest request, Responder send_response, std::string token_digest = "");
 
+  // Calls on_refresh once on the event loop, when get_tokens() has every token that was created
+  // before this call, or when the store has failed to answer. Thread-safe.
+  void refresh_tokens(Task on_refresh);
   [[nodiscard]] const TokenDirectory& get_tokens() const { return tokens_; }
 
  private:
@@ -24,13 +27,10 @@ class ApiService {
     Responder send_response;
     std::string token_digest;
     Expected<nlohmann::json> body;
-    bool is_resumed = false;
   };
-  using WaitingHandle = std::shared_ptr<WaitingRequest>;
 
-  void wait_for_mirror(const WaitingHandle& waiting);
-  // Does nothing if the request has already been resumed.
-  void resume_request(const WaitingHandle& waiting, bool is_synchronized);
+  // Thread-safe. Calls callback once, as a job of the backend.
+  void wait_for_mirror(Store::SynchronizeCallback callback);
   void run_request(WaitingRequest waiting, bool is_synchronized);
 
   ApiBackend backend_;

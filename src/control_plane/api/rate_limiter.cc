@@ -29,13 +29,17 @@ Duration RequestRateLimiter::admit_request(const std::string& client, std::size_
   return 0s;
 }
 
-void RequestRateLimiter::finish_request(const std::string& client, std::size_t response_size,
+void RequestRateLimiter::charge_request(const std::string& client, std::size_t byte_count,
                                         std::size_t change_count) {
   const std::scoped_lock lock(mutex_);
   ClientUsage& usage = clients_.at(client);
   usage.bucket.charge_tokens(usage.admission_time,
-                             get_cost(response_size + change_count * bytes_per_request).count());
-  --usage.concurrent_count;
+                             get_cost(byte_count + change_count * bytes_per_request).count());
+}
+
+void RequestRateLimiter::finish_request(const std::string& client) {
+  const std::scoped_lock lock(mutex_);
+  --clients_.at(client).concurrent_count;
 }
 
 Duration RequestRateLimiter::get_cost(std::size_t byte_count) const {

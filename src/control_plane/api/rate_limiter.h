@@ -27,9 +27,10 @@ class RequestRateLimiter {
   // Returns zero and charges client, or returns how long client must wait.
   [[nodiscard]] Duration admit_request(const std::string& client, std::size_t body_size,
                                        TimePoint current_time);
-  // Call it for each admitted request. Each of the changes of a batch counts as another request.
-  void finish_request(const std::string& client, std::size_t response_size,
-                      std::size_t change_count);
+  // Adds to the cost of an unfinished request. Each of the changes of a batch counts as another.
+  void charge_request(const std::string& client, std::size_t byte_count, std::size_t change_count);
+  // Call it for each admitted request.
+  void finish_request(const std::string& client);
 
  private:
   struct ClientUsage {

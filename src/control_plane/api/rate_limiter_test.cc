@@ -11,7 +11,7 @@ int count_admitted_requests(RequestRateLimiter& limiter, const std::string& clie
                             TimePoint current_time, std::size_t body_size = 0) {
   int count = 0;
   while (limiter.admit_request(client, body_size, current_time) == 0s) {
-    limiter.finish_request(client, 0, 0);
+    limiter.finish_request(client);
     ++count;
   }
   return count;
@@ -33,7 +33,7 @@ TEST(RequestRateLimiterTest, ChargesLargeRequestsAndResponses) {
 
   EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time, 9 * unit_size), 5);
   ASSERT_EQ(limiter.admit_request("globex", 0, start_time), 0s);
-  limiter.finish_request("globex", 9 * unit_size, /*change_count=*/50);
+  limiter.charge_request("globex", 9 * unit_size, /*change_count=*/50);
   EXPECT_EQ(limiter.admit_request("globex", 0, start_time), 2200ms);
 }
 
@@ -42,7 +42,7 @@ TEST(RequestRateLimiterTest, LimitsConcurrentRequests) {
   ASSERT_EQ(limiter.admit_request("acme", 0, start_time), 0s);
 
   EXPECT_GT(limiter.admit_request("acme", 0, start_time + 1h), 0s);
-  limiter.finish_request("acme", 0, 0);
+  limiter.finish_request("acme");
   EXPECT_EQ(limiter.admit_request("acme", 0, start_time + 1h), 0s);
 }
 

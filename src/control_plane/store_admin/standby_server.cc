@@ -8,7 +8,7 @@
 
 #include <mutex>
 
-#include "shared/rpc/grpc_channel.h"
+#include "shared/rpc/rpc_listener.h"
 
 namespace ipsecgw {
 namespace {
@@ -37,19 +37,24 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
  public:
   explicit GrpcStandbyServer(proto::StandbyStatus status) : status_(std::move(status)) {}
   ~GrpcStandbyServer() override {
+    listener_->stop_listening();
     if (server_) server_->Shutdown(std::chrono::system_clock::now());
   }
 
   Expected<void> start_listening(const StoreConfig& config) {
-    const std::string endpoint = config.local_member.client_endpoint.to_string();
     grpc::ServerBuilder builder;
-    builder.AddListeningPort(endpoint, create_server_credentials(config.tls.credentials));
-    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    listener_ = RpcListener::create(builder, config.tls.credentials);
     builder.RegisterCallbackGenericService(this);
     server_ = builder.BuildAndStart();
-    if (server_) return {};
-    return make_field_error(ErrorCode::unavailable, "client_endpoint", "cannot listen on {}",
-                            endpoint);
+    if (!server_) {
+      return make_field_error(ErrorCode::invalid_argument, "tls",
+                              "the certificate and key are invalid");
+    }
+    return listener_->start_listening(config.local_member.client_endpoint)
+        .map_error([](Error error) {
+          error.field = "client_endpoint";
+          return error;
+        });
   }
 
   void set_status(proto::StandbyStatus status) override {
@@ -65,6 +70,7 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
  private:
   grpc::ServerGenericBidiReactor* CreateReactor(
       grpc::GenericCallbackServerContext* context) override {
+    listener_->record_authenticated_peer(context->peer());
     return new UnaryReactor([this, method = context->method()](grpc::ByteBuffer& buffer) {
       return handle_call(method, buffer);
     });
@@ -92,6 +98,7 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
   proto::StandbyStatus status_;
   std::set<std::string> lost_members_;
   TimePoint expiry_time_;
+  std::unique_ptr<RpcListener> listener_;
   std::unique_ptr<grpc::Server> server_;
 };
 

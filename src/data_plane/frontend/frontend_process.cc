@@ -10,9 +10,9 @@
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/log.h"
-#include "shared/common/process_monitor.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/rpc/grpc_transport.h"
+#include "shared/server/process_monitor.h"
 
 namespace ipsecgw {
 namespace {

@@ -11,9 +11,9 @@
 #include "shared/common/field_reader.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
-#include "shared/common/process_monitor.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/rpc/grpc_transport.h"
+#include "shared/server/process_monitor.h"
 
 namespace ipsecgw {
 namespace {

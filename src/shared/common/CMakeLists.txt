@@ -1,8 +1,6 @@
 ipsecgw_add_module(common DEPENDS ipsecgw_proto
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::strings Boost::headers fmt::fmt
-  nlohmann_json::nlohmann_json OpenSSL::Crypto spdlog::spdlog Threads::Threads tl::expected
-  PkgConfig::systemd PkgConfig::yaml
-  ${CIVETWEB_CPP_LIBRARY} ${CIVETWEB_LIBRARY} ${PROMETHEUS_CORE_LIBRARY})
+  nlohmann_json::nlohmann_json OpenSSL::Crypto spdlog::spdlog Threads::Threads tl::expected PkgConfig::yaml)
 
 # An executable that links this library overwrites freed memory. Sanitizers bring their own allocator.
 add_library(ipsecgw_wipe_on_free INTERFACE)

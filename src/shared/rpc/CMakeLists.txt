@@ -1,4 +1,4 @@
-ipsecgw_add_module(rpc DEPENDS ipsecgw_common ipsecgw_crypto absl::synchronization PkgConfig::grpc)
+ipsecgw_add_module(rpc DEPENDS ipsecgw_crypto ipsecgw_server absl::synchronization PkgConfig::grpc)
 
 # In an executable that links this library, a step of the system clock does not stop gRPC's timers.
 add_library(ipsecgw_monotonic_wait INTERFACE)

@@ -36,6 +36,7 @@ class ClientStream final : public ControlStream {
   }
 
   void start_call() { call_->StartCall(create_open_tag()); }
+  [[nodiscard]] std::string get_peer_uri() const override { return context_.peer(); }
 
  private:
   void start_read(grpc::ByteBuffer* buffer, void* tag) override { call_->Read(buffer, tag); }
@@ -58,6 +59,7 @@ class ServerStream final : public ControlStream {
   void request_call(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue* queue) {
     service.RequestCall(&context_, &call_, queue, queue, create_open_tag());
   }
+  [[nodiscard]] std::string get_peer_uri() const override { return context_.peer(); }
 
  private:
   void start_read(grpc::ByteBuffer* buffer, void* tag) override { call_.Read(buffer, tag); }

@@ -44,6 +44,7 @@ class ControlStream : public std::enable_shared_from_this<ControlStream> {
 
   // Returns the common name in the verified certificate of the other end, once it has sent.
   [[nodiscard]] std::string get_peer_common_name() const;
+  [[nodiscard]] virtual std::string get_peer_uri() const = 0;
 
   // Delivers no further envelope, and leads to handle_close().
   void close_stream();

@@ -12,6 +12,7 @@
 #include "shared/rpc/grpc_channel.h"
 #include "shared/rpc/message_permissions.h"
 #include "shared/rpc/relaying_transport.h"
+#include "shared/rpc/rpc_listener.h"
 
 namespace ipsecgw {
 namespace {
@@ -48,6 +49,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   ~GrpcTransport() override {
     for (const auto& [stream, connection] : connections_) stream->close_stream();
     if (!server_) return;
+    listener_->stop_listening();
     server_->Shutdown(std::chrono::system_clock::now());
     queue_->drain_operations();  // The completion of an accepted call uses the server.
   }
@@ -107,10 +109,9 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
 
   Expected<void> start_server(const Endpoint& endpoint, const TlsCredentials& tls) {
     grpc::ServerBuilder builder;
-    builder.AddListeningPort(endpoint.to_string(), create_server_credentials(tls));
+    listener_ = RpcListener::create(builder, tls);
     builder.RegisterAsyncGenericService(&service_);
     builder.SetMaxReceiveMessageSize(ControlStream::max_envelope_size);
-    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
     builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive_timeout_ms);
     builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
@@ -119,12 +120,14 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     server_ = builder.BuildAndStart();
     if (!server_) {
       return make_error(ErrorCode::unavailable,
-                        "cannot serve control RPC on {}: the endpoint is unavailable, or the TLS "
-                        "certificate and key are invalid",
+                        "cannot serve control RPC on {}: the TLS certificate and key are invalid",
                         endpoint.to_string());
     }
     accept_stream();
-    return {};
+    return listener_->start_listening(endpoint).map_error([](Error error) {
+      error.field = "control_endpoint";
+      return error;
+    });
   }
 
   void accept_stream() {
@@ -146,7 +149,10 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   }
 
   void handle_open(ControlStream& stream) override {
-    if (!connections_.at(&stream).controller_endpoint) accept_stream();
+    if (!connections_.at(&stream).controller_endpoint) {
+      listener_->record_authenticated_peer(stream.get_peer_uri());
+      accept_stream();
+    }
     proto::Envelope envelope;
     envelope.set_protocol_version(protocol_version);
     envelope.set_cluster_generation(cluster_generation_);
@@ -230,6 +236,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   grpc::AsyncGenericService service_;
   std::optional<CompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<RpcListener> listener_;
   std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
   std::map<ControlStream*, Connection> connections_;
   std::map<IncarnationId, Route> routes_;

@@ -9,6 +9,10 @@ std::string compute_token_digest(std::string_view token) {
       crypto::compute_digest(crypto::HashAlgorithm::sha256, {as_byte_span(token)}));
 }
 
+Error make_invalid_token_error() {
+  return {ErrorCode::unauthenticated, "", "the token is not valid"};
+}
+
 TokenDirectory::TokenDirectory(const ClusterState& state) {
   subscription_ = state.tokens.watch_entries([this](const QualifiedName& name, const auto* previous,
                                                     const auto* current) {

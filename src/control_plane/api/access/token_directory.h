@@ -10,6 +10,7 @@
 namespace ipsecgw {
 
 [[nodiscard]] std::string compute_token_digest(std::string_view token);
+[[nodiscard]] Error make_invalid_token_error();
 
 // The stored tokens by digest, as of the mirror's revision.
 class TokenDirectory {

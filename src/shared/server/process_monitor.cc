@@ -1,17 +1,18 @@
-#include "shared/common/process_monitor.h"
+#include "shared/server/process_monitor.h"
 
-#include <CivetServer.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 #include <systemd/sd-daemon.h>
 
+#include <thread>
+
 #include "shared/common/blocking_call.h"
+#include "shared/server/coalesced_page.h"
+#include "shared/server/http_server.h"
 
 namespace ipsecgw {
 namespace {
 
-// Health checks read the metrics too, and must not wait for a slow scraper.
-constexpr int server_thread_count = 4;
 constexpr int notifications_per_watchdog_timeout = 4;
 
 prometheus::MetricFamily to_metric_family(const Metric& metric) {
@@ -28,15 +29,16 @@ prometheus::MetricFamily to_metric_family(const Metric& metric) {
   return family;
 }
 
-void send_response(mg_connection* connection, const char* status, const std::string& body) {
-  const std::string response = fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
-      "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
-      status, body.size(), body);
-  mg_write(connection, response.data(), response.size());
+ServerResponse make_text_response(unsigned status, std::string body) {
+  return {status, {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}}, std::move(body)};
 }
 
-class ProcessMonitor final : public CivetHandler {
+ServerResponse make_check_response(const std::string& problem) {
+  return problem.empty() ? make_text_response(200, "ok\n")
+                         : make_text_response(503, problem + '\n');
+}
+
+class ProcessMonitor {
  public:
   ProcessMonitor(EventLoop& loop, ProcessProbes probes)
       : loop_(loop), probes_(std::move(probes)), watchdog_timer_(loop) {
@@ -48,30 +50,36 @@ class ProcessMonitor final : public CivetHandler {
   }
 
   Expected<void> start_server(const Endpoint& endpoint) {
-    try {
-      server_.emplace(std::vector<std::string>{"listening_ports", endpoint.to_string(),
-                                               "num_threads", std::to_string(server_thread_count)});
-    } catch (const CivetException& exception) {
-      return make_error(ErrorCode::unavailable, "cannot serve metrics on {}: {}",
-                        endpoint.to_string(), exception.what());
+    pages_.try_emplace("/metrics", [this] { return make_text_response(200, format_metrics()); });
+    for (const bool checks_readiness : {false, true}) {
+      pages_.try_emplace(checks_readiness ? "/readyz" : "/healthz", [this, checks_readiness] {
+        return make_check_response(find_problem(checks_readiness));
+      });
     }
-    for (const char* path : {"/metrics", "/healthz", "/readyz"}) server_->addHandler(path, this);
+    auto server =
+        HttpServer::start({.endpoint = endpoint,
+                           .handle_request = std::bind_front(&ProcessMonitor::handle_request, this),
+                           .describe_invalid_request = make_text_response});
+    if (!server) {
+      return make_field_error(server.error().code, "metrics_endpoint", "{}",
+                              server.error().message);
+    }
+    server_ = std::move(*server);
+    for (auto& [path, page] : pages_) {
+      page_threads_.emplace_back(std::bind_front(&CoalescedPage::serve_requests, &page));
+    }
     return {};
   }
 
  private:
-  using CivetHandler::handleGet;
-
-  bool handleGet(CivetServer* /*server*/, mg_connection* connection) override {
-    const std::string_view path = mg_get_request_info(connection)->local_uri;
-    if (path.starts_with("/metrics")) {
-      send_response(connection, "200 OK", format_metrics());
-    } else if (const auto problem = find_problem(path.starts_with("/readyz")); problem.empty()) {
-      send_response(connection, "200 OK", "ok\n");
-    } else {
-      send_response(connection, "503 Service Unavailable", problem + '\n');
+  void handle_request(const ExchangeHandle& exchange) {
+    const RequestHeader& header = exchange->get_header();
+    const auto page = pages_.find(header.target.substr(0, header.target.find('?')));
+    if (page != pages_.end() && (header.method == "GET" || header.method == "HEAD")) {
+      return page->second.enqueue_request(exchange);
     }
-    return true;
+    exchange->send_response(
+        make_text_response(404, "expected GET /metrics, /healthz or /readyz\n"));
   }
 
   [[nodiscard]] std::string format_metrics() const {
@@ -105,7 +113,9 @@ class ProcessMonitor final : public CivetHandler {
   EventLoop& loop_;
   const ProcessProbes probes_;
   Timer watchdog_timer_;
-  std::optional<CivetServer> server_;
+  std::map<std::string, CoalescedPage> pages_;  // By path.
+  std::unique_ptr<HttpServer> server_;
+  std::vector<std::jthread> page_threads_;  // One each, so that a hung check delays no other page.
 };
 
 }  // namespace
