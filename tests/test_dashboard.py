@@ -16,6 +16,7 @@ from harness.cluster import CLOUD_HOST, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
+from harness.store import kill_processes
 
 MARKUP = "<img/src=x/onerror=alert(1)><b>&amp;"
 GLOBEX_TUNNELS = [f"globex/store-{index:02}" for index in range(60)]
@@ -94,8 +95,13 @@ def test_sign_in_and_theme_last_across_a_reload(server: Server, browser: Browser
 def test_search_filters_and_pages(server: Server, browser: Browser, site: LoopbackSite) -> None:
     browser.sign_in(server.endpoint, server.operator_token, "/tunnels?search=GLOBEX")
     browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[:50])
-    browser.find_element("footer a").click()
-    browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[50:])
+    for relation, summary, names in [("next", "51–60", GLOBEX_TUNNELS[50:]),
+                                     ("prev", "1–50", GLOBEX_TUNNELS[:50]),
+                                     ("next", "51–60", GLOBEX_TUNNELS[50:])]:
+        browser.find_element(f"[rel={relation}]").click()
+        browser.wait_for_texts("tbody a", names)
+        assert browser.list_texts("[role=status]") == [f"{summary} of 60 tunnels"]
+        assert len(browser.list_texts("footer a")) == 1
     browser.press_keys(Keys.END, "/store-1")
     browser.wait_for_texts("tbody a", GLOBEX_TUNNELS[10:20])
     browser.find_element("option[value=up]").click()
@@ -209,4 +215,125 @@ def test_move_and_failover_appear_without_a_reload(new_cluster: Cluster, browser
         browser.wait_for_text(".transfers li", site.tunnel_name, "failover", "node-3 → node-")
         browser.find_element("[data-name=node-3][data-state=failed]")
         browser.wait_for_texts(".legend .series-limit strong", ["5"])
+
+        wait_until(lambda: "node-3" not in new_cluster.get_node_states(), "its record is deleted")
+        browser.driver.refresh()
+        browser.find_element("[data-name=node-3][data-state=failed]")
+        kill_processes(new_cluster, "controller-1", "controller-2", "controller-3")
+        new_cluster.run_json("cluster up")
+        browser.driver.refresh()
+        browser.wait_for_text(".transfers li", site.tunnel_name, "failover", "node-3 → node-")
         browser.find_element("#sign-out").click()
+
+
+def test_node_filter_takes_part_of_a_name(cluster: Cluster, server: Server,
+                                          browser: Browser) -> None:
+    cluster.run_json(f"tunnel move {GLOBEX_TUNNELS[1]}", to="node-3")
+    tunnels = cluster.run_json("tunnel list", node="node-3")["tunnels"]
+
+    browser.sign_in(server.endpoint, server.operator_token, "/tunnels?node=E-3")
+
+    browser.wait_for_texts("tbody a", [f"{row['tenant']}/{row['name']}" for row in tunnels[:50]])
+
+
+def test_drain_lists_its_tunnels_and_leaves_less_capacity(cluster: Cluster, server: Server,
+                                                          browser: Browser) -> None:
+    for name in GLOBEX_TUNNELS[2:4]:
+        cluster.run_json(f"tunnel update {name}", committed_rate="20M")
+        cluster.run_json(f"tunnel move {name}", to="node-4")
+    cluster.run_json("node drain node-3 node-4")
+    demand = CheckedConnection(cluster).call_api("GET", "/v1/pool")["committed_demand"]
+    browser.sign_in(server.endpoint, server.operator_token)
+
+    browser.wait_for_text(".statistic", "Active nodes2in 2 failure domains, 2 drained")
+    [load_detail] = browser.list_texts(".statistic:nth-child(5) :last-child")
+    assert demand > 0.01
+    assert float(load_detail.split("%")[0]) == pytest.approx(100 * demand / 2, abs=0.1)
+
+    def list_moved_tunnels() -> set[str]:
+        browser.driver.execute_script(
+            "document.querySelectorAll('details').forEach((details) => details.open = true)")
+        return set(browser.list_texts("details a"))
+
+    wait_until(lambda: list_moved_tunnels() >= set(GLOBEX_TUNNELS[2:4]), "the tunnels are listed")
+    cluster.run_json("node undrain node-3 node-4")
+
+
+def test_tunnel_page_follows_disconnection_and_deletion(
+        cluster: Cluster, server: Server, browser: Browser, site: LoopbackSite) -> None:
+    rate_selector = ".legend .series-primary strong"
+
+    def is_rate_shown() -> bool:
+        site.check_round_trip(payload_size=1000)
+        return any(set(text) & set("123456789") for text in browser.list_texts(rate_selector))
+
+    browser.sign_in(server.endpoint, server.operator_token, f"/tunnels/{site.tunnel_name}")
+    wait_until(is_rate_shown, "the rate is above zero")
+
+    site.peer.ike.delete_ike_sa()
+    browser.wait_for_texts(".heading .badge", ["down"])
+    assert browser.list_texts(rate_selector) == ["0 bit/s"]
+
+    cluster.run_json(f"tunnel delete {site.tunnel_name}")
+    browser.wait_for_text("[role=alert]", "does not exist")
+    assert browser.list_texts(".card") == []
+
+
+def test_long_names_fit_a_phone_and_a_silent_device_gets_advice(
+        cluster: Cluster, server: Server, browser: Browser) -> None:
+    name = "w" * 63
+    CheckedConnection(cluster).call_api("POST", "/v1/apply", {
+        "tenants": [{"name": name}],
+        "networks": [{"tenant": name, "name": "prod", "vni": 99, "routes": [ROUTE]}],
+        "tunnels": [{"tenant": name, **make_tunnel(name)}]})
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    browser.sign_in(server.endpoint, cluster.run_json(f"token create {name}/phone")["token"])
+
+    for route, title in [("/tunnels", "Tunnels"), (f"/tunnels/{name}/{name}", f"{name}/{name}")]:
+        browser.open_route(route)
+        browser.wait_for_texts("h1", [title])
+        browser.wait_for_texts(".badge", ["down"])
+        assert browser.driver.execute_script(
+            "return Math.max(document.documentElement.scrollWidth,"
+            "document.querySelector('.badge').getBoundingClientRect().right)") <= 360
+
+    advice = browser.find_element("[aria-label=Events] ol:empty").get_attribute("data-empty")
+    assert "gateway_address" in advice
+    assert advice in cluster.run_text(f"tunnel events {name}/{name}")
+    browser.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_cluster_is_ready_only_with_current_data_and_every_member(new_cluster: Cluster,
+                                                                  browser: Browser) -> None:
+    def restart_until_ready() -> None:
+        new_cluster.run_json("cluster up")
+        browser.wait_for_texts(".statistic .good", ["Ready"])
+        assert browser.list_texts(".outdated") == []
+
+    outages = [(["controller-1"], "controller does not answer"),
+               (["store-1", "store-2"], "the store does not answer")]
+    endpoint = new_cluster.run_json("cluster up")["api_endpoints"][0]
+    browser.sign_in(endpoint, new_cluster.run_json("operator-token create display")["token"])
+    for name, reason in [("frontend-2", "front end 'frontend-2' is lost"),
+                         ("controller-3", "only 2 of 3 controllers are live")]:
+        restart_until_ready()
+        kill_processes(new_cluster, name)
+        browser.wait_for_texts(".statistic:first-child", [f"ClusterDegraded{reason}"])
+        assert not new_cluster.run_json("cluster show")["is_ready"]
+
+    for names, alert in outages:
+        restart_until_ready()
+        kill_processes(new_cluster, *names)
+        browser.wait_for_text("[role=alert]", alert, "Last updated at")
+        assert browser.list_texts(".outdated .statistic:first-child strong") == ["Unknown"]
+        assert browser.driver.execute_script(
+            "document.getElementById('view').style.height = '5000px'; scrollTo(0, 3000);"
+            "return document.getElementById('problem').getBoundingClientRect().top") >= 0
+
+    restart_until_ready()
+    kill_processes(new_cluster, "frontend-2")
+    browser.wait_for_text(".statistic", "is lost")
+    new_cluster.run_json("cluster forget frontend-2")
+    browser.wait_for_text(".statistic", "Ready", "1 front end")
+    browser.find_element("#sign-out").click()

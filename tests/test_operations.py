@@ -150,6 +150,8 @@ def test_each_role_is_added_and_replaced(deployment: Deployment, timing: Timing)
 
         for name in ("node-m3", "node-m5", "frontend-m5", "controller-m3", "store-m3"):
             retire_process(deployment, name)
+        wait_until(lambda: deployment.read_api("cluster", "forget", "frontend-m5"),
+                   "the stopped front end is forgotten")
         run_store_command(deployment, "remove-member", "store-m3")
         deployment.generate_files([*MACHINES[:2], MACHINES[3], *added_machines]).check_returncode()
         # With store-m3 still a member, the restart of another would end the quorum.

@@ -160,6 +160,10 @@ class IkeInitiator:
         """Raise ConnectionResetError if the answer is an unprotected notification."""
         assert self._exchange_encrypted(INFORMATIONAL, []) == {}
 
+    def delete_ike_sa(self) -> None:
+        deletion = struct.pack("!BBH", PROTOCOL_IKE, 0, 0)
+        assert self._exchange_encrypted(INFORMATIONAL, [(PayloadType.DELETE, deletion)]) == {}
+
     def _encode_header(self, exchange: int, first_payload: PayloadType, body_size: int,
                        response_id: int | None = None) -> bytes:
         message_id = next(self._message_ids) if response_id is None else response_id

@@ -15,7 +15,8 @@ ApiBackend::ApiBackend(ControllerContext& context, AdminClient& admin_client)
       request_id_key(context.master_key.derive_key("api-request-id")),
       request_secret_key(context.master_key.derive_key("api-request-secret")),
       entity_tag_key(context.master_key.derive_key("api-entity-tag")),
-      cluster_reporter(context.state, admin_client.get_liveness()),
+      cluster_reporter(context.state, admin_client.get_liveness(),
+                       context.configured_controller_count),
       move_waiter(context),
       work_queue(context.loop) {}
 

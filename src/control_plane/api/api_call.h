@@ -6,7 +6,6 @@
 #include "control_plane/api/move_waiter.h"
 #include "control_plane/api/pool_history.h"
 #include "control_plane/api/resource_type.h"
-#include "control_plane/api/transfer_log.h"
 #include "control_plane/scheduler/admin_client.h"
 #include "shared/common/low_priority_queue.h"
 
@@ -28,7 +27,6 @@ struct ApiBackend {
   SecretBytes entity_tag_key;
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};
-  TransferLog transfer_log{context};
   DryRunCache dry_runs{context.loop};
   MoveWaiter move_waiter;
   LowPriorityQueue work_queue;

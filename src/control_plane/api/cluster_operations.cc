@@ -3,6 +3,7 @@
 
 #include "control_plane/api/api_call.h"
 #include "control_plane/scheduler/admin_service.h"
+#include "control_plane/store/lost_members.h"
 
 namespace ipsecgw {
 namespace {
@@ -35,29 +36,31 @@ FieldSpec make_node_spec() {
 FieldSpec make_cluster_spec() {
   const FieldSpec name{"name", text, "Its name"};
   return make_schema_spec(
-      "Cluster", {{"is_ready", boolean, "Whether every role is complete"},
-                  {"unready_reasons", text, "Why it is not ready", list},
-                  {"is_store_available", boolean, "Whether the store answers"},
-                  {"revision", integer, "The store's revision"},
-                  {"tenant_count", integer, "Number of tenants"},
-                  {"network_count", integer, "Number of networks"},
-                  {"tunnel_count", integer, "Number of tunnels"},
-                  {"scheduler", text, "The controller that runs the scheduler", nullable},
-                  {"shard_count", integer, "Number of control shards"},
-                  {"leased_shard_count", integer, "Shards that a live controller runs"},
-                  {"ready_node_count", integer, "Active nodes with a complete witness set"},
-                  make_object_spec("controllers", "Live controllers", list,
-                                   {name, {"shard_count", integer, "Shards that it runs"}}),
-                  make_object_spec("frontends", "Live front ends", list,
-                                   {name,
-                                    {"failure_domain", text, "Its machine or rack"},
-                                    {"group", text, "Its front-end group"}}),
-                  make_object_spec("frontend_groups", "Front ends that share addresses", list,
-                                   {name,
-                                    {"frontend_count", integer, "Live front ends"},
-                                    {"ike_endpoint", text, "ADDRESS:PORT for IKE"},
-                                    {"nat_t_endpoint", text, "ADDRESS:PORT for NAT traversal"},
-                                    {"vxlan_endpoint", text, "ADDRESS:PORT for VXLAN"}})});
+      "Cluster",
+      {{"is_ready", boolean, "Whether it is operational and has lost no redundancy"},
+       {"is_operational", boolean, "Whether every role is present, and every member works"},
+       {"unready_reasons", text, "Why it is not ready", list},
+       {"is_store_available", boolean, "Whether the store answers"},
+       {"revision", integer, "The store's revision"},
+       {"tenant_count", integer, "Number of tenants"},
+       {"network_count", integer, "Number of networks"},
+       {"tunnel_count", integer, "Number of tunnels"},
+       {"scheduler", text, "The controller that runs the scheduler", nullable},
+       {"shard_count", integer, "Number of control shards"},
+       {"leased_shard_count", integer, "Shards that a live controller runs"},
+       {"ready_node_count", integer, "Active nodes with a complete witness set"},
+       make_object_spec("controllers", "Live controllers", list,
+                        {name, {"shard_count", integer, "Shards that it runs"}}),
+       make_object_spec("frontends", "Live front ends", list,
+                        {name,
+                         {"failure_domain", text, "Its machine or rack"},
+                         {"group", text, "Its front-end group"}}),
+       make_object_spec("frontend_groups", "Front ends that share addresses", list,
+                        {name,
+                         {"frontend_count", integer, "Live front ends"},
+                         {"ike_endpoint", text, "ADDRESS:PORT for IKE"},
+                         {"nat_t_endpoint", text, "ADDRESS:PORT for NAT traversal"},
+                         {"vxlan_endpoint", text, "ADDRESS:PORT for VXLAN"}})});
 }
 
 Expected<void> list_nodes(ApiCall& call) {
@@ -86,6 +89,31 @@ Expected<void> set_draining(bool is_draining, ApiCall& call) {
   });
 }
 
+Expected<void> forget_member(ApiCall& call) {
+  const std::string name = call.body.read_required("name", parse_string);
+  RETURN_IF_ERROR(call.finish_reading());
+  RETURN_IF_ERROR(call.check_store_available());
+  const ClusterState& state = call.backend.context.state;
+  Transaction transaction;
+  if (list_lost_nodes(state).contains(name)) state.expected_nodes.add_delete(transaction, name);
+  if (list_lost_frontends(state).contains(name)) {
+    state.expected_frontends.add_delete(transaction, name);
+  }
+  if (transaction.writes.empty()) return call.send_json({{"was_lost", false}});
+  const auto send_result = call.bind_continuation([name](ApiCall& change) {
+    change.record_audit_entry(change.make_audit_entry(name));
+    return change.send_json({{"was_lost", true}});
+  });
+  call.backend.context.store.commit_transaction(
+      std::move(transaction),
+      call.backend.scope.bind_callback([send_result](CommitOutcome outcome) {
+        if (outcome == CommitOutcome::committed) return send_result({});
+        send_result(make_error(ErrorCode::unavailable,
+                               "the store did not confirm the change, which may still be applied"));
+      }));
+  return {};
+}
+
 }  // namespace
 
 std::vector<ApiOperation> make_cluster_operations() {
@@ -110,6 +138,14 @@ std::vector<ApiOperation> make_cluster_operations() {
        .handler = std::bind_front(set_draining, false),
        .body = names,
        .result = page},
+      {.id = "forget_member",
+       .method = "POST",
+       .path = "/v1/cluster/forget",
+       .summary = "Stop expecting a lost node or front end to return",
+       .handler = forget_member,
+       .body = {{"name", text, "The name of the process", required}},
+       .result = make_schema_spec(
+           "ForgottenMember", {{"was_lost", boolean, "False if the call has changed nothing"}})},
       {.id = "get_cluster",
        .method = "GET",
        .path = "/v1/cluster",

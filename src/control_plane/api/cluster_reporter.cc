@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "control_plane/api/fields/tunnel_status_fields.h"
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/membership/membership.h"
 #include "control_plane/membership/node_records.h"
 #include "control_plane/placement/node_pool.h"
+#include "control_plane/store/activated_worker.h"
+#include "control_plane/store/lost_members.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
 
@@ -61,8 +62,12 @@ Json describe_cost_model(const proto::CostModel& model) {
 
 }  // namespace
 
-ClusterReporter::ClusterReporter(const ClusterState& state, const LivenessTracker& liveness)
-    : state_(state), liveness_(liveness), references_(state) {
+ClusterReporter::ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+                                 std::size_t configured_controller_count)
+    : state_(state),
+      liveness_(liveness),
+      references_(state),
+      redundancy_(state, configured_controller_count) {
   const auto on_change = [this](TunnelIndex index, const auto*... /*entries*/) {
     count_tunnel(index);
   };
@@ -101,7 +106,8 @@ std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
   std::vector<NodeUsage> usages;
   for (const auto& [name, summary] : summarize_nodes()) {
     const proto::NodeDescriptor& node = summary.latest->record.node();
-    NodeUsage usage{&node, get_state(summary), summary.usage.tunnel_count};
+    NodeUsage usage{node.name(), node.failure_domain(), get_state(summary),
+                    summary.usage.tunnel_count};
     usage.committed_utilization =
         summary.usage.committed.get_utilization(CapacityModel::from_node(node)) /
         std::max(node.workers_size(), 1);
@@ -111,6 +117,10 @@ std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
     }
     usages.push_back(usage);
   }
+  for (const auto& [name, record] : list_lost_nodes(state_)) {
+    usages.push_back({name, record->failure_domain(), "failed"});
+  }
+  std::ranges::sort(usages, {}, &NodeUsage::name);
   return usages;
 }
 
@@ -125,6 +135,10 @@ Json ClusterReporter::describe_cluster(bool is_store_available) const {
   add_controller_status(cluster);
   add_node_status(cluster);
   add_frontend_status(cluster);
+  cluster["is_operational"] = cluster["unready_reasons"].empty();
+  for (std::string& loss : redundancy_.list_losses(cluster["controllers"].size())) {
+    add_unready_reason(cluster, std::move(loss));
+  }
   cluster["is_ready"] = cluster["unready_reasons"].empty();
   return cluster;
 }

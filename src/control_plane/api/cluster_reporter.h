@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
+#include "control_plane/api/redundancy_reporter.h"
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/placement/reservation.h"
 #include "control_plane/scheduler/liveness_tracker.h"
@@ -12,7 +13,8 @@ namespace ipsecgw {
 
 // A utilization is a fraction of the capacity of all the node's workers.
 struct NodeUsage {
-  const proto::NodeDescriptor* descriptor = nullptr;  // Valid until the next update of the state.
+  std::string_view name;  // It and failure_domain are valid until the next update of the state.
+  std::string_view failure_domain;
   std::string_view state;
   std::size_t tunnel_count = 0;
   double committed_utilization = 0;
@@ -23,12 +25,14 @@ struct NodeUsage {
 // Keeps running totals for each node, so no report visits the tunnels.
 class ClusterReporter {
  public:
-  // Both arguments must outlive this object.
-  ClusterReporter(const ClusterState& state, const LivenessTracker& liveness);
+  // state and liveness must outlive this object.
+  ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+                  std::size_t configured_controller_count);
 
   [[nodiscard]] nlohmann::json list_nodes() const;
   [[nodiscard]] nlohmann::json list_nodes(const std::set<std::string>& names) const;
   [[nodiscard]] Expected<nlohmann::json> get_node(const std::string& name) const;
+  // By name. It includes lost nodes, as failed.
   [[nodiscard]] std::vector<NodeUsage> list_node_usages() const;
   [[nodiscard]] nlohmann::json describe_cluster(bool is_store_available) const;
 
@@ -72,6 +76,7 @@ class ClusterReporter {
   const ClusterState& state_;
   const LivenessTracker& liveness_;
   OwnerReferences references_;
+  RedundancyReporter redundancy_;
   absl::flat_hash_map<TunnelIndex, CountedTunnel> counted_tunnels_;
   absl::flat_hash_map<OwnerId, Usage> usage_;
   std::vector<Subscription> subscriptions_;

@@ -4,6 +4,7 @@
 
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/timestamp.h"
+#include "control_plane/catalog/not_found_error.h"
 
 namespace ipsecgw {
 namespace {
@@ -29,6 +30,7 @@ Expected<void> get_identity(ApiCall& call) {
 FieldSpecs make_sample_specs() {
   return {{"time", text, "In RFC 3339 form"},
           {"node_count", integer, "Nodes that have not failed"},
+          {"active_node_count", integer, "Nodes that accept tunnels"},
           {"committed_demand", number, "The sum of the nodes' committed utilizations"},
           {"measured_demand", number, "The sum of the nodes' measured utilizations"},
           {"rate", bit_rate, "Offered bits per second, in both directions together"}};
@@ -39,6 +41,7 @@ Json describe_sample(const PoolSample& sample) {
   Json result;
   result["time"] = format_timestamp(to_unix_milliseconds(sample.time));
   result["node_count"] = sample.node_count;
+  result["active_node_count"] = sample.active_node_count;
   result["committed_demand"] = round_utilization(sample.committed_demand);
   result["measured_demand"] = round_utilization(sample.measured_demand);
   result["rate"] = std::llround(sample.bits_per_second);
@@ -48,7 +51,7 @@ Json describe_sample(const PoolSample& sample) {
 FieldSpec make_pool_spec() {
   FieldSpecs specs = make_sample_specs();
   specs.push_back(make_object_spec(
-      "nodes", "By name", list,
+      "nodes", "By name. A failed one stays until it returns or is forgotten", list,
       {{"name", text, "The name of the process"},
        {"state", text, "As in a Node"},
        {"failure_domain", text, "Its machine or rack"},
@@ -65,9 +68,9 @@ Expected<void> get_pool(ApiCall& call) {
   Json& nodes = pool["nodes"] = Json::array();
   for (const NodeUsage& usage : usages) {
     Json& node = nodes.emplace_back();
-    node["name"] = usage.descriptor->name();
+    node["name"] = usage.name;
     node["state"] = usage.state;
-    node["failure_domain"] = usage.descriptor->failure_domain();
+    node["failure_domain"] = usage.failure_domain;
     node["tunnel_count"] = usage.tunnel_count;
     node["committed_utilization"] = round_utilization(usage.committed_utilization);
     node["utilization"] = round_utilization(usage.utilization);
@@ -90,7 +93,8 @@ Expected<void> get_pool_history(ApiCall& call) {
 FieldSpec make_transfers_spec() {
   return make_object_spec(
       "transfers", "The latest 100 groups, newest first", list,
-      {{"kind", text, "move or failover"},
+      {{"number", integer, "Identifies the group"},
+       {"kind", text, "move or failover"},
        {"time", text, "When the group's last tunnel was active again, in RFC 3339 form"},
        {"source_node", text, "The node that the tunnels left"},
        {"target_nodes", text, "At most 8 of the nodes that took them", list},
@@ -99,22 +103,54 @@ FieldSpec make_transfers_spec() {
        {"tunnel_count", integer, "Tunnels in the group"}});
 }
 
+// Returns an empty string for a session, and for a tunnel that was deleted since the transfer.
+std::string find_tunnel_name(const ClusterState& state, TunnelIndex index,
+                             Revision transfer_revision) {
+  const Stored<proto::TunnelRecord>* tunnel = state.tunnels.find_entry(index);
+  if (tunnel == nullptr || tunnel->create_revision > transfer_revision ||
+      tunnel->record.is_deleted() || tunnel->record.has_remote_session()) {
+    return "";
+  }
+  return format_resource_name({tunnel->record.tenant(), tunnel->record.name()});
+}
+
 Expected<void> get_pool_transfers(ApiCall& call) {
-  Json result{{"transfers", Json::array()}};
-  for (const TransferGroup& group : call.backend.transfer_log.get_groups()) {
-    Json& transfer = result["transfers"].emplace_back();
-    transfer["kind"] = group.is_failover ? "failover" : "move";
-    transfer["time"] = format_timestamp(to_unix_milliseconds(group.last_time));
-    transfer["source_node"] = group.source_name;
-    transfer["target_node_count"] = group.target_names.size();
-    transfer["first_tunnel"] = to_nullable_text(format_resource_name(group.first_tunnel));
-    transfer["tunnel_count"] = group.tunnel_count;
+  const ClusterState& state = call.backend.context.state;
+  Json::array_t transfers;
+  for (const auto& [group_number, entry] : state.transfer_groups.get_entries()) {
+    const proto::TransferGroupRecord& group = entry.record;
+    if (group.tunnel_indexes().empty()) continue;
+    Json& transfer = transfers.emplace_back();
+    transfer["number"] = group_number;
+    transfer["kind"] = group.is_failover() ? "failover" : "move";
+    transfer["time"] = format_timestamp(group.unix_milliseconds());
+    transfer["source_node"] = group.source_node();
+    transfer["target_node_count"] = group.target_nodes_size();
+    transfer["first_tunnel"] =
+        to_nullable_text(find_tunnel_name(state, group.tunnel_indexes(0), entry.mod_revision));
+    transfer["tunnel_count"] = group.tunnel_indexes_size();
     Json& targets = transfer["target_nodes"];
-    for (const auto& [owner, name] : group.target_names) {
+    for (const std::string& name : group.target_nodes()) {
       if (targets.size() < max_listed_target_count) targets.push_back(name);
     }
   }
-  return call.send_json(result);
+  std::ranges::reverse(transfers);
+  return call.send_json({{"transfers", std::move(transfers)}});
+}
+
+Expected<void> get_pool_transfer(ApiCall& call) {
+  const ClusterState& state = call.backend.context.state;
+  std::uint32_t group_number = 0;
+  const auto* group = parse_key(call.resource.name, group_number)
+                          ? state.transfer_groups.find_entry(group_number)
+                          : nullptr;
+  if (group == nullptr) return make_not_found_error("transfer", call.resource.name);
+  std::set<std::string> names;
+  for (const TunnelIndex index : group->record.tunnel_indexes()) {
+    names.insert(find_tunnel_name(state, index, group->mod_revision));
+  }
+  names.erase("");
+  return call.send_json({{"tunnels", names}});
 }
 
 }  // namespace
@@ -151,9 +187,17 @@ std::vector<ApiOperation> make_monitoring_operations() {
           {.id = "get_pool_transfers",
            .method = "GET",
            .path = "/v1/pool/transfers",
-           .summary = "Show the latest moves and failovers since this controller started",
+           .summary = "Show the latest moves and failovers",
            .handler = get_pool_transfers,
-           .result = make_schema_spec("PoolTransfers", {make_transfers_spec()})}};
+           .result = make_schema_spec("PoolTransfers", {make_transfers_spec()})},
+          {.id = "get_pool_transfer",
+           .method = "GET",
+           .path = "/v1/pool/transfers/{name}",
+           .summary = "List the tunnels of the group of moves or failovers with this number",
+           .handler = get_pool_transfer,
+           .result = make_schema_spec(
+               "PoolTransfer",
+               {{"tunnels", text, "As TENANT/NAME, without deleted ones and sessions", list}})}};
 }
 
 }  // namespace ipsecgw

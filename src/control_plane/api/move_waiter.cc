@@ -1,5 +1,6 @@
 #include "control_plane/api/move_waiter.h"
 
+#include "control_plane/store/activated_worker.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/units.h"
 

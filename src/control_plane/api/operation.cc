@@ -2,6 +2,7 @@
 
 #include "control_plane/api/openapi.h"
 #include "control_plane/api/resource_operations.h"
+#include "control_plane/api/usage_operation.h"
 
 namespace ipsecgw {
 namespace {
@@ -16,7 +17,8 @@ std::vector<ApiOperation> make_api_operations() {
   }
   append_operations(make_cluster_operations());
   append_operations(make_monitoring_operations());
-  append_operations({make_apply_operation(), make_audit_operation(), make_openapi_operation()});
+  append_operations({make_apply_operation(), make_audit_operation(), make_usage_operation(),
+                     make_openapi_operation()});
   return operations;
 }
 

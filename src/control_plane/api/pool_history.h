@@ -11,6 +11,7 @@ namespace ipsecgw {
 struct PoolSample {
   WallTime time;
   std::size_t node_count = 0;  // Without failed ones.
+  std::size_t active_node_count = 0;
   double committed_demand = 0;
   double measured_demand = 0;
   double bits_per_second = 0;

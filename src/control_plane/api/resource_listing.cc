@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <deque>
+
 #include "control_plane/api/authorization.h"
 #include "control_plane/api/resource_json.h"
 #include "shared/common/units.h"
@@ -64,6 +66,7 @@ struct ListingFilter {
   std::string tenant;  // Empty for every tenant.
   std::string search_text;
   std::vector<std::pair<const ResourceField*, FilterValues>> field_values;
+  bool counts_matches = false;  // Also those outside the page.
 };
 
 class PageBuilder {
@@ -75,37 +78,56 @@ class PageBuilder {
         filter_(std::move(filter)),
         formatter_(std::move(formatter)),
         limit_(read_page_limit(call.query)),
-        next_name_(std::max(
+        first_name_(std::max(
             parse_page_token(call.query.read_optional("page_token", parse_string).value_or("")),
-            QualifiedName{filter_.tenant, ""})) {}
+            QualifiedName{filter_.tenant, ""})),
+        next_name_(filter_.counts_matches ? QualifiedName{filter_.tenant, ""} : first_name_) {}
 
   // Returns false once it has responded.
   bool run_step() {
     const std::size_t end_size = items_.size() + max_step_byte_count;
     std::size_t name_count = 0;
     bool is_interrupted = false;
-    Json next_page_token;
     source_.scan_names(context_.state, next_name_, [&](const QualifiedName& name) {
       if (!filter_.tenant.empty() && name.tenant != filter_.tenant) return false;
       if (++name_count > max_step_name_count || items_.size() > end_size) {
         next_name_ = name;
         is_interrupted = true;
       } else if (const RecordMessage* record = find_match(name)) {
-        if (item_count_ == limit_ || items_.size() > max_page_byte_count) {
-          next_page_token = format_page_token(name);
-        } else {
-          if (item_count_++ > 0) items_ += ',';
-          items_ += serialize_json(formatter_.describe_resource(name, *record));
-        }
+        add_match(name, *record);
       }
-      return !is_interrupted && next_page_token.is_null();
+      return !is_interrupted && (filter_.counts_matches || next_page_token_.is_null());
     });
-    if (is_interrupted) return true;
-    call_->send_response(make_page_response(items_, next_page_token));
-    return false;
+    if (!is_interrupted) send_page();
+    return is_interrupted;
   }
 
  private:
+  void add_match(const QualifiedName& name, const RecordMessage& record) {
+    ++match_count_;
+    if (name < first_name_) {
+      if (++offset_ > limit_) previous_page_names_.pop_front();
+      previous_page_names_.push_back(name);
+    } else if (item_count_ < limit_ && items_.size() <= max_page_byte_count) {
+      if (item_count_++ > 0) items_ += ',';
+      items_ += serialize_json(formatter_.describe_resource(name, record));
+    } else if (next_page_token_.is_null()) {
+      next_page_token_ = format_page_token(name);
+    }
+  }
+
+  void send_page() {
+    HttpResponse response = make_page_response(items_, next_page_token_);
+    if (filter_.counts_matches) {
+      const Json previous_token =
+          offset_ == 0 ? Json() : Json(format_page_token(previous_page_names_.front()));
+      response.body.insert(
+          1, fmt::format(R"("total_count":{},"offset":{},"previous_page_token":{},)", match_count_,
+                         offset_, serialize_json(previous_token)));
+    }
+    call_->send_response(std::move(response));
+  }
+
   [[nodiscard]] const RecordMessage* find_match(const QualifiedName& name) const {
     if (!filter_.search_text.empty() &&
         format_resource_name(name).find(filter_.search_text) == std::string::npos) {
@@ -125,7 +147,12 @@ class PageBuilder {
   ListingFilter filter_;
   ResourceFormatter formatter_;
   std::size_t limit_;
+  QualifiedName first_name_;
   QualifiedName next_name_;
+  std::size_t match_count_ = 0;
+  std::size_t offset_ = 0;
+  std::deque<QualifiedName> previous_page_names_;
+  Json next_page_token_;
   std::size_t item_count_ = 0;
   std::string items_;
 };
@@ -184,6 +211,7 @@ Expected<void> list_resources(ApiCall& call) {
   ListingFilter filter{
       call.resource.tenant,
       absl::AsciiStrToLower(call.query.read_optional("search", parse_string).value_or(""))};
+  filter.counts_matches = call.query.read_optional("count", parse_boolean).value_or(false);
   for (const ResourceField* field : fields) {
     if (!field->spec.has_flag(FieldFlag::filter)) continue;
     const auto parse_values = [&](std::string_view text) {

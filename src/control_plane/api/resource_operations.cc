@@ -93,6 +93,15 @@ class OperationFactory {
                       .handler = list_resources,
                       .query = std::move(query),
                       .result = make_page_spec(make_resource_spec(type_, /*is_list_item=*/true))};
+    list.query.push_back({"count", FieldType::boolean, "Also count the items of the other pages",
+                          FieldFlag::none, "", false});
+    list.result.members.insert(
+        list.result.members.end(),
+        {{"total_count", FieldType::integer, "With count: items of all pages",
+          FieldFlag::omittable},
+         {"offset", FieldType::integer, "With count: items of earlier pages", FieldFlag::omittable},
+         {"previous_page_token", FieldType::text, "With count: the page_token of the previous page",
+          FieldFlag::omittable | FieldFlag::nullable}});
     operations_.push_back(list);
     if (type_.scope == ResourceScope::within_tenant) {
       list.id = make_operation_id("list_all", collection_name_);

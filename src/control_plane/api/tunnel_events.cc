@@ -10,6 +10,10 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr std::string_view silent_device_advice =
+    "No failure is recorded. Check that the device reaches gateway_address, offers allowed IKE "
+    "algorithms, and has peer_id and gateway_id as its local and remote identity.";
+
 struct Advice {
   std::string_view cause;  // An event's kind, or the IKE notification that starts its message.
   std::string_view text;
@@ -112,7 +116,10 @@ Json list_tunnel_events(const ClusterState& state, TunnelIndex index) {
     for (const proto::TunnelEvent& event : record->events())
       events.push_back(describe_event(event));
   }
-  return Json{{"state", get_tunnel_state(state, index)}, {"events", std::move(events)}};
+  const std::string_view tunnel_state = get_tunnel_state(state, index);
+  const Json advice =
+      events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
+  return Json{{"state", tunnel_state}, {"advice", advice}, {"events", std::move(events)}};
 }
 
 Json list_endpoint_events(const ClusterState& state, const proto::RemoteEndpointRecord& endpoint) {

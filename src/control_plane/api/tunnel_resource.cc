@@ -183,6 +183,8 @@ ResourceAction make_events_action(const std::string& example_name) {
           .access = OperationAccess::tenant,
           .handler = get_events,
           .result = {{"state", FieldType::text, "pending, down, up or recovering"},
+                     {"advice", FieldType::text, "What to check if it is down without an event",
+                      nullable},
                      make_object_spec("events", "Oldest first", list, event)},
           .example = example_name};
 }

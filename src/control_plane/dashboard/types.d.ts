@@ -16,6 +16,7 @@ interface ClusterStatus {
 interface PoolSample {
   time: string;
   node_count: number;
+  active_node_count: number;
   committed_demand: number;
   measured_demand: number;
   rate: number;
@@ -36,6 +37,7 @@ interface Pool extends PoolSample {
 }
 
 interface Transfer {
+  number: number;
   kind: "move" | "failover";
   time: string;
   source_node: string;
@@ -68,6 +70,14 @@ interface Tunnel {
   traffic_time: string | null;
 }
 
+interface TunnelPage {
+  items: Tunnel[];
+  total_count: number;
+  offset: number;
+  previous_page_token: string | null;
+  next_page_token: string | null;
+}
+
 interface TunnelEvent {
   kind: string;
   message: string;
@@ -83,6 +93,8 @@ interface View {
   element: HTMLElement;
   refreshIntervalMs: number;
   refreshData(signal: AbortSignal): Promise<void>;
+  // Replaces each claim about the present state, after a refresh has failed.
+  markOutdated?(): void;
 }
 
 interface ViewContext {

@@ -3,7 +3,10 @@
 #include "control_plane/membership/membership.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/scheduler/load_publisher.h"
+#include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/traffic_collector.h"
+#include "control_plane/scheduler/transfer_recorder.h"
+#include "control_plane/scheduler/usage_trimmer.h"
 
 namespace ipsecgw {
 
@@ -13,12 +16,18 @@ struct Scheduler::Components {
       : admin_service(context, lease, pool_options, provisioner),
         membership(context, lease, failure_timeout),
         traffic_collector(context, lease),
-        load_publisher(context, lease) {}
+        usage_trimmer(context, lease),
+        load_publisher(context, lease),
+        member_roster(context, lease),
+        transfer_recorder(context, lease) {}
 
   AdminService admin_service;
   Membership membership;
   TrafficCollector traffic_collector;
+  UsageTrimmer usage_trimmer;
   LoadPublisher load_publisher;
+  MemberRoster member_roster;
+  TransferRecorder transfer_recorder;
 };
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,

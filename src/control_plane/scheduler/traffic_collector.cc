@@ -7,6 +7,8 @@
 namespace ipsecgw {
 namespace {
 
+constexpr Duration hour_check_interval = 10s;
+
 // A deleted owner never has a record again, and its reports are ignored.
 template <typename Value>
 void erase_deleted_owners(std::map<OwnerId, Value>& values, const ClusterState& state) {
@@ -15,6 +17,21 @@ void erase_deleted_owners(std::map<OwnerId, Value>& values, const ClusterState& 
 }
 
 }  // namespace
+
+TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease)
+    : context_(context),
+      lease_(std::move(lease)),
+      write_timer_(context.loop),
+      hour_timer_(context.loop) {
+  tunnel_subscription_ = context.state.tunnels.add_listener(
+      [this](TunnelIndex index, const auto* previous, const auto* /*current*/) {
+        if (previous != nullptr &&
+            find_tunnel(context_.state, index, previous->record.uid()) == nullptr) {
+          retain_deleted_tunnel(previous->record);
+        }
+      });
+  hour_timer_.start_periodic(hour_check_interval, [this] { close_usage_hours(); });
+}
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
   if (!load.has_unstored_traffic()) return;
@@ -68,9 +85,9 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
     Chunk& chunk = load_chunk(key);
     if (std::uint64_t& last_number = chunk.report_numbers[owner]; number > last_number) {
       last_number = number;
+      chunk.usage.set_hour(to_unix_hour(time));
       std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, time); });
-      chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
-      chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);
+      mark_changed(chunk);
     }
     begin = end;
   }
@@ -79,7 +96,16 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
 void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
                                      WallTime time) const {
   proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
-  if (totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid()) {
+  const bool has_totals =
+      totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid();
+  const auto deleted_tunnel = deleted_tunnels_.find(increment.tunnel_uid());
+  chunk.usage.add_increment(
+      increment,
+      deleted_tunnel != deleted_tunnels_.end()
+          ? &deleted_tunnel->second
+          : find_tunnel(context_.state, increment.tunnel_index(), increment.tunnel_uid()),
+      has_totals ? totals : proto::TunnelTraffic::default_instance());
+  if (has_totals) {
     add_traffic(totals, increment);
   } else if (is_present(increment)) {
     totals = increment;
@@ -90,14 +116,12 @@ void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& i
 }
 
 bool TrafficCollector::is_present(const proto::TunnelTraffic& traffic) const {
-  const proto::TunnelRecord* tunnel = context_.state.tunnels.find_record(traffic.tunnel_index());
-  return tunnel != nullptr && tunnel->uid() == traffic.tunnel_uid();
+  return find_tunnel(context_.state, traffic.tunnel_index(), traffic.tunnel_uid()) != nullptr;
 }
 
 TrafficCollector::Chunk& TrafficCollector::load_chunk(std::uint32_t key) {
-  const auto [entry, is_new] = chunks_.try_emplace(key);
-  Chunk& chunk = entry->second;
-  if (!is_new) return chunk;
+  if (const auto entry = chunks_.find(key); entry != chunks_.end()) return entry->second;
+  Chunk& chunk = chunks_.emplace(key, Chunk{UsageAccounts(context_.state, key)}).first->second;
   if (const proto::TrafficRecord* record = context_.state.traffic.find_record(key)) {
     for (const proto::TunnelTraffic& totals : record->tunnels()) {
       chunk.totals[totals.tunnel_index()] = totals;
@@ -143,13 +167,15 @@ void TrafficCollector::write_oldest_chunks() {
   Transaction transaction = lease_.create_transaction();
   std::vector<Chunk*> written_chunks;
   for (const auto& [serial, key] : keys_by_serial) {
-    if (transaction.conditions.size() == Transaction::max_operation_count ||
+    if (transaction.conditions.size() + UsageAccounts::max_write_count >=
+            Transaction::max_operation_count ||
         get_byte_count(transaction) >= max_batch_size) {
       break;
     }
     Chunk& chunk = *written_chunks.emplace_back(&chunks_.at(key));
     chunk.first_unwritten_serial = no_serial;
     context_.state.traffic.add_put(transaction, key, make_record(chunk));
+    chunk.usage.add_writes(transaction);
   }
   const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
   const Duration pause =
@@ -163,6 +189,38 @@ void TrafficCollector::write_oldest_chunks() {
         }
         write_timer_.start_once(pause, [this] { write_oldest_chunks(); });
       }));
+}
+
+void TrafficCollector::mark_changed(Chunk& chunk) const {
+  chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
+  chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);
+}
+
+// For chunks without a report in the new hour. Each takes a task, so that no failover waits for
+// all.
+void TrafficCollector::close_usage_hours() {
+  const UnixHour hour = to_unix_hour(context_.loop.get_wall_time());
+  for (const auto& [key, entry] : context_.state.usage_baselines.get_entries()) {
+    if (entry.record.unix_hour() == hour || entry.record.accounts().empty()) continue;
+    Chunk& chunk = load_chunk(key);
+    if (!chunk.usage.set_hour(hour)) continue;
+    ++serial_;
+    mark_changed(chunk);
+    if (!is_writing_) write_oldest_chunks();
+    return context_.loop.post_task(scope_.bind_callback([this] { close_usage_hours(); }));
+  }
+}
+
+void TrafficCollector::retain_deleted_tunnel(const proto::TunnelRecord& tunnel) {
+  proto::TunnelRecord& names = deleted_tunnels_[tunnel.uid()];
+  names.set_index(tunnel.index());
+  names.set_uid(tunnel.uid());
+  names.set_tenant(tunnel.tenant());
+  names.set_name(tunnel.name());
+  *names.mutable_remote_session() = tunnel.remote_session();
+  context_.loop.post_delayed_task(
+      deleted_tunnel_retention,
+      scope_.bind_callback([this, uid = tunnel.uid()] { deleted_tunnels_.erase(uid); }));
 }
 
 }  // namespace ipsecgw

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "control_plane/scheduler/usage_accounts.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
@@ -17,8 +18,11 @@ class TrafficCollector {
   static constexpr Duration min_write_interval = 250ms;
   static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{128} << 10U;
 
-  TrafficCollector(ControllerContext& context, Lease lease)
-      : context_(context), lease_(std::move(lease)), write_timer_(context.loop) {}
+  // A tunnel's last report arrives within this time after the removal of its record.
+  static constexpr Duration deleted_tunnel_retention = 10min;
+
+  // Must not be called from a listener of context.state.
+  TrafficCollector(ControllerContext& context, Lease lease);
 
   void handle_load(const IncarnationId& node, const proto::NodeLoad& load);
   void handle_response(const proto::TrafficResponse& response);
@@ -29,6 +33,7 @@ class TrafficCollector {
   static constexpr Serial no_serial = std::numeric_limits<Serial>::max();
 
   struct Chunk {
+    UsageAccounts usage;
     std::map<TunnelIndex, proto::TunnelTraffic> totals;
     std::map<OwnerId, std::uint64_t> report_numbers;
     Serial first_unstored_serial = no_serial;
@@ -52,6 +57,9 @@ class TrafficCollector {
   [[nodiscard]] Serial find_first_unstored_serial() const;
   [[nodiscard]] proto::TrafficRecord make_record(Chunk& chunk) const;
   void write_oldest_chunks();
+  void mark_changed(Chunk& chunk) const;
+  void close_usage_hours();
+  void retain_deleted_tunnel(const proto::TunnelRecord& tunnel);
 
   ControllerContext& context_;
   Lease lease_;
@@ -59,7 +67,10 @@ class TrafficCollector {
   std::map<OwnerId, Source> sources_;
   Serial serial_ = 0;
   bool is_writing_ = false;  // A commit or the pause after it is in progress.
+  std::map<std::uint64_t, proto::TunnelRecord> deleted_tunnels_;  // By uid. Only their names.
+  Subscription tunnel_subscription_;
   Timer write_timer_;
+  Timer hour_timer_;
   CallbackScope scope_;
 };
 

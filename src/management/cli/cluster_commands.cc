@@ -5,6 +5,7 @@
 #include "management/cli/text_output.h"
 #include "management/deployment/deployment_files.h"
 #include "management/local_cluster/local_cluster.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -62,6 +63,16 @@ Expected<Output> show_cluster(FieldReader& arguments) {
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
   ASSIGN_OR_RETURN(const Json cluster, client->get_resource("/v1/cluster"));
   return Output{cluster, format_fields(cluster, {"is_ready", "unready_reasons"})};
+}
+
+Expected<Output> forget_member(FieldReader& arguments) {
+  const std::string name = arguments.read_required("name", parse_string);
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const Json result,
+                   client->post_resource("/v1/cluster/forget", {{"name", name}}));
+  if (result.at("was_lost") == true) return Output{result};
+  return make_field_error(ErrorCode::not_found, "name", "no lost node or front end is named {}",
+                          quote_text(name));
 }
 
 Expected<Output> stop_cluster(FieldReader& arguments) {
@@ -147,6 +158,11 @@ CommandGroup make_cluster_commands() {
         "--inventory inventory.yaml --output-dir deployment"},
        {"status", "List the processes of the local cluster", {}, get_cluster_status},
        {"show", "Show readiness and members as the API reports them", {}, show_cluster},
+       {"forget",
+        "Stop expecting a lost node or front end to return",
+        {{"NAME", "", "Name of the process", Arity::required}},
+        forget_member,
+        "frontend-2"},
        make_node_command("start-node", "Start a node's process, as the autoscaler does",
                          &LocalCluster::start_node),
        make_node_command("stop-node", "Stop a node's process without draining it",

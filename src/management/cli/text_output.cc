@@ -118,10 +118,8 @@ std::string format_events(const Json& result, std::string_view noun) {
   std::string text;
   for (const Json& event : result.at("events")) text += format_event(event);
   if (state.empty()) return text.empty() ? "No event is recorded.\n" : text;
-  if (text.empty() && state == "down") {
-    text =
-        "No failure is recorded. Check that the device reaches gateway_address, offers allowed\n"
-        "IKE algorithms, and has peer_id and gateway_id as its local and remote identity.\n";
+  if (const Json advice = result.value("advice", Json()); !advice.is_null()) {
+    text += format_value("advice", advice) + '\n';
   }
   return text + fmt::format("The {} is {}.\n", noun, state);
 }

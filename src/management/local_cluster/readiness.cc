@@ -60,10 +60,11 @@ Expected<void> check_readiness(ApiClient& client, const LocalClusterOptions& opt
     if (count < expected)
       reasons.push_back(fmt::format("{} of {} {} are ready", count, expected, role));
   };
+  if (cluster.value("is_operational", false)) reasons.clear();
   check_count("controllers", cluster.at("controllers").size(), options.controller_count);
   check_count("front ends", cluster.at("frontends").size(), options.frontend_count);
   check_count("nodes", cluster.at("ready_node_count"), options.node_count);
-  if (reasons.empty() && cluster.at("is_ready") == true) return {};
+  if (reasons.empty()) return {};
   return make_error(ErrorCode::unavailable, "{}", fmt::join(reasons, "; "));
 }
 

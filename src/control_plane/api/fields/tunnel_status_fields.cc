@@ -1,6 +1,7 @@
 #include "control_plane/api/fields/tunnel_status_fields.h"
 
 #include "control_plane/api/fields/tunnel_traffic_fields.h"
+#include "control_plane/store/activated_worker.h"
 #include "control_plane/store/target_worker.h"
 #include "shared/common/proto_conversion.h"
 
@@ -39,9 +40,9 @@ Json get_fallback_node(const ClusterState& state, TunnelIndex index) {
   return find_node_name(state, to_worker_id(state.assignments.find_record(index)->fallback()));
 }
 
-std::uint32_t get_child_sa_count(const ClusterState& state, TunnelIndex index) {
+int get_child_sa_count(const ClusterState& state, TunnelIndex index) {
   const proto::SessionRecord* session = state.sessions.find_record(index);
-  return session == nullptr ? 0 : session->child_sa_count();
+  return session == nullptr ? 0 : session->child_sas_size();
 }
 
 Json get_peer_endpoint(const ClusterState& state, TunnelIndex index) {
@@ -101,14 +102,8 @@ const char* get_tunnel_state(const ClusterState& state, TunnelIndex index) {
   const std::optional<WorkerId> worker = find_worker(state, index);
   if (!worker) return "pending";
   if (!state.is_owner_active(worker->owner)) return "recovering";
-  return get_child_sa_count(state, index) > 0 ? "up" : "down";
-}
-
-std::optional<WorkerId> find_activated_worker(const proto::PlacementRecord* placement) {
-  if (placement == nullptr) return std::nullopt;
-  if (placement->is_active()) return to_worker_id(placement->worker());
-  if (placement->predecessors().empty()) return std::nullopt;
-  return to_worker_id(placement->predecessors(0).worker());
+  const proto::SessionRecord* session = state.sessions.find_record(index);
+  return session != nullptr && session->child_sa_count() > 0 ? "up" : "down";
 }
 
 }  // namespace ipsecgw

@@ -11,9 +11,4 @@ void add_tunnel_status_fields(FieldTable<proto::TunnelRecord>& fields);
 // Returns "pending", "down", "up" or "recovering".
 [[nodiscard]] const char* get_tunnel_state(const ClusterState& state, TunnelIndex index);
 
-// Returns the worker of the last recorded activation, which the API reports as the tunnel's node.
-// placement may be null.
-[[nodiscard]] std::optional<WorkerId> find_activated_worker(
-    const proto::PlacementRecord* placement);
-
 }  // namespace ipsecgw

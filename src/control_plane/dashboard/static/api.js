@@ -13,6 +13,8 @@ export class ApiError extends Error {
   }
 }
 
+export class ConnectionError extends Error {}
+
 /** Whether the latest response came from a controller that cannot reach the store. */
 export let isStale = false;
 
@@ -28,7 +30,9 @@ export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
  */
 export async function fetchJson(path, signal) {
   const headers = {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`};
-  const response = await fetch(`/v1/${path}`, {headers, signal});
+  const response = await fetch(`/v1/${path}`, {headers, signal}).catch((error) => {
+    throw new ConnectionError(error.message);
+  });
   const body = await response.json();
   if (!response.ok) throw new ApiError(response.status, body.detail);
   isStale = response.headers.has("Ipsecgw-Stale");

@@ -1,11 +1,15 @@
 // Sign-in, the theme, routing by the address's fragment, and the periodic refresh of the view.
-import {ApiError, fetchJson, hasToken, isStale, removeToken, storeToken} from "./api.js";
+import {
+  ApiError, ConnectionError, fetchJson, hasToken, isStale, removeToken, storeToken,
+} from "./api.js";
+import {formatTime} from "./format.js";
 import {createPoolView} from "./pool_view.js";
 import {createSearchView} from "./search_view.js";
 import {createTunnelView} from "./tunnel_view.js";
 
 const THEME_KEY = "ipsecgw-theme";
 const UNAUTHENTICATED_STATUS = 401;
+const NOT_FOUND_STATUS = 404;
 const RESPONSE_TIMEOUT_MS = 5000;
 const STALE_MESSAGE = "This controller cannot reach the store, so the data may be out of date.";
 const UNREACHABLE_MESSAGE =
@@ -21,6 +25,7 @@ let identity = null;
 let view = null;
 let refreshController = new AbortController();
 let refreshTimer = 0;
+let lastRefreshTimeMs = 0;  // Zero until the view has data.
 
 /** @param {string} text Empty if there is no problem. */
 function showProblem(text) {
@@ -28,15 +33,28 @@ function showProblem(text) {
   if (getElement("problem").textContent !== text) getElement("problem").textContent = text;
 }
 
+/** @param {string} cause */
+function markOutdated(cause) {
+  const age = lastRefreshTimeMs ? `Last updated at ${formatTime(lastRefreshTimeMs)}. ` : "";
+  showProblem(age + cause);
+  if (!view) return;
+  view.element.classList.add("outdated");
+  if (view.markOutdated) view.markOutdated();
+}
+
 /** @param {unknown} error */
 function handleError(error) {
   if (!(error instanceof ApiError)) {
-    console.error(error);
-    showProblem(UNREACHABLE_MESSAGE);
+    if (!(error instanceof ConnectionError)) console.error(error);
+    markOutdated(UNREACHABLE_MESSAGE);
     return;
   }
   if (error.status === UNAUTHENTICATED_STATUS) signOut();
-  showProblem(`Error: ${error.message}`);
+  if (view && error.status === NOT_FOUND_STATUS) {
+    view.element.hidden = true;
+    lastRefreshTimeMs = 0;
+  }
+  markOutdated(`Error: ${error.message}`);
 }
 
 async function refreshView() {
@@ -45,11 +63,18 @@ async function refreshView() {
   if (!view || document.hidden) return;
   refreshController = new AbortController();
   const {signal} = refreshController;
-  const {refreshData, refreshIntervalMs} = view;
-  const responseTimer = setTimeout(() => showProblem(UNREACHABLE_MESSAGE), RESPONSE_TIMEOUT_MS);
+  const {element, refreshData, refreshIntervalMs} = view;
+  const responseTimer = setTimeout(() => markOutdated(UNREACHABLE_MESSAGE), RESPONSE_TIMEOUT_MS);
   try {
     await refreshData(signal);
-    showProblem(isStale ? STALE_MESSAGE : "");
+    element.hidden = false;
+    if (isStale) {
+      markOutdated(STALE_MESSAGE);
+    } else {
+      lastRefreshTimeMs = Date.now();
+      element.classList.remove("outdated");
+      showProblem("");
+    }
   } catch (error) {
     if (!signal.aborted) handleError(error);
   }
@@ -73,6 +98,7 @@ function showRoute() {
   } else {
     view = tenant && name ? createTunnelView(tenant, name) : createSearchView(context);
   }
+  lastRefreshTimeMs = 0;
   getElement("pool-link").setAttribute("aria-current", String(isPool));
   getElement("tunnels-link").setAttribute("aria-current", String(!isPool));
   document.title = `${view.title} – ipsecgw`;
@@ -86,6 +112,7 @@ function showRoute() {
 function setIdentity(newIdentity) {
   identity = newIdentity;
   view = null;
+  lastRefreshTimeMs = 0;
   refreshView();
   document.title = "ipsecgw";
   getElement("view").replaceChildren();

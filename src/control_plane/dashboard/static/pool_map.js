@@ -2,9 +2,7 @@ import {createCard, createElement, createSelect, getNodeAddress, setChildren} fr
 import {formatCount, formatPercent, formatQuantity, formatRate} from "./format.js";
 
 const MAX_LABELLED_NODE_COUNT = 32;
-const HIGH_UTILIZATION = 0.9;
-// A failed node's record is deleted as soon as its tunnels have recovered.
-const REMOVED_NODE_RETENTION_MS = 60000;
+export const HIGH_UTILIZATION = 0.9;
 const HIGHLIGHT_DURATION_MS = 3000;
 const HINT = "Point at a node, or use the arrow keys. Select it to list its tunnels.";
 /** @type {Record<string, number>} */
@@ -14,7 +12,7 @@ const KEY_STEPS =
 const compareNames = new Intl.Collator("en", {numeric: true}).compare;
 
 /** @typedef {"utilization" | "committed_utilization" | "tunnel_count"} NodeMetric */
-/** @typedef {{node: PoolNode, link: HTMLAnchorElement, lastSeenMs: number}} NodeCell */
+/** @typedef {{node: PoolNode, link: HTMLAnchorElement}} NodeCell */
 
 /** @param {PoolNode} node */
 function describeNode(node) {
@@ -22,15 +20,6 @@ function describeNode(node) {
     `${formatQuantity(node.tunnel_count, "tunnel")}, ${formatRate(node.rate)}, ` +
     `load ${formatPercent(node.utilization)}, ` +
     `committed ${formatPercent(node.committed_utilization)}`;
-}
-
-/**
- * @param {PoolNode} node
- * @returns {PoolNode}
- */
-function markRemoved(node) {
-  const state = ["draining", "drained"].includes(node.state) ? "drained" : "failed";
-  return {...node, state, tunnel_count: 0, rate: 0, utilization: 0, committed_utilization: 0};
 }
 
 /** Every node, grouped by failure domain. The map is one tab stop. */
@@ -61,16 +50,11 @@ export class PoolMap {
 
   /** @param {PoolNode[]} nodes */
   setNodes(nodes) {
-    const timeMs = performance.now();
-    for (const node of nodes) {
+    this.cells = new Map(nodes.map((node) => {
       const {link} = this.cells.get(node.name) || {link: createElement(
         "a", {"href": getNodeAddress(node.name), "data-name": node.name, "tabindex": -1})};
-      this.cells.set(node.name, {node, link, lastSeenMs: timeMs});
-    }
-    for (const [name, cell] of this.cells) {
-      if (cell.lastSeenMs !== timeMs) cell.node = markRemoved(cell.node);
-      if (timeMs - cell.lastSeenMs > REMOVED_NODE_RETENTION_MS) this.cells.delete(name);
-    }
+      return [node.name, {node, link}];
+    }));
     this.drawDomains();
     this.drawCells();
     this.drawDetail();

@@ -7,21 +7,50 @@ import {
 import {
   formatCount, formatDecimal, formatPercent, formatQuantity, formatRate, formatTime,
 } from "./format.js";
-import {PoolMap} from "./pool_map.js";
+import {HIGH_UTILIZATION, PoolMap} from "./pool_map.js";
 
 const DEMAND_SERIES = [
-  {label: "Pool size", className: "series-limit"},
+  {label: "Active nodes", className: "series-limit"},
   {label: "Committed", className: "series-secondary"},
   {label: "Measured", className: "series-primary"},
 ];
+
+const UNKNOWN_READINESS = {label: "Cluster", value: "Unknown", detail: "No current data"};
+
+/**
+ * Only active nodes are capacity: the tunnels of the others are leaving them.
+ * @param {Pool} pool
+ */
+function describeLoad(pool) {
+  const nodeCount = pool.active_node_count;
+  if (nodeCount === 0) return {value: "–", className: "warning", detail: "No node is active"};
+  const maxUtilization = Math.max(...pool.nodes.map((node) => node.utilization));
+  return {
+    value: formatPercent(pool.measured_demand / nodeCount),
+    className: maxUtilization > HIGH_UTILIZATION ? "warning" : "",
+    detail: `${formatPercent(pool.committed_demand / nodeCount)} committed, ` +
+      `busiest node ${formatPercent(maxUtilization)}`,
+  };
+}
+
+/** @param {Pool} pool */
+function describeNodes({nodes, active_node_count: activeCount}) {
+  /** @param {string} state */
+  const selectNodes = (state) => nodes.filter((node) => node.state === state);
+  const domainCount = new Set(selectNodes("active").map((node) => node.failure_domain)).size;
+  const otherCounts = [...new Set(nodes.map((node) => node.state))]
+    .filter((state) => state !== "active").map((state) => `${selectNodes(state).length} ${state}`);
+  return {
+    value: formatCount(activeCount),
+    detail: [`in ${formatQuantity(domainCount, "failure domain")}`, ...otherCounts].join(", "),
+  };
+}
 
 /**
  * @param {ClusterStatus} cluster
  * @param {Pool} pool
  */
 function listStatistics(cluster, pool) {
-  const domainCount = new Set(pool.nodes.map((node) => node.failure_domain)).size;
-  const nodeCount = Math.max(pool.node_count, 1);
   const members = `${formatQuantity(cluster.controllers.length, "controller")}, ` +
     formatQuantity(cluster.frontends.length, "front end");
   const readiness = cluster.is_ready ?
@@ -29,20 +58,41 @@ function listStatistics(cluster, pool) {
     {value: "Degraded", className: "warning", detail: cluster.unready_reasons.join("; ")};
   return [
     {label: "Cluster", ...readiness},
-    {label: "Nodes", value: formatCount(pool.node_count),
-      detail: `in ${formatQuantity(domainCount, "failure domain")}`},
+    {label: "Active nodes", ...describeNodes(pool)},
     {label: "Tunnels", value: formatCount(cluster.tunnel_count),
       detail: `of ${formatQuantity(cluster.tenant_count, "tenant")}`},
     {label: "Traffic", value: formatRate(pool.rate), detail: "in both directions"},
-    {label: "Load", value: formatPercent(pool.measured_demand / nodeCount),
-      detail: `${formatPercent(pool.committed_demand / nodeCount)} of capacity is committed`},
+    {label: "Load", ...describeLoad(pool)},
   ];
+}
+
+/**
+ * Returns a disclosure that loads the names of the tunnels when it is opened.
+ * @param {Transfer} transfer
+ */
+function createTunnelList(transfer) {
+  const names = createElement("div");
+  const details = createElement("details", {},
+    createElement("summary", {}, formatQuantity(transfer.tunnel_count, "tunnel")), names);
+  details.addEventListener("toggle", async () => {
+    if (!details.open) return;
+    try {
+      /** @type {{tunnels: string[]}} */
+      const {tunnels} = await fetchJson(`pool/transfers/${transfer.number}`);
+      const otherCount = transfer.tunnel_count - tunnels.length;
+      names.replaceChildren(...tunnels.map(createTunnelLink),
+        otherCount > 0 ? `Sessions and deleted tunnels: ${formatCount(otherCount)}` : "");
+    } catch (error) {
+      names.replaceChildren(String(error));
+    }
+  });
+  return details;
 }
 
 /** @param {Transfer} transfer */
 function createTransferItem(transfer) {
   const subject = transfer.tunnel_count === 1 && transfer.first_tunnel ?
-    createTunnelLink(transfer.first_tunnel) : formatQuantity(transfer.tunnel_count, "tunnel");
+    createTunnelLink(transfer.first_tunnel) : createTunnelList(transfer);
   const target = transfer.target_node_count === 1 ?
     transfer.target_nodes[0] : formatQuantity(transfer.target_node_count, "node");
   return createElement("li", {},
@@ -72,6 +122,8 @@ export function createPoolView({requestRefresh}) {
         map.element, createCard("Demand and pool size, in nodes", [rangeSelect], chart.element)),
       createCard("Moves and failovers", [], transferList)));
   let isFirstRefresh = true;
+  /** @type {ReturnType<listStatistics>} */
+  let figures = [];
 
   /** @param {AbortSignal} signal */
   async function refreshData(signal) {
@@ -82,10 +134,11 @@ export function createPoolView({requestRefresh}) {
       fetchJson(`pool/history?range=${rangeSelect.value}`, signal),
       fetchJson("pool/transfers", signal),
     ]);
-    updateChildren(statistics, listStatistics(cluster, pool), createStatistic);
+    figures = listStatistics(cluster, pool);
+    updateChildren(statistics, figures, createStatistic);
     chart.setPoints([...samples, pool].map((sample) => ({
       timeMs: Date.parse(sample.time),
-      values: [sample.node_count, sample.committed_demand, sample.measured_demand],
+      values: [sample.active_node_count, sample.committed_demand, sample.measured_demand],
     })));
     map.setNodes(pool.nodes);
     transfers.sort((left, right) => Date.parse(right.time) - Date.parse(left.time));
@@ -96,5 +149,9 @@ export function createPoolView({requestRefresh}) {
     isFirstRefresh = false;
   }
 
-  return {title: "Pool", element, refreshIntervalMs: 1000, refreshData};
+  function markOutdated() {
+    updateChildren(statistics, [UNKNOWN_READINESS, ...figures.slice(1)], createStatistic);
+  }
+
+  return {title: "Pool", element, refreshIntervalMs: 1000, refreshData, markOutdated};
 }

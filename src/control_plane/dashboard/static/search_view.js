@@ -1,6 +1,6 @@
 import {fetchJson} from "./api.js";
 import {createBadge, createElement, createSelect, createTunnelLink, updateChildren} from "./dom.js";
-import {formatBytes, formatQuantity, formatRate} from "./format.js";
+import {formatBytes, formatCount, formatQuantity, formatRate} from "./format.js";
 
 const PAGE_SIZE = 50;
 const DEBOUNCE_DELAY_MS = 100;
@@ -58,6 +58,26 @@ function createFilters({identity, query, requestRefresh}) {
 }
 
 /**
+ * Returns the API's filter for the node with this name, or else for those whose names contain text.
+ * @param {string} text
+ * @param {AbortSignal} signal
+ */
+async function resolveNodeFilter(text, signal) {
+  /** @type {Pool} */
+  const {nodes} = await fetchJson("pool", signal);
+  const part = text.toLowerCase();
+  const names = nodes.map((node) => node.name.toLowerCase()).filter((name) => name.includes(part));
+  return names.length === 0 || names.includes(part) ? text : names.join(",");
+}
+
+/** @param {TunnelPage} page */
+function describePage({items, offset, total_count: totalCount}) {
+  const total = formatQuantity(totalCount, "tunnel");
+  if (items.length === totalCount || items.length === 0) return total;
+  return `${formatCount(offset + 1)}–${formatCount(offset + items.length)} of ${total}`;
+}
+
+/**
  * @param {ViewContext} context
  * @returns {View}
  */
@@ -68,14 +88,15 @@ export function createSearchView(context) {
     ({heading, className = ""}) => createElement("th", {scope: "col", class: className}, heading));
   const rows = createElement("tbody");
   const summary = createElement("span", {class: "muted", role: "status"});
-  const nextLink = createElement("a", {hidden: ""}, "Next page");
+  const previousLink = createElement("a", {hidden: "", rel: "prev"}, "Previous page");
+  const nextLink = createElement("a", {hidden: "", rel: "next"}, "Next page");
   const element = createElement("div", {class: "stack"},
     createElement("h1", {}, "Tunnels"),
     createFilters(context),
     createElement("div", {class: "card results"},
       createElement("table", {},
         createElement("thead", {}, createElement("tr", {}, ...headings)), rows),
-      createElement("footer", {}, summary, nextLink)));
+      createElement("footer", {}, summary, previousLink, nextLink)));
 
   /** @param {Record<string, string>} parameters */
   const extendQuery =
@@ -85,16 +106,27 @@ export function createSearchView(context) {
   const createRow = (tunnel) => createElement("tr", {}, ...columns.map(
     ({getCell, className = ""}) => createElement("td", {class: className}, getCell(tunnel))));
 
+  /**
+   * @param {HTMLAnchorElement} link
+   * @param {string | null} pageToken
+   */
+  function setPageLink(link, pageToken) {
+    link.hidden = !pageToken;
+    link.href = `#/tunnels?${extendQuery({page_token: pageToken || ""})}`;
+  }
+
   /** @param {AbortSignal} signal */
   async function refreshData(signal) {
-    /** @type {{items: Tunnel[], next_page_token: string | null}} */
-    const {items, next_page_token: pageToken} =
-      await fetchJson(`tunnels?${extendQuery({limit: String(PAGE_SIZE), fields: FIELDS})}`, signal);
-    updateChildren(rows, items, createRow);
-    const text = formatQuantity(items.length, "tunnel") + (pageToken ? " on this page" : "");
+    const parameters = extendQuery({limit: String(PAGE_SIZE), fields: FIELDS, count: "true"});
+    const nodeText = parameters.get("node");
+    if (nodeText) parameters.set("node", await resolveNodeFilter(nodeText, signal));
+    /** @type {TunnelPage} */
+    const page = await fetchJson(`tunnels?${parameters}`, signal);
+    updateChildren(rows, page.items, createRow);
+    const text = describePage(page);
     if (summary.textContent !== text) summary.textContent = text;
-    nextLink.hidden = !pageToken;
-    nextLink.href = `#/tunnels?${extendQuery({page_token: pageToken || ""})}`;
+    setPageLink(previousLink, page.previous_page_token);
+    setPageLink(nextLink, page.next_page_token);
   }
 
   return {title: "Tunnels", element, refreshIntervalMs: 5000, refreshData};

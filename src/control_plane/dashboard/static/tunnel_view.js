@@ -6,8 +6,11 @@ import {
 } from "./format.js";
 
 const MAX_POINT_COUNT = 300;
-// Longer than the totals of a busy tunnel stay unchanged in a full-size cluster.
-const IDLE_TIMEOUT_MS = 40000;
+// A busy tunnel's totals change every 2 s in a small cluster, and every 30 s in a full-size one.
+// It counts as idle after this many of its own intervals without a change, or after the timeout.
+const MIN_INTERVAL_MS = 2000;
+const IDLE_INTERVAL_COUNT = 2.5;
+const MAX_IDLE_TIMEOUT_MS = 40000;
 const RATE_SERIES = [
   {label: "Inbound", className: "series-primary"},
   {label: "Outbound", className: "series-secondary"},
@@ -32,6 +35,7 @@ class RateHistory {
     this.points = [];
     /** @type {{timeMs: number, byteCounts: number[], localTimeMs: number} | null} */
     this.lastTotals = null;
+    this.idleTimeoutMs = MAX_IDLE_TIMEOUT_MS;
   }
 
   /** @param {Tunnel} tunnel */
@@ -42,7 +46,11 @@ class RateHistory {
     if (previous && timeMs <= previous.timeMs) return;
     const byteCounts = [tunnel.inbound_bytes, tunnel.outbound_bytes];
     this.lastTotals = {timeMs, byteCounts, localTimeMs: performance.now()};
-    if (!previous) return;
+    // Totals decrease only if another tunnel has taken the name, or the store was restored.
+    if (!previous || byteCounts.some((count, index) => count < previous.byteCounts[index])) return;
+    this.idleTimeoutMs = Math.min(
+      IDLE_INTERVAL_COUNT * Math.max(timeMs - previous.timeMs, MIN_INTERVAL_MS),
+      MAX_IDLE_TIMEOUT_MS);
     const seconds = (timeMs - previous.timeMs) / 1000;
     const values =
       byteCounts.map((count, index) => 8 * (count - previous.byteCounts[index]) / seconds);
@@ -51,11 +59,12 @@ class RateHistory {
     this.points = this.points.slice(-MAX_POINT_COUNT);
   }
 
-  getPoints() {
+  /** @param {boolean} isUp */
+  getPoints(isUp) {
     if (!this.lastTotals) return [];
     const {timeMs, localTimeMs} = this.lastTotals;
     const idleMs = performance.now() - localTimeMs;
-    if (idleMs < IDLE_TIMEOUT_MS) return this.points;
+    if (isUp && idleMs < this.idleTimeoutMs) return this.points;
     return [...this.points, {timeMs, values: [0, 0]}, {timeMs: timeMs + idleMs, values: [0, 0]}];
   }
 }
@@ -126,7 +135,7 @@ export function createTunnelView(tenant, name) {
   const statistics = createElement("div", {class: "statistics"});
   const properties = createElement("dl");
   const drops = createElement("ol", {"class": "entries", "data-empty": "No packet was dropped."});
-  const eventList = createElement("ol", {"class": "entries", "data-empty": "No event yet."});
+  const eventList = createElement("ol", {class: "entries"});
   const element = createElement("div", {class: "stack", hidden: ""},
     createElement("div", {class: "heading"}, createElement("h1", {}, title), state),
     statistics,
@@ -139,10 +148,10 @@ export function createTunnelView(tenant, name) {
 
   /** @param {AbortSignal} signal */
   async function refreshData(signal) {
-    /** @type {[Tunnel, {events: TunnelEvent[]}]} */
-    const [tunnel, {events}] =
+    /** @type {[Tunnel, {events: TunnelEvent[], advice: string | null}]} */
+    const [tunnel, {events, advice}] =
       await Promise.all([fetchJson(path, signal), fetchJson(`${path}/events`, signal)]);
-    element.hidden = false;
+    eventList.dataset.empty = advice || "No event yet.";
     updateChildren(state, [tunnel.state], createBadge);
     updateChildren(statistics, listStatistics(tunnel), createStatistic);
     updateChildren(properties, listProperties(tunnel), ([label, value]) => createElement(
@@ -151,8 +160,10 @@ export function createTunnelView(tenant, name) {
     updateChildren(drops, tunnel.drops, createDropItem);
     updateChildren(eventList, events.reverse(), createEventItem);
     rates.addTotals(tunnel);
-    chart.setPoints(rates.getPoints());
+    chart.setPoints(rates.getPoints(tunnel.state === "up"));
   }
 
-  return {title, element, refreshIntervalMs: 1000, refreshData};
+  const markOutdated = () => updateChildren(state, ["unknown"], createBadge);
+
+  return {title, element, refreshIntervalMs: 1000, refreshData, markOutdated};
 }

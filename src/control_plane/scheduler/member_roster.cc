@@ -1,0 +1,60 @@
+#include "control_plane/scheduler/member_roster.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration retry_delay = 1s;
+
+}  // namespace
+
+MemberRoster::MemberRoster(ControllerContext& context, Lease lease)
+    : context_(context), lease_(std::move(lease)), timer_(context.loop) {
+  const auto on_change = [this](const auto&... /*change*/) { schedule_write(0s); };
+  const ClusterState& state = context.state;
+  subscriptions_ = {state.nodes.add_listener(on_change),
+                    state.node_settings.add_listener(on_change),
+                    state.frontends.add_listener(on_change)};
+  schedule_write(0s);
+}
+
+void MemberRoster::schedule_write(Duration delay) {
+  if (!is_writing_ && !timer_.is_pending()) timer_.start_once(delay, [this] { write_changes(); });
+}
+
+void MemberRoster::write_changes() {
+  const ClusterState& state = context_.state;
+  Transaction transaction = lease_.create_transaction();
+  // Two processes with one name may both have a record.
+  const auto may_write = [&](const auto& table, const std::string& name) {
+    return transaction.conditions.size() < Transaction::max_operation_count &&
+           std::ranges::count(transaction.writes, table.get_condition(name).key,
+                              &StoreWrite::key) == 0;
+  };
+  const auto expect_member = [&](const auto& table, const auto& member) {
+    if (table.find_entry(member.name()) != nullptr || !may_write(table, member.name())) return;
+    proto::ExpectedMemberRecord record;
+    record.set_failure_domain(member.failure_domain());
+    table.add_put(transaction, member.name(), record);
+  };
+  for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
+    expect_member(state.expected_frontends, entry.record);
+  }
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    const proto::NodeDescriptor& node = entry.record.node();
+    if (!state.is_node_draining(node.name())) expect_member(state.expected_nodes, node);
+  }
+  for (const auto& [name, entry] : state.expected_nodes.get_entries()) {
+    if (state.is_node_draining(name) && may_write(state.expected_nodes, name)) {
+      state.expected_nodes.add_delete(transaction, name);
+    }
+  }
+  is_writing_ = !transaction.writes.empty();
+  if (!is_writing_) return;
+  context_.store.commit_transaction(
+      std::move(transaction), scope_.bind_callback([this](CommitOutcome outcome) {
+        is_writing_ = false;
+        schedule_write(outcome == CommitOutcome::committed ? Duration(0) : retry_delay);
+      }));
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,34 @@
+// How usage is stored. See journal/usage-records.md.
+#pragma once
+
+#include "control_plane/store/cluster_state.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw {
+
+using UnixHour = std::uint32_t;
+
+// An empty UsageRecord with this chunk_key says that its hour and all earlier ones are discarded.
+inline constexpr std::uint32_t discard_marker_chunk_key = std::numeric_limits<std::uint32_t>::max();
+
+[[nodiscard]] inline UnixHour to_unix_hour(WallTime time) {
+  return static_cast<UnixHour>(time.time_since_epoch() / 1h);
+}
+
+[[nodiscard]] proto::UsageCounters to_usage_counters(const proto::TunnelTraffic& traffic);
+void add_counters(proto::UsageCounters& sum, const proto::UsageCounters& addend);
+[[nodiscard]] bool has_packets(const proto::UsageCounters& counters);
+
+// Returns nullopt if the stored traffic totals do not continue account, as after their damage.
+[[nodiscard]] std::optional<proto::UsageCounters> find_account_totals(
+    const ClusterState& state, const proto::UsageAccount& account);
+[[nodiscard]] proto::UsageRow make_usage_row(const proto::UsageAccount& account,
+                                             const proto::UsageCounters& totals);
+
+void append_usage_row(proto::UsageRecord& record, const proto::UsageRow& row);
+[[nodiscard]] proto::UsageRow read_usage_row(const proto::UsageRecord& record, int row_index);
+
+// Returns zero if no hour has been discarded.
+[[nodiscard]] UnixHour get_first_retained_hour(const ClusterState& state);
+
+}  // namespace ipsecgw
