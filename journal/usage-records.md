@@ -23,6 +23,10 @@ that: a write with an unknown outcome is then simply planned again.
 A node's last report can arrive after the tunnel's record is gone, so the scheduler keeps deleted tunnels' names for 10 minutes. Usage
 is lost only if a tunnel is deleted and the scheduler fails before the tunnel's account was stored.
 
+Two things went wrong at first. Accounts shared the totals' 128 KiB/s, which made the first pass over 60,000 tunnels take 44 s against a
+limit of 40, so they have their own 256 KiB/s, used in about one pass an hour. And a tenant reuses its released indexes, so its ended
+sessions all fall into one chunk, which would have outgrown a transaction. A chunk now closes early at 1,152 accounts.
+
 ## Size
 
 Closed rows stay serialized, with offsets for a binary search by tenant. With names of 12 and 11 characters and 4 to 8 GB an hour in each

@@ -215,6 +215,21 @@ TEST_F(UsageTest, CountsEachByteOnceDespiteTakeoversDeletionsAndStoreFaults) {
   EXPECT_GT(state_.usage.get_entries().size(), 10);
 }
 
+TEST_F(UsageTest, CountsTenThousandSessionsThatReuseOneIndexWithinAnHour) {
+  const std::string longest_name(63, 'a');
+  for (int step = 0; step < 100; ++step) {
+    std::vector<proto::TunnelRecord> sessions;
+    while (sessions.size() < 100) {
+      const std::string name = fmt::format("{:060}{:03}", step, sessions.size());
+      sessions.push_back(create_tunnel(1, {longest_name, name}, longest_name));
+    }
+    report_packets(sessions, 1);
+  }
+  loop_.run_for(1min);
+
+  EXPECT_THAT(list_summaries("per=tenant"), ElementsAre("0 " + longest_name + "/ 10000"));
+}
+
 TEST_F(UsageTest, DiscardsWholeHoursAndRefusesARangeThatIncludesThem) {
   std::vector<proto::TunnelRecord> tunnels;
   for (TunnelIndex index = 1; tunnels.size() < 100; index += 1024) {

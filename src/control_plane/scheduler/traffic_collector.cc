@@ -85,7 +85,6 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
     Chunk& chunk = load_chunk(key);
     if (std::uint64_t& last_number = chunk.report_numbers[owner]; number > last_number) {
       last_number = number;
-      chunk.usage.set_hour(to_unix_hour(time));
       std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, time); });
       mark_changed(chunk);
     }
@@ -95,6 +94,7 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
 
 void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
                                      WallTime time) const {
+  if (chunk.usage.set_hour(to_unix_hour(time))) chunk.first_unstored_serial = 0;  // Written next.
   proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
   const bool has_totals =
       totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid();
@@ -166,6 +166,7 @@ void TrafficCollector::write_oldest_chunks() {
   if (!is_writing_) return;
   Transaction transaction = lease_.create_transaction();
   std::vector<Chunk*> written_chunks;
+  std::int64_t usage_byte_count = 0;
   for (const auto& [serial, key] : keys_by_serial) {
     if (transaction.conditions.size() + UsageAccounts::max_write_count >=
             Transaction::max_operation_count ||
@@ -175,11 +176,14 @@ void TrafficCollector::write_oldest_chunks() {
     Chunk& chunk = *written_chunks.emplace_back(&chunks_.at(key));
     chunk.first_unwritten_serial = no_serial;
     context_.state.traffic.add_put(transaction, key, make_record(chunk));
+    const std::size_t previous_size = get_byte_count(transaction);
     chunk.usage.add_writes(transaction);
+    usage_byte_count += static_cast<std::int64_t>(get_byte_count(transaction) - previous_size);
   }
-  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
+  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction)) - usage_byte_count;
   const Duration pause =
-      std::max(min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second);
+      std::max({min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second,
+                Duration(1s) * usage_byte_count / max_usage_bytes_per_second});
   context_.store.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this, written_chunks, pause](CommitOutcome outcome) {

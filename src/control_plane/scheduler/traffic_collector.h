@@ -17,6 +17,8 @@ class TrafficCollector {
   static constexpr Duration request_interval = 1750ms;
   static constexpr Duration min_write_interval = 250ms;
   static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{128} << 10U;
+  // Usage is written in about one pass an hour, and has its own limit so as not to delay totals.
+  static constexpr std::int64_t max_usage_bytes_per_second = 2 * max_written_bytes_per_second;
 
   // A tunnel's last report arrives within this time after the removal of its record.
   static constexpr Duration deleted_tunnel_retention = 10min;

@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "control_plane/store/traffic_records.h"
+#include "shared/common/log.h"
 
 namespace ipsecgw {
 namespace {
 
 // Once more than one account in this many differs from the baseline record, that is rewritten.
 constexpr std::size_t accounts_per_change = 8;
+// With the longest names, this many accounts, their rows and the totals fit one transaction.
+constexpr std::size_t max_account_count = traffic_chunk_size + 256;
+constexpr std::size_t early_closing_account_count = traffic_chunk_size + 128;
 
 auto get_key(const auto& message) {
   return std::pair(message.tunnel_index(), message.tunnel_uid());
@@ -33,18 +37,20 @@ UsageAccounts::UsageAccounts(const ClusterState& state, std::uint32_t chunk_key)
 
 // While the store lacks the previous hour, the open one continues.
 bool UsageAccounts::set_hour(UnixHour hour) {
-  if (hour == hour_ || !is_closing_stored()) return false;
+  const bool is_nearly_full = accounts_.size() >= early_closing_account_count;
+  if ((hour == hour_ && !is_nearly_full) || !is_closing_stored()) return false;
   const UnixHour closed_hour = std::exchange(hour_, hour);
   if (accounts_.empty()) return false;
   closed_key_ = {closed_hour, chunk_key_, ++closed_hour_count_};
   closed_record_.Clear();
   for (Account* account : list_accounts()) {
     const proto::UsageRow row = make_usage_row(account->record, account->totals);
-    if (has_packets(row.counters())) {
-      append_usage_row(closed_record_, row);
-      *account->record.mutable_baseline()->mutable_counters() = account->totals;
-    } else {
-      accounts_.erase(get_key(account->record));
+    const bool is_idle = !has_packets(row.counters());
+    if (!is_idle) append_usage_row(closed_record_, row);
+    *account->record.mutable_baseline()->mutable_counters() = account->totals;
+    const auto key = get_key(account->record);
+    if (is_idle || (is_nearly_full && find_tunnel(state_, key.first, key.second) == nullptr)) {
+      accounts_.erase(key);
     }
   }
   return true;
@@ -57,6 +63,11 @@ void UsageAccounts::add_increment(const proto::TunnelTraffic& increment,
   auto entry = accounts_.find(get_key(increment));
   if (entry == accounts_.end()) {
     if (tunnel == nullptr || !has_packets(counters)) return;
+    if (accounts_.size() >= max_account_count) {
+      return log_warning(
+          "omitting usage of tunnel {tenant}/{tunnel}: {} accounts wait for the store",
+          tunnel->tenant(), tunnel->name(), accounts_.size());
+    }
     Account account{.totals = to_usage_counters(previous_totals)};
     account.record.set_tunnel_index(tunnel->index());
     account.record.set_tunnel_uid(tunnel->uid());

@@ -11,7 +11,8 @@ class UsageAccounts {
   // Continues from the records in state, which must outlive this object.
   UsageAccounts(const ClusterState& state, std::uint32_t chunk_key);
 
-  // Returns whether it has closed an hour, which must then be written.
+  // Closes the usage so far if hour is another one, or if deleted tunnels' accounts are too many.
+  // Returns whether it has, and that must be written soon.
   bool set_hour(UnixHour hour);
 
   // tunnel may be null if it has an account. previous_totals exclude increment.

@@ -188,9 +188,14 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
   constexpr std::uint64_t packet_count = 1'000'000'000;
   start_cluster(/*node_count=*/400, tunnel_count);
   std::size_t byte_count = 0;
+  std::size_t usage_byte_count = 0;
   std::size_t write_count = 0;
   controller_.store.set_commit_observer([&](const Transaction& transaction) {
     byte_count += get_byte_count(transaction);
+    for (const StoreWrite& write : transaction.writes) {
+      if (write.key.starts_with("ipsecgw/usage"))
+        usage_byte_count += write.value.value_or("").size();
+    }
     ++write_count;
   });
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
@@ -202,7 +207,9 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
 
   const std::int64_t seconds = (loop_.get_time() - start_time) / 1s;
   EXPECT_LE(seconds, 40);
-  EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
+  EXPECT_LE(usage_byte_count / seconds, TrafficCollector::max_usage_bytes_per_second);
+  EXPECT_LE((byte_count - usage_byte_count) / seconds,
+            TrafficCollector::max_written_bytes_per_second);
   EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + 2);
   EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), packet_count);
 }
