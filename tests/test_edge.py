@@ -1,15 +1,19 @@
 """Both edge back ends over IPv4 and IPv6, raw ESP, and AF_XDP's routes and neighbors."""
 
 import contextlib
+import ctypes
+import json
+import os
 import signal
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, scrape_metrics
-from harness.process import TIMEOUT_SECONDS, run_command, wait_until
-from harness.routed_site import WAN_SUBNET, RoutedSite
+from harness.process import run_command, wait_until
+from harness.routed_site import VTEP_SUBNET, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import build_udp_packet
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
@@ -22,19 +26,6 @@ for_each_ip_version = pytest.mark.parametrize("ip_version", [4, 6])
 def resources() -> Iterator[contextlib.ExitStack]:
     with contextlib.ExitStack() as stack:
         yield stack
-
-
-@contextlib.contextmanager
-def block_kernel_path(site: RoutedSite) -> Iterator[None]:
-    """Drop the edge's packets in netfilter, and wait until AF_XDP has started to bypass it."""
-    site.gateway.run_commands("nft add table inet edge")
-    for hook, selector in (("input", "iifname"), ("output", "oifname")):
-        site.gateway.run_commands(
-            f"nft add chain inet edge {hook} {{ type filter hook {hook} priority 0 ; }}",
-            f"nft add rule inet edge {hook} {selector} != lo meta l4proto {{ udp, esp }} drop")
-    site.wait_for_delivery(TIMEOUT_SECONDS)
-    yield
-    site.gateway.run_commands("nft delete table inet edge")
 
 
 def kill_receiving_frontend(site: RoutedSite) -> None:
@@ -55,7 +46,7 @@ def test_raw_esp_survives_move_and_failures(tmp_path: Path, resources: contextli
     for payload_size in (0, 1, 500, 1372, FRAGMENTED_PAYLOAD_SIZE):
         site.check_round_trip(payload_size)
     if edge == "xdp":
-        with block_kernel_path(site):
+        with site.block_kernel_path():
             site.check_round_trip()
     assert site.gateway.call_function(lambda: site.cluster.get_drop_count("replayed")) == 0, (
         "both front ends received a packet")
@@ -91,7 +82,7 @@ def test_xdp_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.
     site.connect_peer()
     site.check_round_trip(FRAGMENTED_PAYLOAD_SIZE)
 
-    with block_kernel_path(site):
+    with site.block_kernel_path():
         site.check_round_trip(1372)
 
         site.outside.run_commands("sysctl net.ipv4.conf.wan0.arp_notify=1",
@@ -118,11 +109,35 @@ def test_only_queue_passes_to_sibling_and_program_leaves_with_it(
     site.check_round_trip()
 
     kill_receiving_frontend(site)
-    with block_kernel_path(site):
+    with site.block_kernel_path():
         assert "xdpgeneric" in run_command(command).stdout
 
     kill_receiving_frontend(site)
     wait_until(lambda: "xdp" not in run_command(command).stdout, "the program is detached")
+
+
+def test_frames_from_a_member_interface_take_the_sockets(tmp_path: Path,
+                                                         resources: contextlib.ExitStack) -> None:
+    """As a bond does, run an interface's XDP program on another with the same MAC address."""
+    site = RoutedSite(tmp_path, resources, ip_version=4, edge="xdp")
+    site.connect_peer()
+    with site.block_kernel_path():
+        site.check_round_trip()
+
+    command = [*site.gateway.command_prefix, "ip", "-json", "link", "show", "vtep0"]
+    master = json.loads(run_command(command).stdout)[0]
+    site.gateway.add_veth_pair("member0", site.outside, "member0")
+    site.gateway.run_commands(f"ip link set member0 address {master['address']} up",
+                              "sysctl net.ipv4.conf.all.rp_filter=0",
+                              "sysctl net.ipv4.conf.member0.rp_filter=0")
+    site.outside.run_commands("ip link set member0 up",
+                              f"ip route add {site.make_address(VTEP_SUBNET, 1)} dev member0")
+    libbpf = ctypes.CDLL("libbpf.so.1")
+    program = libbpf.bpf_prog_get_fd_by_id(master["xdp"]["prog"]["id"])
+    resources.callback(os.close, program)
+    assert site.gateway.call_function(
+        lambda: int(libbpf.bpf_xdp_attach(socket.if_nametoindex("member0"), program, 0, None))) == 0
+    site.check_round_trip()
 
 
 def test_xdp_is_refused_without_edge_addresses(new_cluster: Cluster) -> None:

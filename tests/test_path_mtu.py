@@ -10,6 +10,7 @@ from scapy.layers.inet import ICMP, IP, UDP
 from harness.cluster import CLOUD_HOST, OFFICE_HOST
 from harness.namespace import NetworkNamespace
 from harness.routed_site import DEVICE_SUBNET, RoutedSite
+from harness.scapy_endpoints import build_udp_packet
 
 pytestmark = pytest.mark.interop
 
@@ -50,6 +51,24 @@ class SmallMtuSite(RoutedSite):
                 assert self.peer.receive_packet() == LARGE_PACKET
                 return
         pytest.fail(f"{MAX_TRANSMISSION_COUNT} packets were lost without an ICMP error")
+
+
+@pytest.mark.parametrize("edge", ["sockets", "xdp"])
+def test_packets_without_df_cross_a_path_without_icmp(tmp_path: Path, edge: str) -> None:
+    with contextlib.ExitStack() as resources:
+        site = SmallMtuSite(tmp_path, resources, ip_version=4, edge=edge, raw_esp="on")
+        site.outside.drop_outgoing_packets("ip protocol icmp")
+        site.insert_router(resources)
+        for uses_raw_esp in (True, False):
+            site.replace_tunnel()
+            site.connect_peer(uses_raw_esp)
+            with site.block_kernel_path() if edge == "xdp" else contextlib.nullcontext():
+                for size in range(1330, 1439):
+                    # Its outer packet has DF too, so the router drops it.
+                    site.vtep.send_packet(LARGE_PACKET)
+                    packet = build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(size - 28))
+                    site.vtep.send_packet(packet)
+                    assert site.peer.receive_packet() == packet, f"{size=}"
 
 
 @pytest.mark.parametrize("outer_version", [4, 6])

@@ -59,6 +59,11 @@ class NamespaceSite(NamespaceTopology):
         self._vtep_capture = Capture(self.cloud, "vtep0", includes_outgoing=False)
         resources.callback(self._vtep_capture.close)
 
+    def stop_captures(self) -> None:
+        """For tests with more packets than a capture can hold."""
+        self._wan_capture.close()
+        self._vtep_capture.close()
+
     def read_history(self) -> TrafficHistory:
         """Return everything captured so far."""
         for datagram in self._wan_capture.read_datagrams() + self._vtep_capture.read_datagrams():

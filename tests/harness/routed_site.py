@@ -7,6 +7,7 @@ import contextlib
 import os
 import secrets
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, Resource, make_network_options,
@@ -86,6 +87,18 @@ class RoutedSite:
         self._set_socket_timeout(PROBE_TIMEOUT_SECONDS)
         wait_until(self._probe_tunnel, "the tunnel delivers packets", timeout)
         self._set_socket_timeout(TIMEOUT_SECONDS)
+
+    @contextlib.contextmanager
+    def block_kernel_path(self) -> Iterator[None]:
+        """Drop the edge's packets in netfilter, and wait until AF_XDP has started to bypass it."""
+        self.gateway.run_commands("nft add table inet edge")
+        for hook, selector in (("input", "iifname"), ("output", "oifname")):
+            self.gateway.run_commands(
+                f"nft add chain inet edge {hook} {{ type filter hook {hook} priority 0 ; }}",
+                f"nft add rule inet edge {hook} {selector} != lo meta l4proto {{ udp, esp }} drop")
+        self.wait_for_delivery(TIMEOUT_SECONDS)
+        yield
+        self.gateway.run_commands("nft delete table inet edge")
 
     def _probe_tunnel(self) -> bool:
         request = build_udp_packet(OFFICE_HOST, CLOUD_HOST, os.urandom(8))

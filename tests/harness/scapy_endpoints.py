@@ -125,11 +125,13 @@ class ScapyVtep:
         self._socket = udp_socket
         self._network = network
 
+    def encapsulate_packet(self, inner_packet: bytes) -> bytes:
+        return bytes(VXLAN(flags="Instance", vni=self._network["vni"])
+                     / Ether(src=ROUTER_MAC, dst=self._network["gateway_mac"])
+                     / parse_ip_packet(inner_packet))
+
     def send_packet(self, inner_packet: bytes) -> None:
-        datagram = (VXLAN(flags="Instance", vni=self._network["vni"])
-                    / Ether(src=ROUTER_MAC, dst=self._network["gateway_mac"])
-                    / parse_ip_packet(inner_packet))
-        self._socket.sendto(bytes(datagram),
+        self._socket.sendto(self.encapsulate_packet(inner_packet),
                             (self._network["vxlan_address"], self._network["vxlan_port"]))
 
     def receive_packet(self) -> bytes:

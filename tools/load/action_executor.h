@@ -41,6 +41,7 @@ class ActionExecutor {
   Expected<Targets> execute_action(const scenario::ProbeTunnels& action);
   Expected<Targets> execute_action(const scenario::ReplayPackets& action);
   [[nodiscard]] Expected<Targets> execute_action(const scenario::ForgePackets& action);
+  Expected<Targets> execute_action(const scenario::FloodTunnel& action);
 
   Expected<Targets> execute_action(const scenario::AddNodes& action);
   Expected<Targets> execute_action(const scenario::DrainNodes& action);

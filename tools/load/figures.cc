@@ -194,11 +194,22 @@ bool is_duration(std::string_view name) {
 
 bool is_rate(std::string_view name) { return name.ends_with("_second") || name.ends_with("_gbps"); }
 
+std::vector<Figure> compute_flood_figures(const RunRecord& record) {
+  const FloodTotals& floods = record.floods;
+  return {
+      {"flood_packets_per_second", compute_quotient(floods.sent_count, floods.seconds)},
+      {"flood_read_ratio", compute_quotient(floods.sent_count, floods.readable_count)},
+      {"flood_commitment_ratio",
+       compute_quotient(record.generator.statistics.delivered_flood_count, floods.committed_count)},
+  };
+}
+
 }  // namespace
 
 std::vector<Figure> compute_figures(const RunRecord& record) {
   std::vector<Figure> figures = compute_promise_figures(record);
   std::ranges::copy(compute_resource_figures(record), std::back_inserter(figures));
+  std::ranges::copy(compute_flood_figures(record), std::back_inserter(figures));
   return figures;
 }
 

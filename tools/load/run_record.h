@@ -55,6 +55,14 @@ struct ControllerCounts {
   std::uint64_t overlapping_rekey_count = 0;
 };
 
+// Summed over the flood events.
+struct FloodTotals {
+  double seconds = 0;
+  std::uint64_t sent_count = 0;
+  double readable_count = 0;   // What the front ends can read in that time.
+  double committed_count = 0;  // What the flooded tunnels' commitments cover.
+};
+
 struct RunRecord {
   std::uint64_t seed = 0;
   TimePoint start_time;  // Of the traffic.
@@ -67,6 +75,7 @@ struct RunRecord {
   std::uint64_t refused_tunnel_count = 0;
   std::optional<double> committed_capacity_ratio;     // When the traffic starts.
   std::optional<double> min_node_packets_per_second;  // As planned, when the traffic starts.
+  FloodTotals floods;
   std::uint64_t setup_count = 0;
   Duration setup_time{};
 

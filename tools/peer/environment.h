@@ -18,6 +18,7 @@ struct GeneratorStatistics {
   std::uint64_t planned_packet_count = 0;  // Without probes and replays.
   std::uint64_t skipped_packet_count = 0;  // Planned, but not sent because the generator was late.
   std::uint64_t forged_packet_count = 0;
+  std::uint64_t delivered_flood_count = 0;
   Duration max_lag{};
   // Why peers discarded ESP packets. The checker counts each as lost.
   std::uint64_t window_rejection_count = 0;
@@ -28,6 +29,7 @@ struct GeneratorStatistics {
     planned_packet_count += other.planned_packet_count;
     skipped_packet_count += other.skipped_packet_count;
     forged_packet_count += other.forged_packet_count;
+    delivered_flood_count += other.delivered_flood_count;
     max_lag = std::max(max_lag, other.max_lag);
     window_rejection_count += other.window_rejection_count;
     uninstalled_spi_count += other.uninstalled_spi_count;

@@ -15,6 +15,11 @@ IpAddress get_host_address(const IpPrefix& prefix) {
   return prefix.address.fill_host_bits(prefix.address.get_bit_count() - 1, true);
 }
 
+bool is_flood_packet(ByteSpan packet) {
+  const auto info = parse_ip_packet(packet);
+  return info && info->destination_port == flood_port;
+}
+
 }  // namespace
 
 SimulatedTunnel::SimulatedTunnel(TunnelConfig config, const TunnelPorts& ports,
@@ -305,6 +310,11 @@ void SimulatedTunnel::handle_esp_packet(const WanArrival& arrival) {
   checker_.record_esp_packet(child->receive_key_id, sequence_number, iv, time);
   child->last_received_number = sequence_number;
   if (!packet) return;
+  if (expects_flood_ && is_flood_packet(packet->bytes)) {
+    if (child->replay_filter.accept_number(sequence_number))
+      ++environment_.statistics.delivered_flood_count;
+    return;
+  }
   if (const auto index = checker_.verify_packet(Direction::outbound, packet->bytes, time)) {
     filter_packet(arrival, *child, sequence_number, *index);
   }

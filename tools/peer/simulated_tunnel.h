@@ -55,6 +55,10 @@ class SimulatedTunnel {
   // From now on sends ESP with a valid SPI, a fresh sequence number and an invalid ICV, at factor
   // times the committed packet rate, from the peer's address or from one that no peer has.
   void forge_packets(TimePoint time, double factor, bool spoofs_peer);
+  // From now on, packets for flood_port are counted instead of verified.
+  void expect_flood() { expects_flood_ = true; }
+  [[nodiscard]] const TunnelConfig& get_config() const { return config_; }
+  [[nodiscard]] const GatewayEndpoints& get_gateway() const { return environment_.gateway; }
 
   void record_fault(TimePoint fault_time);
   // Keeps the latest delivered packets for a replay, as record_fault() does.
@@ -97,6 +101,7 @@ class SimulatedTunnel {
   TunnelConfig config_;
   Environment& environment_;
   DatagramQueue& vtep_output_;
+  bool expects_flood_ = false;
   bool is_acknowledged_ = false;
   double load_factor_ = 0;
   PerDirection<TrafficSource> sources_;

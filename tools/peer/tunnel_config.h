@@ -16,6 +16,9 @@ using checker::Direction;
 using checker::PerDirection;
 using checker::TunnelId;
 
+// The inner UDP port of a flood, whose packets a device only counts.
+inline constexpr std::uint16_t flood_port = 19;
+
 struct TenantNetwork {
   Vni vni = 0;
   IpPrefix prefix;

@@ -26,7 +26,7 @@ bool requires_fault_environment(const Event& event) {
 
 bool requires_local_cluster(const Event& event) {
   const Action& action = event.action;
-  return std::holds_alternative<AddNodes>(action) ||
+  return std::holds_alternative<AddNodes>(action) || std::holds_alternative<FloodTunnel>(action) ||
          std::holds_alternative<RestartProcesses>(action) ||
          std::holds_alternative<ResumeProcesses>(action) ||
          std::holds_alternative<ElectLeader>(action) ||

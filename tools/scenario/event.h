@@ -69,6 +69,13 @@ struct ForgePackets {
   double factor = 1;  // Of each tunnel's committed packet rate.
   bool spoofs_peer = false;
 };
+struct FloodTunnel {
+  TunnelSelector tunnels;  // Selects one.
+  double factor = 1;       // Of the packet rate that the front ends can read.
+  Duration duration{};
+  std::size_t packet_size = 1200;
+  unsigned thread_count = 8;
+};
 struct AddNodes {
   std::uint32_t count = 1;
 };
@@ -138,10 +145,11 @@ struct RunChaos {
   std::vector<std::string> spared_names;          // These processes are never killed or paused.
 };
 
-using Action = std::variant<SetLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels,
-                            RestartPeers, RebindNats, ProbeTunnels, ReplayPackets, ForgePackets,
-                            AddNodes, DrainNodes, UndrainNodes, RestartProcesses, ResumeProcesses,
-                            ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
+using Action =
+    std::variant<SetLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels, RestartPeers,
+                 RebindNats, ProbeTunnels, ReplayPackets, ForgePackets, FloodTunnel, AddNodes,
+                 DrainNodes, UndrainNodes, RestartProcesses, ResumeProcesses, ElectLeader,
+                 InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
 
 // A bound on one numeric field of the report.
 struct FigureBound {

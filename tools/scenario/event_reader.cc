@@ -124,6 +124,20 @@ Action read_forge(const ActionFields& fields) {
                       fields.read_flag("spoof_peer")};
 }
 
+Action read_flood(const ActionFields& fields) {
+  FieldReader& reader = fields.reader;
+  FloodTunnel flood{fields.read_tunnels(), reader.read_required("factor", NumberParser{1000}),
+                    reader.read_required("duration", DurationParser{1ms})};
+  if (flood.factor == 0) reader.reject_field("factor", "must be above 0");
+  if (flood.tunnels.count > 1) reader.reject_field("count", "must be 1");
+  flood.tunnels.count = 1;
+  flood.packet_size = reader.read_optional("size", IntegerParser<std::size_t>{40, 1400})
+                          .value_or(flood.packet_size);
+  flood.thread_count =
+      reader.read_optional("threads", IntegerParser<unsigned>{1, 64}).value_or(flood.thread_count);
+  return flood;
+}
+
 Action read_add(const ActionFields& fields) {
   return AddNodes{
       fields.reader.read_optional("count", IntegerParser<std::uint32_t>{1, 1000}).value_or(1)};
@@ -210,6 +224,7 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"probe", read_probe},
     {"replay", read_tunnel_action<ReplayPackets>},
     {"forge", read_forge},
+    {"flood", read_flood},
     {"add", read_add},
     {"drain", read_node_action<DrainNodes>},
     {"undrain", read_node_action<UndrainNodes>},

@@ -41,6 +41,10 @@ int append_network(const ClusterState& state, const std::string& group, Vni vni,
   return network->routes_size();
 }
 
+std::string get_peer_address(const proto::SessionRecord* session) {
+  return session == nullptr ? "" : session->peer().address();
+}
+
 // Returns the number of prefixes that it adds.
 int append_tunnel(const ClusterState& state, const std::string& group, TunnelIndex index,
                   proto::SteeringUpdate& update) {
@@ -54,7 +58,10 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   tunnel.set_vni(record.vni());
   *tunnel.mutable_remote_prefixes() = record.remote_prefixes();
   tunnel.set_route_priority(record.route_priority());
-  tunnel.set_is_withdrawn(are_routes_withdrawn(record, state.sessions.find_record(index)));
+  const proto::SessionRecord* session = state.sessions.find_record(index);
+  tunnel.set_is_withdrawn(are_routes_withdrawn(record, session));
+  tunnel.set_peer_address(get_peer_address(session));
+  tunnel.set_committed_packets_per_second(record.committed_rate().packets_per_second());
   proto::TunnelTarget& target = *tunnel.mutable_target();
   target.set_tunnel_index(index);
   target.set_tunnel_uid(record.uid());
@@ -137,8 +144,11 @@ void SteeringPublisher::watch_tables() {
   table_subscriptions_.push_back(state.sessions.add_listener(
       [this](TunnelIndex index, const auto* previous, const auto* current) {
         const proto::TunnelRecord* tunnel = context_.state.tunnels.find_record(index);
-        if (tunnel != nullptr && current != nullptr &&
-            are_routes_withdrawn(*tunnel, previous == nullptr ? nullptr : &previous->record) !=
+        if (tunnel == nullptr || current == nullptr) return;
+        const proto::SessionRecord* previous_session =
+            previous == nullptr ? nullptr : &previous->record;
+        if (get_peer_address(previous_session) != get_peer_address(&current->record) ||
+            are_routes_withdrawn(*tunnel, previous_session) !=
                 are_routes_withdrawn(*tunnel, &current->record)) {
           mark_pending(tunnel_changes_, index);
         }

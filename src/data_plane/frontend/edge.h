@@ -23,6 +23,11 @@ class Edge {
   // updates counters. Call it from a task after add_inputs(), and then several times a second.
   virtual void run_maintenance(PacketThread& thread, PacketRouter& router) = 0;
 
+  // Returns the share of the fullest receive queue that its latest read left occupied.
+  [[nodiscard]] virtual double get_queue_occupancy() const = 0;
+  // Has the kernel apply rules before every receive queue, in place of the previous ones.
+  [[nodiscard]] virtual Expected<void> set_ingress_rules(const IngressRules& rules) = 0;
+
   // Sends what a busy interface has refused so far, and returns whether any remains. Call it at the
   // end of each iteration.
   [[nodiscard]] virtual bool retry_output() { return false; }

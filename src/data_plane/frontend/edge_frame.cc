@@ -12,6 +12,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::size_t ether_type_offset = 12;
+constexpr std::size_t ipv4_id_offset = 4;
 constexpr std::size_t udp_length_offset = 4;
 
 bool has_pending_inner_offload(ByteSpan vxlan_payload) {
@@ -28,6 +29,13 @@ bool is_vxlan_checksum_acceptable(const IpPacketInfo& info, ByteSpan message) {
       sum_pseudo_header(info.source, info.destination, ip_protocol_udp, message.size());
   return checksum == pseudo_header_sum || sum_words(message, pseudo_header_sum) == 0xffff ||
          has_pending_inner_offload(message.subspan(udp_header_size));
+}
+
+// packet has DF and the ID 0, as write_ip_header() leaves it.
+void allow_fragmentation(MutableByteSpan packet, std::uint16_t fragment_id) {
+  write_big_endian(&packet[ipv4_id_offset], fragment_id);
+  write_big_endian<std::uint16_t>(&packet[ipv4_fragment_field_offset], 0);
+  update_checksum(&packet[ipv4_checksum_offset], ipv4_dont_fragment_flag, fragment_id);
 }
 
 }  // namespace
@@ -65,7 +73,8 @@ EdgeFrameWriter::EdgeFrameWriter(const MacAddress& source_mac, const Endpoint& s
                     (source.port == raw_esp_port ? 0 : udp_header_size)) {}
 
 void EdgeFrameWriter::write_frame(const MacAddress& destination_mac,
-                                  const OutgoingDatagram& datagram, MutableByteSpan frame) const {
+                                  const OutgoingDatagram& datagram, MutableByteSpan frame,
+                                  std::uint16_t fragment_id) const {
   std::memcpy(frame.data(), &destination_mac, sizeof(MacAddress));
   std::memcpy(frame.data() + sizeof(MacAddress), &source_mac_, sizeof(MacAddress));
   write_big_endian(&frame[ether_type_offset],
@@ -82,6 +91,8 @@ void EdgeFrameWriter::write_frame(const MacAddress& destination_mac,
     write_udp_packet_headers(packet, source_, datagram.destination,
                              /*has_udp_checksum=*/!source_.address.is_ipv4(), datagram.ds_field);
   }
+  if (datagram.allows_fragmentation && source_.address.is_ipv4())
+    allow_fragmentation(packet, fragment_id);
 }
 
 }  // namespace ipsecgw

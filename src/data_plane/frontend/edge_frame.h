@@ -25,8 +25,9 @@ class EdgeFrameWriter {
 
   // frame has get_frame_size() bytes, and the destination is of the source's family. Over IPv4 the
   // UDP checksum is zero, as RFC 3948, section 2.1, and RFC 7348, section 5, recommend.
+  // fragment_id identifies an IPv4 packet that allows fragmentation.
   void write_frame(const MacAddress& destination_mac, const OutgoingDatagram& datagram,
-                   MutableByteSpan frame) const;
+                   MutableByteSpan frame, std::uint16_t fragment_id = 0) const;
 
  private:
   MacAddress source_mac_;

@@ -36,6 +36,17 @@ TEST(EdgeFrameTest, ParsesWrittenFrameWithEthernetPadding) {
   }
 }
 
+TEST(EdgeFrameTest, FragmentablePacketHasAnIdAndNoDf) {
+  const Endpoint endpoint = parse_endpoint("192.0.2.1:4500");
+  const EdgeFrameWriter writer({}, endpoint);
+  const OutgoingDatagram datagram{.destination = endpoint, .allows_fragmentation = true};
+  Bytes frame(writer.get_frame_size(datagram));
+  writer.write_frame({}, datagram, frame, /*fragment_id=*/0xabcd);
+  EXPECT_EQ(read_big_endian<std::uint32_t>(&frame[ethernet_header_size + 4]), 0xabcd'0000);
+  ReceivedDatagram received;
+  EXPECT_TRUE(parse_edge_frame(frame, {}, received));
+}
+
 TEST(EdgeFrameTest, AcceptsVxlanOverIpv6WithZeroChecksum) {
   const Endpoint endpoint = parse_endpoint("[2001:db8::1]:4789");
   Bytes frame = make_frame(endpoint, endpoint);

@@ -117,6 +117,7 @@ std::vector<Metric> ForwarderThread::collect_metrics() const {
 }
 
 TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
+  if (edge_) limit_floods(current_time);
   const bool was_ready = forwarder_->is_ready();
   const TimePoint deadline = forwarder_->finish_iteration(current_time);
   if (!was_ready && forwarder_->is_ready()) thread_->post_task([this] { open_edge(); });
@@ -131,6 +132,16 @@ TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
                                : deadline;
 }
 
+void ForwarderThread::limit_floods(TimePoint current_time) {
+  const Backlog backlog{edge_->get_queue_occupancy(),
+                        forwarder_->get_packet_router().get_queue_delay()};
+  const IngressRules* rules = flood_limiter_->finish_iteration(backlog, current_time);
+  if (rules == nullptr) return;
+  if (const Expected<void> result = edge_->set_ingress_rules(*rules); !result) {
+    log_error("cannot filter a flood: {error}", result.error().to_string());
+  }
+}
+
 void ForwarderThread::maintain_edge() {
   if (edge_) edge_->run_maintenance(*thread_, forwarder_->get_packet_router());
 }
@@ -140,6 +151,10 @@ void ForwarderThread::open_edge() {
       create_edge(edge_config_, xdp_interfaces_, counters_.drops)
           .map([this](std::unique_ptr<Edge>&& edge) {
             edge_ = std::move(edge);
+            flood_limiter_.emplace(forwarder_->get_table(),
+                                   SecureRandom().generate_integer<std::uint32_t>(),
+                                   counters_.drops);
+            forwarder_->get_packet_router().set_flood_limiter(*flood_limiter_);
             forwarder_->get_packet_router().open_edge(edge_->get_outputs());
             edge_->add_inputs(*thread_, forwarder_->get_packet_router());
             maintain_edge();

@@ -47,6 +47,7 @@ class ForwarderThread {
 
   // These run on the packet thread.
   TimePoint finish_iteration(TimePoint current_time);
+  void limit_floods(TimePoint current_time);
   void open_edge();
   void maintain_edge();
   void post_events();
@@ -64,6 +65,7 @@ class ForwarderThread {
   // Used only by the packet thread.
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<Edge> edge_;
+  std::optional<FloodLimiter> flood_limiter_;  // Replaced with edge_.
   std::jthread edge_closer_;  // Closing AF_XDP sockets can take longer than the failure timeout.
   TimePoint edge_maintenance_time_;
   bool is_edge_withdrawn_ = false;

@@ -15,23 +15,25 @@ enum class SendPath : std::uint8_t { socket, xdp };
 //
 // The paths may use different queues of the interface, so a switch can reorder packets by more
 // than a peer's replay window. It therefore waits for a gap in the traffic, or, if there is none,
-// until the wrong path has wasted the price of forced_switch_waste frames.
+// until the wrong path has cost forced_switch_cost frames more than the other.
 class SendPathSelector {
  public:
-  static constexpr std::int32_t socket_send_cost = 5;  // This and each waste are in frames.
-  static constexpr std::int32_t min_switch_waste = 8;
-  static constexpr std::int32_t forced_switch_waste = 20'000;
+  static constexpr std::int32_t socket_send_cost = 5;  // Each cost is in frames.
+  static constexpr std::int32_t min_switch_cost = 8;
+  static constexpr std::int32_t forced_switch_cost = 20'000;
   static constexpr Duration min_switch_gap = 2ms;
 
   // run_length packets are about to be sent, which a socket would send as one message. The runs
   // of one batch have the same current_time, and all get the same path.
   [[nodiscard]] SendPath select_path(std::size_t run_length, TimePoint current_time) {
-    const std::int32_t xdp_waste = static_cast<std::int32_t>(run_length) - socket_send_cost;
-    waste_ = std::max(0, waste_ + (path_ == SendPath::xdp ? xdp_waste : -xdp_waste));
+    const std::int32_t xdp_excess_cost = static_cast<std::int32_t>(run_length) - socket_send_cost;
+    excess_cost_ =
+        std::max(0, excess_cost_ + (path_ == SendPath::xdp ? xdp_excess_cost : -xdp_excess_cost));
     const Duration gap = current_time - std::exchange(send_time_, current_time);
-    if (gap > 0s && waste_ >= (gap >= min_switch_gap ? min_switch_waste : forced_switch_waste)) {
+    if (gap > 0s &&
+        excess_cost_ >= (gap >= min_switch_gap ? min_switch_cost : forced_switch_cost)) {
       path_ = path_ == SendPath::xdp ? SendPath::socket : SendPath::xdp;
-      waste_ = 0;
+      excess_cost_ = 0;
     }
     return path_;
   }
@@ -46,7 +48,7 @@ class SendPathSelector {
 
  private:
   TimePoint send_time_;
-  std::int32_t waste_ = 0;
+  std::int32_t excess_cost_ = 0;
   SendPath path_ = SendPath::socket;
 };
 

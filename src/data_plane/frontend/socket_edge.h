@@ -17,6 +17,8 @@ class SocketEdge final : public Edge {
   [[nodiscard]] EdgeOutputs get_outputs() override;
   void add_inputs(PacketThread& thread, PacketRouter& router) override;
   void run_maintenance(PacketThread& thread, PacketRouter& router) override;
+  [[nodiscard]] double get_queue_occupancy() const override;
+  [[nodiscard]] Expected<void> set_ingress_rules(const IngressRules& rules) override;
 
  private:
   SocketEdge(const EdgeConfig& config, DropCounters& drops)
@@ -34,6 +36,7 @@ class SocketEdge final : public Edge {
   std::optional<FileDescriptor> raw_esp_lock_;
   std::unique_ptr<UdpSocket> raw_esp_receiver_;
   std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
+  std::vector<std::pair<UdpSocket*, IngressSide>> filtered_sockets_;
 };
 
 }  // namespace ipsecgw

@@ -48,6 +48,17 @@ class XdpEdge final : public Edge {
     }
   }
 
+  double get_queue_occupancy() const override {
+    double occupancy = kernel_edge_->get_queue_occupancy();
+    for (const XdpPort& port : ports_) occupancy = std::max(occupancy, port.get_queue_occupancy());
+    return occupancy;
+  }
+
+  Expected<void> set_ingress_rules(const IngressRules& rules) override {
+    for (XdpPort& port : ports_) RETURN_IF_ERROR(port.set_ingress_rules(rules));
+    return kernel_edge_->set_ingress_rules(rules);
+  }
+
   bool retry_output() override {
     bool has_backlog = false;
     for (XdpPort& port : ports_) has_backlog |= port.retry_output();

@@ -39,7 +39,8 @@ XdpPort::XdpPort(XdpInterface& interface, const EdgeConfig& config, DropCounters
 Expected<DatagramOutput*> XdpPort::add_endpoint(const Endpoint& endpoint,
                                                 DatagramOutput& kernel_output) {
   ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open());
-  rules_.push_back({endpoint, endpoint.port == raw_esp_port ? ip_protocol_esp : ip_protocol_udp});
+  rules_.push_back({endpoint, endpoint.port == raw_esp_port ? ip_protocol_esp : ip_protocol_udp,
+                    endpoint == vxlan_endpoint_ ? ingress_side_tenant : ingress_side_peer});
   return &senders_.emplace_back(std::move(netlink), interface_, endpoint, kernel_output, drops_);
 }
 
@@ -66,6 +67,20 @@ void XdpPort::count_kernel_drops() {
   for (Queue& queue : queues_) queue.receiver.count_kernel_drops();
 }
 
+double XdpPort::get_queue_occupancy() const {
+  std::uint32_t waiting_count = 0;
+  for (const Queue& queue : queues_) {
+    waiting_count = std::max(waiting_count, queue.socket->get_waiting_count());
+  }
+  return static_cast<double>(waiting_count) / frames_per_queue_;
+}
+
+Expected<void> XdpPort::set_ingress_rules(const IngressRules& rules) {
+  for (const Queue& queue : queues_)
+    RETURN_IF_ERROR(filter_.set_ingress_rules(*queue.socket, rules));
+  return {};
+}
+
 bool XdpPort::retry_output() {
   if (queues_.empty()) return false;
   XdpSocket& socket = *queues_.front().socket;
@@ -83,6 +98,7 @@ bool XdpPort::start_opening(std::uint32_t queue_index) {
        std::async(std::launch::async, open_socket,
                   XdpSocketOptions{.interface_name = interface_.name,
                                    .queue_index = queue_index,
+                                   .interface_mtu = interface_.mtu,
                                    .receive_frame_count = frames_per_queue_})});
   return true;
 }

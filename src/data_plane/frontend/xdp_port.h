@@ -25,7 +25,9 @@ class XdpPort {
   [[nodiscard]] std::vector<DatagramInput*> claim_queues();
 
   void count_kernel_drops();
-  // As Edge::retry_output().
+  // Each is as in Edge.
+  [[nodiscard]] double get_queue_occupancy() const;
+  [[nodiscard]] Expected<void> set_ingress_rules(const IngressRules& rules);
   [[nodiscard]] bool retry_output();
 
  private:

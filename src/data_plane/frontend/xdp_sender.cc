@@ -74,7 +74,8 @@ void XdpSender::send_run(std::span<const OutgoingDatagram> run, TimePoint curren
     if (frame.empty()) {
       drops_.count_drop(DropReason::send_buffer_full);
     } else {
-      frame_writer_.write_frame(destination.next_hop->mac_address, datagram, frame);
+      frame_writer_.write_frame(destination.next_hop->mac_address, datagram, frame,
+                                ++destination.fragment_id);
     }
   }
 }

@@ -29,6 +29,7 @@ class XdpSender final : public DatagramOutput {
     TimePoint request_time;        // Of the latest request to the resolver.
     std::uint32_t generation = 0;  // The resolver's, at request_time.
     std::optional<EthernetNextHop> next_hop;
+    std::uint16_t fragment_id = 0;  // Of the latest packet.
     bool is_request_pending = false;
   };
 

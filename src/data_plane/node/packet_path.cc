@@ -48,6 +48,14 @@ bool is_authenticated(DropReason reason) {
          reason == DropReason::congestion_without_ecn;
 }
 
+// Whether routers may fragment the outer packet, which copies DF (RFC 4301, section 8.1). An IPv6
+// host cannot be asked to send less than min_ipv6_mtu.
+bool allows_outer_fragmentation(ByteSpan packet) {
+  if (!is_ipv4_packet(packet)) return packet.size() <= min_ipv6_mtu;
+  const auto fragment_field = read_big_endian<std::uint16_t>(&packet[ipv4_fragment_field_offset]);
+  return (fragment_field & ipv4_dont_fragment_flag) == 0;
+}
+
 }  // namespace
 
 PacketPath::~PacketPath() {
@@ -134,7 +142,7 @@ inline void PacketPath::charge_result(HostedTunnel& tunnel, const ReceivedRecord
     count_drop(tunnel, result.error());
     if (result.error() == DropReason::vni_mismatch) return;  // It is another tenant's packet.
     if (is_unauthenticated(result.error()))
-      return enforcer_.charge_failure(tunnel.meters, traffic_class);
+      return enforcer_.charge_failure(tunnel.meters, traffic_class, record.payload.size());
     // A flood that the tunnel's own ends cause is charged although it is not delivered. ESP that
     // was dropped before its decryption is not known to be theirs.
     if (record.type == LinkRecordType::esp_packet && !is_authenticated(result.error())) return;
@@ -216,11 +224,15 @@ Expected<void, DropReason> PacketPath::commit_delivery(const HostedTunnel& tunne
                                  .destination_mac = next_hop->router_mac,
                                  .source_mac = tunnel.gateway_mac,
                                  .ether_type = get_ether_type(destination.get_family())});
+  const ByteSpan packet = datagram.subspan(vxlan_headers_size);
   // A tenant's DSCP must not select a class of the provider's network.
-  const auto ecn =
-      static_cast<std::uint8_t>(get_ds_field(datagram.subspan(vxlan_headers_size)) & ecn_mask);
+  const auto ecn = static_cast<std::uint8_t>(get_ds_field(packet) & ecn_mask);
   delivery_queue_.get_open_batch().commit_record(
-      egress, {.type = LinkRecordType::vtep_datagram, .endpoint = next_hop->vtep, .ds_field = ecn},
+      egress,
+      {.type = LinkRecordType::vtep_datagram,
+       .endpoint = next_hop->vtep,
+       .ds_field = ecn,
+       .allows_fragmentation = allows_outer_fragmentation(packet)},
       datagram.size());
   return {};
 }
@@ -266,7 +278,8 @@ PacketPath::Result PacketPath::encrypt_packet(HostedTunnel& tunnel, const Receiv
   const LinkRecord datagram{
       .type = LinkRecordType::peer_datagram,
       .endpoint = can_verify_peer ? sa->select_destination(esp_size) : sa->get_peer(),
-      .ds_field = get_ds_field(packet)};
+      .ds_field = get_ds_field(packet),
+      .allows_fragmentation = allows_outer_fragmentation(packet)};
   sa->encrypt_packet(packet, link_.reserve_record(egress, datagram, esp_size), cbc_jobs_);
   tunnel.has_sent = true;
   counters_.outbound.count_packet(info.total_size);

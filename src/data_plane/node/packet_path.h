@@ -170,7 +170,7 @@ class PacketPath {
   std::size_t waiting_packet_count_ = 0;
   TimePoint current_time_;  // Of the latest batch.
   PathMtuTable path_mtus_;
-  PacketBuffer spare_buffer_;  // Empty. Its memory holds the pieces of one oversized packet.
+  PacketBuffer spare_buffer_;  // Empty. Its memory holds the fragments of one oversized packet.
   esp::JobBatch cbc_jobs_;
   std::size_t unverified_count_ = 0;
   std::array<UnverifiedPacket, max_unverified_count> unverified_packets_;

@@ -43,23 +43,23 @@ std::optional<PacketPath::Result> PacketPath::enforce_outbound_limits(HostedTunn
   if (packet.size() <= mtu) return std::nullopt;
 
   // encrypt_packet() may call this function again, so the buffer is not used in place.
-  PacketBuffer pieces = std::exchange(spare_buffer_, {});
-  const auto reserve_piece = [&](std::size_t size) { return append_packet(pieces, size); };
+  PacketBuffer fragments = std::exchange(spare_buffer_, {});
+  const auto reserve_fragment = [&](std::size_t size) { return append_packet(fragments, size); };
   std::optional<Result> result = packet.size();
   if (record.is_from_aggregate && can_segment_tcp_packet(packet, info, mtu)) {
-    segment_tcp_packet(packet, info, reserve_piece, mtu);
+    segment_tcp_packet(packet, info, reserve_fragment, mtu);
   } else if (!can_fragment_packet(packet, info)) {
     result = reject_packet({IcmpErrorKind::too_big, mtu}, DropReason::above_tunnel_mtu);
   } else if (sa.requires_ports(info)) {
     result.reset();  // The peer may refuse fragments without ports, but not outer fragments.
   } else {
-    fragment_ipv4_packet(packet, info, mtu, reserve_piece);
+    fragment_ipv4_packet(packet, info, mtu, reserve_fragment);
   }
-  pieces.visit_records([&](LinkMemberId, const LinkRecord&, MutableByteSpan piece) {
-    encrypt_generated_packet(tunnel, piece, egress);
+  fragments.visit_records([&](LinkMemberId, const LinkRecord&, MutableByteSpan fragment) {
+    encrypt_generated_packet(tunnel, fragment, egress);
   });
-  pieces.clear_records();
-  spare_buffer_ = std::move(pieces);
+  fragments.clear_records();
+  spare_buffer_ = std::move(fragments);
   return result;
 }
 

@@ -11,7 +11,6 @@ constexpr Duration refresh_interval = rate_limit_lifetime / 5;
 constexpr double limit_factor = 1.25;
 // At each refresh without drops. With less, the limit would lag behind the worker's rising shares.
 constexpr double growth_factor = 2;
-constexpr double max_forged_packet_size = 1500;
 
 // Returns what a front end must pass so that the worker can forward forwarded_rate, and at least
 // the commitment, even among as many forgeries as the failure budget allows.
@@ -23,11 +22,10 @@ TrafficRate get_required_rate(const TunnelMeters& meters, proto::TrafficClass tr
             std::max(forwarded_rate.packets_per_second, meters.commitment.packets_per_second)};
   }
   if (traffic_class == proto::TRAFFIC_CLASS_OUTBOUND) return rate;
-  const double failure_budget = meters.get_failure_budget(traffic_class);
-  rate.bits_per_second += 8 * (rate.packets_per_second * esp::Transform::max_overhead +
-                               failure_budget * max_forged_packet_size);
-  rate.packets_per_second += failure_budget;
-  return rate;
+  rate = get_esp_rate(rate);
+  const TrafficRate failure_budget = meters.get_failure_budget(traffic_class);
+  return {rate.bits_per_second + failure_budget.bits_per_second,
+          rate.packets_per_second + failure_budget.packets_per_second};
 }
 
 proto::RateLimit make_message(const HostedTunnel& tunnel, proto::TrafficClass traffic_class,

@@ -1,5 +1,6 @@
 #include "data_plane/packet_io/udp_receiver.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 namespace ipsecgw {
@@ -12,6 +13,8 @@ constexpr std::size_t buffer_size = 65'536 + 23 * 64;
 // the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
 constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
 constexpr std::size_t max_first_request_count = 24;
+// The kernel frees a quarter of the buffer at a time, so an overflowing one can appear this empty.
+constexpr double min_overflow_occupancy = 0.7;
 
 template <typename Value>
 Value read_control_message(const cmsghdr* control) {
@@ -58,12 +61,37 @@ ReceivedBatch UdpReceiver::receive_batch() {
     if (read_count < request_count) break;
     request_count = std::clamp(fitting_count_, message_count, headers_.size()) - message_count;
   }
+  queue_occupancy_ = 0;
+  if (message_count > 0) read_queue_state();
   const WallTime read_time = std::chrono::system_clock::now();
   for (std::size_t index = 0; index < message_count; ++index) {
     append_datagrams(index, read_time);
     reset_header(index);
   }
   return {.datagrams = datagrams_, .is_full = request_count == 0};
+}
+
+Expected<void> UdpReceiver::set_filter(SocketFilter filter) {
+  if (std::ranges::equal(std::as_bytes(std::span(filter)), std::as_bytes(std::span(filter_))))
+    return {};
+  read_queue_state();  // Both calls separate the drops with a filter from those without one.
+  RETURN_IF_ERROR(attach_filter(descriptor_, filter));
+  if (filter.empty()) read_queue_state();
+  filter_ = std::move(filter);
+  return {};
+}
+
+// SO_RXQ_OVFL would save the system call, but it can crash the thread (journal/flood-filter.md).
+void UdpReceiver::read_queue_state() {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  const int status = getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  IPSECGW_CHECK(status == 0, "SO_MEMINFO failed with errno={}", errno);
+  queue_occupancy_ = static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / values[SK_MEMINFO_RCVBUF];
+  const std::uint32_t previous_count = std::exchange(kernel_drop_count_, values[SK_MEMINFO_DROPS]);
+  if (filter_.empty() || queue_occupancy_ >= min_overflow_occupancy) {
+    drops_.count_drop(DropReason::receive_buffer_full, kernel_drop_count_ - previous_count);
+  }
 }
 
 void UdpReceiver::reset_header(std::size_t message_index) {
@@ -104,13 +132,6 @@ void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time
     } else if (has_type(SOL_SOCKET, SCM_TIMESTAMPNS)) {
       datagram.receive_time = to_wall_time(read_control_message<timespec>(control));
       datagram.queue_delay = std::max<Duration>(read_time - datagram.receive_time, 0s);
-    } else if (has_type(SOL_SOCKET, SO_RXQ_OVFL)) {
-      const auto drop_count = read_control_message<std::uint32_t>(control);
-      // The count wraps, and concurrent senders can queue their snapshots of it out of order.
-      if (static_cast<std::int32_t>(drop_count - kernel_drop_count_) > 0) {
-        drops_.count_drop(DropReason::receive_buffer_full, drop_count - kernel_drop_count_);
-        kernel_drop_count_ = drop_count;
-      }
     }
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data_plane/packet_io/socket_address.h"
+#include "data_plane/packet_io/socket_filter.h"
 #include "shared/packet/datagram.h"
 #include "shared/packet/drop_reason.h"
 
@@ -18,6 +19,8 @@ class UdpReceiver {
               DropCounters& drops);
 
   [[nodiscard]] ReceivedBatch receive_batch();
+  [[nodiscard]] double get_queue_occupancy() const { return queue_occupancy_; }
+  [[nodiscard]] Expected<void> set_filter(SocketFilter filter);
 
  private:
   // What one element of headers_ points to, apart from its buffer.
@@ -26,16 +29,20 @@ class UdpReceiver {
     iovec io_vector;
     alignas(cmsghdr)
         std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec)) +
-                                     3 * CMSG_SPACE(sizeof(int))> control;
+                                     2 * CMSG_SPACE(sizeof(int))> control;
   };
 
   // The kernel overwrites the lengths in each header that it uses.
   void reset_header(std::size_t message_index);
   void append_datagrams(std::size_t message_index, WallTime read_time);
+  // Updates queue_occupancy_, and counts overflows.
+  void read_queue_state();
 
   int descriptor_;
   Endpoint local_endpoint_;
   DropCounters& drops_;
+  SocketFilter filter_;
+  double queue_occupancy_ = 0;
   std::uint32_t kernel_drop_count_ = 0;
   std::size_t fitting_count_ = SIZE_MAX;  // How many messages of the latest mean size fill a batch.
   std::unique_ptr<std::uint8_t[]> buffers_;  // Uninitialized, so only used pages are resident.

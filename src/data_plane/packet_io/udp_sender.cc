@@ -76,7 +76,8 @@ std::size_t get_gso_run_length(std::span<const OutgoingDatagram> datagrams) {
     total_size += size;
     if (size == 0 || size > segment_size || total_size > max_udp_payload_size ||
         next.destination != first.destination || next.source_address != first.source_address ||
-        next.ds_field != first.ds_field) {
+        next.ds_field != first.ds_field ||
+        next.allows_fragmentation != first.allows_fragmentation) {
       break;
     }
     ++run_length;
@@ -86,42 +87,49 @@ std::size_t get_gso_run_length(std::span<const OutgoingDatagram> datagrams) {
 }
 
 UdpSender::UdpSender(int descriptor, bool uses_gso, DropCounters& drops)
-    : descriptor_(descriptor),
+    : socket_{descriptor},
       uses_gso_(uses_gso),
       drops_(drops),
       headers_(max_message_count),
       messages_(max_message_count),
       io_vectors_(max_io_vector_count) {}
 
-void UdpSender::send_batch(std::span<const OutgoingDatagram> datagrams) {
+std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagram> datagrams) {
+  const std::size_t total_count = datagrams.size();
   std::size_t single_count = uses_gso_ ? 0 : datagrams.size();
   while (!datagrams.empty()) {
+    const bool allows_fragmentation = datagrams.front().allows_fragmentation;
+    if (std::exchange(socket.allows_fragmentation, allows_fragmentation) != allows_fragmentation) {
+      const int mode = allows_fragmentation ? IP_PMTUDISC_DONT : IP_PMTUDISC_WANT;
+      setsockopt(socket.descriptor, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof(mode));
+    }
     const unsigned message_count = prepare_messages(datagrams, single_count);
     // sendmmsg() stops at a message that fails, and reports the error only if that is the first.
-    const int sent_count = sendmmsg(descriptor_, headers_.data(), message_count, 0);
+    const int sent_count = sendmmsg(socket.descriptor, headers_.data(), message_count, 0);
     const auto last_run = messages_[std::max(sent_count, 1) - 1].datagrams;
     const std::size_t handled_count = last_run.data() + last_run.size() - datagrams.data();
     if (sent_count < 0) {
-      if (errno == EAGAIN || errno == ENOBUFS) {
-        drops_.count_drop(DropReason::send_buffer_full, handled_count);
-      } else if (handled_count > 1) {
+      if (errno == EAGAIN || errno == ENOBUFS) break;
+      if (handled_count > 1) {
         // The kernel refuses GSO segments above the path MTU, but fragments single datagrams.
         single_count = handled_count;
         continue;
-      } else {
-        drops_.count_drop(DropReason::send_failed);
       }
+      drops_.count_drop(DropReason::send_failed);
     }
     datagrams = datagrams.subspan(handled_count);
     single_count -= std::min(single_count, handled_count);
   }
+  return total_count - datagrams.size();
 }
 
 unsigned UdpSender::prepare_messages(std::span<const OutgoingDatagram> datagrams,
                                      std::size_t single_count) {
   unsigned message_count = 0;
   std::span free_io_vectors(io_vectors_);
-  while (!datagrams.empty() && message_count < max_message_count &&
+  const bool allows_fragmentation = datagrams.front().allows_fragmentation;
+  while (!datagrams.empty() && datagrams.front().allows_fragmentation == allows_fragmentation &&
+         message_count < max_message_count &&
          free_io_vectors.size() >= max_io_vectors_per_message) {
     const std::size_t run_length = message_count < single_count ? 1 : get_gso_run_length(datagrams);
     Message& message = messages_[message_count];

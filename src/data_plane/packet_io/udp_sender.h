@@ -18,9 +18,23 @@ class UdpSender {
  public:
   UdpSender(int descriptor, bool uses_gso, DropCounters& drops);
 
-  void send_batch(std::span<const OutgoingDatagram> datagrams);
+  // Stops when the send buffer is full. Returns the number of datagrams that it sent or dropped.
+  [[nodiscard]] std::size_t send_batch(std::span<const OutgoingDatagram> datagrams) {
+    return send_batch(socket_, datagrams);
+  }
+  // As send_batch(), through a socket that has sent nothing yet.
+  [[nodiscard]] std::size_t send_batch_from(int descriptor,
+                                            std::span<const OutgoingDatagram> datagrams) {
+    Socket socket{descriptor};
+    return send_batch(socket, datagrams);
+  }
 
  private:
+  struct Socket {
+    int descriptor = -1;
+    bool allows_fragmentation = false;  // Linux has no control message for DF, only an option.
+  };
+
   // What one element of headers_ points to, and the datagrams that it sends.
   struct Message {
     std::span<const OutgoingDatagram> datagrams;
@@ -30,11 +44,12 @@ class UdpSender {
                                      CMSG_SPACE(sizeof(std::uint16_t))> control;
   };
 
-  // Fills headers_ from the start of datagrams, and returns the number of messages. The first
-  // single_count datagrams each get a message of their own.
+  std::size_t send_batch(Socket& socket, std::span<const OutgoingDatagram> datagrams);
+  // Fills headers_ from the leading datagrams with the same DF, and returns the number of messages.
+  // The first single_count datagrams each get a message of their own.
   unsigned prepare_messages(std::span<const OutgoingDatagram> datagrams, std::size_t single_count);
 
-  int descriptor_;
+  Socket socket_;
   bool uses_gso_;
   DropCounters& drops_;
   std::vector<mmsghdr> headers_;

@@ -1,11 +1,11 @@
 #include "data_plane/packet_io/udp_socket.h"
 
 #include <absl/functional/function_ref.h>
-#include <linux/filter.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 #include <netinet/udp.h>
 
+#include "data_plane/packet_io/socket_filter.h"
 #include "data_plane/packet_io/udp_receiver.h"
 #include "data_plane/packet_io/udp_sender.h"
 #include "shared/common/file_descriptor.h"
@@ -13,47 +13,6 @@
 
 namespace ipsecgw {
 namespace {
-
-class KernelUdpSocket : public UdpSocket {
- public:
-  KernelUdpSocket(FileDescriptor descriptor, const Endpoint& local_endpoint,
-                  const UdpSocketOptions& options, DropCounters& drops)
-      : descriptor_(std::move(descriptor)),
-        local_endpoint_(local_endpoint),
-        receiver_(descriptor_.get_value(), local_endpoint, options.receive_message_count, drops),
-        sender_(descriptor_.get_value(), options.uses_gso, drops) {}
-
-  int get_descriptor() const override { return descriptor_.get_value(); }
-  const Endpoint& get_local_endpoint() const override { return local_endpoint_; }
-  ReceivedBatch receive_batch() override { return receiver_.receive_batch(); }
-  void send_batch(std::span<const OutgoingDatagram> datagrams) override {
-    sender_.send_batch(datagrams);
-  }
-
- private:
-  FileDescriptor descriptor_;
-  Endpoint local_endpoint_;
-  UdpReceiver receiver_;
-  UdpSender sender_;
-};
-
-// A raw IPv4 socket returns each packet with its IP header, which the kernel has validated.
-class RawIpv4Socket final : public KernelUdpSocket {
- public:
-  using KernelUdpSocket::KernelUdpSocket;
-
-  ReceivedBatch receive_batch() override {
-    const ReceivedBatch batch = KernelUdpSocket::receive_batch();
-    datagrams_.assign(batch.datagrams.begin(), batch.datagrams.end());
-    for (ReceivedDatagram& datagram : datagrams_) {
-      datagram.payload = datagram.payload.subspan((datagram.payload[0] & 0x0fU) * 4);
-    }
-    return {datagrams_, batch.is_full};
-  }
-
- private:
-  std::vector<ReceivedDatagram> datagrams_;
-};
 
 Expected<void> set_option(int descriptor, int level, int option, std::string_view option_name,
                           int value = 1) {
@@ -74,7 +33,6 @@ Expected<void> set_buffer_sizes(int descriptor, int size) {
 
 Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options) {
   RETURN_IF_ERROR(set_buffer_sizes(descriptor, static_cast<int>(options.kernel_buffer_size)));
-  RETURN_IF_ERROR(set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, "SO_RXQ_OVFL"));
   RETURN_IF_ERROR(
       set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, "SO_REUSEPORT", options.is_port_shared));
   RETURN_IF_ERROR(set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, "SO_TIMESTAMPNS",
@@ -109,14 +67,94 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
   return set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, "IPV6_RECVPKTINFO");
 }
 
-Expected<void> discard_input(int descriptor) {
-  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{.len = 1, .filter = &instruction};
-  if (setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) != 0) {
-    return make_system_error("set socket option SO_ATTACH_FILTER");
+// Opens a socket that sends as the one at local_endpoint does, given its address with each
+// datagram. On the same address it would join the port's SO_REUSEPORT group, and take a share of
+// its input.
+Expected<FileDescriptor> open_overflow_socket(const Endpoint& local_endpoint,
+                                              UdpSocketOptions options) {
+  options.local_endpoint = {local_endpoint.address.fill_host_bits(0, false), local_endpoint.port};
+  const SocketAddress address = SocketAddress::from_endpoint(options.local_endpoint);
+  const bool is_raw = local_endpoint.port == raw_esp_port;
+  FileDescriptor descriptor(socket(address.generic.sa_family,
+                                   (is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,
+                                   is_raw ? ip_protocol_esp : 0));
+  if (!descriptor.is_open()) return make_system_error("open an overflow socket");
+  RETURN_IF_ERROR(configure_socket(descriptor.get_value(), options));
+  if (bind(descriptor.get_value(), &address.generic, address.get_size()) != 0) {
+    return make_system_error(fmt::format("bind to {}", options.local_endpoint.to_string()));
   }
-  return {};
+  return descriptor;
 }
+
+class KernelUdpSocket : public UdpSocket {
+ public:
+  KernelUdpSocket(FileDescriptor descriptor, const Endpoint& local_endpoint,
+                  const UdpSocketOptions& options, DropCounters& drops)
+      : descriptor_(std::move(descriptor)),
+        local_endpoint_(local_endpoint),
+        options_(options),
+        drops_(drops),
+        receiver_(descriptor_.get_value(), local_endpoint, options.receive_message_count, drops),
+        sender_(descriptor_.get_value(), options.uses_gso, drops) {}
+
+  int get_descriptor() const override { return descriptor_.get_value(); }
+  const Endpoint& get_local_endpoint() const override { return local_endpoint_; }
+  ReceivedBatch receive_batch() override { return receiver_.receive_batch(); }
+  double get_queue_occupancy() const override { return receiver_.get_queue_occupancy(); }
+
+  Expected<void> set_ingress_rules(const IngressRules& rules, IngressSide side) override {
+    return receiver_.set_filter(compile_ingress_rules(rules, side, local_endpoint_));
+  }
+
+  void send_batch(std::span<const OutgoingDatagram> datagrams) override {
+    datagrams = datagrams.subspan(sender_.send_batch(datagrams));
+    if (datagrams.empty()) return;
+    drops_.count_drop(DropReason::send_buffer_full, datagrams.size() - send_overflow(datagrams));
+  }
+
+ private:
+  // Returns the number of datagrams that it has handled.
+  std::size_t send_overflow(std::span<const OutgoingDatagram> datagrams) {
+    const bool is_shared = options_.is_port_shared || local_endpoint_.port == raw_esp_port;
+    if (!is_shared || is_unspecified(local_endpoint_.address)) return 0;
+    std::vector<OutgoingDatagram> copies(datagrams.begin(), datagrams.end());
+    for (OutgoingDatagram& datagram : copies) datagram.source_address = local_endpoint_.address;
+    std::span<const OutgoingDatagram> remainder(copies);
+    while (!remainder.empty()) {
+      const Expected<FileDescriptor> socket = open_overflow_socket(local_endpoint_, options_);
+      const std::size_t sent_count =
+          socket ? sender_.send_batch_from(socket->get_value(), remainder) : 0;
+      if (sent_count == 0) break;
+      remainder = remainder.subspan(sent_count);
+    }
+    return copies.size() - remainder.size();
+  }
+
+  FileDescriptor descriptor_;
+  Endpoint local_endpoint_;
+  UdpSocketOptions options_;
+  DropCounters& drops_;
+  UdpReceiver receiver_;
+  UdpSender sender_;
+};
+
+// A raw IPv4 socket returns each packet with its IP header, which the kernel has validated.
+class RawIpv4Socket final : public KernelUdpSocket {
+ public:
+  using KernelUdpSocket::KernelUdpSocket;
+
+  ReceivedBatch receive_batch() override {
+    const ReceivedBatch batch = KernelUdpSocket::receive_batch();
+    datagrams_.assign(batch.datagrams.begin(), batch.datagrams.end());
+    for (ReceivedDatagram& datagram : datagrams_) {
+      datagram.payload = datagram.payload.subspan((datagram.payload[0] & 0x0fU) * 4);
+    }
+    return {datagrams_, batch.is_full};
+  }
+
+ private:
+  std::vector<ReceivedDatagram> datagrams_;
+};
 
 Expected<void> filter_icmp(int descriptor) {
   constexpr int icmp_filter_option = 1;  // <linux/icmp.h> conflicts with the C library's headers.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "data_plane/packet_io/ingress_rules.h"
 #include "shared/common/error.h"
 #include "shared/packet/datagram.h"
 #include "shared/packet/drop_reason.h"
@@ -38,11 +39,15 @@ struct UdpSocketOptions {
 
 // Consecutive datagrams with the same addresses and size (the last may be shorter) are sent as one
 // GSO message, and GRO messages are split, so callers see only single datagrams. Not thread-safe.
+//
+// A datagram occupies the send buffer while the kernel resolves its next hop, for 3 s if that is
+// dead. A raw socket, and one with a shared port on a specific address, therefore send through a
+// temporary socket while that buffer is full. The kernel still bounds each neighbor's queue.
 class UdpSocket : public DatagramInput, public DatagramOutput {
  public:
   // drops must outlive the result and belong to the thread that uses it. It counts
-  // send_buffer_full, send_failed and receive_buffer_full. The kernel reports the last with the
-  // next datagram that it accepts, and counts a GRO message as one.
+  // send_buffer_full, send_failed and receive_buffer_full. The last is updated by each batch
+  // that is not empty, and counts a GRO message as one.
   [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open(const UdpSocketOptions& options,
                                                                  DropCounters& drops);
 
@@ -60,6 +65,14 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
 
   // Has the port that the kernel selected.
   [[nodiscard]] virtual const Endpoint& get_local_endpoint() const = 0;
+
+  // Returns the share of the receive buffer that the latest receive_batch() left occupied.
+  [[nodiscard]] virtual double get_queue_occupancy() const = 0;
+
+  // Has the kernel apply the rules of side before it queues a datagram. It counts those drops with
+  // overflows, so while there are rules, receive_buffer_full counts only at a high occupancy.
+  [[nodiscard]] virtual Expected<void> set_ingress_rules(const IngressRules& rules,
+                                                         IngressSide side) = 0;
 };
 
 }  // namespace ipsecgw

@@ -1,1 +1,1 @@
-ipsecgw_add_module(rate_control DEPENDS ipsecgw_capacity ipsecgw_packet_io)
+ipsecgw_add_module(rate_control DEPENDS ipsecgw_capacity ipsecgw_esp ipsecgw_packet_io)

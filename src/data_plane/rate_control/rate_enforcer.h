@@ -53,8 +53,9 @@ class RateEnforcer {
   }
 
   // For ESP that anyone could have sent: forged, replayed or with an unknown SPI.
-  void charge_failure(TunnelMeters& meters, proto::TrafficClass traffic_class) const {
-    meters.classes[traffic_class].failure_budget.charge_packet(arrival_time_, /*size=*/0);
+  void charge_failure(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                      std::size_t size) const {
+    meters.classes[traffic_class].failure_budget.charge_packet(arrival_time_, size);
   }
 
   // Returns those whose ClassMeters::has_drops became set since the last call.

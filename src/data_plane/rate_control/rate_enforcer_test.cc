@@ -106,7 +106,7 @@ class RateEnforcerTest : public testing::Test {
       return forwarding_cost_ / 50;
     }
     if (source.is_forged) {
-      enforcer_.charge_failure(source.meters, source.traffic_class);
+      enforcer_.charge_failure(source.meters, source.traffic_class, packet_size);
       return forwarding_cost_ / 2;
     }
     enforcer_.charge_packet(source.meters, source.traffic_class, packet_size);

@@ -25,13 +25,16 @@ struct ClassMeters {
   bool is_path_uncongested = false;  // Under overload, that of the latest packet.
 };
 
+// Returns an upper bound on the ESP that carries inner_rate.
+[[nodiscard]] TrafficRate get_esp_rate(const TrafficRate& inner_rate);
+
 // It is not transferred in a move, so a tunnel starts on its new worker with full buckets.
 struct TunnelMeters {
   // peak_bits_per_second is zero if the tunnel has no peak rate.
   void set_rates(const TrafficRate& committed_rate, double peak_bits_per_second);
 
-  // Returns the packets per second of traffic_class that may fail authentication under overload.
-  [[nodiscard]] double get_failure_budget(proto::TrafficClass traffic_class) const;
+  // Returns the rate of ESP of traffic_class that may fail authentication under overload.
+  [[nodiscard]] TrafficRate get_failure_budget(proto::TrafficClass traffic_class) const;
   // Returns the packets that were forwarded in the direction of traffic_class.
   [[nodiscard]] TrafficCount get_forwarded_count(proto::TrafficClass traffic_class) const;
 

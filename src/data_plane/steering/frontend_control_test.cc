@@ -137,6 +137,25 @@ class FrontendControlTest : public testing::Test {
   std::map<TunnelIndex, WorkerIndex> expected_workers_;
 };
 
+TEST_F(FrontendControlTest, LearnsCommitmentAndEachAddressOfThePeer) {
+  proto::TunnelRecord tunnel;
+  tunnel.set_index(1);
+  tunnel.set_vni(100);
+  tunnel.mutable_committed_rate()->set_packets_per_second(250);
+  put_record(tables_.tunnels, TunnelIndex{1}, tunnel);
+  for (const Endpoint& peer : {make_endpoint("192.0.2.7:4500"), make_endpoint("192.0.2.8:4500")}) {
+    proto::SessionRecord session;
+    *session.mutable_peer() = to_proto(peer);
+    put_record(tables_.sessions, TunnelIndex{1}, session);
+    const auto is_learned = [&] {
+      const auto commitment = forwarder_.get_table().find_commitment(1);
+      return commitment && commitment->peer_address == peer.address &&
+             commitment->packets_per_second == 250;
+    };
+    EXPECT_TRUE(loop_.run_until(is_learned, 1s)) << "peer=" << peer.to_string();
+  }
+}
+
 TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyReachableControllerIsAhead) {
   EXPECT_FALSE(control_.has_current_table());
   loop_.run_for(1s);

@@ -11,13 +11,6 @@ namespace {
 constexpr std::uint8_t nat_keepalive = 0xff;  // RFC 3948, section 2.3.
 constexpr std::size_t esp_header_size = 8;
 
-template <typename Items, typename Handler>
-void handle_batch(const Items& items, DropCounters& drops, Handler handle_item) {
-  for (const auto& item : items) {
-    if (const auto verdict = handle_item(item); !verdict) drops.count_drop(verdict.error());
-  }
-}
-
 // Does not validate the header.
 Vni peek_vni(const ReceivedDatagram& datagram) {
   return datagram.payload.size() < vxlan_headers_size
@@ -62,10 +55,22 @@ PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks
       counters_(counters),
       congestion_(port, std::move(read_busy_time)) {}
 
+template <typename Handler>
+void PacketRouter::handle_edge_batch(IngressSide side, std::span<const ReceivedDatagram> datagrams,
+                                     Handler handle_datagram) {
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const Verdict verdict = handle_datagram(datagram);
+    if (!verdict) counters_.drops.count_drop(verdict.error());
+    if (flood_limiter_ != nullptr)
+      flood_limiter_->record_datagram(side, datagram, verdict.has_value());
+  }
+}
+
 void PacketRouter::handle_ike_datagrams(std::span<const ReceivedDatagram> datagrams,
                                         TimePoint current_time) {
   counters_.received_from_peers.increment(datagrams.size());
-  handle_batch(datagrams, counters_.drops, [&](const ReceivedDatagram& datagram) {
+  congestion_.record_batch(datagrams);
+  handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/false, current_time);
   });
 }
@@ -75,7 +80,7 @@ void PacketRouter::handle_nat_t_datagrams(std::span<const ReceivedDatagram> data
   counters_.received_from_peers.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   prefetch_workers(table_, datagrams);
-  handle_batch(datagrams, counters_.drops, [&](const ReceivedDatagram& datagram) {
+  handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
     return handle_nat_t_datagram(datagram, current_time);
   });
 }
@@ -84,7 +89,7 @@ void PacketRouter::handle_vxlan_datagrams(std::span<const ReceivedDatagram> data
   counters_.received_from_tenants.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   prefetch_networks(table_, datagrams);
-  handle_batch(datagrams, counters_.drops, [this](const ReceivedDatagram& datagram) {
+  handle_edge_batch(ingress_side_tenant, datagrams, [this](const ReceivedDatagram& datagram) {
     return handle_vxlan_datagram(datagram);
   });
 }
@@ -101,8 +106,10 @@ void PacketRouter::handle_link_segments(std::span<const ReceivedDatagram> datagr
   const std::span<const ReceivedRecord> records = port_.read_segments(datagrams);
   congestion_.record_batch(datagrams);
   congestion_.notify_senders(records);
-  handle_batch(records, counters_.drops,
-               [this](const ReceivedRecord& record) { return handle_link_record(record); });
+  for (const ReceivedRecord& record : records) {
+    const Verdict verdict = handle_link_record(record);
+    if (!verdict) counters_.drops.count_drop(verdict.error());
+  }
   if (!edge_) return;
   send_datagrams(peer_datagrams_, edge_->nat_t, counters_.sent_to_peers);
   send_datagrams(vtep_datagrams_, edge_->vxlan, counters_.sent_to_tenants);
@@ -119,7 +126,8 @@ void PacketRouter::send_ike_datagram(const proto::IkeDatagram& message) {
   const OutgoingDatagram datagram{
       .destination = to_endpoint(message.peer()),
       .header = message.is_nat_t_port() ? ByteSpan(non_esp_marker) : ByteSpan(),
-      .payload = as_byte_span(message.payload())};
+      .payload = as_byte_span(message.payload()),
+      .allows_fragmentation = true};
   (message.is_nat_t_port() ? edge_->nat_t : edge_->ike).send_batch({&datagram, 1});
   counters_.sent_to_peers.increment();
 }
@@ -211,8 +219,10 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
 }
 
 PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& record) {
-  const OutgoingDatagram datagram{
-      .destination = record.endpoint, .payload = record.payload, .ds_field = record.ds_field};
+  const OutgoingDatagram datagram{.destination = record.endpoint,
+                                  .payload = record.payload,
+                                  .ds_field = record.ds_field,
+                                  .allows_fragmentation = record.allows_fragmentation};
   if (!edge_) return make_unexpected(DropReason::edge_closed);
   if (record.type == LinkRecordType::vtep_datagram) {
     vtep_datagrams_.push_back(datagram);

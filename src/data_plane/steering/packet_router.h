@@ -2,6 +2,7 @@
 
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/congestion_notifier.h"
+#include "data_plane/steering/flood_limiter.h"
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
 #include "data_plane/steering/path_mtu_log.h"
@@ -41,6 +42,10 @@ class PacketRouter {
   void close_edge() { edge_.reset(); }
   // A standby ignores probes, so that nodes select another egress. It still forwards every packet.
   void set_standby(bool is_standby) { is_standby_ = is_standby; }
+  // limiter receives every edge datagram from now on.
+  void set_flood_limiter(FloodLimiter& limiter) { flood_limiter_ = &limiter; }
+  // Returns the delay in the slowest queue that was read since finish_iteration().
+  [[nodiscard]] Duration get_queue_delay() const { return congestion_.get_queue_delay(); }
 
   void handle_ike_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   // Takes raw ESP too.
@@ -57,6 +62,9 @@ class PacketRouter {
  private:
   using Verdict = Expected<void, DropReason>;
 
+  template <typename Handler>
+  void handle_edge_batch(IngressSide side, std::span<const ReceivedDatagram> datagrams,
+                         Handler handle_datagram);
   Verdict handle_nat_t_datagram(const ReceivedDatagram& datagram, TimePoint current_time);
   Verdict handle_vxlan_datagram(const ReceivedDatagram& datagram);
   Verdict handle_link_record(const ReceivedRecord& record);
@@ -82,6 +90,7 @@ class PacketRouter {
   CongestionNotifier congestion_;
   PathMtuLog path_mtus_;
   std::optional<EdgeOutputs> edge_;
+  FloodLimiter* flood_limiter_ = nullptr;
   bool is_standby_ = false;
   // They alias the records of one handle_link_segments() call.
   std::vector<OutgoingDatagram> peer_datagrams_;

@@ -51,6 +51,13 @@ const TenantNetwork* SteeringTable::find_network(Vni vni) const {
   return &iterator->second.network;
 }
 
+std::optional<TunnelCommitment> SteeringTable::find_commitment(TunnelIndex tunnel_index) const {
+  const auto iterator = tunnels_.find(tunnel_index);
+  if (iterator == tunnels_.end()) return std::nullopt;
+  const Tunnel& tunnel = iterator->second;
+  return TunnelCommitment{tunnel.vni, tunnel.peer_address, tunnel.committed_packets_per_second};
+}
+
 void SteeringTable::set_node(const proto::SteeringNode& node) {
   const OwnerId owner = to_owner_id(node.owner());
   if (!nodes_.insert_or_assign(owner, Node{stream_number_}).second) return;
@@ -77,6 +84,9 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
   remove_routes(index, tunnel);
   tunnel.uid = target.tunnel_uid();
   tunnel.vni = message.vni();
+  tunnel.peer_address.reset();
+  if (!message.peer_address().empty()) tunnel.peer_address = to_ip_address(message.peer_address());
+  tunnel.committed_packets_per_second = message.committed_packets_per_second();
   tunnel.stream_number = stream_number_;
   for (const proto::IpPrefix& prefix : message.remote_prefixes()) {
     tunnel.remote_prefixes.push_back(to_ip_prefix(prefix));

@@ -13,6 +13,12 @@
 
 namespace ipsecgw {
 
+struct TunnelCommitment {
+  Vni vni = 0;
+  std::optional<IpAddress> peer_address;
+  std::uint64_t packets_per_second = 0;  // In each direction.
+};
+
 // A front end's copy of the nodes, and of the networks and tunnels of its group. Not thread-safe.
 class SteeringTable {
  public:
@@ -53,6 +59,9 @@ class SteeringTable {
     return tunnel_index < workers_.size() ? workers_[tunnel_index] : std::nullopt;
   }
 
+  // Returns nullopt if the tunnel is unknown.
+  [[nodiscard]] std::optional<TunnelCommitment> find_commitment(TunnelIndex tunnel_index) const;
+
   // Each starts loading what its find method reads.
   void prefetch_network(Vni vni) const { prefetch_table_entry(networks_, vni); }
   void prefetch_worker(TunnelIndex tunnel_index) const {
@@ -73,6 +82,8 @@ class SteeringTable {
     std::uint64_t uid = 0;
     Vni vni = 0;
     std::vector<IpPrefix> remote_prefixes;
+    std::optional<IpAddress> peer_address;
+    std::uint64_t committed_packets_per_second = 0;
     Epoch epoch = 0;  // Zero until it has a target.
     OwnerId owner;
     std::uint64_t stream_number = 0;

@@ -13,7 +13,9 @@ constexpr std::uint8_t ipv6_flag = 0x02;
 constexpr unsigned ecn_shift = 2;
 constexpr std::uint8_t from_aggregate_flag = 0x10;
 constexpr std::uint8_t has_dscp_flag = 0x20;
-constexpr std::uint8_t reads_dscp_flag = 0x40;
+// Version 0.2.0 sends no DSCP to a member whose records lack this flag.
+constexpr std::uint8_t constant_flag = 0x40;
+constexpr std::uint8_t allows_fragmentation_flag = 0x80;
 
 enum class FieldLayout { unknown, empty, endpoint, tunnel_and_vni, tunnel_and_epoch };
 
@@ -78,10 +80,11 @@ std::size_t get_record_header_size(const LinkRecord& record) {
 void write_record_header(MutableByteSpan output, const LinkRecord& record) {
   write_big_endian(&output[0], static_cast<std::uint16_t>(output.size()));
   output[2] = static_cast<std::uint8_t>(record.type);
-  output[3] =
-      static_cast<std::uint8_t>(reads_dscp_flag | (record.is_forwarded ? forwarded_flag : 0) |
-                                (record.is_from_aggregate ? from_aggregate_flag : 0) |
-                                ((record.ds_field & ecn_mask) << ecn_shift));
+  output[3] = static_cast<std::uint8_t>(
+      constant_flag | (record.allows_fragmentation ? allows_fragmentation_flag : 0) |
+      (record.is_forwarded ? forwarded_flag : 0) |
+      (record.is_from_aggregate ? from_aggregate_flag : 0) |
+      ((record.ds_field & ecn_mask) << ecn_shift));
   if (has_dscp(record.ds_field)) [[unlikely]] {
     output[3] |= has_dscp_flag;
     output[get_record_header_size(record) - 1] = record.ds_field;
@@ -117,6 +120,7 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   record.type = LinkRecordType{input[2]};
   record.is_forwarded = (input[3] & forwarded_flag) != 0;
   record.is_from_aggregate = (input[3] & from_aggregate_flag) != 0;
+  record.allows_fragmentation = (input[3] & allows_fragmentation_flag) != 0;
   const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
   const FieldLayout layout = get_field_layout(record.type);
   const bool has_ipv6_endpoint = layout == FieldLayout::endpoint && (input[3] & ipv6_flag) != 0;
@@ -143,7 +147,5 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   }
   return layout != FieldLayout::unknown;
 }
-
-bool has_reads_dscp_flag(ByteSpan record) { return (record[3] & reads_dscp_flag) != 0; }
 
 }  // namespace ipsecgw

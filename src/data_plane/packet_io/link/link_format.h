@@ -3,10 +3,9 @@
 //   segment: version (2) | continuation_size (2) | link_id (8) | counter (8) | part of the stream
 //   stream:  record | record | ...
 //   record:  size (2) | type (1) | flags (1) | the fields of its type | payload
-//   flags:   0 | reads DSCP | has DSCP | from aggregate | ECN (2 bits) | IPv6 | forwarded
+//   flags:   no DF | 1 | has DSCP | from aggregate | ECN (2 bits) | IPv6 | forwarded
 //
-// With "has DSCP", the last field is one byte with the DS field. A reader ignores unknown flags, so
-// such a record may go only to a member whose own records have "reads DSCP".
+// With "has DSCP", the last field is one byte with the DS field. A reader ignores unknown flags.
 //
 // With IPv4, a 1,400-byte inner packet and its ESP overhead fit into one segment at MTU 1,500.
 #pragma once
@@ -44,7 +43,5 @@ void write_record_header(MutableByteSpan output, const LinkRecord& record);
 // Sets every field of record but sender from input, which spans one record and which the payload
 // aliases. Returns false if the type is unknown or a size is out of bounds.
 [[nodiscard]] bool parse_record(MutableByteSpan input, ReceivedRecord& record);
-// record has passed parse_record().
-[[nodiscard]] bool has_reads_dscp_flag(ByteSpan record);
 
 }  // namespace ipsecgw

@@ -3,7 +3,6 @@
 #include "data_plane/packet_io/link/link_reader.h"
 #include "data_plane/packet_io/link/link_writer.h"
 #include "shared/packet/copy_bytes.h"
-#include "shared/packet/ip_forwarding.h"
 #include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw {
@@ -44,11 +43,6 @@ bool LinkPort::has_member(LinkMemberId member) const { return state_->writer.has
 
 MutableByteSpan LinkPort::reserve_record(LinkMemberId recipient, const LinkRecord& record,
                                          std::size_t payload_size) {
-  if (has_dscp(record.ds_field) && !state_->reader.can_read_dscp(recipient)) [[unlikely]] {
-    LinkRecord unmarked_record = record;
-    unmarked_record.ds_field &= ecn_mask;
-    return state_->writer.reserve_record(recipient, unmarked_record, payload_size);
-  }
   return state_->writer.reserve_record(recipient, record, payload_size);
 }
 

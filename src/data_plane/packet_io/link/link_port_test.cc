@@ -55,8 +55,10 @@ TEST_F(LinkPortTest, CarriesTheFieldsOfEveryRecordType) {
   const std::vector<LinkRecord> records = {
       {.type = esp_packet, .is_forwarded = true, .endpoint = make_endpoint("192.0.2.7:4500")},
       {.type = tenant_packet, .tunnel_index = max_tunnel_index, .vni = 0xffffff},
-      {.type = peer_datagram, .endpoint = make_endpoint("[2001:db8::7]:4500")},
-      {.type = vtep_datagram, .endpoint = make_endpoint("198.51.100.2:4789")},
+      {.type = peer_datagram, .endpoint = make_endpoint("[2001:db8::7]:4500"), .ds_field = 0xb9},
+      {.type = vtep_datagram,
+       .endpoint = make_endpoint("198.51.100.2:4789"),
+       .allows_fragmentation = true},
       {.type = end_marker, .tunnel_index = 5, .epoch = 0x0102'0304'0506'0708},
       {.type = echo_request, .tunnel_index = 6, .epoch = 7},
       {.type = echo_response, .tunnel_index = 8, .epoch = 9},
@@ -108,9 +110,9 @@ TEST_F(LinkPortTest, LosesOnlyTheRecordsThatALostSegmentOverlaps) {
   EXPECT_THAT(receive_payloads({segments[0], segments[2]}), ElementsAre(payloads[0], payloads[3]));
 }
 
-TEST_F(LinkPortTest, CountsEachPieceThatItStopsWaitingFor) {
+TEST_F(LinkPortTest, CountsEachFragmentThatItStopsWaitingFor) {
   const Bytes payload = make_payload(2000);
-  for (std::size_t count = 0; count < RecordAssembler::max_piece_count + 2; ++count) {
+  for (std::size_t count = 0; count < RecordAssembler::max_fragment_count + 2; ++count) {
     ASSERT_THAT(receive_payloads({send_payloads({payload}).front()}), IsEmpty());
   }
   EXPECT_EQ(drops_.get_count(DropReason::incomplete_record), 2U);

@@ -18,11 +18,6 @@ void LinkReader::remove_member(LinkMemberId member) {
   links_.erase(iterator);
 }
 
-bool LinkReader::can_read_dscp(LinkMemberId member) const {
-  const auto iterator = links_.find(make_link_id(member, local_id_));
-  return iterator != links_.end() && iterator->second.reads_dscp;
-}
-
 std::span<const ReceivedRecord> LinkReader::read_segments(
     std::span<const ReceivedDatagram> datagrams) {
   records_.clear();
@@ -47,19 +42,20 @@ Expected<void, DropReason> LinkReader::read_segment(const ReceivedDatagram& data
   const std::uint64_t counter = header->counter;
   const MutableByteSpan body = datagram.payload.subspan(segment_header_size);
   const MutableByteSpan stream = body.subspan(header->continuation_size);
-  if (!add_piece(link, {counter, counter, /*starts_record=*/false, /*ends_segment=*/stream.empty()},
-                 body.first(header->continuation_size)) ||
+  if (!add_fragment(link,
+                    {counter, counter, /*starts_record=*/false, /*ends_segment=*/stream.empty()},
+                    body.first(header->continuation_size)) ||
       !read_records(link, counter, stream)) {
     return make_unexpected(DropReason::malformed_segment);
   }
   return {};
 }
 
-bool LinkReader::add_piece(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes) {
+bool LinkReader::add_fragment(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes) {
   if (bytes.empty()) return true;
   if (assembled_count_ == assembled_records_.size()) assembled_records_.emplace_back();
   Bytes& record = assembled_records_[assembled_count_];
-  if (!link.assembler.add_piece(extent, bytes, record, drops_)) return true;
+  if (!link.assembler.add_fragment(extent, bytes, record, drops_)) return true;
   ++assembled_count_;
   return find_record_end(record) == record.size() && append_record(link, record);
 }
@@ -69,16 +65,14 @@ bool LinkReader::read_records(Link& link, std::uint64_t counter, MutableByteSpan
     if (!append_record(link, stream.first(*size))) return false;
     stream = stream.subspan(*size);
   }
-  return add_piece(link, {counter, counter, /*starts_record=*/true, /*ends_segment=*/true}, stream);
+  return add_fragment(link, {counter, counter, /*starts_record=*/true, /*ends_segment=*/true},
+                      stream);
 }
 
-bool LinkReader::append_record(Link& link, MutableByteSpan bytes) {
+bool LinkReader::append_record(const Link& link, MutableByteSpan bytes) {
   ReceivedRecord& record = records_.emplace_back();
   record.sender = link.sender;
-  if (parse_record(bytes, record)) {
-    link.reads_dscp = has_reads_dscp_flag(bytes);
-    return true;
-  }
+  if (parse_record(bytes, record)) return true;
   records_.pop_back();
   return false;
 }

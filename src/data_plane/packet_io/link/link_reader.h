@@ -19,8 +19,6 @@ class LinkReader {
 
   void add_member(LinkMemberId member, const Endpoint& endpoint);
   void remove_member(LinkMemberId member);
-  // False until member has sent a record that says so.
-  [[nodiscard]] bool can_read_dscp(LinkMemberId member) const;
 
   [[nodiscard]] std::span<const ReceivedRecord> read_segments(
       std::span<const ReceivedDatagram> datagrams);
@@ -29,16 +27,15 @@ class LinkReader {
   struct Link {
     LinkMemberId sender{};
     Endpoint endpoint;
-    bool reads_dscp = false;
     RecordAssembler assembler;
     ReplayWindow seen_counters;
   };
 
   Expected<void, DropReason> read_segment(const ReceivedDatagram& datagram);
   // Each returns false if the bytes are malformed.
-  bool add_piece(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes);
+  bool add_fragment(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes);
   bool read_records(Link& link, std::uint64_t counter, MutableByteSpan stream);
-  bool append_record(Link& link, MutableByteSpan bytes);
+  bool append_record(const Link& link, MutableByteSpan bytes);
 
   LinkMemberId local_id_;
   DropCounters& drops_;

@@ -6,51 +6,52 @@
 
 namespace ipsecgw {
 
-bool RecordAssembler::add_piece(Extent extent, ByteSpan bytes, Bytes& record, DropCounters& drops) {
-  Piece* piece = nullptr;
-  Piece* successor = nullptr;
-  for (Piece& candidate : pieces_) {
+bool RecordAssembler::add_fragment(Extent extent, ByteSpan bytes, Bytes& record,
+                                   DropCounters& drops) {
+  Fragment* fragment = nullptr;
+  Fragment* successor = nullptr;
+  for (Fragment& candidate : fragments_) {
     if (candidate.bytes.empty()) continue;
-    if (candidate.extent.precedes(extent)) piece = &candidate;
+    if (candidate.extent.precedes(extent)) fragment = &candidate;
     if (extent.precedes(candidate.extent)) successor = &candidate;
   }
-  if (piece != nullptr) {
-    piece->append_bytes(extent, bytes);
+  if (fragment != nullptr) {
+    fragment->append_bytes(extent, bytes);
   } else {
-    piece = &allocate_piece(successor, drops);
-    piece->extent = extent;
-    piece->bytes.assign(bytes.begin(), bytes.end());
+    fragment = &allocate_fragment(successor, drops);
+    fragment->extent = extent;
+    fragment->bytes.assign(bytes.begin(), bytes.end());
   }
   if (successor != nullptr) {
-    piece->append_bytes(successor->extent, successor->bytes);
+    fragment->append_bytes(successor->extent, successor->bytes);
     successor->bytes.clear();
   }
-  const bool is_complete = piece->extent.starts_record && find_record_end(piece->bytes);
-  if (is_complete) record.swap(piece->bytes);
+  const bool is_complete = fragment->extent.starts_record && find_record_end(fragment->bytes);
+  if (is_complete) record.swap(fragment->bytes);
   // No record is larger, since its header has a 16-bit size.
-  if (is_complete || piece->bytes.size() > UINT16_MAX) piece->bytes.clear();
+  if (is_complete || fragment->bytes.size() > UINT16_MAX) fragment->bytes.clear();
   return is_complete;
 }
 
-void RecordAssembler::Piece::append_bytes(const Extent& next_extent, ByteSpan next_bytes) {
+void RecordAssembler::Fragment::append_bytes(const Extent& next_extent, ByteSpan next_bytes) {
   extent.last_counter = next_extent.last_counter;
   extent.ends_segment = next_extent.ends_segment;
   bytes.insert(bytes.end(), next_bytes.begin(), next_bytes.end());
 }
 
-RecordAssembler::Piece& RecordAssembler::allocate_piece(const Piece* kept_piece,
-                                                        DropCounters& drops) {
-  const auto piece = std::ranges::min_element(pieces_, {}, [&](const Piece& candidate) {
-    return std::tuple(!candidate.bytes.empty(), &candidate == kept_piece,
+RecordAssembler::Fragment& RecordAssembler::allocate_fragment(const Fragment* kept_fragment,
+                                                              DropCounters& drops) {
+  const auto fragment = std::ranges::min_element(fragments_, {}, [&](const Fragment& candidate) {
+    return std::tuple(!candidate.bytes.empty(), &candidate == kept_fragment,
                       candidate.extent.last_counter);
   });
-  if (piece != pieces_.end() && piece->bytes.empty()) return *piece;
-  if (pieces_.size() < max_piece_count) {
-    pieces_.reserve(max_piece_count);  // Keeps pointers to the elements valid.
-    return pieces_.emplace_back();
+  if (fragment != fragments_.end() && fragment->bytes.empty()) return *fragment;
+  if (fragments_.size() < max_fragment_count) {
+    fragments_.reserve(max_fragment_count);  // Keeps pointers to the elements valid.
+    return fragments_.emplace_back();
   }
   drops.count_drop(DropReason::incomplete_record);
-  return *piece;
+  return *fragment;
 }
 
 }  // namespace ipsecgw

@@ -7,13 +7,13 @@
 
 namespace ipsecgw {
 
-// Joins the pieces of the records that span the segments of one link, in any order of arrival.
+// Joins the fragments of the records that span the segments of one link, in any order of arrival.
 // The segments of a record have consecutive counters. Buffers are exchanged and never freed, so it
 // stops allocating.
 class RecordAssembler {
  public:
-  // Beyond this, the piece with the lowest counter is dropped as DropReason::incomplete_record.
-  static constexpr std::size_t max_piece_count = 16;
+  // Beyond this, the fragment with the lowest counter is dropped as DropReason::incomplete_record.
+  static constexpr std::size_t max_fragment_count = 16;
 
   // The position of some contiguous bytes of one record.
   struct Extent {
@@ -29,19 +29,20 @@ class RecordAssembler {
 
   // Returns whether a record has reached the size in its header, and has then swapped it into
   // record. bytes is not empty.
-  [[nodiscard]] bool add_piece(Extent extent, ByteSpan bytes, Bytes& record, DropCounters& drops);
+  [[nodiscard]] bool add_fragment(Extent extent, ByteSpan bytes, Bytes& record,
+                                  DropCounters& drops);
 
  private:
-  struct Piece {
+  struct Fragment {
     Extent extent;
-    Bytes bytes;  // Empty if the piece is unused.
+    Bytes bytes;  // Empty if the fragment is unused.
 
     void append_bytes(const Extent& next_extent, ByteSpan next_bytes);
   };
 
-  Piece& allocate_piece(const Piece* kept_piece, DropCounters& drops);
+  Fragment& allocate_fragment(const Fragment* kept_fragment, DropCounters& drops);
 
-  std::vector<Piece> pieces_;
+  std::vector<Fragment> fragments_;
 };
 
 }  // namespace ipsecgw

@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <fcntl.h>
 #include <linux/if_link.h>
 
 #include <cerrno>
@@ -15,6 +16,8 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::string_view program_name = "ipsecgw_filter";
+
+using MapsByName = std::map<std::string, FileDescriptor>;
 
 // Leaves info unchanged if descriptor is not open.
 template <typename Info>
@@ -45,34 +48,63 @@ Expected<FileDescriptor> open_existing_link(const NetworkInterface& interface) {
                     interface.name);
 }
 
-Expected<FileDescriptor> open_link(const NetworkInterface& interface, XdpMode mode) {
+MapsByName open_maps(const FileDescriptor& link) {
+  const FileDescriptor program = open_program(link);
+  const std::uint32_t map_count = read_info<bpf_prog_info>(program).nr_map_ids;
+  std::vector<std::uint32_t> map_ids(map_count);
+  read_info(program, bpf_prog_info{.nr_map_ids = map_count,
+                                   .map_ids = reinterpret_cast<std::uintptr_t>(map_ids.data())});
+  MapsByName maps;
+  for (const std::uint32_t map_id : map_ids) {
+    FileDescriptor map(bpf_map_get_fd_by_id(map_id));
+    const std::string name = read_info<bpf_map_info>(map).name;
+    maps.emplace(name, std::move(map));
+  }
+  return maps;
+}
+
+// The program uses existing_maps in place of new maps of the same names.
+Expected<FileDescriptor> load_program(const MapsByName& existing_maps) {
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(xdp_filter_object, xdp_filter_object_size, nullptr), bpf_object__close);
-  if (!object || bpf_object__load(object.get()) != 0) {
-    return make_system_error("load the XDP program");
+  if (!object) return make_system_error("open the XDP program");
+  for (const auto& [name, descriptor] : existing_maps) {
+    bpf_map* map = bpf_object__find_map_by_name(object.get(), name.c_str());
+    if (map != nullptr && bpf_map__reuse_fd(map, descriptor.get_value()) != 0) {
+      return make_system_error(fmt::format("share map '{}' of the XDP program", name));
+    }
   }
+  if (bpf_object__load(object.get()) != 0) return make_system_error("load the XDP program");
   const int program = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
+  return FileDescriptor(fcntl(program, F_DUPFD_CLOEXEC, 0));
+}
+
+// Without the replacement, a program would outlast a rolling upgrade of the processes that share
+// it.
+Expected<FileDescriptor> share_link(const NetworkInterface& interface,
+                                    const FileDescriptor& own_program) {
+  ASSIGN_OR_RETURN(FileDescriptor link, open_existing_link(interface));
+  const auto attached_info = read_info<bpf_prog_info>(open_program(link));
+  const auto own_info = read_info<bpf_prog_info>(own_program);
+  if (std::ranges::equal(attached_info.tag, own_info.tag)) return link;
+  ASSIGN_OR_RETURN(const FileDescriptor program, load_program(open_maps(link)));
+  if (bpf_link_update(link.get_value(), program.get_value(), nullptr) != 0) {
+    return make_system_error(fmt::format("replace the XDP program of '{}'", interface.name));
+  }
+  return link;
+}
+
+Expected<FileDescriptor> open_link(const NetworkInterface& interface, XdpMode mode) {
+  ASSIGN_OR_RETURN(const FileDescriptor program, load_program({}));
   const bpf_link_create_opts options{
       .sz = sizeof(options),
       .flags = mode == XdpMode::native ? XDP_FLAGS_DRV_MODE : XDP_FLAGS_SKB_MODE};
-  FileDescriptor link(bpf_link_create(program, interface.index, BPF_XDP, &options));
+  FileDescriptor link(bpf_link_create(program.get_value(), interface.index, BPF_XDP, &options));
   if (link.is_open()) return link;
-  if (errno == EBUSY) return open_existing_link(interface);
+  if (errno == EBUSY) return share_link(interface, program);
   return make_system_error(fmt::format("attach a {} XDP program to '{}'",
                                        mode == XdpMode::native ? "native" : "generic",
                                        interface.name));
-}
-
-Expected<FileDescriptor> open_map(const FileDescriptor& link, std::string_view name) {
-  std::array<std::uint32_t, 2> map_ids{};
-  read_info(open_program(link),
-            bpf_prog_info{.nr_map_ids = map_ids.size(),
-                          .map_ids = reinterpret_cast<std::uintptr_t>(map_ids.data())});
-  for (const std::uint32_t map_id : map_ids) {
-    FileDescriptor map(bpf_map_get_fd_by_id(map_id));
-    if (read_info<bpf_map_info>(map).name == name) return map;
-  }
-  return make_system_error(fmt::format("open map '{}' of the XDP program", name));
 }
 
 XdpMapRule to_map_rule(const XdpRule& rule) {
@@ -88,22 +120,38 @@ XdpMapRule to_map_rule(const XdpRule& rule) {
 
 Expected<XdpFilter> XdpFilter::attach(const NetworkInterface& interface, XdpMode mode) {
   ASSIGN_OR_RETURN(FileDescriptor link, open_link(interface, mode));
-  ASSIGN_OR_RETURN(FileDescriptor rule_map, open_map(link, "queue_rules"));
-  ASSIGN_OR_RETURN(FileDescriptor socket_map, open_map(link, "queue_sockets"));
-  return XdpFilter(interface.mac_address, std::move(link), std::move(rule_map),
-                   std::move(socket_map));
+  MapsByName maps = open_maps(link);
+  return XdpFilter(interface, std::move(link), std::move(maps));
 }
 
 Expected<void> XdpFilter::add_socket(const XdpSocket& socket, std::span<const XdpRule> rules) {
   IPSECGW_CHECK(rules.size() <= xdp_max_rule_count, "rules has {} elements", rules.size());
   XdpQueueRules map_rules{};
   std::ranges::transform(rules, map_rules.rules, to_map_rule);
-  std::memcpy(map_rules.mac_address, &mac_address_, sizeof(mac_address_));
-  const std::uint32_t queue_index = socket.get_queue_index();
+  std::memcpy(map_rules.mac_address, &interface_.mac_address, sizeof(MacAddress));
+  XdpQueueBinding binding{.interface_index = static_cast<std::uint32_t>(interface_.index)};
+  std::ranges::transform(rules, binding.rule_sides,
+                         [](const XdpRule& rule) { return static_cast<std::uint8_t>(rule.side); });
+  RETURN_IF_ERROR(update_map("queue_rules", socket, &map_rules));
+  RETURN_IF_ERROR(update_map("queue_bindings", socket, &binding));
+  RETURN_IF_ERROR(set_ingress_rules(socket, {}));
   const int descriptor = socket.get_descriptor();
-  if (bpf_map_update_elem(rule_map_.get_value(), &queue_index, &map_rules, BPF_ANY) != 0 ||
-      bpf_map_update_elem(socket_map_.get_value(), &queue_index, &descriptor, BPF_ANY) != 0) {
-    return make_system_error(fmt::format("add queue {} to the XDP program", queue_index));
+  return update_map("queue_sockets", socket, &descriptor);
+}
+
+Expected<void> XdpFilter::set_ingress_rules(const XdpSocket& socket, const IngressRules& rules) {
+  return update_map("ingress_rules", socket, &rules);
+}
+
+Expected<void> XdpFilter::update_map(const std::string& name, const XdpSocket& socket,
+                                     const void* value) {
+  const std::uint32_t queue_index = socket.get_queue_index();
+  const auto map = maps_.find(name);
+  if (map == maps_.end())
+    return make_error(ErrorCode::not_found, "the XDP program has no map '{}'", name);
+  if (bpf_map_update_elem(map->second.get_value(), &queue_index, value, BPF_ANY) != 0) {
+    return make_system_error(
+        fmt::format("set queue {} in map '{}' of the XDP program", queue_index, name));
   }
   return {};
 }

@@ -1,4 +1,5 @@
 // The layout of the maps of xdp_filter.bpf.c. This header is both C and C++.
+// Front ends of different versions share the maps by name, so a layout never changes.
 #pragma once
 
 enum {
@@ -18,4 +19,9 @@ struct XdpMapRule {
 struct XdpQueueRules {
   struct XdpMapRule rules[xdp_max_rule_count];
   unsigned short mac_address[3];
+};
+
+struct XdpQueueBinding {
+  unsigned int interface_index;                  // Zero for a queue of version 0.2.0.
+  unsigned char rule_sides[xdp_max_rule_count];  // The IngressSide of each XdpMapRule.
 };

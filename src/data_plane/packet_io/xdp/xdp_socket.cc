@@ -42,10 +42,12 @@ class KernelXdpSocket final : public XdpSocket {
   }
 
   Expected<void> bind_socket() {
-    const xsk_socket_config config{.rx_size = options_.receive_frame_count,
-                                   .tx_size = options_.send_frame_count,
-                                   .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
-                                   .bind_flags = XDP_USE_NEED_WAKEUP};
+    const int copy_flag = permits_zero_copy(options_.interface_mtu) ? 0 : XDP_COPY;
+    const xsk_socket_config config{
+        .rx_size = options_.receive_frame_count,
+        .tx_size = options_.send_frame_count,
+        .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
+        .bind_flags = static_cast<std::uint16_t>(XDP_USE_NEED_WAKEUP | copy_flag)};
     errno = -xsk_socket__create(&socket_, options_.interface_name.c_str(), options_.queue_index,
                                 umem_, &receive_ring_, &send_ring_, &config);
     if (errno == EBUSY) {

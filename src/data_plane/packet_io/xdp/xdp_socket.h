@@ -13,13 +13,21 @@ namespace ipsecgw {
 struct XdpSocketOptions {
   std::string interface_name;
   std::uint32_t queue_index = 0;
+  std::uint32_t interface_mtu = 0;
   // Each is a power of 2. A frame takes 2 KiB of locked memory.
   std::uint32_t receive_frame_count = 16'384;
   std::uint32_t send_frame_count = 4096;
 };
 
+// In zero-copy mode the card receives every frame of its queue into the socket's chunks, and drops
+// a larger one before the XDP program could pass it to the kernel.
+[[nodiscard]] constexpr bool permits_zero_copy(std::uint32_t interface_mtu) {
+  constexpr std::uint32_t max_framing_size = 26;  // The header, two VLAN tags and the checksum.
+  return interface_mtu + max_framing_size <= xdp_max_frame_size;
+}
+
 // It receives what an XdpFilter redirects to it, and can send without one. The kernel selects
-// zero-copy mode if the driver has it. Not thread-safe.
+// zero-copy mode if the driver has it and no frame exceeds max_frame_size. Not thread-safe.
 class XdpSocket {
  public:
   static constexpr std::size_t max_frame_size = xdp_max_frame_size;

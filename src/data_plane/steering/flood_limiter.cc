@@ -1,0 +1,174 @@
+#include "data_plane/steering/flood_limiter.h"
+
+#include "data_plane/rate_control/congestion_detector.h"
+#include "data_plane/rate_control/rate_meter.h"
+#include "shared/packet/vxlan.h"
+
+namespace ipsecgw {
+namespace {
+
+// A queue is filling if it has this occupancy and does not shrink for growth_interval. The backlog
+// of a stall shrinks.
+constexpr double long_backlog_occupancy = 0.25;
+constexpr Duration growth_interval = 500us;
+// A burst above a committed rate is tolerated less as the queue fills, and least at this occupancy.
+constexpr double critical_occupancy = 0.6;
+constexpr Duration min_burst_duration = 20ms;
+
+// Below the delay at which workers start to shed.
+constexpr Duration target_delay = 2ms;
+constexpr double decrease_factor = 0.7;
+constexpr double load_increase = 0.04;
+constexpr double min_spare_rate = 2000;
+// A backlog shows only that a flood exceeds the thread's rate, not by how much. Until it has
+// drained, the rules pass this part of the spare rate.
+constexpr double draining_factor = 1.0 / 16;
+// An episode lasts while the kernel drops this many datagrams for each one that is read.
+constexpr double min_filtered_ratio = 1.0 / 32;
+
+constexpr std::size_t max_history_length = 64;
+
+}  // namespace
+
+FloodLimiter::FloodLimiter(const SteeringTable& table, std::uint32_t seed, DropCounters& drops)
+    : table_(table), drops_(drops), rule_history_{{.rules = {.seed = seed}}} {}
+
+void FloodLimiter::measure_datagram(IngressSide side, const ReceivedDatagram& datagram,
+                                    bool is_accepted) {
+  const TimePoint arrival_time = time_ - datagram.queue_delay;
+  const IngressRules& rules =
+      std::find_if(rule_history_.rbegin(), rule_history_.rend() - 1, [&](const auto& entry) {
+        return entry.start_time <= arrival_time;
+      })->rules;
+  const ByteSpan source = datagram.source.address.get_bytes();
+  const IngressDatagram fields{side, source.data(), static_cast<std::uint32_t>(source.size()),
+                               datagram.payload.data(), std::to_address(datagram.payload.end())};
+  const FlowIds flows = get_flow_ids(&fields, rules.seed);
+
+  FlowSample sample{.weight = (UINT16_MAX + 1.0) / (find_pass_limit(&rules, &flows) + 1),
+                    .is_accepted = is_accepted};
+  const std::optional<TunnelIndex> tunnel_index =
+      side == ingress_side_peer ? classify_peer_datagram(datagram, flows, sample)
+                                : classify_tenant_datagram(datagram, flows, sample);
+  sample.is_committed = tunnel_index && charge_commitment(*tunnel_index, side, arrival_time);
+  episode_->flows.add_sample(sample);
+  episode_->filtered_count += sample.weight - 1;
+  ++episode_->interval.read_count;
+  if (!sample.is_committed) ++episode_->interval.excess_count;
+}
+
+std::optional<TunnelIndex> FloodLimiter::classify_peer_datagram(const ReceivedDatagram& datagram,
+                                                                const FlowIds& flows,
+                                                                FlowSample& sample) const {
+  sample.flow = flows.ids[flow_kind_peer_and_tunnel];
+  sample.aggregate = flows.ids[flow_kind_peer];
+  if (datagram.payload.size() < sizeof(Spi)) return std::nullopt;
+  const TunnelIndex index = get_tunnel_index(read_big_endian<Spi>(datagram.payload.data()));
+  const auto commitment = table_.find_commitment(index);
+  if (!commitment || commitment->peer_address != datagram.source.address) return std::nullopt;
+  sample.network = commitment->vni;
+  return sample.is_accepted ? std::optional(index) : std::nullopt;
+}
+
+std::optional<TunnelIndex> FloodLimiter::classify_tenant_datagram(const ReceivedDatagram& datagram,
+                                                                  const FlowIds& flows,
+                                                                  FlowSample& sample) const {
+  const auto headers = parse_vxlan_headers(datagram.payload);
+  const TenantNetwork* network = headers ? table_.find_network(headers->vni) : nullptr;
+  if (network == nullptr || network->find_vtep(datagram.source.address) == nullptr) {
+    sample.flow = flows.ids[flow_kind_vtep_and_vni];
+    sample.aggregate = flows.ids[flow_kind_vtep];
+    return std::nullopt;
+  }
+  sample.flow = flows.ids[flow_kind_vni_and_destination];
+  sample.aggregate = flows.ids[flow_kind_vni];
+  sample.network = headers->vni;
+  if (!sample.is_accepted) return std::nullopt;
+  const auto info = parse_ip_packet(datagram.payload.subspan(vxlan_headers_size));
+  return info ? network->find_tunnel(*info) : std::nullopt;
+}
+
+bool FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
+                                     TimePoint arrival_time) {
+  const std::uint64_t rate = table_.find_commitment(tunnel_index)->packets_per_second;
+  if (rate == 0) return false;
+  const Duration burst_duration =
+      std::max(min_burst_duration,
+               std::chrono::duration_cast<Duration>(RateMeter::burst_duration *
+                                                    (1 - backlog_.occupancy / critical_occupancy)));
+  TimePoint& charged_until = episode_->charged_until[{tunnel_index, side}];
+  if (charged_until > arrival_time + burst_duration) return false;
+  charged_until =
+      std::max(charged_until, arrival_time) + Duration(1s) / static_cast<Duration::rep>(rate);
+  return true;
+}
+
+const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimePoint current_time) {
+  time_ = current_time;
+  backlog_ = backlog;
+  const bool is_backlog_long = backlog.occupancy >= long_backlog_occupancy;
+  if (!episode_) {
+    if (!is_backlog_long) return nullptr;
+    episode_ = Episode{.interval = {.start_time = time_}};
+  }
+  Interval& interval = episode_->interval;
+  interval.standing_delay = std::min(interval.standing_delay, backlog.delay);
+  const bool is_queue_filling = detect_filling_queue();
+  if (!is_queue_filling && time_ < interval.start_time + CongestionDetector::interval) {
+    return nullptr;
+  }
+  finish_interval(is_queue_filling);
+  if (!is_backlog_long && time_ >= episode_->end_time) episode_.reset();
+  if (!episode_ || !episode_->spare_rate) return replace_rules({});
+  const double spare_rate = *episode_->spare_rate * (episode_->is_draining ? draining_factor : 1);
+  return replace_rules(episode_->flows.make_rules(std::max(spare_rate, min_spare_rate), time_));
+}
+
+// Neither sign suffices alone. A socket's occupancy falls only in large steps, and an AF_XDP ring,
+// which has no timestamps, shows a growing delay after a stall.
+bool FloodLimiter::detect_filling_queue() {
+  auto& reference = episode_->long_backlog;
+  if (reference && time_ < reference->first + growth_interval) return false;
+  const bool is_filling = reference && backlog_.occupancy >= reference->second.occupancy &&
+                          backlog_.delay >= reference->second.delay;
+  reference.reset();
+  if (backlog_.occupancy >= long_backlog_occupancy) reference.emplace(time_, backlog_);
+  return is_filling && time_ >= episode_->interval.start_time + growth_interval;
+}
+
+void FloodLimiter::finish_interval(bool is_queue_filling) {
+  Episode& episode = *episode_;
+  const Interval interval = std::exchange(episode.interval, {.start_time = time_});
+  const Duration duration = time_ - interval.start_time;
+  episode.flows.finish_interval(duration, time_);
+  absl::erase_if(episode.charged_until,
+                 [this](const auto& entry) { return entry.second < time_ - backlog_.delay; });
+
+  if (is_queue_filling || episode.filtered_count > min_filtered_ratio * interval.read_count) {
+    episode.end_time = time_ + overload_timeout;
+  }
+  const auto filtered_count = static_cast<std::uint64_t>(episode.filtered_count);
+  episode.filtered_count -= static_cast<double>(filtered_count);
+  drops_.count_drop(DropReason::above_fair_share, filtered_count);
+
+  if (!is_queue_filling && !episode.spare_rate) return;
+  if (is_queue_filling || interval.standing_delay > target_delay) {
+    episode.spare_rate = decrease_factor * interval.excess_count / to_seconds(duration);
+    episode.is_draining |= is_queue_filling;
+  } else {
+    *episode.spare_rate += load_increase * interval.read_count / to_seconds(duration);
+    episode.is_draining = false;
+  }
+}
+
+const IngressRules* FloodLimiter::replace_rules(std::span<const std::uint64_t> rules) {
+  const IngressRules& previous = rule_history_.back().rules;
+  if (std::ranges::equal(rules, std::span(previous.rules, previous.rule_count))) return nullptr;
+  rule_history_.push_back({time_, {previous.seed, static_cast<std::uint32_t>(rules.size())}});
+  if (rule_history_.size() > max_history_length) rule_history_.pop_front();
+  IngressRules& result = rule_history_.back().rules;
+  std::ranges::copy(rules, result.rules);
+  return &result;
+}
+
+}  // namespace ipsecgw

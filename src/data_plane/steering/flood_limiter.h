@@ -1,0 +1,87 @@
+// Keeps a flood from filling the receive queues that all tenants share (journal/flood-filter.md).
+#pragma once
+
+#include <deque>
+
+#include "data_plane/packet_io/ingress_rules.h"
+#include "data_plane/rate_control/flow_table.h"
+#include "data_plane/steering/steering_table.h"
+#include "shared/packet/datagram.h"
+
+namespace ipsecgw {
+
+// The backlog of a front end's thread after an iteration.
+struct Backlog {
+  double occupancy = 0;  // Of the fullest edge queue, from 0 to 1.
+  Duration delay{};      // In the slowest queue, the link's included.
+};
+
+// It is idle until a queue is about to overflow. It then has the kernel sample the flows that
+// exceed their commitments, at rates that the thread can read. Sans-I/O and not thread-safe.
+class FloodLimiter {
+ public:
+  // table and drops must outlive this object. seed must be secret.
+  FloodLimiter(const SteeringTable& table, std::uint32_t seed, DropCounters& drops);
+
+  // Takes each datagram that was read at the edge, and whether the forwarder accepted it.
+  void record_datagram(IngressSide side, const ReceivedDatagram& datagram, bool is_accepted) {
+    if (episode_) [[unlikely]]
+      measure_datagram(side, datagram, is_accepted);
+  }
+
+  // Returns the rules that the edge must apply from now on, or null if they are unchanged.
+  [[nodiscard]] const IngressRules* finish_iteration(const Backlog& backlog,
+                                                     TimePoint current_time);
+
+ private:
+  struct Interval {
+    TimePoint start_time;
+    Duration standing_delay = Duration::max();
+    double read_count = 0;
+    double excess_count = 0;  // Of those read, above their commitments.
+  };
+
+  // Lasts from a long backlog until that has drained, or until the flood has ended.
+  struct Episode {
+    Interval interval;
+    std::optional<std::pair<TimePoint, Backlog>> long_backlog;  // To measure its growth from.
+    // Packets per second above the commitments. Unset until a queue has been filling.
+    std::optional<double> spare_rate;
+    bool is_draining = false;
+    TimePoint end_time;
+    double filtered_count = 0;  // Estimated, and not yet added to drops_.
+    FlowTable flows;
+    // The times until which packets have used up each commitment.
+    absl::flat_hash_map<std::pair<TunnelIndex, IngressSide>, TimePoint> charged_until;
+  };
+
+  struct AppliedRules {
+    TimePoint start_time;
+    IngressRules rules{};
+  };
+
+  void measure_datagram(IngressSide side, const ReceivedDatagram& datagram, bool is_accepted);
+  // Each sets the flows and the network of sample, and returns the tunnel whose commitment covers
+  // the datagram, if any.
+  std::optional<TunnelIndex> classify_peer_datagram(const ReceivedDatagram& datagram,
+                                                    const FlowIds& flows, FlowSample& sample) const;
+  std::optional<TunnelIndex> classify_tenant_datagram(const ReceivedDatagram& datagram,
+                                                      const FlowIds& flows,
+                                                      FlowSample& sample) const;
+  // Returns whether the packet is within the commitment.
+  bool charge_commitment(TunnelIndex tunnel_index, IngressSide side, TimePoint arrival_time);
+
+  bool detect_filling_queue();
+  void finish_interval(bool is_queue_filling);
+  const IngressRules* replace_rules(std::span<const std::uint64_t> rules);
+
+  const SteeringTable& table_;
+  DropCounters& drops_;
+  TimePoint time_;
+  Backlog backlog_;
+  std::optional<Episode> episode_;
+  // Oldest first, and never empty. A queued datagram passed the rules of its arrival time.
+  std::deque<AppliedRules> rule_history_;
+};
+
+}  // namespace ipsecgw

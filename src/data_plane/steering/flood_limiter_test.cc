@@ -1,0 +1,191 @@
+#include "data_plane/steering/flood_limiter.h"
+
+#include <random>
+
+#include "data_plane/steering/testing/forwarder_fixture.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration iteration_time = 250us;
+constexpr double read_rate = 200'000;
+constexpr std::size_t queue_capacity = 14'000;
+constexpr double victim_rate = 110'000;  // Above an equal share.
+constexpr double small_rate = 250;
+constexpr std::string_view victim_peer = "203.0.113.3";
+
+// A front end that reads read_rate datagrams a second from one queue, in virtual time. Tunnel 3 has
+// the commitment victim_rate, and the others small_rate.
+class FloodLimiterTest : public ForwarderFixture {
+ protected:
+  struct Sender {
+    IngressSide side = ingress_side_tenant;
+    std::vector<std::pair<IpAddress, Bytes>> datagrams;  // Sent in turn.
+    double rate = 0;
+    double credit = 0;
+    std::size_t sent_count = 0;
+    std::size_t lost_count = 0;
+  };
+
+  FloodLimiterTest() {
+    proto::SteeringUpdate update = make_initial_update();
+    for (proto::SteeringTunnel& tunnel : *update.mutable_tunnels()) {
+      const bool is_victim = tunnel.target().tunnel_index() == 3;
+      tunnel.set_committed_packets_per_second(
+          static_cast<std::uint64_t>(is_victim ? victim_rate : small_rate));
+      if (is_victim) tunnel.set_peer_address(to_proto(make_address(victim_peer)));
+    }
+    apply_update(update);
+  }
+
+  static std::pair<IpAddress, Bytes> make_vxlan(Vni vni, const std::string& destination) {
+    return {make_address(vni == 100 ? "198.51.100.2" : "198.51.100.3"),
+            make_vxlan_datagram({.vni = vni}, make_udp_packet("10.2.0.1:9", destination + ":9"))};
+  }
+
+  Sender& add_vtep(Vni vni, const std::string& destination, double rate) {
+    return senders_.emplace_back(Sender{ingress_side_tenant, {make_vxlan(vni, destination)}, rate});
+  }
+
+  void run_traffic(Duration duration, bool is_stalled = false) {
+    for (const TimePoint end_time = time_ + duration; time_ < end_time;) {
+      for (Sender& sender : senders_) {
+        sender.credit += sender.rate * to_seconds(iteration_time);
+        while (sender.credit >= 1) send_datagram(sender);
+      }
+      if (is_stalled) {
+        time_ += iteration_time;
+      } else {
+        run_iteration();
+      }
+    }
+  }
+
+  std::deque<Sender> senders_;
+  IngressRules rules_{};
+  std::size_t overflow_count_ = 0;
+
+ private:
+  struct QueuedDatagram {
+    IngressSide side;
+    std::pair<IpAddress, Bytes>* datagram;
+    TimePoint arrival_time;
+  };
+
+  void send_datagram(Sender& sender) {
+    --sender.credit;
+    auto& datagram = sender.datagrams[sender.sent_count++ % sender.datagrams.size()];
+    const IngressDatagram fields{sender.side, datagram.first.get_bytes().data(),
+                                 IpAddress::ipv4_size, datagram.second.data(),
+                                 std::to_address(datagram.second.end())};
+    const FlowIds flows = get_flow_ids(&fields, rules_.seed);
+    if ((random_() & max_pass_limit) > find_pass_limit(&rules_, &flows)) {
+      ++sender.lost_count;
+    } else if (queue_.size() == queue_capacity) {
+      ++sender.lost_count;
+      ++overflow_count_;
+    } else {
+      queue_.push_back({sender.side, &datagram, time_});
+    }
+  }
+
+  void run_iteration() {
+    Backlog backlog;
+    for (int count = 0; count < read_rate * to_seconds(iteration_time) && !queue_.empty();
+         ++count) {
+      const auto [side, datagram, arrival_time] = queue_.front();
+      queue_.pop_front();
+      backlog.delay = time_ - arrival_time;
+      limiter_.record_datagram(
+          side,
+          {.source = {datagram->first}, .payload = datagram->second, .queue_delay = backlog.delay},
+          /*is_accepted=*/true);
+    }
+    backlog.occupancy = static_cast<double>(queue_.size()) / queue_capacity;
+    time_ += iteration_time;
+    if (const IngressRules* rules = limiter_.finish_iteration(backlog, time_)) rules_ = *rules;
+  }
+
+  FloodLimiter limiter_{forwarder_.get_table(), /*seed=*/7, counters_.drops};
+  std::deque<QueuedDatagram> queue_;
+  std::mt19937 random_{1};
+};
+
+TEST_F(FloodLimiterTest, KeepsEveryCommitmentAndLeavesTheRestToTheFlood) {
+  Sender& flood = add_vtep(100, "10.1.0.1", 20 * read_rate);
+  const Sender& same_network = add_vtep(100, "10.1.2.1", small_rate);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(1s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_EQ(same_network.lost_count, 0);
+  EXPECT_GT(flood.sent_count - flood.lost_count, 0.7 * (read_rate - victim_rate));
+  const auto counted = static_cast<double>(counters_.drops.get_count(DropReason::above_fair_share));
+  EXPECT_NEAR(counted / static_cast<double>(flood.lost_count), 1, 0.05);
+
+  flood.rate = 0;
+  run_traffic(2s);
+  EXPECT_EQ(rules_.rule_count, 0);
+}
+
+TEST_F(FloodLimiterTest, LimitsFloodThatVariesItsDestination) {
+  Sender& flood = add_vtep(100, "10.1.0.1", 4 * read_rate);
+  for (int host = 0; host < 30'000; ++host) {
+    flood.datagrams.push_back(
+        make_vxlan(100, fmt::format("10.1.{}.{}", 3 + host / 256, host % 256)));
+  }
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(1s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, SparesNetworkWhoseVniAnotherVtepUses) {
+  add_vtep(200, "10.1.0.1", 4 * read_rate).datagrams[0].first = make_address("198.51.100.2");
+  add_vtep(300, "10.1.0.1", 4 * read_rate);  // An unknown VNI, from the victim's VTEP.
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(1s);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, SparesPeerWhoseSpiManyAddressesForge) {
+  Sender& flood = senders_.emplace_back(Sender{.side = ingress_side_peer, .rate = 4 * read_rate});
+  for (int host = 0; host < 1000; ++host) {
+    flood.datagrams.emplace_back(make_address(fmt::format("100.64.{}.{}", host / 256, host % 256)),
+                                 make_esp_packet(3));
+  }
+  const Sender& victim = senders_.emplace_back(
+      Sender{ingress_side_peer, {{make_address(victim_peer), make_esp_packet(3)}}, victim_rate});
+  run_traffic(1s);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, LimitsPulsedFlood) {
+  Sender& flood = add_vtep(100, "10.1.0.1", 0);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  for (const Duration gap : {5ms, 20ms, 50ms, 200ms, 900ms, 1100ms}) {
+    flood.rate = 10 * read_rate;
+    run_traffic(40ms);
+    flood.rate = 0;
+    run_traffic(gap);
+  }
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, DropsNothingAboveCommitmentAfterStall) {
+  const Sender& sender = add_vtep(100, "10.1.0.1", 0.9 * read_rate);
+  run_traffic(70ms, /*is_stalled=*/true);
+  run_traffic(1s);
+  EXPECT_EQ(sender.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, PassesBurstWithinCommitment) {
+  Sender& sender = add_vtep(200, "10.1.0.1", 10 * victim_rate);
+  run_traffic(6ms);
+  sender.rate = victim_rate;
+  run_traffic(200ms);
+  EXPECT_EQ(sender.lost_count, 0);
+}
+
+}  // namespace
+}  // namespace ipsecgw
