@@ -37,6 +37,7 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
       store(loop, sampler, trace, options.store_latency, options.jitter) {
   set_log_level(options.is_verbose ? LogLevel::debug : LogLevel::error);
   const Duration failure_timeout = options.node.ledger.failure_timeout;
+  network.get_control_network().enable_relays(failure_timeout);
   const auto create_controller = [this, failure_timeout](Process& process) {
     return std::make_unique<ControllerProgram>(
         process, network, store, sampler, master_key,

@@ -71,6 +71,12 @@ std::vector<Duration> Network::route_message(const Member& sender, const Member&
 std::vector<Duration> Network::route_datagram(const ReceivedDatagram& datagram) {
   trace_.hash_event(as_string_view(datagram.payload));
   for (const DatagramObserver& observer : datagram_observers_) observer(datagram);
+  const auto is_too_large = [&](const LinkFault& fault) {
+    return datagram.payload.size() > fault.max_payload_size &&
+           affects_link(fault, datagram.source.address, datagram.destination.address,
+                        Channel::datagram);
+  };
+  if (std::ranges::any_of(faults_, is_too_large)) return {};
   return draw_delays(datagram.source.address, datagram.destination.address, Channel::datagram);
 }
 

@@ -30,6 +30,7 @@ struct LinkFault {
   double delay_ratio = 0;
   double duplication_ratio = 0;
   Duration max_delay{};
+  std::size_t max_payload_size = SIZE_MAX;  // Larger datagrams between processes are lost.
   TimePoint release_time;  // Messages are held until then, as TCP holds them during an outage.
 };
 

@@ -1,8 +1,10 @@
 #include "simulator/seeded_run.h"
 
+#include "shared/common/liveness_timings.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
+#include "simulator/site_faults.h"
 #include "simulator/workload.h"
 
 namespace ipsecgw::simulator {
@@ -68,9 +70,29 @@ void inject_isolated_fault(Simulation& simulation) {
   simulation.wait_until([&] { return check_membership(cluster); });
 }
 
+RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
+  ClusterOptions options = draw_cluster_options(seed, /*is_redundant=*/true);
+  options.is_verbose = is_verbose;
+  options.domain_count = site_count;
+  Sampler sampler(options.seed);
+  options.frontend_count = sampler.draw_value({2, 3, 3, 4, 6});
+  options.node_count = sampler.draw_integer(5, 10);
+  Simulation simulation(options);
+  // Until then, a new controller excuses every silence.
+  simulation.run_for(LivenessTimings(options.node.ledger.failure_timeout).reconnection_timeout);
+  for (std::size_t count = 0; count < options.node_count; ++count) {
+    simulation.fleet.create_tunnel({.packets_per_second = {20, 20}});
+  }
+  simulation.wait_for_convergence();
+  simulation.run_for(sampler.draw_duration(1s));
+  inject_site_fault(simulation);
+  return simulation.finish_run();
+}
+
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool is_verbose) {
+  if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   const bool has_isolated_faults = seed % 4 == 0;
   ClusterOptions options = draw_cluster_options(seed, has_isolated_faults);
   options.is_verbose = is_verbose;

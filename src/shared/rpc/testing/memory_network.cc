@@ -1,5 +1,7 @@
 #include "shared/rpc/testing/memory_network.h"
 
+#include "shared/rpc/relaying_transport.h"
+
 namespace ipsecgw {
 
 class MemoryNetwork::MemoryTransport final : public Transport {
@@ -47,7 +49,9 @@ class MemoryNetwork::MemoryTransport final : public Transport {
 };
 
 std::unique_ptr<Transport> MemoryNetwork::create_transport(EventLoop& loop, Member member) {
-  return std::make_unique<MemoryTransport>(*this, loop, std::move(member));
+  auto direct = std::make_unique<MemoryTransport>(*this, loop, std::move(member));
+  if (!relay_failure_timeout_) return direct;
+  return std::make_unique<RelayingTransport>(loop, std::move(direct), *relay_failure_timeout_);
 }
 
 }  // namespace ipsecgw

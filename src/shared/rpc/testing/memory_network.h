@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "shared/common/event_loop.h"
@@ -19,6 +20,9 @@ class MemoryNetwork {
   // The result receives on loop. This network must outlive it, and destroying it models a crash.
   [[nodiscard]] std::unique_ptr<Transport> create_transport(EventLoop& loop, Member member);
 
+  // Later transports route around a broken link, as those of real processes do.
+  void enable_relays(Duration failure_timeout) { relay_failure_timeout_ = failure_timeout; }
+
   // The default policy delivers each message once after 100 microseconds.
   void set_delivery_policy(DeliveryPolicy policy) { policy_ = std::move(policy); }
   // rewriter, unless it is empty, changes each message that is sent from now on.
@@ -33,6 +37,7 @@ class MemoryNetwork {
 
   std::map<IncarnationId, MemoryTransport*> transports_;
   std::function<void(proto::ControlMessage&)> rewriter_;
+  std::optional<Duration> relay_failure_timeout_;
   bool is_reconnecting_ = false;
   DeliveryPolicy policy_ = [](const auto&...) { return std::vector<Duration>{100us}; };
 };
