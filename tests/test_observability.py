@@ -67,7 +67,7 @@ def test_json_log_has_the_fields_of_an_eviction(new_cluster: Cluster,
                                                 monkeypatch: pytest.MonkeyPatch) -> None:
     def find_eviction() -> Resource | None:
         entries = [json.loads(line) for line in read_log(new_cluster, "controller-1").splitlines()]
-        return next((entry for entry in entries if "accusers" in entry), None)
+        return next((entry for entry in entries if "evicting node" in entry["message"]), None)
 
     monkeypatch.setenv("IPSECGW_LOG_FORMAT", "json")
     new_cluster.run_json("cluster up", controllers=1)
@@ -75,5 +75,5 @@ def test_json_log_has_the_fields_of_an_eviction(new_cluster: Cluster,
     kill_processes(new_cluster, "node-2")
 
     entry = wait_until(find_eviction, "the eviction is logged")
-    assert entry.keys() == {"time", "level", "message", "node", "accusers"}
+    assert entry.keys() == {"time", "level", "message", "node", "cause"}
     assert (entry["level"], entry["node"]) == ("warning", "node-2")

@@ -30,10 +30,10 @@ def _check_revocation(grant: Grant, last_use_time: float, episodes: list[Episode
 
 def _check_token_use(use: TokenUse, findings: Findings) -> None:
     findings.increment_figure("token_use_count")
-    is_foreign = use.path.startswith("/v1/tenants/") and use.path.split("/")[3] != use.tenant
-    if use.listed_tenants - {use.tenant} or (is_foreign and use.status < 300):
+    is_cross_tenant = use.path.startswith("/v1/tenants/") and use.path.split("/")[3] != use.tenant
+    if use.listed_tenants - {use.tenant} or (is_cross_tenant and use.status < 300):
         findings.add_violation("P6", f"{use} reached another tenant")
-    elif use.status != (401 if use.is_revoked else 404 if is_foreign else 200):
+    elif use.status != (401 if use.is_revoked else 404 if is_cross_tenant else 200):
         findings.add_violation("revocation" if use.is_revoked else "API",
                                f"unexpected status of {use}")
 

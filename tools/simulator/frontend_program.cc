@@ -68,12 +68,15 @@ void FrontendProgram::handle_edge_datagrams(std::span<const ReceivedDatagram> da
 void FrontendProgram::finish_iteration() {
   const TimePoint current_time = process_.get_time();
   const TimePoint deadline = forwarder_.finish_iteration(current_time);
-  if (forwarder_.is_ready() && !announcement_) {
+  if (forwarder_.is_ready() && !is_withdrawn_ && !announcement_) {
     forwarder_.get_packet_router().open_edge({*ike_output_, *nat_t_output_, *vxlan_output_});
     announcement_ = edge_.announce_frontend(
         process_, std::bind_front(&FrontendProgram::handle_edge_datagrams, this));
   }
   if (ForwarderEvents events = forwarder_.take_events(); !events.is_empty()) {
+    if (events.silent_owners)
+      is_withdrawn_ = events.node_count > 0 && events.responsive_node_count == 0;
+    if (is_withdrawn_) announcement_.reset();
     process_.post_task([this, events = std::move(events)]() mutable {
       control_.handle_events(std::move(events));
     });

@@ -39,6 +39,7 @@ class FrontendProgram {
   Forwarder forwarder_;
   std::unique_ptr<Transport> transport_;
   FrontendControl control_;
+  bool is_withdrawn_ = false;
   Timer timer_;
   TimePoint timer_deadline_;
 };

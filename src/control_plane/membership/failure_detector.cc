@@ -7,202 +7,241 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t max_domains_per_pacing_window = 2;
-constexpr int failure_timeouts_per_pacing_window = 5;
-// Longer than a front end that is cut off takes to accuse the idle nodes too.
-constexpr int failure_timeouts_until_link_is_broken = 3;
-// Longer than a front end waits for a new owner's first response.
-constexpr int failure_timeouts_per_probation = 7;
+constexpr std::size_t scheduler_index = MemberGraph::scheduler_index;
+// More failure domains rarely fail at once. More often the observers are overloaded, and each
+// eviction would add load, so reports of further domains have to settle.
+constexpr std::size_t max_confirmed_domain_count = 2;
 
 }  // namespace
 
-FailureDetector::FailureDetector(const ClusterState& state, const MemberReports& reports,
-                                 std::string controller_domain)
-    : state_(state), reports_(reports), controller_domain_(std::move(controller_domain)) {}
+struct FailureDetector::Snapshot : MemberGraph {
+  using MemberGraph::MemberGraph;
 
-FailureDetector::Evictions FailureDetector::select_evictions(const OwnersByName& live_owners) {
+  [[nodiscard]] bool is_connected(std::size_t index) const {
+    return reachability[index] == Reachability::connected;
+  }
+  template <typename Id>
+  [[nodiscard]] bool is_connected(const std::map<Id, std::size_t>& indexes, const Id& id) const {
+    const auto iterator = indexes.find(id);
+    return iterator != indexes.end() && is_connected(iterator->second);
+  }
+  [[nodiscard]] std::vector<std::size_t> list_connected_reporters(std::size_t subject) const {
+    std::vector<std::size_t> reporters = vertices[subject].reporters;
+    std::erase_if(reporters, [this](std::size_t reporter) { return !is_connected(reporter); });
+    return reporters;
+  }
+  [[nodiscard]] bool is_silent(std::size_t index) const {
+    return std::ranges::count(vertices[index].reporters, scheduler_index) != 0;
+  }
+  [[nodiscard]] std::string describe_broken_links(std::size_t index) const {
+    std::set<std::string_view> names;
+    for (const std::size_t reporter : vertices[index].reporters)
+      names.insert(vertices[reporter].name);
+    for (const Vertex& subject : vertices) {
+      if (std::ranges::count(subject.reporters, index) != 0) names.insert(subject.name);
+    }
+    return fmt::format("no contact with {}", fmt::join(names, ", "));
+  }
+
+  std::vector<Reachability> reachability;
+};
+
+FailureDetector::FailureDetector(const ClusterState& state, const MemberReports& reports)
+    : state_(state),
+      reports_(reports),
+      liveness_(reports.liveness),
+      timings_(liveness_.get_timings()),
+      hold_down_(liveness_) {}
+
+Evictions FailureDetector::select_evictions() {
+  hold_down_.remove_expired_entries();
+  Snapshot snapshot(state_, reports_);
+  mark_degraded_domains(snapshot);
+  snapshot.reachability = find_connected_set(snapshot);
+  record_report_times(snapshot);
+  extend_hold_downs(snapshot);
+
   Evictions evictions;
-  std::map<OwnerId, Accusers> accusations = collect_accusations();
-  const std::set<OwnerId> uncontrolled_owners = find_uncontrolled_owners(live_owners);
-  for (const OwnerId& owner : uncontrolled_owners) accusations.try_emplace(owner);
-  std::erase_if(decisive_accusation_times_, [&](const auto& entry) {
-    const auto accusation = accusations.find(entry.first);
-    return accusation == accusations.end() || !accusation->second.has_decisive_accuser;
-  });
-  for (auto& [owner, accusers] : accusations) {
-    const proto::NodeRecord& record = *state_.nodes.find_record(owner);
-    if (reports_.nodes.is_silent(get_incarnation(record))) {
-      accusers.add_accuser("the scheduler", controller_domain_);
-    } else if (would_lose_ledger(record, live_owners)) {
-      // The owner fails probes because its witnesses are gone. A witness change saves its SAs.
-      continue;
-    }
-    const bool is_confirmed =
-        accusers.names.size() >= 2 && accusers.domains.size() >= get_required_domain_count(record);
-    if (!has_persistent_accuser(owner, accusers) && !is_confirmed &&
-        !uncontrolled_owners.contains(owner)) {
-      continue;
-    }
-    // An owner that is silent to every observer for a whole window is exempt from pacing.
-    if (admit_eviction(record) || (is_confirmed && reports_.nodes.get_silence(get_incarnation(
-                                                       record)) >= get_pacing_window())) {
-      if (!accusers.has_witness && reports_.nodes.is_responsive(get_incarnation(record))) {
-        probation_start_times_[get_incarnation(record)] = std::nullopt;
-      }
-      evictions.emplace(owner, fmt::format("{}", fmt::join(accusers.names, ", ")));
+  const std::vector<bool> has_settled = find_settled_members(snapshot);
+  for (std::size_t index = scheduler_index + 1; index < snapshot.vertices.size(); ++index) {
+    if (snapshot.is_connected(index)) continue;
+    if ((has_settled[index] || is_failure_confirmed(snapshot, index)) &&
+        is_eviction_useful(snapshot, index)) {
+      add_eviction(snapshot, index, evictions);
     }
   }
   return evictions;
 }
 
-bool FailureDetector::is_on_probation(const OwnerId& owner, const IncarnationId& node) {
-  std::erase_if(probation_start_times_,
-                [this](const auto& entry) { return !reports_.nodes.find_report(entry.first); });
-  const auto probation = probation_start_times_.find(node);
-  if (probation == probation_start_times_.end()) return false;
-  const Duration current_time = reports_.clock.get_observed_time();
-  const Duration start_time = probation->second.emplace(probation->second.value_or(current_time));
-  if (current_time - start_time < failure_timeouts_per_probation * reports_.failure_timeout ||
-      is_failing_probes(owner)) {
-    return true;
-  }
-  probation_start_times_.erase(probation);
-  return false;
-}
-
-// Ignores a front end that accuses active owners too, because it may be the one that is cut off.
-bool FailureDetector::is_failing_probes(const OwnerId& joining_owner) const {
-  return std::ranges::any_of(reports_.frontends.get_reports(), [&](const auto& entry) {
-    bool is_accused = false;
-    for (const proto::Id128& id : entry.second.status.silent_owners()) {
-      if (state_.is_owner_active(to_owner_id(id))) return false;
-      is_accused |= to_owner_id(id) == joining_owner;
-    }
-    return is_accused && reports_.frontends.is_recent(entry.second);
+// Keeps the later evictions of one partition on the side of the first.
+void FailureDetector::mark_degraded_domains(MemberGraph& graph) {
+  std::erase_if(domain_eviction_times_, [this](const auto& entry) {
+    return liveness_.get_silence(entry.second) >= timings_.settle_time;
   });
+  std::set<std::string_view> domains;
+  for (const auto& [domain, time] : domain_eviction_times_) domains.insert(domain);
+  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
+    if (hold_down_.is_held_down(incarnation)) domains.insert(report.status.node().failure_domain());
+  }
+  for (const auto& [incarnation, report] : reports_.frontends.get_reports()) {
+    if (hold_down_.is_held_down(incarnation))
+      domains.insert(report.status.frontend().failure_domain());
+  }
+  for (MemberGraph::Vertex& vertex : graph.vertices) {
+    vertex.is_domain_degraded = domains.contains(vertex.domain);
+  }
 }
 
-std::map<OwnerId, FailureDetector::Accusers> FailureDetector::collect_accusations() const {
-  std::map<OwnerId, Accusers> accusations;
-  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
-    if (!reports_.nodes.is_recent(report)) continue;
-    const proto::NodeDescriptor& node = report.status.node();
+void FailureDetector::record_report_times(const Snapshot& snapshot) {
+  const Duration current_time = liveness_.get_observed_time();
+  std::erase_if(cut_off_times_, [this](const auto& entry) {
+    return liveness_.get_silence(entry.second) >= timings_.retention_time;
+  });
+  std::map<Report, Duration> previous_times = std::exchange(report_start_times_, {});
+  for (const auto& [owner, subject] : snapshot.indexes_by_owner) {
+    for (const std::size_t reporter : snapshot.vertices[subject].reporters) {
+      const Report report{snapshot.identities[reporter].incarnation, owner};
+      report_start_times_.insert(previous_times.extract(report));
+      report_start_times_.try_emplace(report, current_time);
+      if (snapshot.reachability[reporter] == Reachability::cut_off)
+        cut_off_times_[report.first] = current_time;
+    }
+  }
+  // Nodes ignore a front end that was silent, so it returns with reports of all of them.
+  for (const auto& [incarnation, report] : reports_.frontends.get_reports()) {
+    if (!snapshot.indexes_by_incarnation.contains(incarnation) &&
+        !report.status.silent_owners().empty()) {
+      cut_off_times_[incarnation] = current_time;
+    }
+  }
+}
+
+// A process that is not a member stays out while it has a broken link to the connected set.
+void FailureDetector::extend_hold_downs(const Snapshot& snapshot) {
+  for (const auto& [frontend, report] : reports_.frontends.get_reports()) {
+    if (!reports_.frontends.is_recent(report)) continue;
     for (const proto::Id128& id : report.status.silent_owners()) {
       const OwnerId owner = to_owner_id(id);
-      // A former witness also stops receiving the owner's rounds.
-      if (state_.is_owner_active(owner) &&
-          contains_witness(state_.nodes.find_record(owner)->witness_set(), incarnation)) {
-        accusations[owner].add_accuser(node.name(), node.failure_domain());
-        accusations[owner].has_witness = true;
-        // Only this controller could confirm a sole witness, and a late status restarts its
-        // timeout.
-        accusations[owner].has_decisive_accuser |=
-            state_.nodes.find_record(owner)->witness_set().witnesses_size() == 1;
+      const proto::NodeRecord* record = state_.nodes.find_record(owner);
+      if (record != nullptr && record->state() == proto::OWNER_STATE_JOINING &&
+          snapshot.is_connected(snapshot.indexes_by_incarnation, frontend)) {
+        hold_down_.extend_hold_down(get_incarnation(*record), timings_.heartbeat_interval);
+      } else if (!snapshot.indexes_by_incarnation.contains(frontend) &&
+                 snapshot.is_connected(snapshot.indexes_by_owner, owner)) {
+        hold_down_.extend_hold_down(frontend, timings_.heartbeat_interval);
       }
     }
   }
-  for (const auto& [incarnation, entry] : state_.frontends.get_entries()) {
-    if (!reports_.frontends.is_responsive(incarnation)) continue;
-    const proto::FrontendStatus& status = reports_.frontends.find_report(incarnation)->status;
-    const bool is_selective_frontend = is_selective(status);
-    for (const proto::Id128& id : status.silent_owners()) {
-      const OwnerId owner = to_owner_id(id);
-      if (state_.is_owner_active(owner)) {
-        accusations[owner].add_accuser(entry.record.name(), entry.record.failure_domain());
-        accusations[owner].has_decisive_accuser |= is_selective_frontend;
+  for (const auto& [node, report] : reports_.nodes.get_reports()) {
+    if (!reports_.nodes.is_recent(report)) continue;
+    for (const proto::Id128& witness : report.status.silent_witnesses()) {
+      if (!snapshot.indexes_by_incarnation.contains(node) &&
+          snapshot.is_connected(snapshot.indexes_by_incarnation, to_incarnation_id(witness))) {
+        // The witness is replaced at once, and its successor is reported after failure_timeout.
+        hold_down_.extend_hold_down(node, timings_.failure_timeout + timings_.status_margin);
       }
     }
   }
-  return accusations;
 }
 
-bool FailureDetector::is_selective(const proto::FrontendStatus& status) const {
-  std::set<std::string_view> domains;
-  std::ptrdiff_t accused_count = 0;
-  for (const proto::Id128& id : status.silent_owners()) {
-    if (!state_.is_owner_active(to_owner_id(id))) continue;
-    domains.insert(state_.nodes.find_record(to_owner_id(id))->node().failure_domain());
-    ++accused_count;
+void FailureDetector::add_eviction(const Snapshot& snapshot, std::size_t index,
+                                   Evictions& evictions) {
+  const MemberGraph::Vertex& vertex = snapshot.vertices[index];
+  const MemberGraph::Identity& identity = snapshot.identities[index];
+  domain_eviction_times_.emplace(vertex.domain, liveness_.get_observed_time());
+  // Joining tests the links to the scheduler and the witnesses, but not those to front ends.
+  const std::vector<std::size_t> reporters = snapshot.list_connected_reporters(index);
+  const auto is_frontend = [&](std::size_t end) {
+    return snapshot.vertices[end].role == Role::frontend;
+  };
+  const bool needs_probes = (is_frontend(index) || std::ranges::any_of(reporters, is_frontend)) &&
+                            !snapshot.is_silent(index) && !snapshot.is_down(index, reporters);
+  hold_down_.record_eviction(identity.incarnation, identity.join_revision,
+                             needs_probes ? timings_.min_hold_down : 0s);
+  if (vertex.role == Role::node) {
+    evictions.owners.emplace(identity.owner, snapshot.describe_broken_links(index));
+  } else {
+    evictions.frontends.emplace(identity.incarnation, snapshot.describe_broken_links(index));
   }
-  const auto is_active = [this](const auto& entry) { return state_.is_owner_active(entry.first); };
-  return domains.size() == 1 &&
-         accused_count < std::ranges::count_if(state_.nodes.get_entries(), is_active);
 }
 
-bool FailureDetector::has_persistent_accuser(const OwnerId& owner, const Accusers& accusers) {
-  if (!accusers.has_decisive_accuser) return false;
-  const Duration current_time = reports_.clock.get_observed_time();
-  const Duration start_time = decisive_accusation_times_.emplace(owner, current_time).first->second;
-  return current_time - start_time >=
-         failure_timeouts_until_link_is_broken * reports_.failure_timeout;
+bool FailureDetector::is_failure_confirmed(const Snapshot& snapshot, std::size_t index) const {
+  std::vector<std::size_t> reporters = snapshot.list_connected_reporters(index);
+  // An observer that was just cut off withdraws its reports one by one.
+  if (!snapshot.is_down(index, reporters)) {
+    std::erase_if(reporters, [&](std::size_t reporter) {
+      return get_connected_duration(snapshot.identities[reporter].incarnation) <
+             timings_.failure_timeout;
+    });
+  }
+  return snapshot.is_confirmed(index, reporters) &&
+         (domain_eviction_times_.size() < max_confirmed_domain_count ||
+          domain_eviction_times_.contains(snapshot.vertices[index].domain));
 }
 
-std::set<OwnerId> FailureDetector::find_uncontrolled_owners(const OwnersByName& live_owners) const {
-  std::set<OwnerId> owners;
-  std::ptrdiff_t responsive_balance = 0;  // Responsive minus other owners.
-  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
-    if (entry.record.state() != proto::OWNER_STATE_ACTIVE) continue;
-    const IncarnationId incarnation = get_incarnation(entry.record);
-    responsive_balance += reports_.nodes.is_responsive(incarnation) ? 1 : -1;
-    if (reports_.nodes.get_silence(incarnation) >= get_pacing_window() &&
-        !reports_.transport.may_be_reconnecting(incarnation)) {
-      owners.insert(owner);
+// Returns, for each vertex, whether it has a settled broken link to the connected set.
+std::vector<bool> FailureDetector::find_settled_members(const Snapshot& snapshot) const {
+  std::vector<bool> has_settled(snapshot.vertices.size());
+  for (std::size_t subject = 0; subject < snapshot.vertices.size(); ++subject) {
+    const MemberGraph::Identity& identity = snapshot.identities[subject];
+    for (const std::size_t reporter : snapshot.vertices[subject].reporters) {
+      const IncarnationId& observer = snapshot.identities[reporter].incarnation;
+      const bool has_link_settled =
+          reporter == scheduler_index
+              ? has_silence_settled(identity.incarnation, snapshot.vertices[subject].role)
+              : liveness_.get_silence(report_start_times_.at({observer, identity.owner})) >=
+                        timings_.settle_time &&
+                    (snapshot.reachability[reporter] == Reachability::cut_off ||
+                     get_connected_duration(observer) >= timings_.failure_timeout);
+      if (has_link_settled && snapshot.is_connected(reporter)) has_settled[subject] = true;
+      if (has_link_settled && snapshot.is_connected(subject)) has_settled[reporter] = true;
     }
   }
-  if (responsive_balance <= 0) return {};  // More likely, the scheduler is cut off.
-  // Such an owner still forwards, so it is better left running than evicted without its counters.
-  std::erase_if(owners, [&](const OwnerId& owner) {
-    return would_lose_ledger(*state_.nodes.find_record(owner), live_owners);
-  });
-  return owners;
+  return has_settled;
 }
 
-std::size_t FailureDetector::get_required_domain_count(const proto::NodeRecord& record) const {
-  std::set<std::string_view> observer_domains{controller_domain_};
-  for (const auto& [incarnation, entry] : state_.frontends.get_entries()) {
-    observer_domains.insert(entry.record.failure_domain());
+bool FailureDetector::has_silence_settled(const IncarnationId& member, Role role) const {
+  const Duration silence = role == Role::node ? reports_.nodes.get_silence(member)
+                                              : reports_.frontends.get_silence(member);
+  const Duration connected_duration =
+      get_connected_duration(reports_.transport.get_local_member().incarnation);
+  if (reports_.transport.may_be_reconnecting(member) ||
+      connected_duration < std::min(silence, timings_.reconnection_timeout)) {
+    return false;
   }
-  for (const proto::Witness& witness : record.witness_set().witnesses()) {
-    const auto* report = reports_.nodes.find_report(to_incarnation_id(witness.incarnation()));
-    if (report != nullptr && reports_.nodes.is_recent(*report)) {
-      observer_domains.insert(report->status.node().failure_domain());
+  return role == Role::frontend || silence >= timings_.node_silence_settle_time;
+}
+
+// A member that may still be forwarding stays if its traffic cannot continue elsewhere: the last
+// front end of a group, and an owner whose counters would be lost.
+bool FailureDetector::is_eviction_useful(const Snapshot& snapshot, std::size_t index) const {
+  const MemberGraph::Vertex& vertex = snapshot.vertices[index];
+  if (vertex.role == Role::frontend) {
+    for (std::size_t other = 0; other < snapshot.vertices.size(); ++other) {
+      if (snapshot.is_connected(other) &&
+          snapshot.vertices[other].frontend_group == vertex.frontend_group) {
+        return true;
+      }
     }
+    return snapshot.is_silent(index);
   }
-  observer_domains.erase(record.node().failure_domain());
-  return std::min<std::size_t>(observer_domains.size(), 2);
-}
-
-bool FailureDetector::would_lose_ledger(const proto::NodeRecord& record,
-                                        const OwnersByName& live_owners) const {
-  const auto& witnesses = record.witness_set().witnesses();
-  // Front ends accuse an owner less than two failure timeouts after its witnesses have died, when
-  // those still count as responsive.
-  const Duration max_silence = reports_.clock.get_timings().node_status_interval * 3 / 2;
-  const std::size_t live_count =
-      std::count_if(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
+  if (snapshot.is_silent(index) &&
+      snapshot.is_down(index, snapshot.list_connected_reporters(index)))
+    return true;
+  const auto& witnesses =
+      state_.nodes.find_record(snapshot.identities[index].owner)->witness_set().witnesses();
+  const std::size_t responsive_count =
+      std::count_if(witnesses.begin(), witnesses.end(), [this](const proto::Witness& witness) {
         const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-        return live_owners.contains(witness.name()) && reports_.nodes.is_responsive(incarnation) &&
-               reports_.nodes.get_silence(incarnation) < max_silence;
+        return reports_.nodes.is_responsive(incarnation) && !reports_.is_node_overdue(incarnation);
       });
-  return live_count < get_seal_quorum(witnesses.size());
+  return responsive_count >= get_seal_quorum(witnesses.size());
 }
 
-// Many domains rarely fail at once. More often the observers are at fault, and each eviction would
-// add load.
-bool FailureDetector::admit_eviction(const proto::NodeRecord& record) {
-  const Duration window = get_pacing_window();
-  const Duration current_time = reports_.clock.get_observed_time();
-  std::erase_if(domain_eviction_times_,
-                [&](const auto& entry) { return current_time - entry.second >= window; });
-  const std::string& domain = record.node().failure_domain();
-  if (domain_eviction_times_.size() < max_domains_per_pacing_window) {
-    domain_eviction_times_.emplace(domain, current_time);
-  }
-  return domain_eviction_times_.contains(domain);
-}
-
-Duration FailureDetector::get_pacing_window() const {
-  return failure_timeouts_per_pacing_window * reports_.failure_timeout;
+Duration FailureDetector::get_connected_duration(const IncarnationId& observer) const {
+  const auto iterator = cut_off_times_.find(observer);
+  return iterator == cut_off_times_.end() ? Duration::max()
+                                          : liveness_.get_silence(iterator->second);
 }
 
 }  // namespace ipsecgw

@@ -1,68 +1,58 @@
-// Turns accusations into evictions.
+// Adds hysteresis to the rule of reachability_graph.h.
 //
-// The accusers of an owner are its witnesses, the front ends and this controller. An eviction needs
-// two accusers, and they must be in two failure domains unless only one domain besides the owner's
-// can observe it. One accuser suffices if it persists and reaches the rest of the pool, because a
-// single broken link to a front end or to the controllers also stops the owner's tunnels.
+// Reports of one fault arrive at different times, so a member outside the connected set is evicted
+// only once one of its links has been broken for settle_time. A node whose failure the set confirms
+// is evicted at once. An evicted process is held down until it reaches the set again.
 // A wrong eviction costs a short outage and never a wrong result.
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
-#include "control_plane/membership/member_reports.h"
-#include "control_plane/membership/node_records.h"
+#include "control_plane/membership/hold_down.h"
+#include "control_plane/membership/member_graph.h"
 
 namespace ipsecgw {
 
+// The members to evict, each with the cause as text for the log.
+struct Evictions {
+  std::map<OwnerId, std::string> owners;
+  std::map<IncarnationId, std::string> frontends;
+};
+
 class FailureDetector {
  public:
-  // The names of the accusers of each owner.
-  using Evictions = std::map<OwnerId, std::string>;
+  // state and reports must outlive this object.
+  FailureDetector(const ClusterState& state, const MemberReports& reports);
 
-  // state and reports must outlive this object. controller_domain is the scheduler's own.
-  FailureDetector(const ClusterState& state, const MemberReports& reports,
-                  std::string controller_domain);
-
-  // Returns the active owners to mark failed now.
-  [[nodiscard]] Evictions select_evictions(const OwnersByName& live_owners);
-
-  // A running node that only front ends accused is on probation: its next owner stays joining, and
-  // so gets no tunnel, until they reach it. Call it for each joining owner that is otherwise ready.
-  [[nodiscard]] bool is_on_probation(const OwnerId& owner, const IncarnationId& node);
+  // Also updates get_hold_down(). Call it at least once per heartbeat_interval.
+  [[nodiscard]] Evictions select_evictions();
+  [[nodiscard]] const HoldDown& get_hold_down() const { return hold_down_; }
 
  private:
-  struct Accusers {
-    std::vector<std::string_view> names;
-    std::set<std::string_view> domains;
-    bool has_witness = false;
-    bool has_decisive_accuser = false;  // One of them needs no confirmation if it persists.
+  struct Snapshot;
+  using Report = std::pair<IncarnationId, OwnerId>;  // The reporter and the subject.
 
-    void add_accuser(std::string_view name, std::string_view domain) {
-      names.push_back(name);
-      domains.insert(domain);
-    }
-  };
+  void mark_degraded_domains(MemberGraph& graph);
+  void record_report_times(const Snapshot& snapshot);
+  void extend_hold_downs(const Snapshot& snapshot);
+  void add_eviction(const Snapshot& snapshot, std::size_t index, Evictions& evictions);
 
-  [[nodiscard]] std::map<OwnerId, Accusers> collect_accusations() const;
-  [[nodiscard]] bool is_failing_probes(const OwnerId& joining_owner) const;
-  [[nodiscard]] bool is_selective(const proto::FrontendStatus& status) const;
-  // Returns the owners that the controllers have long been unable to command.
-  [[nodiscard]] std::set<OwnerId> find_uncontrolled_owners(const OwnersByName& live_owners) const;
-  [[nodiscard]] bool has_persistent_accuser(const OwnerId& owner, const Accusers& accusers);
-  [[nodiscard]] std::size_t get_required_domain_count(const proto::NodeRecord& record) const;
-  [[nodiscard]] bool would_lose_ledger(const proto::NodeRecord& record,
-                                       const OwnersByName& live_owners) const;
-  [[nodiscard]] bool admit_eviction(const proto::NodeRecord& record);
-  [[nodiscard]] Duration get_pacing_window() const;
+  [[nodiscard]] bool is_failure_confirmed(const Snapshot& snapshot, std::size_t index) const;
+  [[nodiscard]] std::vector<bool> find_settled_members(const Snapshot& snapshot) const;
+  [[nodiscard]] bool has_silence_settled(const IncarnationId& member, Role role) const;
+  [[nodiscard]] bool is_eviction_useful(const Snapshot& snapshot, std::size_t index) const;
+  [[nodiscard]] Duration get_connected_duration(const IncarnationId& observer) const;
 
   const ClusterState& state_;
   const MemberReports& reports_;
-  std::string controller_domain_;
-  std::map<OwnerId, Duration> decisive_accusation_times_;  // When each began.
-  std::map<IncarnationId, std::optional<Duration>> probation_start_times_;
-  std::map<std::string, Duration> domain_eviction_times_;  // Within the pacing window only.
+  const LivenessMonitor& liveness_;
+  const LivenessTimings& timings_;
+  HoldDown hold_down_;
+  // Times are those of liveness_.
+  std::map<Report, Duration> report_start_times_;
+  std::map<IncarnationId, Duration> cut_off_times_;  // The latest of each observer.
+  std::map<std::string, Duration, std::less<>> domain_eviction_times_;  // Within settle_time only.
 };
 
 }  // namespace ipsecgw

@@ -3,25 +3,16 @@
 #include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
-namespace {
-
-// A silent witness may only be paused. Giving up on it renegotiates every child SA of the owner.
-constexpr int failure_timeouts_until_loss = 30;
-// After a crash of the whole cluster, a witness that has not returned is hardly just paused.
-constexpr int failure_timeouts_until_loss_after_restart = 5;
-
-}  // namespace
 
 LedgerSealer::LedgerSealer(ControllerContext& context, const OwnerId& owner,
-                           Duration failure_timeout, Duration current_time)
+                           const LivenessTimings& timings, Duration current_time)
     : context_(context),
       owner_(owner),
       witness_set_(context.state.nodes.find_record(owner)->witness_set()),
-      request_interval_(failure_timeout / 3),
+      request_interval_(timings.heartbeat_interval),
       next_request_time_(current_time),
-      loss_deadline_(current_time + failure_timeouts_until_loss * failure_timeout),
-      restart_loss_deadline_(current_time +
-                             failure_timeouts_until_loss_after_restart * failure_timeout) {}
+      loss_deadline_(current_time + timings.seal_timeout),
+      restart_loss_deadline_(current_time + timings.seal_timeout_after_restart) {}
 
 void LedgerSealer::send_requests(Duration current_time) {
   if (has_seal_quorum() || current_time < next_request_time_) return;

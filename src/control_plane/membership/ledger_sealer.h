@@ -7,6 +7,7 @@
 
 #include "control_plane/membership/node_records.h"
 #include "control_plane/store/controller_context.h"
+#include "shared/common/liveness_timings.h"
 #include "shared/ledger/sealed_ledger.h"
 
 namespace ipsecgw {
@@ -19,7 +20,7 @@ class LedgerSealer {
 
   // Times are those of the scheduler's LivenessMonitor. context must outlive this object, and its
   // state must show owner as FAILED in each call.
-  LedgerSealer(ControllerContext& context, const OwnerId& owner, Duration failure_timeout,
+  LedgerSealer(ControllerContext& context, const OwnerId& owner, const LivenessTimings& timings,
                Duration current_time);
 
   // Asks the witnesses that have not answered, unless it did so recently.

@@ -5,12 +5,12 @@ namespace ipsecgw {
 MemberReports::MemberReports(const Transport& controller_transport, Duration timeout,
                              TimePoint current_time)
     : transport(controller_transport),
-      failure_timeout(timeout),
-      clock(timeout, current_time),
-      nodes(clock, clock.get_timings().node_control_timeout),
-      frontends(clock, clock.get_timings().control_timeout) {}
+      liveness(timeout, current_time),
+      nodes(liveness, liveness.get_timings().node_control_timeout),
+      frontends(liveness, liveness.get_timings().control_timeout) {}
 
 bool MemberReports::has_report_from_outside(const std::string& failure_domain) const {
+  const Duration failure_timeout = liveness.get_timings().failure_timeout;
   for (const auto& [incarnation, report] : nodes.get_reports()) {
     if (nodes.get_silence(incarnation) < failure_timeout &&
         report.status.node().failure_domain() != failure_domain) {
@@ -21,6 +21,11 @@ bool MemberReports::has_report_from_outside(const std::string& failure_domain) c
     return frontends.get_silence(entry.first) < failure_timeout &&
            entry.second.status.frontend().failure_domain() != failure_domain;
   });
+}
+
+bool MemberReports::is_node_overdue(const IncarnationId& node) const {
+  const LivenessTimings& timings = liveness.get_timings();
+  return nodes.get_silence(node) >= timings.node_status_interval + timings.status_margin;
 }
 
 }  // namespace ipsecgw

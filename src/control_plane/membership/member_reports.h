@@ -22,9 +22,9 @@ class ReportTable {
     Duration time{};
   };
 
-  // clock must outlive this table.
-  ReportTable(const LivenessMonitor& clock, Duration silence_timeout)
-      : clock_(clock), silence_timeout_(silence_timeout) {}
+  // liveness must outlive this table.
+  ReportTable(const LivenessMonitor& liveness, Duration silence_timeout)
+      : liveness_(liveness), silence_timeout_(silence_timeout) {}
 
   // Returns whether status says anything new, or ends a silence. Ignores a duplicate or a status
   // that a later one has overtaken, which is no evidence that the member is still alive.
@@ -36,7 +36,7 @@ class ReportTable {
     } else if (status.sequence_number() <= report.status.sequence_number()) {
       return false;
     }
-    report.time = clock_.get_observed_time();
+    report.time = liveness_.get_observed_time();
     report.status.set_sequence_number(status.sequence_number());
     if (was_responsive && report.status.SerializeAsString() == status.SerializeAsString()) {
       return false;
@@ -46,7 +46,8 @@ class ReportTable {
   }
 
   void remove_expired_reports() {
-    const Duration expiry_time = clock_.get_observed_time() - 100 * silence_timeout_;
+    const Duration expiry_time =
+        liveness_.get_observed_time() - liveness_.get_timings().retention_time;
     std::erase_if(reports_, [&](const auto& entry) { return entry.second.time < expiry_time; });
   }
 
@@ -59,7 +60,7 @@ class ReportTable {
   // For a member that has never reported, the silence began when this scheduler did.
   [[nodiscard]] Duration get_silence(const IncarnationId& member) const {
     const Report* report = find_report(member);
-    return clock_.get_observed_time() - (report == nullptr ? Duration() : report->time);
+    return liveness_.get_silence(report == nullptr ? Duration() : report->time);
   }
   // Just after a takeover, a member may be neither silent nor responsive.
   [[nodiscard]] bool is_silent(const IncarnationId& member) const {
@@ -70,11 +71,11 @@ class ReportTable {
     return report != nullptr && is_recent(*report);
   }
   [[nodiscard]] bool is_recent(const Report& report) const {
-    return clock_.get_observed_time() - report.time < silence_timeout_;
+    return liveness_.get_silence(report.time) < silence_timeout_;
   }
 
  private:
-  const LivenessMonitor& clock_;
+  const LivenessMonitor& liveness_;
   Duration silence_timeout_;
   std::uint64_t arrival_count_ = 0;
   std::map<IncarnationId, Report> reports_;
@@ -89,10 +90,10 @@ struct MemberReports {
   // Returns whether one reported within failure_timeout. False suggests that the scheduler, and not
   // a silent member, is the one that is cut off.
   [[nodiscard]] bool has_report_from_outside(const std::string& failure_domain) const;
+  [[nodiscard]] bool is_node_overdue(const IncarnationId& node) const;
 
   const Transport& transport;
-  const Duration failure_timeout;
-  LivenessMonitor clock;
+  LivenessMonitor liveness;
   ReportTable<proto::NodeStatus> nodes;
   ReportTable<proto::FrontendStatus> frontends;
 };

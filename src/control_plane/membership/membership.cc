@@ -30,7 +30,7 @@ void log_frontend_change(const IncarnationId& /*incarnation*/,
   if (current != nullptr) {
     log_info("front end {frontend} joined", current->record.name());
   } else if (previous != nullptr) {
-    log_warning("front end {frontend} was silent and is removed", previous->record.name());
+    log_warning("front end {frontend} is removed", previous->record.name());
   }
 }
 
@@ -44,8 +44,11 @@ class Membership::Implementation {
       : loop_(context.loop),
         reports_(context.transport, failure_timeout, loop_.get_time()),
         directives_(context, reports_),
-        nodes_(context, lease, reports_, directives_, [this] { schedule_reconciliation(); }),
-        frontends_(context, std::move(lease), reports_, [this] { schedule_reconciliation(); }),
+        failure_detector_(context.state, reports_),
+        nodes_(context, lease, reports_, directives_, failure_detector_.get_hold_down(),
+               [this] { schedule_reconciliation(); }),
+        frontends_(context, std::move(lease), reports_, failure_detector_.get_hold_down(),
+                   [this] { schedule_reconciliation(); }),
         periodic_timer_(loop_) {
     const ClusterState& state = context.state;
     const auto on_change = [this](const auto&...) { schedule_reconciliation(); };
@@ -53,7 +56,7 @@ class Membership::Implementation {
                       state.node_settings.add_listener(on_change),
                       state.nodes.add_listener(log_node_change),
                       state.frontends.add_listener(log_frontend_change)};
-    periodic_timer_.start_periodic(reports_.clock.get_timings().heartbeat_interval, [this] {
+    periodic_timer_.start_periodic(reports_.liveness.get_timings().heartbeat_interval, [this] {
       reports_.nodes.remove_expired_reports();
       reports_.frontends.remove_expired_reports();
       reconcile_members();
@@ -75,7 +78,7 @@ class Membership::Implementation {
  private:
   template <typename Status>
   void record_status(ReportTable<Status>& table, const Member& sender, const Status& status) {
-    reports_.clock.advance_time(loop_.get_time());
+    reports_.liveness.advance_time(loop_.get_time());
     if (table.record_status(sender.incarnation, status)) schedule_reconciliation();
   }
 
@@ -88,14 +91,16 @@ class Membership::Implementation {
   }
 
   void reconcile_members() {
-    reports_.clock.advance_time(loop_.get_time());
-    nodes_.reconcile_nodes();
-    frontends_.reconcile_frontends();
+    reports_.liveness.advance_time(loop_.get_time());
+    const Evictions evictions = failure_detector_.select_evictions();
+    nodes_.reconcile_nodes(evictions);
+    frontends_.reconcile_frontends(evictions);
   }
 
   EventLoop& loop_;
   MemberReports reports_;
   NodeDirectives directives_;
+  FailureDetector failure_detector_;
   NodeRegistry nodes_;
   FrontendRegistry frontends_;
   std::vector<Subscription> subscriptions_;

@@ -65,7 +65,7 @@ TEST_F(MembershipFailureTest, SurvivorOfTwoKeepsItsLedgerAlthoughItFailsProbes) 
   const OwnerId survivor = place_tunnel("node-1");
   nodes.erase("node-0");
   start_scheduler();
-  accuse_from_frontends(survivor);
+  report_from_frontends(survivor);
 
   ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 1s));
   loop.run_for(1s);
@@ -93,18 +93,51 @@ TEST_F(MembershipFailureTest, EvictsInClusterOfOneDomain) {
   EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 310ms));
 }
 
-TEST_F(MembershipFailureTest, DomainThatAccusesSeveralDomainsNeedsConfirmation) {
-  start_frontend("frontend-0", "edge-0");
-  start_frontend("frontend-1", "edge-0");
+TEST_F(MembershipFailureTest, ReportsOfOneDomainEvictNoNodeAtOnce) {
+  Frontend& other_frontend = start_frontend("frontend-2", "edge-1");
+  const std::array reporters{&start_frontend("frontend-0", "edge-0"),
+                             &start_frontend("frontend-1", "edge-0")};
   ASSERT_TRUE(start_pool(4, 4));
   const OwnerId owner = place_tunnel("node-0");
-  accuse_from_frontends(nodes["node-1"]->get_owner());
-  accuse_from_frontends(owner);
-  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_FAILED, 5s));
+  for (Frontend* frontend : reporters) *frontend->status.add_silent_owners() = to_proto(owner);
+  EXPECT_FALSE(wait_for_state(owner, OWNER_STATE_FAILED, 700ms));
 
-  start_frontend("frontend-2", "edge-1");
-  accuse_from_frontends(owner);
+  *other_frontend.status.add_silent_owners() = to_proto(owner);
   EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 100ms));
+}
+
+TEST_F(MembershipFailureTest, FrontendThatMissesSeveralDomainsIsOutUntilItReachesThem) {
+  Frontend& frontend = start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(5, 5));
+  const OwnerId owner = place_tunnel("node-0");
+  *frontend.status.add_silent_owners() = to_proto(owner);
+  *frontend.status.add_silent_owners() = to_proto(nodes["node-1"]->get_owner());
+  loop.run_for(1100ms);
+  ASSERT_EQ(state.frontends.get_entries().size(), 1U);
+  EXPECT_EQ(state.frontends.get_entries().begin()->second.record.name(), "frontend-1");
+  EXPECT_EQ(nodes["node-0"]->get_directive().frontends_size(), 2);
+  const auto has_rejoined = [this] { return state.frontends.get_entries().size() == 2; };
+  EXPECT_FALSE(loop.run_until(has_rejoined, 30s));
+  EXPECT_TRUE(state.is_owner_active(owner));
+
+  frontend.status.clear_silent_owners();
+  EXPECT_TRUE(loop.run_until(has_rejoined, 300ms));
+}
+
+TEST_F(MembershipFailureTest, FrontendsThatAreCutOffEvictNobodyEvenWhileTheyRecover) {
+  start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(4, 4));
+  const Revision revision = state.get_revision();
+  for (const auto& [name, node] : nodes) report_from_frontends(node->get_owner());
+  loop.run_for(5s);
+  for (const auto& [name, frontend] : frontends) frontend->status.clear_silent_owners();
+  report_from_frontends(nodes["node-0"]->get_owner());
+  loop.run_for(150ms);
+  for (const auto& [name, frontend] : frontends) frontend->status.clear_silent_owners();
+  loop.run_for(5s);
+  EXPECT_EQ(state.get_revision(), revision);
 }
 
 TEST_F(MembershipFailureTest, EvictsNodeThatOneFrontendPersistentlyCannotReach) {
@@ -155,15 +188,15 @@ TEST_F(MembershipFailureTest, NodeThatKeepsFailingProbesRejoinsWithBackoff) {
   start_frontend("frontend-0");
   start_frontend("frontend-1");
   ASSERT_TRUE(start_pool(5, 5));
-  std::set<OwnerId> accused_owners;
+  std::set<OwnerId> reported_owners;
   for (const TimePoint end_time = loop.get_time() + 20s; loop.get_time() < end_time;) {
     const OwnerId owner = nodes["node-0"]->get_owner();
-    if (state.is_owner_active(owner) && accused_owners.insert(owner).second) {
-      accuse_from_frontends(owner);
+    if (state.is_owner_active(owner) && reported_owners.insert(owner).second) {
+      report_from_frontends(owner);
     }
     loop.run_for(50ms);
   }
-  EXPECT_EQ(accused_owners.size(), 5U);  // After delays of 0, 1, 2 and 4 s, each with a probation.
+  EXPECT_EQ(reported_owners.size(), 4U);  // After hold-downs of 2.1, 4.2 and 8.4 s.
   EXPECT_TRUE(wait_until_stable(16s));
 }
 
@@ -171,7 +204,7 @@ TEST_F(MembershipFailureTest, NodeThatFailedProbesStaysJoiningUntilEveryFrontend
   Frontend& frontend = start_frontend("frontend-0");
   start_frontend("frontend-1");
   ASSERT_TRUE(start_pool(5, 5));
-  accuse_from_frontends(nodes["node-0"]->get_owner());
+  report_from_frontends(nodes["node-0"]->get_owner());
   loop.run_for(1700ms);
   const OwnerId owner = nodes["node-0"]->get_owner();
   *frontend.status.add_silent_owners() = to_proto(owner);
@@ -186,20 +219,22 @@ TEST_F(MembershipFailureTest, PacesEvictionOfManyDomainsButNotOfTheFirst) {
   start_frontend("frontend-1");
   ASSERT_TRUE(start_pool(30, 10));
   std::vector<OwnerId> owners;
-  for (const auto& [name, node] : nodes)
-    accuse_from_frontends(owners.emplace_back(node->get_owner()));
+  for (const auto& [name, node] : nodes) {
+    if (name.back() < '5') report_from_frontends(owners.emplace_back(node->get_owner()));
+  }
   const auto count_evictions = [&] {
     return std::ranges::count_if(owners, [&](auto owner) { return !state.is_owner_active(owner); });
   };
   loop.run_for(100ms);
   EXPECT_EQ(count_evictions(), 6);
-  loop.run_for(1s);
+  loop.run_for(800ms);
   EXPECT_EQ(count_evictions(), 6);
-  loop.run_for(7s);
-  EXPECT_EQ(count_evictions(), 30);
+  loop.run_for(200ms);
+  EXPECT_EQ(count_evictions(), 15);
 }
 
 TEST_F(MembershipFailureTest, IsolatedSchedulerRemovesNoMember) {
+  start_frontend("local-frontend", controller.transport->get_local_member().failure_domain);
   start_frontend("frontend");
   ASSERT_TRUE(start_pool(4, 4));
   const Revision revision = state.get_revision();

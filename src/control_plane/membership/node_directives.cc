@@ -37,7 +37,8 @@ void NodeDirectives::answer_status(const proto::NodeStatus& status) {
       entry == nullptr
           ? is_newer_than_name_change(status)
           : status.directive_revision() >= std::max(entry->mod_revision, broadcast_revision_) &&
-                find_obsolete_owners(incarnation).empty();
+                find_obsolete_owners(incarnation).empty() &&
+                !is_reported_by_joining_frontend(owner);
   if (!is_current) send_directive(incarnation, owner);
 }
 
@@ -82,6 +83,26 @@ std::vector<OwnerId> NodeDirectives::find_obsolete_owners(const IncarnationId& w
   return owners;
 }
 
+// No revision says whether a node knows of such a front end, so the directive is repeated.
+bool NodeDirectives::is_reported_by_joining_frontend(const OwnerId& owner) const {
+  return std::ranges::any_of(list_joining_frontends(), [&](const proto::FrontendStatus* status) {
+    return std::any_of(status->silent_owners().begin(), status->silent_owners().end(),
+                       [&](const proto::Id128& id) { return to_owner_id(id) == owner; });
+  });
+}
+
+// Nodes answer the probes of these front ends, which report but have no record, to end a hold-down.
+std::vector<const proto::FrontendStatus*> NodeDirectives::list_joining_frontends() const {
+  std::vector<const proto::FrontendStatus*> statuses;
+  for (const auto& [incarnation, report] : reports_.frontends.get_reports()) {
+    if (reports_.frontends.is_recent(report) &&
+        context_.state.frontends.find_entry(incarnation) == nullptr) {
+      statuses.push_back(&report.status);
+    }
+  }
+  return statuses;
+}
+
 void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerId& owner) {
   proto::ControlMessage message;
   proto::NodeDirective& directive = *message.mutable_node_directive();
@@ -93,6 +114,9 @@ void NodeDirectives::send_directive(const IncarnationId& recipient, const OwnerI
   set_ledger_keys(context_.master_key, directive);
   for (const auto& [incarnation, entry] : context_.state.frontends.get_entries()) {
     *directive.add_frontends() = entry.record;
+  }
+  for (const proto::FrontendStatus* status : list_joining_frontends()) {
+    *directive.add_frontends() = status->frontend();
   }
   for (const OwnerId& obsolete_owner : find_obsolete_owners(recipient)) {
     *directive.add_obsolete_owners() = to_proto(obsolete_owner);

@@ -29,6 +29,8 @@ class NodeDirectives {
                           const NodeEntry* current);
   void schedule_broadcast();
   [[nodiscard]] std::vector<OwnerId> find_obsolete_owners(const IncarnationId& witness) const;
+  [[nodiscard]] bool is_reported_by_joining_frontend(const OwnerId& owner) const;
+  [[nodiscard]] std::vector<const proto::FrontendStatus*> list_joining_frontends() const;
   void send_directive(const IncarnationId& recipient, const OwnerId& owner);
 
   ControllerContext& context_;

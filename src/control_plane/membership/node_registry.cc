@@ -15,16 +15,6 @@ constexpr Duration suspicion_duration = 5min;
 // progress.
 constexpr std::ptrdiff_t max_planned_change_count = 12;
 
-bool has_healthy_witnesses(const proto::NodeRecord& record, const proto::NodeStatus& status,
-                           const OwnersByName& live_owners) {
-  const auto is_live_witness = [&](const proto::Witness& witness) {
-    return live_owners.contains(witness.name());
-  };
-  const auto& witnesses = record.witness_set().witnesses();
-  return record.state() == proto::OWNER_STATE_ACTIVE && status.silent_witnesses().empty() &&
-         std::all_of(witnesses.begin(), witnesses.end(), is_live_witness);
-}
-
 proto::NodeRecord adopt_proposal(proto::NodeRecord record) {
   record.set_state(proto::OWNER_STATE_ACTIVE);
   *record.mutable_witness_set() = record.proposed_witness_set();
@@ -38,7 +28,7 @@ void add_owner_deletion(const ClusterState& state, Transaction& transaction, con
                                to_proto(owner));
 }
 
-// The autoscaler stops many nodes at once. Waiting for accusations would make that look like the
+// The autoscaler stops many nodes at once. Waiting for reports would make that look like the
 // failure of many domains, which slows the eviction of a node that really fails.
 bool is_stopping(const ClusterState& state, const std::string& node_name) {
   const proto::NodeSettingsRecord* settings = state.node_settings.find_record(node_name);
@@ -48,48 +38,44 @@ bool is_stopping(const ClusterState& state, const std::string& node_name) {
 }  // namespace
 
 NodeRegistry::NodeRegistry(ControllerContext& context, Lease lease, const MemberReports& reports,
-                           const NodeDirectives& directives, Task on_commit)
+                           const NodeDirectives& directives, const HoldDown& hold_down,
+                           Task on_commit)
     : context_(context),
       state_(context.state),
       reports_(reports),
       directives_(directives),
-      failure_detector_(state_, reports, context.transport.get_local_member().failure_domain),
+      hold_down_(hold_down),
       references_(state_),
       rebalance_time_(rebalance_interval),
       commits_(context.store, std::move(lease), std::move(on_commit)) {}
 
-void NodeRegistry::reconcile_nodes() {
+void NodeRegistry::reconcile_nodes(const Evictions& evictions) {
   std::erase_if(unconfirmed_records_,
                 [this](const auto& entry) { return !commits_.contains(entry.first); });
   const OwnersByName live_owners = index_live_owners(state_);
-  evict_owners(live_owners);
+  evict_owners(evictions, live_owners);
   seal_ledgers(live_owners);
   admit_owners(live_owners);
   update_suspicions();
-  change_witness_sets(live_owners);
+  change_witness_sets();
   delete_unreferenced_owners();
 }
 
-void NodeRegistry::evict_owners(const OwnersByName& live_owners) {
-  const FailureDetector::Evictions evictions = failure_detector_.select_evictions(live_owners);
+void NodeRegistry::evict_owners(const Evictions& evictions, const OwnersByName& live_owners) {
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
     const proto::NodeRecord& record = entry.record;
     if (!is_live(record) || commits_.contains(owner)) continue;
-    const auto eviction = evictions.find(owner);
-    const bool is_accused = eviction != evictions.end();
+    const auto eviction = evictions.owners.find(owner);
+    const bool is_evicted = eviction != evictions.owners.end();
     // Two admissions under one name can both commit if the outcome of the first was unknown.
     const bool is_replaced = live_owners.at(record.node().name()) != owner;
     const bool has_abandoned_join = record.state() == proto::OWNER_STATE_JOINING &&
                                     reports_.nodes.is_silent(get_incarnation(record));
-    if (!is_accused && !is_replaced && !has_abandoned_join &&
+    if (!is_evicted && !is_replaced && !has_abandoned_join &&
         !is_stopping(state_, record.node().name()))
       continue;
-    if (is_accused) {
-      log_warning("evicting node {node}: accused by {accusers}", record.node().name(),
-                  eviction->second);
-      rejoin_backoff_.record_eviction(get_incarnation(record), owner,
-                                      reports_.clock.get_observed_time());
-    }
+    if (is_evicted)
+      log_warning("evicting node {node}: {cause}", record.node().name(), eviction->second);
     Transaction transaction;
     add_eviction(transaction, owner);
     commits_.commit_transaction(owner, std::move(transaction));
@@ -112,11 +98,11 @@ void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
     const proto::NodeRecord* record = state_.nodes.find_record(entry.first);
     return record == nullptr || record->state() != proto::OWNER_STATE_FAILED;
   });
-  const Duration current_time = reports_.clock.get_observed_time();
+  const Duration current_time = reports_.liveness.get_observed_time();
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
     if (entry.record.state() != proto::OWNER_STATE_FAILED) continue;
     LedgerSealer& sealer =
-        sealers_.try_emplace(owner, context_, owner, reports_.failure_timeout, current_time)
+        sealers_.try_emplace(owner, context_, owner, reports_.liveness.get_timings(), current_time)
             .first->second;
     sealer.send_requests(current_time);
     if (commits_.contains(owner)) continue;
@@ -136,8 +122,7 @@ void NodeRegistry::admit_owners(const OwnersByName& live_owners) {
   for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
     const OwnerId owner = to_owner_id(report.status.owner());
     if (!reports_.nodes.is_recent(report) || state_.nodes.find_entry(owner) != nullptr ||
-        commits_.contains(owner) || !directives_.is_newer_than_name_change(report.status) ||
-        !rejoin_backoff_.may_join(incarnation, reports_.clock.get_observed_time())) {
+        commits_.contains(owner) || !directives_.is_newer_than_name_change(report.status)) {
       continue;
     }
     const std::string& name = report.status.node().name();
@@ -153,7 +138,7 @@ void NodeRegistry::admit_owners(const OwnersByName& live_owners) {
     record.set_state(proto::OWNER_STATE_JOINING);
     state_.nodes.add_put(transaction, owner, record);
     commits_.commit_transaction(owner, std::move(transaction));
-    rebalance_time_ = reports_.clock.get_observed_time() + rebalance_interval;
+    rebalance_time_ = reports_.liveness.get_observed_time() + rebalance_interval;
   }
 }
 
@@ -174,14 +159,14 @@ void NodeRegistry::update_suspicions() {
       }
     }
   }
-  const Duration expiry_time = reports_.clock.get_observed_time() - suspicion_duration;
+  const Duration expiry_time = reports_.liveness.get_observed_time() - suspicion_duration;
   std::erase_if(suspicion_times_, [&](const auto& entry) { return entry.second < expiry_time; });
 }
 
-void NodeRegistry::change_witness_sets(const OwnersByName& live_owners) {
-  const bool may_rebalance = reports_.clock.get_observed_time() >= rebalance_time_;
-  if (may_rebalance) rebalance_time_ = reports_.clock.get_observed_time() + rebalance_interval;
-  WitnessPlanner planner(state_, reports_, unconfirmed_records_, suspicion_times_);
+void NodeRegistry::change_witness_sets() {
+  const bool may_rebalance = reports_.liveness.get_observed_time() >= rebalance_time_;
+  if (may_rebalance) rebalance_time_ = reports_.liveness.get_observed_time() + rebalance_interval;
+  WitnessPlanner planner(state_, reports_, hold_down_, unconfirmed_records_, suspicion_times_);
   std::ptrdiff_t change_count = count_witness_changes();
   for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
     const OwnerId owner = to_owner_id(report.status.owner());
@@ -192,16 +177,18 @@ void NodeRegistry::change_witness_sets(const OwnersByName& live_owners) {
     }
     const bool is_new_change = !has_proposal(*record);
     if (is_new_change && change_count >= max_planned_change_count &&
-        has_healthy_witnesses(*record, report.status, live_owners)) {
+        record->state() == proto::OWNER_STATE_ACTIVE &&
+        !planner.has_failed_witness(*record, report.status)) {
       if (may_rebalance) rebalance_time_ = {};  // The next pass continues.
       continue;
     }
     const std::uint64_t ready_generation = report.status.ready_witness_generation();
     const bool is_ready =
         ready_generation != 0 && ready_generation == record->proposed_witness_set().generation();
-    // An owner on probation passes probes only with a quorum, so its dead witnesses are replaced.
-    if (is_ready && (record->state() != proto::OWNER_STATE_JOINING ||
-                     !failure_detector_.is_on_probation(owner, incarnation))) {
+    // An owner that is held down passes probes only with a quorum, so its dead witnesses are
+    // replaced.
+    if (is_ready &&
+        (record->state() != proto::OWNER_STATE_JOINING || !hold_down_.is_held_down(incarnation))) {
       commit_record(owner, adopt_proposal(*record));
     } else if (auto proposal = planner.plan_proposal(*record, report.status, may_rebalance)) {
       proto::NodeRecord changed_record = *record;

@@ -12,7 +12,6 @@
 #include "control_plane/membership/node_directives.h"
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/membership/pending_commits.h"
-#include "control_plane/membership/rejoin_backoff.h"
 #include "control_plane/membership/witness_planner.h"
 
 namespace ipsecgw {
@@ -21,20 +20,20 @@ class NodeRegistry {
  public:
   // The references must outlive this object. on_commit runs after each transaction.
   NodeRegistry(ControllerContext& context, Lease lease, const MemberReports& reports,
-               const NodeDirectives& directives, Task on_commit);
+               const NodeDirectives& directives, const HoldDown& hold_down, Task on_commit);
 
   // Starts every write that the state and the reports call for. Its cost is linear in the number
   // of nodes, plus one more such scan for each witness that it chooses.
-  void reconcile_nodes();
+  void reconcile_nodes(const Evictions& evictions);
 
   void handle_seal_response(const IncarnationId& witness, const proto::SealResponse& response);
 
  private:
-  void evict_owners(const OwnersByName& live_owners);
+  void evict_owners(const Evictions& evictions, const OwnersByName& live_owners);
   void seal_ledgers(const OwnersByName& live_owners);
   void admit_owners(const OwnersByName& live_owners);
   void update_suspicions();
-  void change_witness_sets(const OwnersByName& live_owners);
+  void change_witness_sets();
   [[nodiscard]] std::ptrdiff_t count_witness_changes() const;
   void delete_unreferenced_owners();
 
@@ -46,8 +45,7 @@ class NodeRegistry {
   const ClusterState& state_;
   const MemberReports& reports_;
   const NodeDirectives& directives_;
-  FailureDetector failure_detector_;
-  RejoinBackoff rejoin_backoff_;
+  const HoldDown& hold_down_;
   OwnerReferences references_;
   std::map<OwnerId, LedgerSealer> sealers_;
   std::map<OwnerId, proto::NodeRecord> unconfirmed_records_;

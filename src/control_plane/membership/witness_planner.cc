@@ -22,17 +22,20 @@ bool has_same_members(const proto::WitnessSet& set, const std::vector<Incarnatio
 }  // namespace
 
 WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& reports,
+                               const HoldDown& hold_down,
                                const std::map<OwnerId, proto::NodeRecord>& unconfirmed_records,
                                const SuspicionTimes& suspicion_times)
     : revision_(state.get_revision()) {
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     const proto::NodeDescriptor& node = entry.record.node();
-    if (!is_live(entry.record) || state.is_node_draining(node.name())) continue;
     const IncarnationId incarnation = get_incarnation(entry.record);
+    if (!is_live(entry.record) || hold_down.is_held_down(incarnation)) continue;
+    const bool is_draining = state.is_node_draining(node.name());
     candidates_[incarnation] = {.node = &node,
+                                .is_draining = is_draining,
                                 .is_responsive = reports.nodes.is_responsive(incarnation),
                                 .is_suspected = suspicion_times.contains(incarnation)};
-    domains_.insert(node.failure_domain());
+    if (!is_draining) domains_.insert(node.failure_domain());
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     const auto unconfirmed = unconfirmed_records.find(owner);
@@ -73,9 +76,24 @@ WitnessPlanner::Constraints WitnessPlanner::make_constraints(
   return constraints;
 }
 
+bool WitnessPlanner::has_failed_witness(const proto::NodeRecord& record,
+                                        const proto::NodeStatus& status) const {
+  const Constraints constraints = make_constraints(record, status);
+  const auto& witnesses = record.witness_set().witnesses();
+  return std::any_of(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
+    return has_failed(witness, constraints);
+  });
+}
+
+bool WitnessPlanner::has_failed(const proto::Witness& witness,
+                                const Constraints& constraints) const {
+  const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+  return !candidates_.contains(incarnation) || constraints.silent_witnesses.contains(incarnation);
+}
+
 bool WitnessPlanner::is_compatible(const Candidate& candidate, const Members& members,
                                    const Constraints& constraints) const {
-  if (candidate.node->name() == constraints.owner->name()) return false;
+  if (candidate.is_draining || candidate.node->name() == constraints.owner->name()) return false;
   if (std::ranges::count(members, to_incarnation_id(candidate.node->incarnation())) != 0)
     return false;
   if (constraints.other_domain_count == 0) return true;
@@ -91,11 +109,10 @@ WitnessPlanner::Members WitnessPlanner::select_healthy_members(
     const proto::WitnessSet& set, const Constraints& constraints) const {
   Members members;
   for (const proto::Witness& witness : set.witnesses()) {
-    const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
-    if (candidate != candidates_.end() &&
-        !constraints.silent_witnesses.contains(candidate->first) &&
-        is_compatible(candidate->second, members, constraints)) {
-      members.push_back(candidate->first);
+    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+    if (!has_failed(witness, constraints) &&
+        is_compatible(candidates_.at(incarnation), members, constraints)) {
+      members.push_back(incarnation);
     }
   }
   return members;

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include "control_plane/membership/hold_down.h"
 #include "control_plane/membership/member_reports.h"
 #include "control_plane/membership/node_records.h"
 
@@ -22,7 +23,7 @@ using SuspicionTimes = std::map<IncarnationId, Duration>;
 class WitnessPlanner {
  public:
   // unconfirmed_records are written but not yet in state, and count toward the witnesses' ledgers.
-  WitnessPlanner(const ClusterState& state, const MemberReports& reports,
+  WitnessPlanner(const ClusterState& state, const MemberReports& reports, const HoldDown& hold_down,
                  const std::map<OwnerId, proto::NodeRecord>& unconfirmed_records,
                  const SuspicionTimes& suspicion_times);
 
@@ -32,12 +33,16 @@ class WitnessPlanner {
   [[nodiscard]] std::optional<proto::WitnessSet> plan_proposal(const proto::NodeRecord& record,
                                                                const proto::NodeStatus& status,
                                                                bool may_rebalance);
+  // Whether a change of the owner's current set is a repair, rather than a planned one.
+  [[nodiscard]] bool has_failed_witness(const proto::NodeRecord& record,
+                                        const proto::NodeStatus& status) const;
 
  private:
-  // A live node that is not draining.
+  // A live node that is not held down.
   struct Candidate {
     const proto::NodeDescriptor* node = nullptr;
     std::size_t ledger_count = 0;
+    bool is_draining = false;
     bool is_responsive = false;
     bool is_suspected = false;
   };
@@ -50,6 +55,8 @@ class WitnessPlanner {
 
   [[nodiscard]] Constraints make_constraints(const proto::NodeRecord& record,
                                              const proto::NodeStatus& status) const;
+  [[nodiscard]] bool has_failed(const proto::Witness& witness,
+                                const Constraints& constraints) const;
   [[nodiscard]] bool is_compatible(const Candidate& candidate, const Members& members,
                                    const Constraints& constraints) const;
   [[nodiscard]] Members select_healthy_members(const proto::WitnessSet& set,

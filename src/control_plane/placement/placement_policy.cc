@@ -20,7 +20,7 @@ constexpr std::size_t drain_target_count = 2;
 // Lower wins, and an earlier field outweighs every later one.
 struct NodeCost {
   bool is_full = false;
-  bool is_foreign = false;  // Another front-end group prefers the node.
+  bool is_preferred_by_other_group = false;
   std::size_t tenant_tunnel_count = 0;
   double utilization = 0;
 
@@ -83,7 +83,7 @@ Expected<WorkerId> run_search(const std::vector<PoolNode>& nodes, std::mt19937_6
     if (!search.is_candidate(node)) continue;
     if (best_worker && (best_cost == NodeCost{} || sample_size >= search.sample_size)) break;
     const NodeCost cost = search.get_cost(node);
-    if (!cost.is_full && !cost.is_foreign) ++sample_size;
+    if (!cost.is_full && !cost.is_preferred_by_other_group) ++sample_size;
     if (best_worker && cost >= best_cost) continue;
     if (const auto worker = find_best_worker(node, static_cast<std::uint32_t>(engine()), search)) {
       best_worker = worker;
@@ -127,7 +127,7 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
         node.frontend_group.empty() ||
         (node.frontend_group == tunnel.frontend_group && utilization < fill_limit);
     return NodeCost{
-        .is_foreign = !is_preferred,
+        .is_preferred_by_other_group = !is_preferred,
         .tenant_tunnel_count = count_tunnels_per_node(pool_, tunnel_counts, node.domain),
         .utilization = utilization};
   };

@@ -51,6 +51,11 @@ const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group
   return group->second;
 }
 
+void FrontendDirectory::write_probe_response(LinkMemberId frontend) {
+  constexpr std::array<std::uint8_t, 1> echoes_loss_probes{1};
+  link_.write_record(frontend, {.type = LinkRecordType::probe_response}, echoes_loss_probes);
+}
+
 void FrontendDirectory::handle_probe_response(LinkMemberId sender) {
   Frontend& frontend = frontends_.at(sender);
   const bool was_responsive = frontend.is_responsive();
@@ -69,7 +74,7 @@ void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
     ++probe_count;
     link_.write_record(member, {.type = LinkRecordType::probe_request});
     if (has_quorum && frontend.unanswered_probe_count == 0) {
-      link_.write_record(member, {.type = LinkRecordType::probe_response});
+      write_probe_response(member);
     }
     if (!frontend.is_responsive()) continue;
     ++frontend.unanswered_probe_count;

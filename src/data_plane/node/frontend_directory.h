@@ -62,6 +62,7 @@ class FrontendDirectory {
   // passed here are probed, so an idle worker's cost does not grow with the cluster.
   [[nodiscard]] const UsableFrontends& monitor_group(const std::string& group_name);
 
+  void write_probe_response(LinkMemberId frontend);
   void handle_probe_response(LinkMemberId sender);
   // Writes the probes that are due to the link. If has_quorum, a probe also carries a response to a
   // front end that answered the previous one, which then knows that both directions work.

@@ -65,6 +65,8 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
       return transfers_.handle_marker(record, current_time);
     case LinkRecordType::probe_request:
       return handle_probe_request(record);
+    case LinkRecordType::loss_probe:
+      return link_.write_record(record.sender, {.type = record.type}, record.payload);
     case LinkRecordType::probe_response:
       return frontends_.handle_probe_response(record.sender);
     default:
@@ -77,8 +79,7 @@ void Worker::handle_probe_request(const ReceivedRecord& record) {
   if (!feedback) return counters_.drops.count_drop(feedback.error());
   if (feedback->is_congested()) enforcer_.handle_frontend_congestion(record.sender);
   // A worker without a quorum delivers nothing, so it lets the front ends report it.
-  if (ledger_.has_quorum())
-    link_.write_record(record.sender, {.type = LinkRecordType::probe_response});
+  if (ledger_.has_quorum()) frontends_.write_probe_response(record.sender);
 }
 
 void Worker::handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams,

@@ -6,7 +6,7 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
                      PacketCounters& counters, TimePoint start_time)
     : timings_(config.failure_timeout),
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
-      node_links_(port_, config.failure_timeout, start_time),
+      node_links_(port_, config.mtu, config.failure_timeout, start_time),
       table_(node_links_),
       packet_router_(table_, port_, node_links_, ike_queue_, config.read_busy_time, counters) {}
 
@@ -27,9 +27,9 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
 
 TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   TimePoint probe_deadline = TimePoint::max();
-  if (is_member_) {
+  if (has_been_member_) {
     probe_deadline = node_links_.probe_nodes(table_, current_time);
-    if (!is_ready_ && table_.is_complete()) {
+    if (is_member_ && !is_ready_ && table_.is_complete()) {
       is_ready_ = node_links_.is_every_node_responsive_or_silent();
     }
   }
@@ -37,12 +37,12 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   port_.flush_segments();
 
   if (current_time >= next_status_time_ ||
-      reported_silent_owners_ != node_links_.get_silent_owners()) {
+      reported_silent_owners_ != node_links_.get_unreachable_owners()) {
     next_status_time_ = current_time + timings_.heartbeat_interval;
-    reported_silent_owners_ = node_links_.get_silent_owners();
+    reported_silent_owners_ = node_links_.get_unreachable_owners();
     events_.silent_owners = reported_silent_owners_;
     events_.node_count = node_links_.get_node_count();
-    events_.responsive_node_count = node_links_.count_responsive_nodes();
+    events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;
   }
   const TimePoint relay_time = ike_queue_.get_relay_time();
   is_ike_relay_deferred_ = relay_time != TimePoint::max() && relay_time > current_time;
@@ -58,9 +58,8 @@ ForwarderEvents Forwarder::take_events() {
 void Forwarder::apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks,
                              TimePoint current_time) {
   table_.apply_update(update, std::move(networks));
-  if (std::exchange(is_member_, update.is_member()) != update.is_member()) {
-    node_links_.reset_probes();
-  }
+  is_member_ = update.is_member();
+  has_been_member_ |= is_member_;
   std::erase_if(deferred_targets_, [&](const auto& entry) {
     const DeferredTarget& deferred = entry.second;
     return current_time >= deferred.expiry_time ||

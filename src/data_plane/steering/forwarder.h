@@ -63,6 +63,7 @@ class Forwarder {
   PacketRouter packet_router_;
 
   bool is_member_ = false;
+  bool has_been_member_ = false;  // It keeps probing after an eviction, to end its hold-down.
   bool is_ready_ = false;
   bool is_ike_relay_deferred_ = false;
   std::map<TunnelIndex, DeferredTarget> deferred_targets_;

@@ -85,11 +85,8 @@ void FrontendControl::handle_update(const IncarnationId& controller,
 }
 
 void FrontendControl::select_publisher() {
-  const Duration lag = controllers_.get_lag(get_publisher());
-  if (lag >= timings_.failure_timeout)
-    earliest_accusation_time_ = loop_.get_time() + timings_.failure_timeout;
   // A change can cost a whole table, and SteerCommands do not depend on the publisher.
-  if (lag < timings_.control_timeout) return;
+  if (controllers_.get_lag(get_publisher()) < timings_.control_timeout) return;
 
   const std::vector<IncarnationId> candidates = controllers_.get_responsive_controllers();
   const auto selected = select_by_rendezvous_hash(frontend_.incarnation().low(), candidates);
@@ -123,9 +120,7 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners) {
   proto::FrontendStatus& status = *message.mutable_frontend_status();
   *status.mutable_frontend() = frontend_;
   status.set_sequence_number(++status_count_);
-  if (loop_.get_time() >= earliest_accusation_time_) {
-    for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);
-  }
+  for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);
   transport_.send_to_controllers(message);
 }
 

@@ -58,10 +58,7 @@ class FrontendControl {
   Revision required_revision_ = 0;
   bool is_table_complete_ = false;
   std::uint64_t status_count_ = 0;
-  // A front end that loses its publisher may be removed from the cluster without learning it, and
-  // then every node ignores its probes. It withholds accusations until it has had time to rejoin.
   TimePoint publisher_update_time_;
-  TimePoint earliest_accusation_time_;
   Timer heartbeat_timer_;
 };
 

@@ -328,24 +328,6 @@ TEST_F(FrontendControlTest, RelaysEachIkeSaToOneResponsiveController) {
   EXPECT_EQ(counters_.drops.get_count(DropReason::no_controller), 200U);
 }
 
-TEST_F(FrontendControlTest, WithholdsAccusationsJustAfterAPartition) {
-  const auto count_reported_accusations = [this] {
-    control_.handle_events({.silent_owners = std::set{owner_id}});
-    loop_.run_for(1ms);
-    return controllers_.begin()->second->last_status.silent_owners_size();
-  };
-  loop_.run_for(1s);
-  EXPECT_EQ(count_reported_accusations(), 1);
-
-  set_message_delays({});
-  loop_.run_for(2s);
-  set_message_delays({100us});
-  EXPECT_EQ(count_reported_accusations(), 0);
-
-  loop_.run_for(2 * failure_timeout);
-  EXPECT_EQ(count_reported_accusations(), 1);
-}
-
 TEST_F(FrontendControlTest, UpdateCarriesOneLargeNetworkAndAlsoTunnels) {
   constexpr Vni network_count = 20;
   put_tunnel(1, 0);

@@ -1,5 +1,8 @@
 #include "data_plane/steering/node_links.h"
 
+#include "data_plane/packet_io/link/link_format.h"
+#include "shared/packet/ip_packet.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -11,28 +14,35 @@ constexpr Duration burst_interval = 1ms;
 
 }  // namespace
 
-NodeLinks::NodeLinks(LinkPort& port, Duration failure_timeout, TimePoint start_time)
-    : port_(port), liveness_(failure_timeout, start_time) {}
+NodeLinks::NodeLinks(LinkPort& port, std::size_t mtu, Duration failure_timeout,
+                     TimePoint start_time)
+    : port_(port), mtu_(mtu), liveness_(failure_timeout, start_time) {}
 
 void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) {
   IPSECGW_CHECK(!workers.empty(), "owner {} has no workers", owner.to_string());
+  Node& node = nodes_[owner];
+  node.endpoint = workers.front();
+  if (const auto link = lossy_links_.extract(node.endpoint)) node.loss = link.mapped();
+  update_reachability(owner, node);
   for (WorkerIndex index = 0; index < workers.size(); ++index) {
     const LinkMemberId worker = make_link_member_id(WorkerId{owner, index});
     port_.add_member(worker, workers[index]);
-    nodes_[owner].workers.push_back(worker);
+    node.workers.push_back(worker);
     owners_by_worker_[worker] = owner;
   }
   schedule_.push_front({.owner = owner});
 }
 
 void NodeLinks::handle_node_removed(const OwnerId& owner) {
-  for (const LinkMemberId worker : nodes_.at(owner).workers) {
+  const Node& node = nodes_.at(owner);
+  if (node.loss.is_lossy()) lossy_links_[node.endpoint] = node.loss;
+  for (const LinkMemberId worker : node.workers) {
     port_.remove_member(worker);
     owners_by_worker_.erase(worker);
   }
-  hosting_node_count_ -= static_cast<int>(nodes_.at(owner).has_tunnels);
+  hosting_node_count_ -= static_cast<int>(node.has_tunnels);
   nodes_.erase(owner);
-  silent_owners_.erase(owner);
+  unreachable_owners_.erase(owner);
   std::erase_if(schedule_, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
 }
 
@@ -46,6 +56,13 @@ void NodeLinks::handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
 
 TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_time) {
   liveness_.advance_time(current_time);
+  for (const auto& [owner, probe] : echoes_) {
+    if (const auto node = nodes_.find(owner); node != nodes_.end()) {
+      node->second.loss.handle_echo(probe, current_time);
+      update_reachability(owner, node->second);
+    }
+  }
+  echoes_.clear();
   if (schedule_.empty()) return TimePoint::max();
   if (current_time >= next_burst_time_) {
     for (int count = 0; count < max_burst_size && schedule_.front().due_time <= current_time;
@@ -53,6 +70,7 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
       const OwnerId owner = schedule_.front().owner;
       schedule_.pop_front();
       schedule_.push_back({owner, current_time + liveness_.get_timings().heartbeat_interval});
+      probe_for_loss(nodes_.at(owner), current_time);
       probe_node(owner, table.has_tunnels(owner));
       next_burst_time_ = current_time + burst_interval;
     }
@@ -74,20 +92,23 @@ void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
     probe.first_unanswered_time = liveness_.get_observed_time();
     if (is_passive) return;
   }
-  probe.is_response_requested = true;
+  if (std::exchange(probe.is_response_requested, true) && probe.has_responded)
+    node.loss.suspect_loss();
   const Duration timeout =
       probe.has_responded ? timings.failure_timeout : timings.first_response_timeout;
   if (liveness_.get_silence(*probe.first_unanswered_time) >= timeout) {
-    silent_owners_.insert(owner);
+    probe.is_silent = true;
+    update_reachability(owner, node);
   }
   port_.write_record(node.workers[probe.worker_index], {.type = LinkRecordType::probe_request});
 }
 
-void NodeLinks::handle_probe_response(LinkMemberId worker) {
-  const OwnerId& owner = owners_by_worker_.at(worker);
+void NodeLinks::handle_probe_response(const ReceivedRecord& record) {
+  const OwnerId& owner = owners_by_worker_.at(record.sender);
   Node& node = nodes_.at(owner);
   ProbeState& probe = node.probe;
-  if (worker != node.workers[probe.worker_index]) return;
+  node.echoes_loss_probes = !record.payload.empty();
+  if (record.sender != node.workers[probe.worker_index]) return;
   probe.worker_index = (probe.worker_index + 1) % node.workers.size();
   probe.has_responded = true;
   probe.passive_round_count =
@@ -96,22 +117,46 @@ void NodeLinks::handle_probe_response(LinkMemberId worker) {
           : 1 + std::min(hosting_node_count_ / hosting_nodes_per_passive_round,
                          max_extra_passive_round_count);
   probe.first_unanswered_time.reset();
-  silent_owners_.erase(owner);
+  if (std::exchange(probe.is_silent, false)) update_reachability(owner, node);
 }
 
-void NodeLinks::reset_probes() {
-  for (auto& [owner, node] : nodes_) node.probe = {};
-  silent_owners_.clear();
+void NodeLinks::probe_for_loss(Node& node, TimePoint current_time) {
+  const LivenessTimings& timings = liveness_.get_timings();
+  const bool is_due =
+      ++node.loss_round_count % (timings.loss_probe_interval / timings.heartbeat_interval) == 1;
+  if (!node.echoes_loss_probes || node.probe.is_silent || !(is_due || node.loss.is_measuring()))
+    return;
+  const std::size_t payload_size =
+      get_udp_payload_capacity(node.endpoint.address.get_family(), mtu_) - segment_header_size -
+      get_record_header_size({.type = LinkRecordType::loss_probe});
+  node.loss.write_probes(port_, node.workers.front(), std::min(payload_size, max_link_payload_size),
+                         current_time);
+}
+
+void NodeLinks::handle_loss_probe(const ReceivedRecord& record) {
+  if (const auto probe = LossDetector::parse_probe(record.payload)) {
+    echoes_.emplace_back(owners_by_worker_.at(record.sender), *probe);
+  }
+}
+
+void NodeLinks::update_reachability(const OwnerId& owner, const Node& node) {
+  if (node.probe.is_silent || node.loss.is_lossy()) {
+    unreachable_owners_.insert(owner);
+  } else {
+    unreachable_owners_.erase(owner);
+  }
 }
 
 std::size_t NodeLinks::count_responsive_nodes() const {
-  return std::ranges::count_if(nodes_, [this](const auto& entry) {
-    return entry.second.probe.has_responded && !silent_owners_.contains(entry.first);
+  return std::ranges::count_if(nodes_, [](const auto& entry) {
+    return entry.second.probe.has_responded && !entry.second.probe.is_silent;
   });
 }
 
 bool NodeLinks::is_every_node_responsive_or_silent() const {
-  return count_responsive_nodes() + silent_owners_.size() == nodes_.size();
+  return std::ranges::all_of(nodes_, [](const auto& entry) {
+    return entry.second.probe.has_responded || entry.second.probe.is_silent;
+  });
 }
 
 }  // namespace ipsecgw

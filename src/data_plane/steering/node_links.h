@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/steering/loss_detector.h"
 #include "data_plane/steering/steering_table.h"
 #include "shared/common/liveness_monitor.h"
 
@@ -19,7 +21,7 @@ namespace ipsecgw {
 // rarely, so the more nodes have tunnels, the longer the front end waits for the next one.
 class NodeLinks final : public SteeringTable::Listener {
  public:
-  NodeLinks(LinkPort& port, Duration failure_timeout, TimePoint start_time);
+  NodeLinks(LinkPort& port, std::size_t mtu, Duration failure_timeout, TimePoint start_time);
 
   void handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) override;
   void handle_node_removed(const OwnerId& owner) override;
@@ -29,12 +31,14 @@ class NodeLinks final : public SteeringTable::Listener {
 
   // Writes the probes that are due, and returns when to call it again.
   [[nodiscard]] TimePoint probe_nodes(const SteeringTable& table, TimePoint current_time);
-  void handle_probe_response(LinkMemberId worker);
-  // Treats every node as newly added.
-  void reset_probes();
+  void handle_probe_response(const ReceivedRecord& record);
+  void handle_loss_probe(const ReceivedRecord& record);
 
-  // Returns the owners with a worker that has not answered for failure_timeout.
-  [[nodiscard]] const std::set<OwnerId>& get_silent_owners() const { return silent_owners_; }
+  // Returns the owners with a worker that has not answered for failure_timeout, or with a lossy
+  // link.
+  [[nodiscard]] const std::set<OwnerId>& get_unreachable_owners() const {
+    return unreachable_owners_;
+  }
   [[nodiscard]] bool is_every_node_responsive_or_silent() const;
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // Counts the nodes that have answered a probe and are not silent.
@@ -44,6 +48,7 @@ class NodeLinks final : public SteeringTable::Listener {
   struct ProbeState {
     std::size_t worker_index = 0;
     bool has_responded = false;
+    bool is_silent = false;
     bool is_response_requested = false;
     int passive_round_count = 0;  // How many more rounds wait for an unrequested response.
     std::optional<Duration> first_unanswered_time;  // On liveness_.
@@ -53,6 +58,10 @@ class NodeLinks final : public SteeringTable::Listener {
     std::vector<LinkMemberId> workers;
     ProbeState probe;
     bool has_tunnels = false;
+    bool echoes_loss_probes = false;
+    Endpoint endpoint;  // Of the first worker, which gets the loss probes.
+    LossDetector loss;
+    unsigned loss_round_count = 0;
   };
   struct ScheduledProbe {
     OwnerId owner;
@@ -60,15 +69,21 @@ class NodeLinks final : public SteeringTable::Listener {
   };
 
   void probe_node(const OwnerId& owner, bool has_tunnels);
+  void probe_for_loss(Node& node, TimePoint current_time);
+  void update_reachability(const OwnerId& owner, const Node& node);
 
   LinkPort& port_;
+  std::size_t mtu_;
   LivenessMonitor liveness_;
   absl::flat_hash_map<OwnerId, Node> nodes_;
   absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
   std::deque<ScheduledProbe> schedule_;  // One per node, earliest first.
   TimePoint next_burst_time_;
   int hosting_node_count_ = 0;  // Nodes with has_tunnels.
-  std::set<OwnerId> silent_owners_;
+  std::set<OwnerId> unreachable_owners_;
+  std::vector<std::pair<OwnerId, LossDetector::Probe>> echoes_;  // Until the next probe_nodes().
+  // Of removed owners, by endpoint. The node's next owner continues the measurement.
+  std::map<Endpoint, LossDetector> lossy_links_;
 };
 
 }  // namespace ipsecgw

@@ -209,7 +209,10 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
       }
       return {};
     case LinkRecordType::probe_response:
-      node_links_.handle_probe_response(record.sender);
+      node_links_.handle_probe_response(record);
+      return {};
+    case LinkRecordType::loss_probe:
+      node_links_.handle_loss_probe(record);
       return {};
     case LinkRecordType::end_marker:
     case LinkRecordType::echo_response:

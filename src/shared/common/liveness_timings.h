@@ -33,6 +33,8 @@ struct LivenessTimings {
 
   // Between a front end's probes of a node that has none of its tunnels.
   Duration idle_probe_interval = 2 * failure_timeout;
+  // Between full-size probes of a link that shows no sign of loss.
+  Duration loss_probe_interval = 4 * idle_probe_interval;
   // A node answers a front end only after the scheduler has named that front end to it.
   Duration first_response_timeout = 5 * failure_timeout;
 
@@ -41,6 +43,22 @@ struct LivenessTimings {
   Duration node_control_timeout = 3 * node_status_interval;
   // A connection attempt that a fault has stalled times out after 3 s, and a backoff follows it.
   Duration reconnection_timeout = 5s;
+
+  // How long a report must last unless others confirm it. By then every observer has reported the
+  // same fault, also of idle nodes.
+  Duration settle_time = idle_probe_interval + failure_timeout;
+  // The same for a node that only the scheduler misses, counted from its last status.
+  Duration node_silence_settle_time = control_timeout + settle_time;
+  // A member that was evicted for broken links stays out until new probes have had time to fail.
+  Duration min_hold_down = first_response_timeout + control_timeout;
+  // The hold-down doubles if the member is evicted again within hold_down_reset_time.
+  Duration max_hold_down = 1min;
+  Duration hold_down_reset_time = 20 * failure_timeout;
+
+  // A silent witness may only be paused. Giving up on it renegotiates every child SA of the owner.
+  Duration seal_timeout = 30 * failure_timeout;
+  // After a crash of the whole cluster, a witness that has not returned is hardly just paused.
+  Duration seal_timeout_after_restart = 5 * failure_timeout;
 
   // The silence after which a front end kills a sibling, which cannot be undone.
   Duration watchdog_timeout = 4 * failure_timeout;

@@ -126,7 +126,7 @@ void MembershipCluster::drain_node(const std::string& name) {
   store.apply_transaction(transaction);
 }
 
-void MembershipCluster::accuse_from_frontends(const OwnerId& owner) {
+void MembershipCluster::report_from_frontends(const OwnerId& owner) {
   for (const auto& [name, frontend] : frontends) {
     *frontend->status.add_silent_owners() = to_proto(owner);
   }

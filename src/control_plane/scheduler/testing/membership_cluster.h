@@ -40,7 +40,7 @@ class MembershipCluster {
   // stores a placement that names its owner.
   OwnerId place_tunnel(const std::string& name, SaId sa_count = 1);
   void drain_node(const std::string& name);
-  void accuse_from_frontends(const OwnerId& owner);
+  void report_from_frontends(const OwnerId& owner);
 
   [[nodiscard]] const proto::NodeRecord& get_record(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> get_witness_names(const std::string& name) const;

@@ -33,6 +33,7 @@ FieldLayout get_field_layout(LinkRecordType type) {
       return FieldLayout::tunnel_and_epoch;
     case LinkRecordType::probe_request:
     case LinkRecordType::probe_response:
+    case LinkRecordType::loss_probe:
       return FieldLayout::empty;
   }
   return FieldLayout::unknown;

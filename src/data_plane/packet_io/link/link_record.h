@@ -36,6 +36,10 @@ enum class LinkRecordType : std::uint8_t {
   // and that of a front end's response is a list of PathMtuReport.
   probe_request = 8,
   probe_response = 9,
+
+  // payload. A worker returns it unchanged. Only a worker whose probe_response has a payload, one
+  // byte of any value, knows this type.
+  loss_probe = 16,
 };
 
 struct LinkRecord {

@@ -1,0 +1,54 @@
+#include "data_plane/steering/loss_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ipsecgw {
+namespace {
+
+class LossDetectorTest : public testing::Test {
+ protected:
+  // Returns whether the link was lossy after any of the probes.
+  bool exchange_probes(int probe_count, unsigned loss_percentage, Duration round_trip_time = 1ms) {
+    bool was_lossy = false;
+    for (; probe_count > 0; --probe_count, ++number_) {
+      if (engine_() % 100 >= loss_percentage)
+        detector_.handle_echo({number_}, TimePoint(round_trip_time));
+      was_lossy |= detector_.is_lossy();
+    }
+    return was_lossy;
+  }
+
+  LossDetector detector_;
+  std::uint64_t number_ = 0;
+  std::mt19937 engine_{1};
+};
+
+TEST_F(LossDetectorTest, ReportsHeavyLossUntilItHasEnded) {
+  EXPECT_TRUE(exchange_probes(200, 30));
+  for (int count = 0; count < 10'000; ++count) ASSERT_TRUE(exchange_probes(1, 30));
+  exchange_probes(130, 0);
+  EXPECT_FALSE(detector_.is_lossy());
+}
+
+TEST_F(LossDetectorTest, ToleratesLightLoss) { EXPECT_FALSE(exchange_probes(200'000, 6)); }
+
+TEST_F(LossDetectorTest, ToleratesOneInterruption) {
+  exchange_probes(1000, 100);
+  EXPECT_FALSE(exchange_probes(20, 0));
+  EXPECT_FALSE(detector_.is_measuring());
+}
+
+TEST_F(LossDetectorTest, IgnoresLossBehindAQueue) {
+  exchange_probes(1, 0);
+  EXPECT_FALSE(exchange_probes(1000, 50, 20ms));
+}
+
+TEST_F(LossDetectorTest, IgnoresReordering) {
+  for (std::uint64_t number = 0; number < 1000; ++number) detector_.handle_echo({number ^ 1U}, {});
+  EXPECT_FALSE(detector_.is_measuring());
+}
+
+}  // namespace
+}  // namespace ipsecgw
