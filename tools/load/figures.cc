@@ -121,6 +121,8 @@ std::vector<Figure> compute_promise_figures(const RunRecord& record) {
       {"renegotiation_count", to_value(findings.renegotiations.count)},
       {"exempt_renegotiation_count", to_value(findings.exempt_renegotiation_count)},
       {"exempt_lost_packet_count", to_value(findings.exempt_loss_count)},
+      {"non_fault_lost_packet_count",
+       to_value(findings.move_losses.count + findings.other_losses.count)},
       {"unreachable_tunnel_count", to_value(findings.unreachable_tunnels.count)},
 
       {"move_count", to_value(record.move_count)},

@@ -125,6 +125,26 @@ std::string format_losses(const RunRecord& record) {
   return text;
 }
 
+std::vector<std::string> find_long_interruptions(const scenario::Scenario& scenario,
+                                                 const RunRecord& record) {
+  std::vector<std::string> messages;
+  const auto& interruptions = record.generator.findings.interruptions;
+  for (const FaultRecord& fault : record.faults) {
+    const auto interruption = interruptions.find(fault.time);
+    if (interruption == interruptions.end()) continue;  // The run has no tunnel.
+    const Duration duration = interruption->second.value.value_or(0s);
+    for (const scenario::Event& event : scenario.events) {
+      if (event.name != fault.name || !event.max_interruption ||
+          duration <= *event.max_interruption)
+        continue;
+      messages.push_back(
+          fmt::format("interruption_ms of '{}' is {:g}, but its max_interruption is {}", fault.name,
+                      to_milliseconds(duration), format_duration(*event.max_interruption)));
+    }
+  }
+  return messages;
+}
+
 }  // namespace
 
 Report::Report(const scenario::Scenario& scenario, RunRecord record,
@@ -143,6 +163,9 @@ Report::Report(const scenario::Scenario& scenario, RunRecord record,
   for (std::string& message :
        find_unmet_bounds(figures_, scenario.minimums, scenario.maximums, time_limits)) {
     failures_.push_back(std::move(message));
+  }
+  if (time_limits == checker::TimeLimits::enforced) {
+    std::ranges::move(find_long_interruptions(scenario, record_), std::back_inserter(failures_));
   }
 }
 

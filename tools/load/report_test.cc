@@ -46,6 +46,18 @@ TEST_F(ReportTest, ComputesSpeedFromMeasurementWindowAndAllRoles) {
   EXPECT_TRUE(report.at("sequence_reuse_count").is_number_integer());
 }
 
+TEST_F(ReportTest, BoundsTheInterruptionOfEachFaultSeparately) {
+  scenario_.events = {{.name = "second", .max_interruption = 0s}};
+  record_.faults = {{.name = "first", .time = TimePoint(1s)},
+                    {.name = "second", .time = TimePoint(9s)}};
+  findings_.interruptions[TimePoint(1s)].add_sample(2s, 0);
+  findings_.interruptions[TimePoint(9s)].add_sample(0s, 0);
+  EXPECT_EQ(make_report().at("has_passed"), true);
+
+  findings_.interruptions[TimePoint(9s)].add_sample(1ms, 0);
+  EXPECT_EQ(make_report().at("has_passed"), false);
+}
+
 TEST_F(ReportTest, SlowGeneratorInvalidatesRun) {
   ++record_.generator.statistics.skipped_packet_count;
   expect_outcome(/*is_valid=*/false, /*has_passed=*/false, /*has_efficiency=*/false);

@@ -170,6 +170,7 @@ struct Event {
   std::optional<std::uint32_t> repeat_count;  // nullopt: until the end of the scenario.
   Duration repeat_interval{};
   Action action;
+  std::optional<Duration> max_interruption;  // Of the faults of this name.
 };
 
 // Whether the event has a fault that works only in a network namespace and with the process

@@ -300,12 +300,17 @@ std::vector<Event> read_events(FieldReader& reader, const Scenario& scenario,
     auto [name, action] = read_named_action(event_reader, scenario.groups);
     const auto interval = event_reader.read_optional("every", DurationParser{1ms});
     const auto repeat_count = event_reader.read_optional("repeat", parse_positive_count);
+    const bool is_fault =
+        std::holds_alternative<InjectFault>(action) || std::holds_alternative<ExpectFault>(action);
     earlier_events.push_back(
         {.name = std::move(name),
          .trigger = read_trigger(event_reader, scenario.duration, earlier_events, figure_names),
          .repeat_count = interval ? repeat_count : repeat_count.value_or(1),
          .repeat_interval = interval.value_or(0s),
-         .action = std::move(action)});
+         .action = std::move(action),
+         .max_interruption =
+             is_fault ? event_reader.read_optional("max_interruption", DurationParser{0s})
+                      : std::nullopt});
     return earlier_events.back();
   });
 }
