@@ -33,4 +33,8 @@ Closed rows stay serialized, with offsets for a binary search by tenant. With na
 direction, a row takes 59 bytes in a controller (`UsageTest`, 6,000 tunnels). That is 3.5 MB an hour for 60,000 tunnels, and 3 days in 256 MiB.
 Retention counts bytes and stored hours, not age, so a wrong clock deletes nothing. Daily sums would reach further back, and are not built.
 
+One run with 72 synthetic hours of 60,000 tunnels, restored into a local cluster on a heavily loaded machine: etcd had 250 MB, and a
+controller 416 MB instead of 39, with a peak of 691 MB while it loaded. One tenant's 72 hours took 0.27 s, one hour of every tunnel as CSV
+2.2 s, a backup 6.5 s and the restore 13.7 s.
+
 Only operators can read usage: a tenant's name can be reused, and a row does not say which tenant of that name it was.
