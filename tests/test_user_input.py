@@ -10,6 +10,7 @@ from harness.cluster import Cluster
 from harness.pki import create_authority
 from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
+IPSECGW_LOAD = BINARY_DIRECTORY / "ipsecgw-load"
 EXAMPLE = (REPOSITORY_DIRECTORY / "docs/acme.yaml").read_text()
 CONTROL_TEXT = "a\x1b[2J\x9b2J\r\x7f\u202e\u2028z"
 
@@ -64,7 +65,7 @@ def test_scenario_with_unclosed_quote_is_refused(tmp_path: Path) -> None:
     path.write_text("duration: 1s\ngroups: [{name: a, count: 1, committed_rate: 1M}]\n"
                     'description: "A run\nmaximums: {loss_ratio: 0}\n')
 
-    result = run_command([BINARY_DIRECTORY / "ipsecgw-load", "run", path], check=False)
+    result = run_command([IPSECGW_LOAD, "run", path], check=False)
 
     assert result.returncode == 2 and "line 3: a string has no closing quote" in result.stderr
 
@@ -81,10 +82,14 @@ def test_malformed_pem_block_is_refused(cluster: Cluster, tmp_path: Path) -> Non
 def test_control_characters_reach_no_terminal(cluster: Cluster, tmp_path: Path) -> None:
     path = tmp_path / "control.json"
     path.write_text(json.dumps({"tenants": [{"name": "control", CONTROL_TEXT + "\nb": 1}]}))
+    scenario_path = tmp_path / "scenario.yaml"
+    scenario_path.write_text(json.dumps({
+        "duration": "1s", "groups": [{"name": CONTROL_TEXT, "count": 1, "committed_rate": "1M"}]}))
     token = cluster.run_json("operator-token create control", description=CONTROL_TEXT)
     assert token["description"] == CONTROL_TEXT
 
-    for text in (cluster.run_text("operator-token list"),
+    for text in (run_command([IPSECGW_LOAD, "run", scenario_path, "--dry-run"]).stdout,
+                 cluster.run_text("operator-token list"),
                  cluster.run_text("operator-token show control"),
                  cluster.run_text("operator-token show control", output="json"),
                  cluster.run_expecting_error(f"apply -f {path}"),

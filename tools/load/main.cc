@@ -15,6 +15,7 @@
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
+#include "shared/common/printable_text.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -64,7 +65,7 @@ class ReportFiles {
 
   // Returns whether the run passed.
   Expected<bool> publish_report(const Report& report) {
-    std::cout << report.format_summary() << std::flush;
+    std::cout << escape_lines(report.format_summary()) << std::flush;
     RETURN_IF_ERROR(write_files(report.format_json(), report.format_html()));
     return report.has_passed();
   }
@@ -218,7 +219,7 @@ Expected<bool> run_command(const Arguments& arguments) {
         "partition, impair and jump_clock require a cluster that the run starts");
   }
   if (arguments.is_dry_run) {
-    std::cout << scenario::describe_scenario(part_scenario);
+    std::cout << escape_lines(scenario::describe_scenario(part_scenario));
     return true;
   }
   ReportFiles report_files(arguments);
