@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "shared/common/time.h"
 #include "shared/common/printable_text.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw::load {
 

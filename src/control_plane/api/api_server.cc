@@ -9,6 +9,7 @@
 #include "shared/common/file.h"
 #include "shared/common/text.h"
 #include "shared/crypto/hash.h"
+#include "shared/crypto/pem.h"
 #include "shared/server/http_server.h"
 
 namespace ipsecgw {
@@ -174,7 +175,8 @@ Expected<ApiConfig> read_api_config(FieldReader& reader) {
   ApiConfig config{
       .endpoint = reader.read_required("endpoint", Endpoint::parse),
       .token = reader.read_required("token_file", reader.bind_path(read_token_file)),
-      .certificate = reader.read_required("certificate_file", reader.bind_path(read_text_file)),
+      .certificate =
+          reader.read_required("certificate_file", reader.bind_path(crypto::read_certificate_file)),
       .private_key = reader.read_required("key_file", reader.bind_path(read_key_file))};
   const auto read_rate = [&](const char* name, std::uint32_t& rate) {
     rate = reader.read_optional(name, IntegerParser<std::uint32_t>{1, 1'000'000}).value_or(rate);

@@ -223,7 +223,7 @@ TEST_F(ApiServerTest, StartNamesTheSettingAtFault) {
 
 TEST(ApiConfigTest, ReadsATokenWithCrlfAndRefusesAShortOne) {
   const TemporaryDirectory directory;
-  directory.write_file("pem", "text");
+  directory.write_file("pem", TlsAuthority("test").get_certificate());
   const auto read_config = [&](const std::string& token_text) {
     directory.write_file("token", token_text);
     FieldReader reader({{"endpoint", "127.0.0.1:8443"},

@@ -11,6 +11,11 @@ namespace {
 using enum FieldFlag;
 using enum FieldType;
 
+FieldSpec make_version_spec() {
+  return {"version", text, "The release that it runs. Null if it is silent or runs 0.2.0",
+          nullable};
+}
+
 FieldSpec make_node_spec() {
   const FieldSpecs rate{{"rate", bit_rate, "Bits per second"},
                         {"packet_rate", packet_rate, "Packets per second"}};
@@ -21,6 +26,7 @@ FieldSpec make_node_spec() {
       "Node", {{"name", text, "The name of the process"},
                {"state", text, "joining, active, draining, drained, unresponsive or failed"},
                {"failure_domain", text, "Its machine or rack"},
+               make_version_spec(),
                {"worker_count", integer, "Packet threads"},
                {"witness_count", integer, "Nodes that hold its counters"},
                {"tunnel_count", integer, "Tunnels that it holds"},
@@ -49,11 +55,13 @@ FieldSpec make_cluster_spec() {
        {"shard_count", integer, "Number of control shards"},
        {"leased_shard_count", integer, "Shards that a live controller runs"},
        {"ready_node_count", integer, "Active nodes with a complete witness set"},
-       make_object_spec("controllers", "Live controllers", list,
-                        {name, {"shard_count", integer, "Shards that it runs"}}),
+       make_object_spec(
+           "controllers", "Live controllers", list,
+           {name, make_version_spec(), {"shard_count", integer, "Shards that it runs"}}),
        make_object_spec("frontends", "Live front ends", list,
                         {name,
                          {"failure_domain", text, "Its machine or rack"},
+                         make_version_spec(),
                          {"group", text, "Its front-end group"}}),
        make_object_spec("frontend_groups", "Front ends that share addresses", list,
                         {name,

@@ -60,6 +60,11 @@ Json describe_cost_model(const proto::CostModel& model) {
   return json;
 }
 
+Json describe_version(const LivenessTracker& liveness, const IncarnationId& incarnation) {
+  const std::optional<std::string> version = liveness.find_version(incarnation);
+  return version ? Json(*version) : Json();
+}
+
 }  // namespace
 
 ClusterReporter::ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
@@ -197,6 +202,7 @@ Json ClusterReporter::describe_node(const NodeSummary& summary) const {
   return {{"name", node.name()},
           {"state", get_state(summary)},
           {"failure_domain", node.failure_domain()},
+          {"version", describe_version(liveness_, get_incarnation(record))},
           {"worker_count", node.workers_size()},
           {"witness_count", record.witness_set().witnesses_size()},
           {"tunnel_count", summary.usage.tunnel_count},
@@ -229,9 +235,11 @@ const char* ClusterReporter::find_inactive_state(const proto::NodeRecord& record
 void ClusterReporter::add_controller_status(Json& cluster) const {
   std::map<IncarnationId, std::string> live_names;
   std::map<std::string, std::size_t> shard_counts;
+  Json versions;
   for (const Member& controller : liveness_.list_live_controllers()) {
     live_names[controller.incarnation] = controller.name;
     shard_counts[controller.name] = 0;
+    versions[controller.name] = describe_version(liveness_, controller.incarnation);
   }
   std::size_t leased_shard_count = 0;
   cluster["scheduler"] = nullptr;
@@ -246,7 +254,8 @@ void ClusterReporter::add_controller_status(Json& cluster) const {
     }
   }
   for (const auto& [name, count] : shard_counts) {
-    cluster["controllers"].push_back({{"name", name}, {"shard_count", count}});
+    cluster["controllers"].push_back(
+        {{"name", name}, {"shard_count", count}, {"version", versions[name]}});
   }
   cluster["shard_count"] = shard_count;
   cluster["leased_shard_count"] = leased_shard_count;
@@ -302,7 +311,10 @@ void ClusterReporter::add_frontend_status(Json& cluster) const {
     const std::string& group = frontend->group().name();
     ++frontend_counts[group];
     cluster["frontends"].push_back(
-        {{"name", name}, {"failure_domain", frontend->failure_domain()}, {"group", group}});
+        {{"name", name},
+         {"failure_domain", frontend->failure_domain()},
+         {"group", group},
+         {"version", describe_version(liveness_, to_incarnation_id(frontend->incarnation()))}});
   }
   cluster["frontend_groups"] = Json::array();
   for (const auto& [name, entry] : state_.frontend_groups.get_entries()) {

@@ -14,7 +14,8 @@ LivenessTracker::LivenessTracker(ControllerContext& context)
 
 void LivenessTracker::record_message(const Member& sender) {
   const auto [iterator, is_new] = senders_.try_emplace(sender.incarnation);
-  if (is_new) iterator->second.member = sender;
+  // A relay of release 0.2.0 omits the version.
+  if (is_new || iterator->second.member.version.empty()) iterator->second.member = sender;
   iterator->second.last_message_time = loop_.get_time();
 }
 
@@ -33,6 +34,12 @@ std::vector<Member> LivenessTracker::list_live_controllers() const {
     }
   }
   return controllers;
+}
+
+std::optional<std::string> LivenessTracker::find_version(const IncarnationId& incarnation) const {
+  const auto iterator = senders_.find(incarnation);
+  if (iterator == senders_.end() || iterator->second.member.version.empty()) return std::nullopt;
+  return iterator->second.member.version;
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "control_plane/store/controller_context.h"
@@ -20,6 +21,8 @@ class LivenessTracker {
   // The local controller is always live.
   [[nodiscard]] bool is_live(const IncarnationId& incarnation) const;
   [[nodiscard]] std::vector<Member> list_live_controllers() const;
+  // Returns nullopt if the process is silent or has not stated its version.
+  [[nodiscard]] std::optional<std::string> find_version(const IncarnationId& incarnation) const;
 
  private:
   struct Sender {

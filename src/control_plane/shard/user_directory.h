@@ -7,7 +7,7 @@
 
 namespace ipsecgw {
 
-// A client selects an endpoint only by its gateway_id, which no tenant chooses. Nothing that
+// A client selects an endpoint only by its gateway_id, which is unique. Nothing that
 // another tenant configures, such as the same user name, password or authority, can therefore
 // attract it.
 //

@@ -8,6 +8,7 @@
 #include "management/cli/manual.h"
 #include "management/cluster_layout/role_settings.h"
 #include "shared/common/printable_text.h"
+#include "shared/common/version.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -141,7 +142,7 @@ int run_command_line(std::vector<CommandGroup> groups, std::vector<Parameter> gl
   add_reference_commands(tree);
   CLI::App parser(tree.description, "ipsecgw");
   parser.footer("Examples:\n  ipsecgw cluster up\n  ipsecgw tunnel create --help");
-  parser.set_version_flag("--version", "ipsecgw " IPSECGW_VERSION);
+  parser.set_version_flag("--version", "ipsecgw " + get_program_version());
   parser.fallthrough()->require_subcommand(0, 1);
   parser.get_formatter()->column_width(36);
   add_parameters(parser, global_parameters);

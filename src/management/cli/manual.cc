@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "shared/common/version.h"
+
 namespace ipsecgw::cli {
 namespace {
 
@@ -29,8 +31,7 @@ std::string format_example(const CommandGroup& group, const Command& command) {
 }
 
 std::string format_manual_page(const CommandTree& tree) {
-  std::string text =
-      fmt::format(R"(.TH IPSECGW 1 "" "ipsecgw {}" "User Commands"
+  std::string text = fmt::format(R"(.TH IPSECGW 1 "" "ipsecgw {}" "User Commands"
 .SH NAME
 ipsecgw \- {}
 .SH SYNOPSIS
@@ -41,7 +42,8 @@ Results go to standard output, and progress and errors to standard error.
 .SH OPTIONS
 {}.SH COMMANDS
 )",
-                  IPSECGW_VERSION, tree.description, format_parameters(tree.global_parameters));
+                                 get_program_version(), tree.description,
+                                 format_parameters(tree.global_parameters));
   for (const CommandGroup& group : tree.groups) {
     for (const Command& command : group.commands) {
       text += fmt::format(".SS {}\n{}\n{}.PP\nExample:\n.RS\n.nf\n{}\n.fi\n.RE\n",

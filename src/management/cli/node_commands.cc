@@ -13,8 +13,8 @@ namespace {
 constexpr Duration default_drain_timeout = 5min;
 constexpr Duration poll_interval = 100ms;
 
-const std::vector<std::string> node_columns{"name",         "state",     "failure_domain",
-                                            "tunnel_count", "committed", "capacity"};
+const std::vector<std::string> node_columns{
+    "name", "state", "failure_domain", "tunnel_count", "committed", "capacity", "version"};
 
 Output make_list_output(const Json& nodes) {
   return {{{"nodes", nodes}}, format_table(nodes, node_columns)};

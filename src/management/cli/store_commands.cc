@@ -41,6 +41,7 @@ Json describe_member(const StoreMemberReport& report) {
   return {{"name", report.name.empty() ? Json() : Json(report.name)},
           {"endpoint", report.endpoint.to_string()},
           {"state", get_state_name(report.state)},
+          {"version", status ? Json(status->version()) : Json()},
           {"revision", status ? Json(status->header().revision()) : Json()},
           {"size_bytes", status ? Json(status->db_size()) : Json()},
           {"used_bytes", status ? Json(status->db_size_in_use()) : Json()},
@@ -56,8 +57,8 @@ Expected<Output> show_store(StoreAccess& store, FieldReader& /*arguments*/) {
     members.push_back(describe_member(report));
   }
   return Output{{{"has_quorum", has_quorum}, {"members", members}},
-                format_table(members, {"name", "endpoint", "state", "revision", "size_bytes",
-                                       "used_bytes", "problem"})};
+                format_table(members, {"name", "endpoint", "state", "version", "revision",
+                                       "size_bytes", "used_bytes", "problem"})};
 }
 
 Output describe_backup(const std::string& path, const proto::Backup& backup) {

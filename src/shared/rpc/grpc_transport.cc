@@ -8,6 +8,7 @@
 #include "shared/common/log.h"
 #include "shared/common/process.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/version.h"
 #include "shared/rpc/control_stream.h"
 #include "shared/rpc/grpc_channel.h"
 #include "shared/rpc/message_permissions.h"
@@ -41,7 +42,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
   GrpcTransport(EventLoop& loop, const GrpcTransportOptions& options)
       : loop_(loop),
         local_member_{options.incarnation, options.role, options.member.name,
-                      options.member.failure_domain},
+                      options.member.failure_domain, get_program_version()},
         cluster_generation_(options.cluster_generation),
         on_other_generation_(options.on_other_generation),
         warning_timer_(loop) {}
@@ -159,6 +160,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     *envelope.mutable_hello()->mutable_incarnation() = to_proto(local_member_.incarnation);
     envelope.mutable_hello()->set_name(local_member_.name);
     envelope.mutable_hello()->set_failure_domain(local_member_.failure_domain);
+    envelope.mutable_hello()->set_version(local_member_.version);
     stream.send_hello(envelope);
   }
 
@@ -203,7 +205,8 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
                         incarnation.to_string());
     }
     route.streams.push_back(connection.stream.get());
-    connection.peer = Member{incarnation, role, hello.name(), hello.failure_domain()};
+    connection.peer =
+        Member{incarnation, role, hello.name(), hello.failure_domain(), hello.version()};
     return {};
   }
 

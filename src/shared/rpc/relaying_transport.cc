@@ -114,6 +114,7 @@ void RelayingTransport::forward_message(const Member& sender, proto::ControlMess
   *relayed.mutable_origin()->mutable_incarnation() = to_proto(sender.incarnation);
   relayed.mutable_origin()->set_name(sender.name);
   relayed.mutable_origin()->set_failure_domain(sender.failure_domain);
+  relayed.mutable_origin()->set_version(sender.version);
   relayed.set_origin_role(static_cast<std::uint32_t>(sender.role));
   const IncarnationId recipient = to_incarnation_id(relayed.recipient());
   direct_->send_message(recipient, std::move(message));
@@ -122,7 +123,7 @@ void RelayingTransport::forward_message(const Member& sender, proto::ControlMess
 void RelayingTransport::accept_message(const Member& relay, const proto::RelayedMessage& relayed) {
   const Member origin{to_incarnation_id(relayed.origin().incarnation()),
                       static_cast<Role>(relayed.origin_role()), relayed.origin().name(),
-                      relayed.origin().failure_domain()};
+                      relayed.origin().failure_domain(), relayed.origin().version()};
   if (!is_controller() && origin.role != Role::controller) return;
   if (relayed.has_message()) return deliver_message(origin, relayed.message());
 

@@ -1,0 +1,7 @@
+#include "shared/common/version.h"
+
+namespace ipsecgw {
+
+std::string get_program_version() { return IPSECGW_VERSION; }
+
+}  // namespace ipsecgw
