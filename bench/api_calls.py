@@ -95,6 +95,10 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
     return [
         *(call for calls in resources for call in calls[:-1]),
         ApiCall("get_tenant_gateway_ca", "GET", f"{tenant_path}/gateway-ca"),
+        ApiCall("add_route_network", "POST", f"{tenant_path}/networks/prod/add-route",
+                {"routes": [{**ROUTE, "prefix": "10.4.0.7/32"}]}),
+        ApiCall("remove_route_network", "POST", f"{tenant_path}/networks/prod/remove-route",
+                {"prefixes": ["10.4.0.7/32"]}),
         ApiCall("get_tunnel_events", "GET", f"{tunnel_path}/events"),
         ApiCall("get_tunnel_device_config", "GET",
                 f"{tunnel_path}/device-config?device=strongswan"),

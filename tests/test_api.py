@@ -106,7 +106,7 @@ def test_updates_keep_prefixes_distinct_and_fixed_fields_fixed(api: CheckedConne
     for path, field, value, expected_status in (
             (network_path, "routes", [{**ROUTE, "prefix": "10.1.1.0/24"}], 409),
             (network_path, "vni", 101, 400),
-            (tunnel_path, "remote_prefixes", ["10.1.0.0/16"], 409),
+            (tunnel_path, "remote_prefixes", ["10.1.0.0/24"], 409),
             (tunnel_path, "remote_prefixes", [ROUTE["prefix"]], 409),
             (tunnel_path, "network", "test", 400)):
         problem = api.send_request("PATCH", path, {field: value}).body

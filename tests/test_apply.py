@@ -158,7 +158,7 @@ def test_dry_run_finds_a_conflict_between_batches(cluster: Cluster, tmp_path: Pa
     error = cluster.run_expecting_error(f"apply -f {path} --dry-run")
 
     assert "2 of 203 resources" in error and "(tunnel planned/office-1): committed" in error
-    assert "(tunnel planned/office-200): remote_prefixes: 10.1.0.0/24 overlaps" in error
+    assert "(tunnel planned/office-200): remote_prefixes: 10.1.0.0/24 is also a prefix" in error
     assert "does not exist" in cluster.run_expecting_error("tenant show planned")
 
 

@@ -123,9 +123,9 @@ def test_invalid_requests_name_their_cause_and_change_nothing(gateway: Cluster) 
     gateway.run_json("endpoint update acme/prod", ike_groups="x25519")
     configuration = gateway.run_text("export")
     expected_errors = {
-        "endpoint update acme/prod --address-pool 10.1.0.0/28": "of tunnel 'office'",
+        "endpoint update acme/prod --address-pool 10.1.0.0/23": "of tunnel 'office'",
         "endpoint update acme/prod --dns-domain a';b": "expected a domain name",
-        "tunnel update acme/office --remote-prefix 10.9.0.0/16": "overlaps the address pool",
+        "tunnel update acme/office --remote-prefix 10.9.0.0/25": "is in the address pool",
         "user update acme/alice --network test": "'acme/test' does not exist",
         "user device-config acme/alice --device windows": "ike_groups must have one of ecp256",
         "user device-config acme/alice --device apple --authentication certificate":

@@ -69,7 +69,7 @@ def test_rate_spellings_are_equivalent(cluster: Cluster, rate: str) -> None:
     ("network", "vni", "16777216"), ("network", "vni", "100"), ("network", "prefix", "10.2.0.1/24"),
     ("network", "vtep", "198.51.100"), ("network", "router_mac", "02:00:00"),
     ("tunnel", "network", "absent"), ("tunnel", "peer_id", "a\n}"), ("tunnel", "peer_id", "\udcff"),
-    ("tunnel", "remote_prefix", "10.1.0.0/33"), ("tunnel", "remote_prefix", "10.1.0.128/25"),
+    ("tunnel", "remote_prefix", "10.1.0.0/33"), ("tunnel", "remote_prefix", "10.1.0.0/24"),
     ("tunnel", "committed_rate", "10MB"), ("tunnel", "committed_rate", "-5"),
     ("tunnel", "committed_rate", "0"), ("tunnel", "committed_rate", ""),
     ("tunnel", "committed_packet_rate", "fast"), ("tunnel", "child_lifetime", "1ms"),

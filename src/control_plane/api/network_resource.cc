@@ -1,5 +1,9 @@
 #include "control_plane/api/network_resource.h"
 
+#include "control_plane/api/api_call.h"
+#include "control_plane/api/fields/prefix_lists.h"
+#include "control_plane/catalog/route_changes.h"
+#include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -11,8 +15,8 @@ using enum FieldFlag;
 
 constexpr Vni max_vni = (1U << 24U) - 1;
 constexpr std::uint16_t default_vtep_port = 4789;
-// With IPv6 prefixes and VTEPs the record has 620 KB, which fits Transaction::max_byte_count.
-constexpr std::size_t max_route_count = 10'000;
+constexpr ListSizeRange route_count_range{1, max_route_count};
+constexpr ListSizeRange selector_count_range{0, 64};
 
 Expected<Endpoint> parse_vtep(std::string_view text) {
   const auto address = IpAddress::parse(text);
@@ -51,36 +55,28 @@ proto::VxlanRoute read_route(FieldReader& reader) {
   return route;
 }
 
-// The gateway sends to a VTEP in the provider's network and trusts VXLAN from it, so a tenant can
-// only choose among those that an operator has put in the network's routes.
-void check_vteps_are_known(const Network& network, FieldInput& input) {
-  input.depends_on_current_record = true;
-  std::set<Endpoint> known_vteps;
-  for (const auto& route : static_cast<const Network&>(*input.current_record).routes()) {
-    known_vteps.insert(to_endpoint(route.vtep()));
-  }
-  for (int index = 0; index < network.routes_size(); ++index) {
-    const Endpoint vtep = to_endpoint(network.routes(index).vtep());
-    if (known_vteps.contains(vtep)) continue;
-    return input.body.reject_field(
-        fmt::format("routes[{}].vtep", index),
-        fmt::format("{} is not a VTEP of this network, and only an operator can add one",
-                    vtep.to_string()));
-  }
-}
-
-void set_routes(Network& network, std::vector<proto::VxlanRoute> routes, FieldInput& input) {
+RouteMessages encode_distinct_routes(std::vector<proto::VxlanRoute> routes, FieldReader& body) {
+  RouteMessages messages;
   std::set<IpPrefix> prefixes;
   for (proto::VxlanRoute& route : routes) {
     const IpPrefix prefix = to_ip_prefix(route.prefix());
     if (!prefixes.insert(prefix).second) {
-      return input.body.reject_field(
-          fmt::format("routes[{}].prefix", network.routes_size()),
-          fmt::format("an earlier route also has {}", prefix.to_string()));
+      body.reject_field(fmt::format("routes[{}].prefix", messages.size()),
+                        fmt::format("an earlier route also has {}", prefix.to_string()));
+      break;
     }
-    *network.add_routes() = std::move(route);
+    messages.Add(std::move(route));
   }
-  if (!input.principal.is_operator()) check_vteps_are_known(network, input);
+  return messages;
+}
+
+void set_routes(Network& network, std::vector<proto::VxlanRoute> routes, FieldInput& input) {
+  *network.mutable_routes() = encode_distinct_routes(std::move(routes), input.body);
+  if (input.principal.is_operator()) return;
+  input.depends_on_current_record = true;
+  const Expected<void> status =
+      check_vteps_are_known(network.routes(), static_cast<const Network&>(*input.current_record));
+  if (!status) input.body.reject_field(status.error().field, status.error().message);
 }
 
 Json describe_routes(const Network& network) {
@@ -94,19 +90,31 @@ Json describe_routes(const Network& network) {
   return routes;
 }
 
+FieldSpec make_routes_spec() {
+  return make_object_spec(
+      "routes", "Routes with distinct prefixes. The longest match applies", required | list,
+      {{"prefix", FieldType::text, "Addresses in the network", required, "PREFIX"},
+       {"vtep", FieldType::text, "VXLAN endpoint of these addresses, optionally with :PORT",
+        required, "ADDRESS"},
+       {"router_mac", FieldType::text, "Destination of the frames sent to that endpoint", required,
+        "MAC"}});
+}
+
 void add_settings(FieldTable<Network>& fields) {
   fields.add_setting({"vni", FieldType::integer, "VXLAN network identifier, unique in the cluster",
                       required | immutable | filter},
                      "vni", IntegerParser<Vni>{1, max_vni}, set_vni, &Network::vni);
+  fields.add_list_setting(make_routes_spec(), "routes", route_count_range, read_route, set_routes,
+                          describe_routes);
   fields.add_list_setting(
-      make_object_spec(
-          "routes", "Routes with distinct prefixes. The longest match applies", required,
-          {{"prefix", FieldType::text, "Addresses in the network", required, "PREFIX"},
-           {"vtep", FieldType::text, "VXLAN endpoint of these addresses, optionally with :PORT",
-            required, "ADDRESS"},
-           {"router_mac", FieldType::text, "Destination of the frames sent to that endpoint",
-            required, "MAC"}}),
-      "routes", {1, max_route_count}, read_route, set_routes, describe_routes);
+      {"selectors", FieldType::text,
+       "What devices send through their tunnels. If empty, it follows the routes", none, "PREFIX",
+       nullptr, "--selector"},
+      "selectors", selector_count_range, IpPrefix::parse,
+      [](Network& network, const std::vector<IpPrefix>& prefixes, FieldInput& input) {
+        *network.mutable_selectors() = encode_disjoint_prefixes(prefixes, "selectors", input.body);
+      },
+      [](const Network& network) { return format_prefixes(network.selectors()); });
   fields.add_setting(
       {"frontend_group", FieldType::text, "Front ends that carry its traffic", immutable | filter,
        "NAME", "default"},
@@ -116,6 +124,15 @@ void add_settings(FieldTable<Network>& fields) {
 }
 
 void add_status_fields(FieldTable<Network>& fields) {
+  fields.add_status(
+      {"effective_selectors", FieldType::text, "The gateway's side of the traffic selectors", list},
+      [](const Network& network) {
+        Json prefixes = Json::array();
+        for (const IpPrefix& prefix : ike::list_selector_prefixes(network)) {
+          prefixes.push_back(prefix.to_string());
+        }
+        return prefixes;
+      });
   fields.add_status(
       {"gateway_mac", FieldType::text, "The next hop toward the tunnels' remote prefixes"},
       [](const Network& network) { return to_mac_address(network.gateway_mac()).to_string(); });
@@ -133,6 +150,7 @@ void add_status_fields(FieldTable<Network>& fields) {
 
 RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
                               RandomSource& /*random*/) {
+  request.mutable_create_network()->set_summarizes_host_routes(true);
   return set_resource_name(request.mutable_create_network(), name);
 }
 
@@ -145,6 +163,66 @@ UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& curr
 
 void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_network(), name);
+}
+
+// The response omits the routes, so that its size does not grow with them.
+Expected<void> send_route_count(ApiCall& call) {
+  ASSIGN_OR_RETURN(const Network* network, call.find_record<Network>());
+  HttpResponse response =
+      make_json_response(HttpStatus::ok, {{"tenant", network->tenant()},
+                                          {"name", network->name()},
+                                          {"route_count", network->routes_size()}});
+  response.rewritten_byte_count = network->ByteSizeLong();
+  call.send_response(std::move(response));
+  return {};
+}
+
+Expected<void> submit_route_change(ApiCall& call, proto::ChangeRoutesRequest change) {
+  set_resource_name(change.mutable_network(), call.resource);
+  change.set_may_add_vteps(call.principal.is_operator());
+  proto::AdminRequest request;
+  *request.mutable_change_routes() = std::move(change);
+  return call.submit_change(std::move(request), send_route_count);
+}
+
+Expected<void> add_routes(ApiCall& call) {
+  proto::ChangeRoutesRequest change;
+  *change.mutable_added_routes() = encode_distinct_routes(
+      read_bounded_list(call.body, "routes", route_count_range, read_route), call.body);
+  return submit_route_change(call, std::move(change));
+}
+
+Expected<void> remove_routes(ApiCall& call) {
+  proto::ChangeRoutesRequest change;
+  for (const IpPrefix& prefix :
+       read_bounded_list(call.body, "prefixes", route_count_range, IpPrefix::parse)) {
+    *change.add_removed_prefixes() = to_proto(prefix);
+  }
+  return submit_route_change(call, std::move(change));
+}
+
+std::vector<ResourceAction> make_route_actions(const std::string& next_hop_example) {
+  const FieldSpecs result{{"tenant", FieldType::text, "The network's tenant"},
+                          {"name", FieldType::text, "The network's name"},
+                          {"route_count", FieldType::integer, "Routes of the network"}};
+  const std::string example = "acme/prod --prefix 10.2.1.7/32";
+  return {{.name = "add-route",
+           .method = "POST",
+           .summary = "Add or replace the routes of the given prefixes, and keep the others",
+           .access = OperationAccess::tenant,
+           .handler = add_routes,
+           .parameters = {make_routes_spec()},
+           .result = result,
+           .example = example + next_hop_example},
+          {.name = "remove-route",
+           .method = "POST",
+           .summary = "Remove the routes of the given prefixes",
+           .access = OperationAccess::tenant,
+           .handler = remove_routes,
+           .parameters = {{"prefixes", FieldType::text, "The prefix of a route", required | list,
+                           "PREFIX", nullptr, "--prefix"}},
+           .result = result,
+           .example = example}};
 }
 
 }  // namespace
@@ -161,6 +239,7 @@ ResourceType make_network_type() {
           .begin_creation = begin_creation,
           .begin_update = begin_update,
           .request_deletion = request_deletion,
+          .actions = make_route_actions(next_hop),
           .lifecycle_access = OperationAccess::operator_only,
           .columns = {"vni", "routes"},
           .example_name = "acme/prod",

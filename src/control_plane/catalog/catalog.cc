@@ -7,6 +7,7 @@
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/verified_identities.h"
+#include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/units.h"
 
@@ -266,19 +267,14 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
     return make_field_error(ErrorCode::already_exists, "remote_prefixes",
                             "{} is also the prefix of a route of the network", prefix.to_string());
   }
-  // Among disjoint prefixes, one overlaps only if a neighbor in address order does.
   const auto& tunnels = network.tunnels_by_remote_prefix;
-  const auto successor = tunnels.lower_bound(prefix);
-  const auto predecessor = successor == tunnels.begin() ? tunnels.end() : std::prev(successor);
-  for (const auto neighbor : {predecessor, successor}) {
-    if (neighbor == tunnels.end() || !neighbor->first.overlaps(prefix)) continue;
-    const auto& [other_prefix, other] = *neighbor;
-    if (other_prefix != prefix || tunnel.route_priority() == 0 || other->route_priority() == 0) {
-      return make_field_error(ErrorCode::already_exists, "remote_prefixes",
-                              "{} overlaps {} of tunnel '{}' in the same network; tunnels may "
-                              "share only equal prefixes, and each needs a route_priority",
-                              prefix.to_string(), other_prefix.to_string(), other->name());
-    }
+  const auto other = tunnels.find(prefix);
+  if (other != tunnels.end() &&
+      (tunnel.route_priority() == 0 || other->second->route_priority() == 0)) {
+    return make_field_error(ErrorCode::already_exists, "remote_prefixes",
+                            "{} is also a prefix of tunnel '{}' in the same network; tunnels share "
+                            "a prefix only if each has a route_priority",
+                            prefix.to_string(), other->second->name());
   }
   if (tunnels.count(prefix) >= max_sharing_tunnel_count) {
     return make_field_error(ErrorCode::already_exists, "remote_prefixes",
@@ -289,24 +285,24 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
 }
 
 Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
+  const Network& network = networks_.at(endpoint.vni());
+  // In address order, the prefixes within a pool follow it directly.
   for (const proto::IpPrefix& message : endpoint.address_pools()) {
     const IpPrefix pool = to_ip_prefix(message);
-    for (const IpPrefix& route : networks_.at(endpoint.vni()).route_prefixes) {
-      if (route.length < pool.length || !pool.contains(route.address)) continue;
+    const auto route = network.route_prefixes.lower_bound(pool);
+    if (route != network.route_prefixes.end() && is_prefix_within(*route, pool)) {
       return make_field_error(ErrorCode::already_exists, "address_pools",
                               "{} contains the network's route {}", pool.to_string(),
-                              route.to_string());
+                              route->to_string());
     }
-    for (auto entry = tunnels_.lower_bound({endpoint.tenant(), ""});
-         entry != tunnels_.end() && entry->first.tenant == endpoint.tenant(); ++entry) {
-      const proto::TunnelRecord& tunnel = entry->second;
-      if (tunnel.vni() != endpoint.vni() || tunnel.has_remote_session()) continue;
-      for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-        if (!pool.overlaps(to_ip_prefix(prefix))) continue;
-        return make_field_error(ErrorCode::already_exists, "address_pools",
-                                "{} overlaps {} of tunnel '{}'", pool.to_string(),
-                                to_ip_prefix(prefix).to_string(), tunnel.name());
-      }
+    const auto& tunnels = network.tunnels_by_remote_prefix;
+    for (auto entry = tunnels.lower_bound(pool);
+         entry != tunnels.end() && is_prefix_within(entry->first, pool); ++entry) {
+      const auto& [prefix, tunnel] = *entry;
+      if (tunnel->has_remote_session()) continue;
+      return make_field_error(ErrorCode::already_exists, "address_pools",
+                              "{} contains {} of tunnel '{}'", pool.to_string(), prefix.to_string(),
+                              tunnel->name());
     }
   }
   return check_peak_rate(tenants_.at(endpoint.tenant()).record, endpoint.tunnel_template(),

@@ -54,6 +54,9 @@ class Catalog {
   }
   // Returns compute_quota_headroom() of the tenant, as if the prepared tunnel were admitted.
   [[nodiscard]] Rate get_required_headroom(const proto::TunnelRecord& tunnel) const;
+  [[nodiscard]] const proto::NetworkRecord& get_network(Vni vni) const {
+    return networks_.at(vni).record;
+  }
   [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks an endpoint against the routes and site-to-site tunnels of its network.
   [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;
@@ -76,7 +79,7 @@ class Catalog {
   struct Network {
     proto::NetworkRecord record;
     std::set<IpPrefix> route_prefixes;
-    // Two prefixes are equal or disjoint. The values point into tunnels_.
+    // The values point into tunnels_.
     std::multimap<IpPrefix, const proto::TunnelRecord*> tunnels_by_remote_prefix;
   };
 

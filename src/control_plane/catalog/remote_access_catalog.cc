@@ -7,6 +7,7 @@
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/remote_users.h"
+#include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -168,9 +169,9 @@ Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::TunnelRecor
   if (endpoint == endpoints_.end() || tunnel.has_remote_session()) return {};
   for (const proto::IpPrefix& pool : endpoint->second.address_pools()) {
     for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-      if (!to_ip_prefix(prefix).overlaps(to_ip_prefix(pool))) continue;
+      if (!is_prefix_within(to_ip_prefix(prefix), to_ip_prefix(pool))) continue;
       return make_field_error(ErrorCode::already_exists, "remote_prefixes",
-                              "{} overlaps the address pool {} of the network's endpoint",
+                              "{} is in the address pool {} of the network's endpoint",
                               to_ip_prefix(prefix).to_string(), to_ip_prefix(pool).to_string());
     }
   }
@@ -184,7 +185,7 @@ Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::NetworkReco
     const IpPrefix pool = to_ip_prefix(message);
     for (const proto::VxlanRoute& route : network.routes()) {
       const IpPrefix prefix = to_ip_prefix(route.prefix());
-      if (prefix.length < pool.length || !pool.contains(prefix.address)) continue;
+      if (!is_prefix_within(prefix, pool)) continue;
       return make_field_error(ErrorCode::already_exists, "routes",
                               "{} is in the address pool {} of the network's endpoint",
                               prefix.to_string(), pool.to_string());

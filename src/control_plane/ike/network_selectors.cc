@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control_plane/ike/encoding/traffic_selector.h"
+#include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::ike {
@@ -27,13 +28,38 @@ std::vector<IpPrefix> summarize_prefixes(const std::vector<IpPrefix>& prefixes) 
   return summaries;
 }
 
+// Each selector that is added to a live tunnel takes a child SA, so most new hosts must add none.
+std::vector<IpPrefix> summarize_host_routes(const std::vector<IpPrefix>& route_prefixes) {
+  constexpr std::size_t max_host_selector_count = 8;
+  std::vector<IpPrefix> prefixes;
+  std::vector<IpPrefix> hosts;
+  for (const IpPrefix& prefix : list_outermost_prefixes(route_prefixes)) {
+    (prefix.length == prefix.address.get_bit_count() ? hosts : prefixes).push_back(prefix);
+  }
+  if (hosts.size() > max_host_selector_count) {
+    for (auto& [address, length] : hosts) {
+      length = address.is_ipv4() ? 24 : 64;
+      address = address.fill_host_bits(length, false);
+    }
+    hosts = list_outermost_prefixes(hosts);
+  }
+  if (hosts.size() > max_host_selector_count) hosts = summarize_prefixes(hosts);
+  prefixes.insert(prefixes.end(), hosts.begin(), hosts.end());
+  return list_outermost_prefixes(prefixes);
+}
+
 }  // namespace
 
 std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network) {
   std::vector<IpPrefix> prefixes;
-  prefixes.reserve(network.routes().size());
-  for (const proto::VxlanRoute& route : network.routes())
+  for (const proto::IpPrefix& selector : network.selectors()) {
+    prefixes.push_back(to_ip_prefix(selector));
+  }
+  if (!prefixes.empty()) return prefixes;
+  for (const proto::VxlanRoute& route : network.routes()) {
     prefixes.push_back(to_ip_prefix(route.prefix()));
+  }
+  if (network.summarizes_host_routes()) prefixes = summarize_host_routes(prefixes);
   if (prefixes.size() > ChildSelectors::max_list_size) return summarize_prefixes(prefixes);
   return prefixes;
 }

@@ -7,8 +7,8 @@
 
 namespace ipsecgw::ike {
 
-// Returns the prefixes that stand for network in traffic selectors: those of its routes or, if they
-// do not fit one TS payload, fewer and shorter ones that contain them.
+// Returns the prefixes that stand for network in traffic selectors: its configured ones, or else
+// prefixes that contain its routes and fit one TS payload.
 [[nodiscard]] std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network);
 
 }  // namespace ipsecgw::ike

@@ -41,10 +41,13 @@ TEST_F(AdminServiceTest, RefusesMissingParents) {
 
 TEST_F(AdminServiceTest, PrefixesConflictOnlyWithinOneNetwork) {
   ASSERT_EQ(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "10.1.0.0/16"})), "ok");
-  for (const char* prefix :
-       {"10.1.0.0/16", "10.1.0.0/24", "10.1.255.255", "10.0.0.0/8", "0.0.0.0/0"}) {
+  EXPECT_THAT(get_outcome(make_create_tunnel({.remote_prefix = "10.1.0.0/16"})),
+              HasSubstr("10.1.0.0/16 is also a prefix of tunnel 't1'"));
+  std::uint32_t number = 10;
+  for (const char* prefix : {"10.1.0.0/24", "10.1.255.255", "10.0.0.0/8", "0.0.0.0/0"}) {
+    EXPECT_EQ(get_outcome(make_create_tunnel({.number = ++number, .remote_prefix = prefix})), "ok");
     EXPECT_THAT(get_outcome(make_create_tunnel({.remote_prefix = prefix})),
-                HasSubstr("overlaps 10.1.0.0/16 of tunnel 't1'"));
+                HasSubstr(fmt::format("is also a prefix of tunnel 't{}'", number)));
   }
   EXPECT_THAT(get_outcome(make_create_tunnel({.remote_prefix = "192.168.0.0/24"})),
               HasSubstr("also the prefix of a route"));

@@ -91,14 +91,16 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
   int session_count_ = 0;
 };
 
-TEST_F(RemoteAccessTest, PoolsOverlapNoTunnelAndContainNoRoute) {
+TEST_F(RemoteAccessTest, PoolsContainNoRemotePrefixAndNoRoute) {
   ASSERT_EQ(get_outcome(make_create_tunnel({.remote_prefix = "10.1.0.0/16"})), "ok");
-  EXPECT_EQ(create_endpoint({"10.1.2.0/24"}),
-            "address_pools: 10.1.2.0/24 overlaps 10.1.0.0/16 of tunnel 't0'");
+  EXPECT_EQ(create_endpoint({"10.0.0.0/15"}),
+            "address_pools: 10.0.0.0/15 contains 10.1.0.0/16 of tunnel 't0'");
+  EXPECT_THAT(create_endpoint({"10.1.0.0/16"}), HasSubstr("of tunnel 't0'"));
   EXPECT_THAT(create_endpoint({"192.168.0.0/16"}), HasSubstr("route 192.168.0.0/24"));
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   EXPECT_THAT(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "10.9.0.128/25"})),
-              HasSubstr("overlaps the address pool 10.9.0.0/24"));
+              HasSubstr("is in the address pool 10.9.0.0/24"));
+  EXPECT_EQ(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "0.0.0.0/0"})), "ok");
 }
 
 TEST_F(RemoteAccessTest, RefusesDuplicatesAndDanglingReferences) {

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/catalog/route_changes.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -87,8 +89,9 @@ Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& reque
     case proto::AdminRequest::kCreateNetwork:
       return catalog_.create_network(request.create_network());
     case proto::AdminRequest::kUpdateNetwork:
-      RETURN_IF_ERROR(remote_access_.check_outside_pools(request.update_network().network()));
-      return catalog_.update_network(request.update_network());
+      return update_network(request.update_network());
+    case proto::AdminRequest::kChangeRoutes:
+      return change_routes(request.change_routes());
     case proto::AdminRequest::kDeleteNetwork:
       RETURN_IF_ERROR(
           remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
@@ -172,6 +175,17 @@ Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
     const proto::TunnelRecord& tunnel) const {
   return callbacks_.reserve_capacity(
       tunnel, {catalog_.get_frontend_group(tunnel.vni()), catalog_.get_required_headroom(tunnel)});
+}
+
+Expected<Change> ResourceModel::update_network(const proto::UpdateNetworkRequest& request) {
+  RETURN_IF_ERROR(remote_access_.check_outside_pools(request.network()));
+  return catalog_.update_network(request);
+}
+
+Expected<Change> ResourceModel::change_routes(const proto::ChangeRoutesRequest& request) {
+  ASSIGN_OR_RETURN(const Vni vni, catalog_.find_vni(to_qualified_name(request.network())));
+  ASSIGN_OR_RETURN(const auto update, plan_route_change(catalog_.get_network(vni), request));
+  return update_network(update);
 }
 
 Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& request) {

@@ -44,6 +44,8 @@ class ResourceModel {
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel) const;
+  [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
+  [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request);
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
