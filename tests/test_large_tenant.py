@@ -1,6 +1,7 @@
 """Tenants at every documented limit change their configuration, and the others do not notice."""
 
 import contextlib
+import ipaddress
 import itertools
 import json
 import subprocess
@@ -16,7 +17,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from bench.api_calls import ApiConnection
-from harness.cluster import ROUTER_MAC, Cluster, Resource
+from harness.cluster import CLOUD_PREFIX, ROUTER_MAC, Cluster, Resource
 from harness.pki import Credential, create_authority, get_time
 from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION
 
@@ -97,7 +98,7 @@ def create_large_tenant(operator: ApiConnection, trust_settings: Resource) -> st
              {"name": "prod", "vni": 100, "routes": make_routes(ROUTE_COUNT, 0)})
     call_api(operator, "POST", f"{TENANT_PATH}/endpoints",
              {"name": "prod", "address_pools": make_pools(0), "committed_rate": 1000})
-    declarations = {
+    declarations: dict[str, list[Resource]] = {
         "tunnels": [{"tenant": "large", "name": f"office-{index}", "network": "prod",
                      "peer_id": f"office-{index}.example", "committed_rate": 1000,
                      "authentication": "certificate",
@@ -124,12 +125,16 @@ def list_large_tenant_updates(trust_settings: Resource) -> list[Update]:
 
 
 def list_connected_tenant_updates(operator: ApiConnection) -> list[Update]:
-    """Each network keeps its route, and alternates between the most routes and most selectors."""
+    """Each network alternates between the most selectors and the most routes.
+
+    The /31 routes divide the devices' remote subnet, so every child SA gets them as selectors.
+    """
     networks = call_api(operator, "GET", "/v1/networks?limit=1000")["items"]
+    subnets = list(map(str, ipaddress.ip_network(CLOUD_PREFIX).subnets(new_prefix=31)))
+    route_lists = [make_routes(count - len(subnets), 0) for count in (SELECTOR_COUNT, ROUTE_COUNT)]
     return [(f"/v1/tenants/{network['tenant']}/networks/{network['name']}",
-             {"routes": network["routes"] + routes})
-            for routes in (make_routes(ROUTE_COUNT - 1, 0), make_routes(SELECTOR_COUNT - 1, 0))
-            for network in networks if network["tenant"].endswith("-0")]
+             {"routes": [{**network["routes"][0], "prefix": text} for text in subnets] + routes})
+            for routes in route_lists for network in networks if network["tenant"].endswith("-0")]
 
 
 def send_updates(connection: ApiConnection, updates: Sequence[Update], first_index: int,

@@ -103,6 +103,16 @@ def wait_until_healthy(deployment: Deployment) -> None:
                "the store and the cluster are healthy", RUN_TIMEOUT_SECONDS)
 
 
+def add_routes(deployment: Deployment, subnet_index: int) -> None:
+    """Give every network more routes than a tunnel's command carries."""
+    networks = deployment.read_api("export")["networks"]
+    for network in networks:
+        network["routes"] += [{**network["routes"][0], "prefix": f"172.16.{subnet_index}.{index}"}
+                              for index in range(10)]
+    (deployment.directory / "networks.json").write_text(json.dumps({"networks": networks}))
+    deployment.run_json("apply", "-f", "networks.json", *deployment.api_options)
+
+
 def retire_process(deployment: Deployment, name: str) -> None:
     if name.startswith("node"):
         deployment.run_json("node", "drain", name, *deployment.api_options)
@@ -135,8 +145,11 @@ def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:
 @pytest.mark.parametrize("executable", [PREVIOUS_IPSECGW], ids=["previous"])
 def test_release_is_upgraded(deployment: Deployment) -> None:
     with run_under_load(deployment, Timing(has_limits=True)):
+        add_routes(deployment, subnet_index=0)
         deployment.executable = IPSECGW
-        restart_in_turn(deployment, *ROLES)
+        for index, role in enumerate(ROLES, 1):
+            restart_in_turn(deployment, role)
+            add_routes(deployment, index)
 
 
 def test_each_role_is_added_and_replaced(deployment: Deployment, timing: Timing) -> None:

@@ -60,6 +60,23 @@ TEST_F(AdminServiceTest, PrefixesConflictOnlyWithinOneNetwork) {
             "ok");
 }
 
+TEST_F(AdminServiceTest, RepeatsALargeRequestAtABoundedByteRate) {
+  proto::AdminRequest request = make_create_network({"acme", "large"}, 2);
+  proto::NetworkRecord& network = *request.mutable_create_network();
+  while (network.routes_size() < 10'000) *network.add_routes() = network.routes(0);
+  std::size_t sent_byte_count = 0;
+  control_plane.get_network().set_delivery_policy(
+      [&](const Member& /*sender*/, const Member& /*recipient*/, const auto& message) {
+        sent_byte_count += message.admin_request().ByteSizeLong();
+        return std::vector<Duration>();
+      });
+
+  EXPECT_THAT(get_outcome(request), HasSubstr("stored no outcome"));
+
+  EXPECT_GT(sent_byte_count, 3 * request.ByteSizeLong());
+  EXPECT_LT(sent_byte_count, 500'000 * (AdminClient::request_timeout / 1s));
+}
+
 TEST_F(AdminServiceTest, DeletesOnlyWhatIsUnused) {
   ASSERT_EQ(create_tunnels(1), 1);
 

@@ -31,8 +31,15 @@ struct ShardServices {
         index(context.state),
         networks(context.state, std::move(handle_nested_change)),
         outbox(context.transport),
-        work_queue(context.loop, std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
+        work_queue(context.loop, std::bind_front(&ShardServices::get_tenant_name, this),
+                   std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
         telemetry(context) {}
+
+  // Returns an empty name if the tunnel does not exist.
+  [[nodiscard]] std::string_view get_tenant_name(TunnelIndex tunnel_index) const {
+    const proto::TunnelRecord* tunnel = controller.state.tunnels.find_record(tunnel_index);
+    return tunnel != nullptr ? std::string_view(tunnel->tenant()) : std::string_view();
+  }
 
   ControllerContext& controller;
   LifetimeClock lifetime_clock{controller};

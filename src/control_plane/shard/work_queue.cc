@@ -12,14 +12,20 @@ constexpr Duration max_timer_delay = 1s;
 
 }  // namespace
 
-WorkQueue::WorkQueue(EventLoop& loop, Handler handler, Task on_batch_end)
+WorkQueue::WorkQueue(EventLoop& loop, TenantLookup get_tenant, Handler handler, Task on_batch_end)
     : loop_(loop),
+      get_tenant_(std::move(get_tenant)),
       handler_(std::move(handler)),
       on_batch_end_(std::move(on_batch_end)),
       timer_(loop) {}
 
 void WorkQueue::add_ready(TunnelIndex tunnel_index) {
-  if (ready_set_.insert(tunnel_index).second) ready_queue_.push_back(tunnel_index);
+  if (ready_set_.insert(tunnel_index).second) {
+    if (ready_queue_.empty()) last_rounds_by_tenant_.clear();
+    std::uint64_t& round = last_rounds_by_tenant_[std::string(get_tenant_(tunnel_index))];
+    round = std::max(round, current_round_) + 1;
+    ready_queue_.emplace(round, tunnel_index);
+  }
   schedule_batch();
 }
 
@@ -39,8 +45,9 @@ void WorkQueue::store_deadline(TunnelIndex tunnel_index, TimePoint deadline) {
 
 std::optional<TunnelIndex> WorkQueue::take_next_tunnel(TimePoint current_time) {
   if (!ready_queue_.empty()) {
-    const TunnelIndex tunnel_index = ready_queue_.front();
-    ready_queue_.pop_front();
+    const auto [round, tunnel_index] = *ready_queue_.begin();
+    ready_queue_.erase(ready_queue_.begin());
+    current_round_ = round;
     ready_set_.erase(tunnel_index);
     return tunnel_index;
   }

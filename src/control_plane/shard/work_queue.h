@@ -1,12 +1,13 @@
 // Decides when each tunnel is reconciled.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <optional>
+#include <string>
 
 #include "shared/common/event_loop.h"
 #include "shared/common/identifiers.h"
@@ -15,9 +16,10 @@ namespace ipsecgw {
 
 inline constexpr TimePoint no_deadline = TimePoint::max();
 
-// A FIFO of ready tunnels and one deadline per tunnel, behind a single timer of the event loop.
-// Ready tunnels run before overdue ones. Work runs in bounded batches, so that messages and store
-// updates are handled between them.
+// The ready tunnels and one deadline per tunnel, behind a single timer of the event loop. Tenants
+// take turns, so one with many large tunnels does not delay another's failover. Ready tunnels run
+// before overdue ones. Work runs in bounded batches, so that messages and store updates are handled
+// between them.
 class WorkQueue {
  public:
   static constexpr std::size_t max_batch_size = 256;
@@ -26,8 +28,9 @@ class WorkQueue {
 
   // Returns the tunnel's next deadline, which replaces the earlier one, or no_deadline.
   using Handler = std::function<TimePoint(TunnelIndex)>;
+  using TenantLookup = std::function<std::string_view(TunnelIndex)>;
 
-  WorkQueue(EventLoop& loop, Handler handler, Task on_batch_end);
+  WorkQueue(EventLoop& loop, TenantLookup get_tenant, Handler handler, Task on_batch_end);
 
   // Runs the handler once for any number of calls that precede it.
   void add_ready(TunnelIndex tunnel_index);
@@ -40,10 +43,14 @@ class WorkQueue {
   void schedule_batch();
 
   EventLoop& loop_;
+  TenantLookup get_tenant_;
   Handler handler_;
   Task on_batch_end_;
 
-  std::deque<TunnelIndex> ready_queue_;
+  // By round, and then in order of addition. A round has at most one tunnel of each tenant.
+  absl::btree_multimap<std::uint64_t, TunnelIndex> ready_queue_;
+  std::uint64_t current_round_ = 0;
+  absl::flat_hash_map<std::string, std::uint64_t> last_rounds_by_tenant_;
   absl::flat_hash_set<TunnelIndex> ready_set_;
   absl::btree_set<std::pair<TimePoint, TunnelIndex>> deadline_queue_;
   absl::flat_hash_map<TunnelIndex, TimePoint> deadlines_;

@@ -14,7 +14,7 @@ struct WorkQueueTest : ::testing::Test {
   std::vector<TunnelIndex> handled_tunnels;
   std::vector<std::size_t> batch_ends;
   TimePoint next_deadline = no_deadline;
-  WorkQueue queue{loop,
+  WorkQueue queue{loop, [](TunnelIndex index) { return index < 1000 ? "large" : "small"; },
                   [this](TunnelIndex index) {
                     handled_tunnels.push_back(index);
                     return next_deadline;
@@ -27,6 +27,12 @@ TEST_F(WorkQueueTest, RunsEachReadyTunnelOnceAndBeforeOverdueOnes) {
   for (const TunnelIndex index : {3, 2, 3}) queue.add_ready(index);
   loop.run_for(0s);
   EXPECT_THAT(handled_tunnels, ElementsAre(3, 2, 1));
+}
+
+TEST_F(WorkQueueTest, AlternatesBetweenTenants) {
+  for (const TunnelIndex index : {1, 2, 3, 4, 1001, 1002}) queue.add_ready(index);
+  loop.run_for(0s);
+  EXPECT_THAT(handled_tunnels, ElementsAre(1, 1001, 2, 1002, 3, 4));
 }
 
 TEST_F(WorkQueueTest, SplitsWorkIntoBoundedBatches) {
