@@ -31,6 +31,7 @@ It was a status, so an export lacked it, and every tunnel created from that expo
 identity needs a tenant name with the same 64 bits. Identities of 0.2.0 have no hash, so only an operator restores those.
 
 Users' passwords still do not round-trip. The stored NT hash is equivalent to the password, and the API promises never to show it.
+Exporting its ciphertext would work only under the same master key, where a backup already does. `apply` names each such user.
 
 ## `peak_rate`
 

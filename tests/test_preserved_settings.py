@@ -5,11 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from bench.api_calls import ENDPOINT, ROUTE, make_tunnel
+from bench.api_calls import ENDPOINT, ROUTE, USER, make_tunnel
 from harness.api import CheckedConnection
-from harness.cluster import Cluster, Resource
+from harness.cluster import IPSECGW, Cluster, Resource
 from harness.office import Office
 from harness.pki import create_authority, issue_credential
+from harness.process import run_command
 
 
 @pytest.fixture(scope="module")
@@ -118,6 +119,23 @@ def test_export_restores_every_field_that_a_response_has(cluster: Cluster, tmp_p
     cluster.run_json(f"apply -f {path}")
 
     assert show_resources() == expected_resources
+
+
+def test_apply_names_the_secrets_that_an_export_lacks(cluster: Cluster, tmp_path: Path) -> None:
+    tenant = create_tenant(cluster, "partial", 9221)
+    tenant.call_api("POST", "/v1/tenants/partial/tunnels", make_tunnel("office"))
+    tenant.call_api("POST", "/v1/tenants/partial/users", USER)
+    path = tmp_path / "export.yaml"
+    path.write_text(cluster.run_text("export partial"))
+    command = [IPSECGW, "apply", "-f", path, "--state-dir", cluster.state_directory]
+    assert run_command(command).stderr == ""
+    cluster.run_json("tunnel delete partial/office")
+    cluster.run_json("user delete partial/alice")
+
+    warnings = run_command(command).stderr
+
+    assert "tunnel partial/office gets a new random psk" in warnings
+    assert "user partial/alice cannot sign in" in warnings
 
 
 @pytest.mark.parametrize("collection, vni", [("tunnels", 9230), ("endpoints", 9231)])

@@ -180,6 +180,31 @@ Output describe_changes(Resources resources, const std::vector<Json>& results,
   return output;
 }
 
+// An export may lack the secret that a resource's device or user still has.
+std::optional<std::string_view> describe_missing_secret(const DeclaredResource& resource) {
+  const Json& body = resource.body;
+  if (resource.type->noun == "user" && !body.contains("password") &&
+      !body.contains("certificate_id")) {
+    return "cannot sign in until it gets a password, which no export has";
+  }
+  if (resource.type->noun == "tunnel" && body.contains("gateway_id") && !body.contains("psk") &&
+      !body.contains("psk_hex") && body.value("authentication", Json()) != "certificate") {
+    return "gets a new random psk; `export --secrets` has the old one";
+  }
+  return std::nullopt;
+}
+
+void print_missing_secrets(Resources resources, const std::vector<Json>& results) {
+  std::vector<std::string> lines;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    if (results[index].at("action") != "create") continue;
+    if (const auto cause = describe_missing_secret(resources[index])) {
+      lines.push_back(fmt::format("warning: {} {}", resources[index].label, *cause));
+    }
+  }
+  fmt::print(stderr, "{}", join_first_lines(lines));
+}
+
 Expected<void> check_plan(Resources resources, const std::vector<Json>& results,
                           std::size_t declared_count) {
   const std::vector<std::string> failures = list_failures(resources, results);
@@ -214,6 +239,7 @@ Expected<Output> apply_file(FieldReader& arguments) {
   ASSIGN_OR_RETURN(const auto results,
                    BatchSender(clients, changed_resources, mode).send_resources());
   if (is_dry_run) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
+  print_missing_secrets(changed_resources, results);
   if (const auto failures = list_failures(changed_resources, results); !failures.empty()) {
     return make_error(ErrorCode::failed_precondition,
                       "{} of {} changes failed, and the others were applied:\n  {}",
