@@ -9,7 +9,7 @@ from harness.loopback_site import LoopbackSite
 from harness.process import wait_until
 from harness.scapy_endpoints import build_udp_packet
 from harness.store import STORE_MEMBERS, kill_processes
-from harness.traffic_history import NON_ESP_MARKER
+from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 BURST_PACKET_COUNT = 20  # More than twice the credit of an unverified address.
 
@@ -24,7 +24,8 @@ def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster
         count = 0
         with pytest.raises(TimeoutError):
             while True:
-                count += not new_socket.recv(2000).startswith(NON_ESP_MARKER)
+                datagram = new_socket.recv(2000)
+                count += datagram != NAT_KEEPALIVE and not datagram.startswith(NON_ESP_MARKER)
         return count
 
     new_cluster.run_json("cluster up", controllers=3)

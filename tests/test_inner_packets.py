@@ -108,6 +108,7 @@ class Direction:
         sender, receiver = self._sender.outer_socket, self._receiver.outer_socket
         level, send_option, receive_option = DS_FIELD_OPTIONS[sender.family]
         receiver.setsockopt(level, receive_option, 1)
+        self.pass_packet(self.make_packet())  # Reads the queued keepalives.
         for inner_ecn, outer_ecn, expected_ecn in [
                 (NOT_ECT, CE, None), (NOT_ECT, ECT_1, NOT_ECT), (ECT_0, CE, CE),
                 (ECT_0, ECT_1, ECT_1), (ECT_1, ECT_0, ECT_1), (CE, NOT_ECT, CE)]:

@@ -225,7 +225,6 @@ def test_store_of_previous_release_opens_whole(tmp_path: Path) -> None:
                 for field in old_resource.keys() - placement_fields:
                     assert resource[field] == old_resource[field], field
             # The stored IKE SA still works: the gateway uses it to replace the child SA.
-            request = site.peer.socket.recv(65536)
-            assert request[4:12] == site.peer.ike._spi_i
+            assert site.peer.receive_ike_request()[:8] == site.peer.ike._spi_i
             site.peer = ScapyPeer(site.peer.socket, site.tunnel, site.config)
             site.check_round_trip()

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -143,6 +144,24 @@ def test_standby_and_flow_hashed_tunnels(office: Office,
     wait_until(lambda: all(office.probe_outbound_path(port) for port in FLOW_PORTS),
                "the remaining tunnel has every flow")
     assert count_handshakes(office) == 1
+
+
+@pytest.mark.acceptance
+def test_traffic_leaves_a_dead_device_with_default_timers(
+        office: Office, second_namespace: NetworkNamespace) -> None:
+    office.update_tunnel(route_priority=10)
+    standby = Office(office.site, office.resources, "standby", second_namespace, route_priority=20)
+    standby.connect_device()
+    office.connect_device()
+
+    os.kill(office.device.pid, signal.SIGKILL)
+    start_time = time.monotonic()
+    standby.wait_for_paths()
+
+    outage_seconds = time.monotonic() - start_time
+    print(f"outage_seconds={outage_seconds:.2f}")
+    assert outage_seconds < 7
+    assert office.show_tunnel()["state"] == "down"
 
 
 def test_prefixes_rates_and_psk_change_on_a_live_tunnel(office: Office) -> None:

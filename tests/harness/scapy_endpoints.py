@@ -18,7 +18,7 @@ from scapy.utils import checksum
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, ROUTER_MAC, Resource
 from harness.ike_initiator import IkeInitiator, InitiatorConfig
 from harness.process import TIMEOUT_SECONDS
-from harness.traffic_history import NON_ESP_MARKER
+from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 MAX_DATAGRAM_SIZE = 65535
 
@@ -94,7 +94,11 @@ class ScapyPeer:
         data = self._receive_datagram(self.esp_socket)
         if (self.esp_socket.family, self.esp_socket.type) == (socket.AF_INET, socket.SOCK_RAW):
             data = bytes(IP(data).payload)
-        return increment_hop_limit(bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data))))
+        packet = bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data)))
+        return increment_hop_limit(packet) if packet else self.receive_packet()  # Skips a dummy.
+
+    def receive_ike_request(self) -> bytes:
+        return self._receive_datagram(self.socket).removeprefix(self._ike_prefix)
 
     def check_round_trip(self, vtep: "ScapyVtep", payload_size: int, office_host: str = OFFICE_HOST,
                          cloud_host: str = CLOUD_HOST) -> None:
@@ -113,10 +117,10 @@ class ScapyPeer:
         return response.removeprefix(self._ike_prefix)
 
     def _receive_datagram(self, source: socket.socket) -> bytes:
-        """Skip identical copies of IKE responses, as a device does."""
+        """Skip keepalives and identical copies of IKE responses, as a device does."""
         while True:
             datagram = source.recv(MAX_DATAGRAM_SIZE)
-            if datagram not in self._responses:
+            if datagram != NAT_KEEPALIVE and datagram not in self._responses:
                 return datagram
 
 

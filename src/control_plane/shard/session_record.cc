@@ -45,7 +45,11 @@ proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& ses
   const ike::Policy policy = create_ike_policy(context);
   proto::SaSet sa_set;
   std::optional<ike::Path> path = session.get_path();
-  if (path && !session.uses_encapsulation()) path->remote.port = raw_esp_port;
+  if (path && !session.uses_encapsulation()) {
+    *sa_set.mutable_separate_ike_peer() = to_proto(path->remote);
+    sa_set.set_is_ike_on_nat_t_port(path->is_nat_t_port);
+    path->remote.port = raw_esp_port;
+  }
   for (proto::ChildSaParameters& parameters : session.get_children(&policy)) {
     proto::ChildSa& child = *sa_set.add_child_sas();
     if (const proto::ChildSa* stored_child = find_child_sa(stored_set, parameters.sa_id())) {

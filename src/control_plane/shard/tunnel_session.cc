@@ -102,8 +102,10 @@ void TunnelSession::handle_status(const TunnelContext& context, const proto::Tun
                }});
   }
   if (status.is_peer_silent()) {
-    liveness_.record_silence(context.current_time,
-                             get_dpd_delay_seconds(context.tunnel.record) * 1s);
+    const proto::TunnelRecord& tunnel = context.tunnel.record;
+    liveness_.record_silence(context.current_time, is_checked_under_traffic(tunnel)
+                                                       ? 1s
+                                                       : get_dpd_delay_seconds(tunnel) * 1s);
   }
 }
 

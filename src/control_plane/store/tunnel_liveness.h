@@ -14,6 +14,11 @@ namespace ipsecgw {
   return tunnel.peer_address().empty() ? 0 : 30;
 }
 
+// Whether unanswered packets cause a check before the end of that delay. A dpd_delay prevents it.
+[[nodiscard]] inline bool is_checked_under_traffic(const proto::TunnelRecord& tunnel) {
+  return tunnel.route_priority() != 0 && tunnel.dpd_delay_seconds() == 0;
+}
+
 // Whether front ends prefer every other tunnel with the same prefix. session may be null.
 [[nodiscard]] inline bool are_routes_withdrawn(const proto::TunnelRecord& tunnel,
                                                const proto::SessionRecord* session) {

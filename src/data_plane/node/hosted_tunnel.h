@@ -6,6 +6,7 @@
 #include "data_plane/node/frontend_directory.h"
 #include "data_plane/node/huge_page_pool.h"
 #include "data_plane/node/installed_sa.h"
+#include "data_plane/node/keepalive_sender.h"
 #include "data_plane/node/packet_queue.h"
 #include "data_plane/node/tenant_routes.h"
 #include "data_plane/node/traffic_increment.h"
@@ -76,7 +77,10 @@ struct HostedTunnel {
   std::uint64_t sa_set_version = 0;
   std::uint64_t registered_sa_set_version = 0;  // The latest whose SAs can all carry packets.
   std::vector<Spi> pending_inbound_spis;
-  int silent_scan_count = 0;
+  KeepaliveState keepalive;
+  int silent_scan_count = 0;      // Since the last received packet.
+  int unanswered_scan_count = 0;  // Since the first sent packet after that.
+  bool has_route_priority = false;
   std::uint32_t dpd_delay_seconds = 0;
   std::uint64_t child_lifetime_bytes = 0;
   TunnelIcmpState icmp;

@@ -58,6 +58,7 @@ class InstalledSa {
     return outbound_.get_packet_size(inner_size);
   }
   [[nodiscard]] LedgerRound get_reservation_round() const { return reservation_round_; }
+  [[nodiscard]] bool is_outbound_enabled() const { return is_outbound_enabled_; }
   [[nodiscard]] bool can_send(const IpPacketInfo& packet) {
     return is_outbound_enabled_ && (packet.is_fragment ? admit_outbound_fragment(packet)
                                                        : selectors_.matches_outbound(packet));

@@ -391,6 +391,16 @@ TEST_F(PacketPathTest, ReportsOnlyPeerThatDoesNotAnswer) {
   EXPECT_TRUE(loop.run_until(is_peer_silent, peer_silence_timeout + status_scan_interval));
 }
 
+TEST_F(PacketPathTest, ReportsRedundantPeerSoonerUnderTraffic) {
+  command.mutable_spec()->set_has_route_priority(true);
+  command.mutable_spec()->set_dpd_delay_seconds(10);
+  place_tunnel(worker);
+  const auto is_peer_silent = [&] { return get_status().is_peer_silent(); };
+  EXPECT_FALSE(loop.run_until(is_peer_silent, 4500ms));
+  send_outbound(1);
+  EXPECT_TRUE(loop.run_until(is_peer_silent, redundant_peer_silence_timeout));
+}
+
 TEST_F(PacketPathTest, SwitchesEgressWhileItsFrontendIsSilent) {
   place_tunnel(worker);
   send_outbound(1);

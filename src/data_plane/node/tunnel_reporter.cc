@@ -11,20 +11,23 @@ proto::TunnelPhase get_tunnel_phase(const HostedTunnel& tunnel) {
                                                                 : proto::TUNNEL_PHASE_RELEASED;
 }
 
-// Returns true once per dpd_delay without a received packet. Without a dpd_delay, the period is
-// peer_silence_timeout, and starts with a sent packet.
+// Returns true once per dpd_delay without a received packet, and once per silence timeout after a
+// sent packet that no received one follows.
 bool detect_silent_peer(HostedTunnel& tunnel) {
-  const bool has_dpd_delay = tunnel.dpd_delay_seconds != 0 && !tunnel.children.empty();
-  const Duration timeout = has_dpd_delay ? tunnel.dpd_delay_seconds * 1s : peer_silence_timeout;
-  const bool has_sent = std::exchange(tunnel.has_sent, false);
-  if (std::exchange(tunnel.has_received, false)) {
-    tunnel.silent_scan_count = 0;
-  } else if (has_dpd_delay || has_sent || tunnel.silent_scan_count > 0) {
-    ++tunnel.silent_scan_count;
+  if (std::exchange(tunnel.has_sent, false) || tunnel.unanswered_scan_count > 0) {
+    ++tunnel.unanswered_scan_count;
   }
-  if (tunnel.silent_scan_count * status_scan_interval < timeout) return false;
-  tunnel.silent_scan_count = 0;
-  return true;
+  const bool has_dpd_delay = tunnel.dpd_delay_seconds != 0 && !tunnel.children.empty();
+  if (has_dpd_delay) ++tunnel.silent_scan_count;
+  const Duration unanswered_time = tunnel.unanswered_scan_count * status_scan_interval;
+  const bool is_silent =
+      (has_dpd_delay &&
+       tunnel.silent_scan_count * status_scan_interval >= tunnel.dpd_delay_seconds * 1s) ||
+      (!has_dpd_delay && unanswered_time >= peer_silence_timeout) ||
+      (tunnel.has_route_priority && unanswered_time >= redundant_peer_silence_timeout);
+  const bool has_received = std::exchange(tunnel.has_received, false);
+  if (is_silent || has_received) tunnel.silent_scan_count = tunnel.unanswered_scan_count = 0;
+  return is_silent && !has_received;
 }
 
 }  // namespace
@@ -47,6 +50,7 @@ void TunnelReporter::scan_tunnels(TimePoint current_time) {
 
 void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   if (tunnel.is_acquiring()) return;
+  keepalives_.scan_tunnel(tunnel);
   const bool is_peer_silent = detect_silent_peer(tunnel);
   const bool has_peer_moved = std::ranges::any_of(
       tunnel.children, [](const auto& child) { return child.sa->has_peer_moved(); });

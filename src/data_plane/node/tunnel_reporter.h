@@ -10,6 +10,8 @@ namespace ipsecgw {
 inline constexpr Duration status_scan_interval = 1s;
 // A liveness check costs store writes, and a one-way tunnel causes one per this interval.
 inline constexpr Duration peer_silence_timeout = 30s;
+// The same for a tunnel whose routes another tunnel can take.
+inline constexpr Duration redundant_peer_silence_timeout = 2s;
 
 struct StatusBatch {
   std::vector<proto::TunnelStatus> answers;  // For the sender of the shard's latest command.
@@ -20,9 +22,9 @@ struct StatusBatch {
 
 class TunnelReporter {
  public:
-  // tunnels must outlive this object.
-  TunnelReporter(const WorkerId& worker, TunnelTable& tunnels)
-      : worker_(worker), tunnels_(tunnels) {}
+  // tunnels must outlive this object. keepalives shares its scan.
+  TunnelReporter(const WorkerId& worker, TunnelTable& tunnels, KeepaliveSender keepalives)
+      : worker_(worker), tunnels_(tunnels), keepalives_(keepalives) {}
 
   // Does nothing while an active tunnel registers a new SA set, because that ends with a report.
   void report_tunnel(const HostedTunnel& tunnel);
@@ -42,6 +44,7 @@ class TunnelReporter {
 
   WorkerId worker_;
   TunnelTable& tunnels_;
+  KeepaliveSender keepalives_;
   StatusBatch batch_;
   TimePoint scan_time_;
   TunnelIndex last_scanned_index_ = 0;

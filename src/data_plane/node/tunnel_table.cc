@@ -72,6 +72,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.routes = TenantRoutes(network, routes);
   tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
                           static_cast<double>(spec.peak_bits_per_second()));
+  tunnel.has_route_priority = spec.has_route_priority();
   tunnel.dpd_delay_seconds = spec.dpd_delay_seconds();
   tunnel.child_lifetime_bytes = spec.child_lifetime_bytes();
   tunnel.meters.tenant = share_tenant_usage(network.tenant());
@@ -94,6 +95,8 @@ bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
   tunnel.sa_set_version = sa_set.version();
   tunnel.pending_inbound_spis.assign(sa_set.pending_inbound_spis().begin(),
                                      sa_set.pending_inbound_spis().end());
+  tunnel.keepalive.separate_ike_peer = to_endpoint(sa_set.separate_ike_peer());
+  tunnel.keepalive.is_ike_on_nat_t_port = sa_set.is_ike_on_nat_t_port();
 
   decltype(tunnel.children) children;
   for (const proto::ChildSa& child_sa : sa_set.child_sas()) {

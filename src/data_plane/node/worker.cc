@@ -18,7 +18,7 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       rate_limits_(tunnels_, link_),
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
       packets_(tunnels_, ledger_, link_, enforcer_, counters_),
-      reporter_(id_, tunnels_),
+      reporter_(id_, tunnels_, {ledger_, link_}),
       transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_) {
   handle_directive(directive, current_time);
 }
@@ -123,8 +123,8 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
       counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value());
   enforcer_.finish_iteration(current_time);
   rate_limits_.send_limits(current_time);
-  link_.flush_segments();
   reporter_.scan_tunnels(current_time);
+  link_.flush_segments();
   load_meter_.scan_tunnels(current_time);
   counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
   counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);

@@ -229,6 +229,9 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
   if (!edge_) return make_unexpected(DropReason::edge_closed);
   if (record.type == LinkRecordType::vtep_datagram) {
     vtep_datagrams_.push_back(datagram);
+  } else if (record.uses_ike_port) [[unlikely]] {
+    edge_->ike.send_batch({&datagram, 1});
+    counters_.sent_to_peers.increment();
   } else if (record.endpoint.port != raw_esp_port) {
     peer_datagrams_.push_back(datagram);
   } else if (edge_->raw_esp != nullptr) {

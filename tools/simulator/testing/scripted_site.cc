@@ -156,6 +156,7 @@ void ScriptedSite::handle_datagram(const ReceivedDatagram& datagram) {
   const ByteSpan payload = datagram.payload;
   if (datagram.destination == to_endpoint(network_.routes(0).vtep()))
     return record_arrival(payload);
+  if (payload.size() == 1) return;  // A NAT keepalive.
   if (datagram.destination == ike_path_.local) return handle_ike_message(ike_path_, payload);
   if (datagram.destination != nat_t_mapping) return;
   if (read_big_endian<Spi>(payload.data()) != 0) return handle_esp_packet(payload);

@@ -103,7 +103,8 @@ const char* get_tunnel_state(const ClusterState& state, TunnelIndex index) {
   if (!worker) return "pending";
   if (!state.is_owner_active(worker->owner)) return "recovering";
   const proto::SessionRecord* session = state.sessions.find_record(index);
-  return session != nullptr && session->child_sa_count() > 0 ? "up" : "down";
+  if (session == nullptr || session->is_liveness_unconfirmed()) return "down";
+  return session->child_sa_count() > 0 ? "up" : "down";
 }
 
 }  // namespace ipsecgw

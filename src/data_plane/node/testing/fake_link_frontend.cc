@@ -46,6 +46,7 @@ void FakeLinkFrontend::handle_record(const ReceivedRecord& record) {
   switch (record.type) {
     case LinkRecordType::peer_datagram:
     case LinkRecordType::vtep_datagram:
+      if (record.payload.size() == 1) return log_.keepalives.push_back(record);
       ++egress_count_;
       (record.type == LinkRecordType::peer_datagram ? log_.peer_datagrams : log_.vtep_datagrams)
           .push_back({record.endpoint, {record.payload.begin(), record.payload.end()}});

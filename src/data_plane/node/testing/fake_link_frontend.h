@@ -13,6 +13,7 @@ namespace ipsecgw {
 struct EdgeLog {
   std::vector<RecordedDatagram> peer_datagrams;
   std::vector<RecordedDatagram> vtep_datagrams;
+  std::vector<LinkRecord> keepalives;
 };
 
 // The link side of a front end, with a steering table that the test sets.

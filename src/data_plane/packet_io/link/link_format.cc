@@ -12,6 +12,7 @@ constexpr std::uint8_t forwarded_flag = 0x01;
 constexpr std::uint8_t ipv6_flag = 0x02;
 constexpr unsigned ecn_shift = 2;
 constexpr std::uint8_t from_aggregate_flag = 0x10;
+constexpr std::uint8_t ike_port_flag = from_aggregate_flag;  // Its meaning in a peer_datagram.
 constexpr std::uint8_t has_dscp_flag = 0x20;
 // Version 0.2.0 sends no DSCP to a member whose records lack this flag.
 constexpr std::uint8_t constant_flag = 0x40;
@@ -90,6 +91,7 @@ void write_record_header(MutableByteSpan output, const LinkRecord& record) {
     output[3] |= has_dscp_flag;
     output[get_record_header_size(record) - 1] = record.ds_field;
   }
+  if (record.uses_ike_port) output[3] |= ike_port_flag;
   std::uint8_t* fields = output.data() + record_prefix_size;
   switch (get_field_layout(record.type)) {
     case FieldLayout::endpoint:
@@ -120,7 +122,9 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   if (input.size() < record_prefix_size) return false;
   record.type = LinkRecordType{input[2]};
   record.is_forwarded = (input[3] & forwarded_flag) != 0;
-  record.is_from_aggregate = (input[3] & from_aggregate_flag) != 0;
+  record.uses_ike_port =
+      record.type == LinkRecordType::peer_datagram && (input[3] & ike_port_flag) != 0;
+  record.is_from_aggregate = !record.uses_ike_port && (input[3] & from_aggregate_flag) != 0;
   record.allows_fragmentation = (input[3] & allows_fragmentation_flag) != 0;
   const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
   const FieldLayout layout = get_field_layout(record.type);

@@ -55,6 +55,7 @@ struct LinkRecord {
   bool is_from_aggregate = false;
   // The outer IPv4 header of this peer_datagram or vtep_datagram has no DF.
   bool allows_fragmentation = false;
+  bool uses_ike_port = false;  // This peer_datagram leaves by the IKE socket.
 
   bool operator==(const LinkRecord&) const = default;
 };

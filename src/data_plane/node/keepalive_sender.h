@@ -1,0 +1,42 @@
+// Keeps a tunnel's flows open in the stateful firewalls between the gateway and its peer.
+#pragma once
+
+#include "data_plane/packet_io/link/link_port.h"
+#include "shared/ledger/ledger_replicator.h"
+
+namespace ipsecgw {
+
+struct HostedTunnel;
+
+// One tunnel's state. Time is counted in status scans, which are about a second apart.
+struct KeepaliveState {
+  static constexpr std::uint32_t interval_scan_count = 10;
+  // An ESP flow gets keepalives once it has been idle this long, so its gaps stay within 15 scans.
+  static constexpr std::uint32_t min_idle_scan_count = 5;
+  // The previous worker's timing is unknown, so the first keepalive is due after this many scans.
+  static constexpr std::uint32_t initial_scan_count = 2;
+
+  Endpoint separate_ike_peer;  // Its port is zero if IKE and ESP are one flow.
+  bool is_ike_on_nat_t_port = false;
+  std::uint32_t scan_count = 0;
+  std::uint32_t idle_scan_count = min_idle_scan_count - initial_scan_count;
+};
+
+// A UDP flow gets a NAT keepalive (RFC 3948, section 2.3), and raw ESP a dummy packet (RFC 4303,
+// section 2.6). Neither is answered, or needs a controller. See journal/keepalives.md.
+class KeepaliveSender {
+ public:
+  // Both arguments must outlive this object.
+  KeepaliveSender(LedgerReplicator& ledger, LinkPort& link) : ledger_(ledger), link_(link) {}
+
+  // Call it in each status scan, before tunnel.has_sent is cleared.
+  void scan_tunnel(HostedTunnel& tunnel);
+
+ private:
+  void send_esp_keepalive(const HostedTunnel& tunnel, LinkMemberId egress);
+
+  LedgerReplicator& ledger_;
+  LinkPort& link_;
+};
+
+}  // namespace ipsecgw
