@@ -47,3 +47,11 @@ def test_childless_ike_sa(office: Office) -> None:
     assert "CREATE_CHILD_SA request" in office.read_device_log()
     events = office.site.cluster.run_json(f"tunnel events {office.tunnel}")["events"]
     assert events == []
+
+
+@pytest.mark.parametrize("esp_proposals, expected_cipher", [
+    ("aes256-sha256", "AES_CBC_256"), ("aes256-sha256, aes128gcm16", "AES_GCM_16_128")])
+def test_cbc_is_accepted_unless_the_device_has_gcm(office: Office, esp_proposals: str,
+                                                   expected_cipher: str) -> None:
+    office.connect_device(esp_proposals=esp_proposals)
+    assert f"selected proposal: ESP:{expected_cipher}" in office.read_device_log()

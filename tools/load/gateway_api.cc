@@ -194,11 +194,9 @@ Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
             {"committed_packet_rate", config.commitment.packets_per_second},
             {"child_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.child).count()},
             {"ike_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.ike).count()}};
-  // The default needs neither field, so benchmarks can also drive releases that lack them.
-  if (config.profile.esp_cipher != peer::PeerProfile().esp_cipher) {
-    body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});
-    body["esp_hashes"] = Json::array({ike::to_string(config.profile.esp_hash)});
-  }
+  // The commitment is charged for the costliest allowed cipher.
+  body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});
+  body["esp_hashes"] = Json::array({ike::to_string(config.profile.esp_hash)});
   ASSIGN_OR_RETURN(const Json tunnel, post_resource(get_tunnels_path(id), body));
   return peer::Credentials{get_field(tunnel, "gateway_id"), psk};
 }

@@ -61,7 +61,9 @@ FieldTable<Tunnel> make_tunnel_fields() {
                           "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,
                           set_remote_prefixes, get_remote_prefixes);
   add_gateway_id_field(fields, GatewayIdKind::tunnel);
-  add_tunnel_policy_fields(fields);
+  add_tunnel_policy_fields(
+      fields, /*default_child_lifetime_seconds=*/3600,
+      {ike::Cipher::aes_256_gcm, ike::Cipher::aes_128_gcm, ike::Cipher::aes_256_cbc});
   add_certificate_fields(fields);
   add_tunnel_session_fields(fields);
   add_psk_fields(fields);

@@ -180,6 +180,16 @@ Negotiated<Selection<IkeSuite>> select_proposal(const IkePolicy& policy,
 Negotiated<Selection<EspSuite>> select_proposal(const EspPolicy& policy,
                                                 std::span<const Proposal> offered,
                                                 DhGroup offered_group) {
+  // Many devices list AES-CBC first, although it costs a node more than their AEADs.
+  if (get_properties(policy.ciphers.front()).is_aead) {
+    EspPolicy aead_policy = policy;
+    const auto erased_count = std::erase_if(
+        aead_policy.ciphers, [](Cipher cipher) { return !get_properties(cipher).is_aead; });
+    if (erased_count > 0) {
+      auto selection = select_first_match<EspSuite>(aead_policy, offered, offered_group);
+      if (selection && selection->suite.group == offered_group) return selection;
+    }
+  }
   return select_first_match<EspSuite>(policy, offered, offered_group);
 }
 

@@ -80,11 +80,13 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
 }
 
 // Adds PROTOCOL_ciphers, PROTOCOL_hashes and PROTOCOL_groups. widest has every supported algorithm.
+// A new record without PROTOCOL_ciphers stores initial_ciphers.
 template <typename Policy>
 void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protocol,
                           const std::array<const char*, 3>& descriptions, const Policy& widest,
                           Policy (*make_policy)(const Tunnel&),
-                          proto::AlgorithmPolicy* (Tunnel::*get_stored_policy)()) {
+                          proto::AlgorithmPolicy* (Tunnel::*get_stored_policy)(),
+                          const std::vector<ike::Cipher>& initial_ciphers = {}) {
   const auto add_field = [&](const std::string& suffix, const char* description, auto member,
                              auto get_stored_codes) {
     fields.add_list_setting(
@@ -101,6 +103,11 @@ void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protoco
         [=](const Tunnel& tunnel) { return ike::list_names(make_policy(tunnel).*member); });
   };
   add_field("ciphers", descriptions[0], &Policy::ciphers, &proto::AlgorithmPolicy::mutable_ciphers);
+  fields.set_computed_default([=](Tunnel& tunnel, FieldInput& /*input*/) {
+    for (const ike::Cipher cipher : initial_ciphers) {
+      (tunnel.*get_stored_policy)()->add_ciphers(static_cast<ike::TransformCode>(cipher));
+    }
+  });
   add_field("hashes", descriptions[1], &Policy::integrity_algorithms,
             &proto::AlgorithmPolicy::mutable_hashes);
   add_field("groups", descriptions[2], &Policy::groups, &proto::AlgorithmPolicy::mutable_groups);
@@ -109,7 +116,8 @@ void add_algorithm_fields(FieldTable<Tunnel>& fields, const std::string& protoco
 }  // namespace
 
 void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
-                              std::uint32_t default_child_lifetime_seconds) {
+                              std::uint32_t default_child_lifetime_seconds,
+                              const std::vector<ike::Cipher>& initial_esp_ciphers) {
   add_rate_fields(fields);
   fields.add_setting(
       {"mtu", FieldType::integer, "Largest inner packet in bytes, from 576 to 9000, or unlimited",
@@ -133,12 +141,13 @@ void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
                         "For IKE's key exchange (initially all but modp1024)"},
                        ike::make_widest_ike_policy(), ike::make_ike_policy,
                        &Tunnel::mutable_ike_algorithms);
-  add_algorithm_fields(fields, "esp",
-                       {"Allowed for ESP (initially aes256gcm16,aes128gcm16)",
-                        "For ESP with AES-CBC (initially all but sha1)",
-                        "For PFS, or none (initially all but modp1024)"},
-                       ike::make_widest_esp_policy(), ike::make_esp_policy,
-                       &Tunnel::mutable_esp_algorithms);
+  add_algorithm_fields(
+      fields, "esp",
+      {"Allowed for ESP (initially aes256gcm16,aes128gcm16 and for a tunnel aes256)",
+       "For ESP with AES-CBC (initially all but sha1)",
+       "For PFS, or none (initially all but modp1024)"},
+      ike::make_widest_esp_policy(), ike::make_esp_policy, &Tunnel::mutable_esp_algorithms,
+      initial_esp_ciphers);
 }
 
 }  // namespace ipsecgw
