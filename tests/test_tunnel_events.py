@@ -28,8 +28,8 @@ MISTAKES = {
                         "identity.example, but the peer sent ID_IPV4_ADDR 192.168.1.2"),
     "ike": Mistake(" proposals = ", " proposals = aes128-sha1-modp1024 #", "negotiation_failed",
                    "offered aes128-sha1-prfsha1-modp1024; allowed aes256gcm16/"),
-    "esp": Mistake("esp_proposals = ", "esp_proposals = aes256-sha256 #", "negotiation_failed",
-                   "offered aes256-sha256-noesn; allowed aes256gcm16/aes128gcm16-esn/noesn"),
+    "esp": Mistake("esp_proposals = ", "esp_proposals = aes128-sha256 #", "negotiation_failed",
+                   "offered aes128-sha256-noesn; allowed aes256gcm16/aes128gcm16-esn/noesn"),
     "selector": Mistake("remote_ts = 10.2.", "remote_ts = 10.7.", "negotiation_failed",
                         "offered local 10.7.0.0/24, remote 10.1.4.0/24; allowed local 10.2.0.0/24"),
 }
@@ -42,7 +42,8 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         config = ""
         for index, (name, mistake) in enumerate(MISTAKES.items()):
             site.cluster.run_json(f"tunnel create acme/{name}", **make_tunnel_options(
-                peer_id=f"{name}.example", remote_prefix=f"10.1.{index}.0/24"))
+                peer_id=f"{name}.example", remote_prefix=f"10.1.{index}.0/24",
+                committed_rate="1mbit"))
             text = site.cluster.run_text(f"tunnel device-config acme/{name}", device="strongswan")
             config += text.replace(mistake.correct_text, mistake.wrong_text)
         assert "No failure is recorded" in site.cluster.run_text("tunnel events acme/key")
