@@ -55,6 +55,8 @@ class TrafficHistory:
     def add_datagram(self, datagram: Datagram) -> None:
         is_from_gateway = datagram.source in self.gateway_addresses
         port, payload = datagram.destination_port, datagram.payload
+        if payload == NAT_KEEPALIVE:
+            return
         if port == VXLAN_PORT and is_from_gateway:
             if packet := Ipv4Packet.parse_frame(payload[VXLAN_HEADER_SIZE:]):  # Not for ARP.
                 self.delivered_packets.append(packet)
@@ -63,7 +65,7 @@ class TrafficHistory:
         elif port == NAT_T_PORT and payload.startswith(NON_ESP_MARKER):
             self._add_ike_message(payload[len(NON_ESP_MARKER):], is_from_gateway,
                                   datagram.timestamp)
-        elif port in (NAT_T_PORT, RAW_ESP_PORT) and payload != NAT_KEEPALIVE:
+        elif port in (NAT_T_PORT, RAW_ESP_PORT):
             (self.outbound_esp if is_from_gateway else self.inbound_esp).append(datagram)
 
     def count_requests(self, exchange: Exchange, is_from_gateway: bool) -> int:
