@@ -106,8 +106,9 @@ TEST_F(SharedCredentialTest, RefusesAShortKeyUnlessItIsTheStoredOne) {
 }
 
 TEST_F(SharedCredentialTest, VerifiedIdentityBelongsToOneTenant) {
-  const auto set_identities = [&](const std::string& tenant, std::vector<std::string> texts) {
-    return set_field("/v1/tenants/" + tenant, "verified_identities", std::move(texts));
+  const auto set_identities = [&](const std::string& tenant,
+                                  const std::vector<std::string>& texts) {
+    return set_field("/v1/tenants/" + tenant, "verified_identities", texts);
   };
   EXPECT_EQ(set_identities("acme", {"vpn.example"}), HttpStatus::ok);
   EXPECT_EQ(set_identities("acme", {"vpn.example", "b.example"}), HttpStatus::ok);
