@@ -133,7 +133,7 @@ TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
 }
 
 void ForwarderThread::limit_floods(TimePoint current_time) {
-  const Backlog backlog{edge_->get_queue_occupancy(),
+  const Backlog backlog{std::max(edge_->get_queue_occupancy(), link_socket_->get_queue_occupancy()),
                         forwarder_->get_packet_router().get_queue_delay()};
   const IngressRules* rules = flood_limiter_->finish_iteration(backlog, current_time);
   if (rules == nullptr) return;

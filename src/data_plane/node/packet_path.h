@@ -84,7 +84,7 @@ class PacketPath {
   // Starts the switch if one is due.
   [[nodiscard]] bool is_switching_egress(HostedTunnel& tunnel);
 
-  // The size of the inner packet that was decrypted or encrypted, or 0 if that is deferred.
+  // The size of the inner packet, or 0 if its decryption is deferred.
   using Result = Expected<std::size_t, DropReason>;
 
   struct ClassifiedPacket {

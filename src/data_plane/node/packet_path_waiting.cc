@@ -19,10 +19,11 @@ std::size_t get_committed_buffer_size(const HostedTunnel& tunnel) {
 
 PacketPath::Result PacketPath::buffer_packet(HostedTunnel& tunnel, const ReceivedRecord& record) {
   const bool was_empty = tunnel.waiting_packets.is_empty();
-  RETURN_IF_ERROR(enqueue_packet(tunnel, tunnel.waiting_packets, record));
+  ASSIGN_OR_RETURN(const std::size_t charged_size,
+                   enqueue_packet(tunnel, tunnel.waiting_packets, record));
   if (was_empty && tunnel.is_acquiring()) paused_tunnels_.push_back(tunnel.index);
   counters_.buffered_packets.increment();
-  return {};
+  return charged_size;
 }
 
 PacketPath::Result PacketPath::enqueue_packet(const HostedTunnel& tunnel, PacketQueue& queue,
@@ -36,7 +37,8 @@ PacketPath::Result PacketPath::enqueue_packet(const HostedTunnel& tunnel, Packet
   if (is_full) return make_unexpected(DropReason::tunnel_buffer_full);
   waiting_byte_count_ += queue.push_record(record);
   ++waiting_packet_count_;
-  return {};
+  // ESP is not authenticated yet, so anyone could have sent it.
+  return record.type == LinkRecordType::tenant_packet ? record.payload.size() : 0;
 }
 
 PacketBuffer PacketPath::dequeue_slice(PacketQueue& queue) {

@@ -114,6 +114,19 @@ TEST_F(TransferTest, DeliversBufferedCbcPackets) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(TransferTest, ChargesWaitingOutboundPacketsToThePeakRate) {
+  command.mutable_spec()->set_peak_bits_per_second(make_outbound_packet(0).size() * 8 * 40);
+  edge = {};
+  drop_datagrams(is_transfer_datagram);
+  start_acquire(target);
+  steer_tunnel();
+  for (PacketId id = 1; id <= 100; ++id) {
+    frontends[0].steer_packet(make_tenant_record(), make_outbound_packet(id));
+  }
+  loop.run_for(1ms);
+  EXPECT_NEAR(static_cast<double>(get_drop_count(target, DropReason::above_peak_rate)), 90, 1);
+}
+
 TEST_F(TransferTest, KeepsOrderIfTheOldPathIsSlower) {
   network.set_delivery_policy([](const ReceivedDatagram& datagram) {
     const bool is_old_path =

@@ -13,8 +13,8 @@ constexpr std::size_t buffer_size = 65'536 + 23 * 64;
 // the cache and touch new pages in every later buffer, so that a backlog would grow by itself.
 constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
 constexpr std::size_t max_first_request_count = 24;
-// The kernel frees a quarter of the buffer at a time, so an overflowing one can appear this empty.
-constexpr double min_overflow_occupancy = 0.7;
+// Below this, the drops of a socket with a filter are taken to be the filter's.
+constexpr double min_overflow_occupancy = 0.9;
 
 template <typename Value>
 Value read_control_message(const cmsghdr* control) {

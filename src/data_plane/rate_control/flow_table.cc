@@ -11,7 +11,7 @@ namespace ipsecgw {
 namespace {
 
 // Random sampling at exactly the committed rate would often fall short of it.
-constexpr double commitment_margin = 1.5;
+constexpr double commitment_margin = 1.25;
 // Of a flow that the front end drops anyway, it reads only enough to notice when that changes.
 constexpr double accepted_rate_margin = 2;
 constexpr double probe_packets_per_second = 1000;
@@ -29,7 +29,11 @@ std::uint16_t to_pass_limit(double probability) {
 
 void FlowTable::Flow::update_rates(Duration interval) {
   sample_duration += interval;
-  const double seconds = to_seconds(sample_duration);
+  // Over a short interval, a single packet would look like a flood.
+  const bool is_provisional = pass_limit == max_pass_limit && sample_count < min_sample_count &&
+                              sample_duration < CongestionDetector::interval;
+  const double seconds =
+      to_seconds(is_provisional ? CongestionDetector::interval : sample_duration);
   double offered_rate = counts.offered / seconds;
   if (pass_limit != max_pass_limit) {
     const double expected_count = rates.offered * seconds * pass_limit / UINT16_MAX;
@@ -39,6 +43,10 @@ void FlowTable::Flow::update_rates(Duration interval) {
     }
   }
   rates = {offered_rate, counts.accepted / seconds, counts.committed / seconds};
+  // A burst that has ended must not count as a rate.
+  if (exceeded_rate) rates.committed = std::min(rates.committed, *exceeded_rate);
+  if (is_provisional) return;
+  exceeded_rate.reset();
   counts = {};
   sample_count = 0;
   sample_duration = {};
@@ -64,6 +72,8 @@ void FlowTable::add_sample(const FlowSample& sample) {
   }
   Flow& flow = position->second;
   flow.network = sample.network;
+  // An aggregate may have many tunnels' commitments.
+  if (sample.exceeded_rate && flow.aggregate != 0) flow.exceeded_rate = sample.exceeded_rate;
   ++flow.sample_count;
   flow.counts.offered += sample.weight;
   flow.counts.accepted += sample.is_accepted ? 1 : 0;

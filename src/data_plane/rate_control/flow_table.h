@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "shared/common/identifiers.h"
@@ -20,6 +21,8 @@ struct FlowSample {
   double weight = 1;     // The inverse of the probability with which the kernel passed it.
   bool is_accepted = false;
   bool is_committed = false;
+  // The packets per second of a commitment that would cover the datagram, but is used up.
+  std::optional<double> exceeded_rate;
 };
 
 class FlowTable {
@@ -56,6 +59,7 @@ class FlowTable {
     Traffic counts;
     double sample_count = 0;
     Duration sample_duration{};
+    std::optional<double> exceeded_rate;
     TimePoint expiry_time;
     std::uint16_t pass_limit = UINT16_MAX;
   };

@@ -11,9 +11,15 @@ namespace {
 // of a stall shrinks.
 constexpr double long_backlog_occupancy = 0.25;
 constexpr Duration growth_interval = 500us;
+// Measuring starts here, so that the first rules can follow as soon as the backlog is long.
+constexpr double measured_occupancy = long_backlog_occupancy / 4;
+// Growth over a longer time may be that of a stall.
+constexpr Duration max_iteration_time = 2ms;
 // A burst above a committed rate is tolerated less as the queue fills, and least at this occupancy.
 constexpr double critical_occupancy = 0.6;
 constexpr Duration min_burst_duration = 20ms;
+// Charged at exactly its committed rate, a tunnel that sends that rate would never repay a burst.
+constexpr double committed_rate_factor = 1.25;
 
 // Below the delay at which workers start to shed.
 constexpr Duration target_delay = 2ms;
@@ -50,7 +56,7 @@ void FloodLimiter::measure_datagram(IngressSide side, const ReceivedDatagram& da
   const std::optional<TunnelIndex> tunnel_index =
       side == ingress_side_peer ? classify_peer_datagram(datagram, flows, sample)
                                 : classify_tenant_datagram(datagram, flows, sample);
-  sample.is_committed = tunnel_index && charge_commitment(*tunnel_index, side, arrival_time);
+  if (tunnel_index) charge_commitment(*tunnel_index, side, arrival_time, sample);
   episode_->flows.add_sample(sample);
   episode_->filtered_count += sample.weight - 1;
   ++episode_->interval.read_count;
@@ -88,28 +94,31 @@ std::optional<TunnelIndex> FloodLimiter::classify_tenant_datagram(const Received
   return info ? network->find_tunnel(*info) : std::nullopt;
 }
 
-bool FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
-                                     TimePoint arrival_time) {
-  const std::uint64_t rate = table_.find_commitment(tunnel_index)->packets_per_second;
-  if (rate == 0) return false;
-  const Duration burst_duration =
-      std::max(min_burst_duration,
-               std::chrono::duration_cast<Duration>(RateMeter::burst_duration *
-                                                    (1 - backlog_.occupancy / critical_occupancy)));
+void FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
+                                     TimePoint arrival_time, FlowSample& sample) {
+  const double rate = committed_rate_factor *
+                      static_cast<double>(table_.find_commitment(tunnel_index)->packets_per_second);
+  if (rate == 0) return;
+  const Duration burst_duration = std::chrono::duration_cast<Duration>(
+      RateMeter::burst_duration * (1 - backlog_.occupancy / critical_occupancy));
   TimePoint& charged_until = episode_->charged_until[{tunnel_index, side}];
-  if (charged_until > arrival_time + burst_duration) return false;
+  if (charged_until > arrival_time + std::max(min_burst_duration, burst_duration)) {
+    sample.exceeded_rate = rate;
+    return;
+  }
+  sample.is_committed = true;
   charged_until =
-      std::max(charged_until, arrival_time) + Duration(1s) / static_cast<Duration::rep>(rate);
-  return true;
+      std::max(charged_until, arrival_time) + std::chrono::duration_cast<Duration>(1s / rate);
 }
 
 const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimePoint current_time) {
   time_ = current_time;
   backlog_ = backlog;
-  const bool is_backlog_long = backlog.occupancy >= long_backlog_occupancy;
+  const bool has_backlog = backlog.occupancy >= measured_occupancy;
   if (!episode_) {
-    if (!is_backlog_long) return nullptr;
-    episode_ = Episode{.interval = {.start_time = time_}};
+    if (!has_backlog) return nullptr;
+    episode_ = Episode{
+        .interval = {.start_time = time_}, .reference_backlog = backlog, .reference_time = time_};
   }
   Interval& interval = episode_->interval;
   interval.standing_delay = std::min(interval.standing_delay, backlog.delay);
@@ -118,7 +127,7 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
     return nullptr;
   }
   finish_interval(is_queue_filling);
-  if (!is_backlog_long && time_ >= episode_->end_time) episode_.reset();
+  if (!has_backlog && time_ >= episode_->end_time) episode_.reset();
   if (!episode_ || !episode_->spare_rate) return replace_rules({});
   const double spare_rate = *episode_->spare_rate * (episode_->is_draining ? draining_factor : 1);
   return replace_rules(episode_->flows.make_rules(std::max(spare_rate, min_spare_rate), time_));
@@ -127,13 +136,13 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
 // Neither sign suffices alone. A socket's occupancy falls only in large steps, and an AF_XDP ring,
 // which has no timestamps, shows a growing delay after a stall.
 bool FloodLimiter::detect_filling_queue() {
-  auto& reference = episode_->long_backlog;
-  if (reference && time_ < reference->first + growth_interval) return false;
-  const bool is_filling = reference && backlog_.occupancy >= reference->second.occupancy &&
-                          backlog_.delay >= reference->second.delay;
-  reference.reset();
-  if (backlog_.occupancy >= long_backlog_occupancy) reference.emplace(time_, backlog_);
-  return is_filling && time_ >= episode_->interval.start_time + growth_interval;
+  if (time_ < episode_->reference_time + growth_interval) return false;
+  const Duration elapsed_time = time_ - std::exchange(episode_->reference_time, time_);
+  const Backlog reference = std::exchange(episode_->reference_backlog, backlog_);
+  const double occupancy =
+      elapsed_time > max_iteration_time ? reference.occupancy : backlog_.occupancy;
+  return occupancy >= long_backlog_occupancy && backlog_.occupancy >= reference.occupancy &&
+         backlog_.delay >= reference.delay;
 }
 
 void FloodLimiter::finish_interval(bool is_queue_filling) {

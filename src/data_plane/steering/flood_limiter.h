@@ -12,8 +12,8 @@ namespace ipsecgw {
 
 // The backlog of a front end's thread after an iteration.
 struct Backlog {
-  double occupancy = 0;  // Of the fullest edge queue, from 0 to 1.
-  Duration delay{};      // In the slowest queue, the link's included.
+  double occupancy = 0;  // Of the fullest receive queue, from 0 to 1.
+  Duration delay{};      // In the slowest one.
 };
 
 // It is idle until a queue is about to overflow. It then has the kernel sample the flows that
@@ -41,10 +41,11 @@ class FloodLimiter {
     double excess_count = 0;  // Of those read, above their commitments.
   };
 
-  // Lasts from a long backlog until that has drained, or until the flood has ended.
+  // Lasts from a backlog until that has drained, or until the flood has ended.
   struct Episode {
     Interval interval;
-    std::optional<std::pair<TimePoint, Backlog>> long_backlog;  // To measure its growth from.
+    Backlog reference_backlog;  // To measure growth from.
+    TimePoint reference_time;
     // Packets per second above the commitments. Unset until a queue has been filling.
     std::optional<double> spare_rate;
     bool is_draining = false;
@@ -68,8 +69,9 @@ class FloodLimiter {
   std::optional<TunnelIndex> classify_tenant_datagram(const ReceivedDatagram& datagram,
                                                       const FlowIds& flows,
                                                       FlowSample& sample) const;
-  // Returns whether the packet is within the commitment.
-  bool charge_commitment(TunnelIndex tunnel_index, IngressSide side, TimePoint arrival_time);
+  // Sets either is_committed or exceeded_rate of sample.
+  void charge_commitment(TunnelIndex tunnel_index, IngressSide side, TimePoint arrival_time,
+                         FlowSample& sample);
 
   bool detect_filling_queue();
   void finish_interval(bool is_queue_filling);
