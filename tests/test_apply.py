@@ -60,7 +60,7 @@ def test_changed_fields_are_updated_and_omitted_ones_kept(cluster: Cluster, tmp_
     [tunnel] = cluster.run_json("export edited --secrets")["tunnels"]
     assert (tunnel["committed_rate"], tunnel["psk"]) == (30_000_000, "a new pre-shared key")
     assert tunnel["ike_lifetime"] == 7200
-    assert "new key" not in cluster.run_text("export")
+    assert "a new pre-shared key" not in cluster.run_text("export")
 
 
 @pytest.mark.parametrize("output_format, vni", [("text", 9002), ("json", 9003)])

@@ -155,8 +155,8 @@ TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {
   }
 }
 
-TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
-  constexpr std::int64_t max_timely_key_count = 8;
+// A page of more than max_timely_key_count keys times out.
+void check_snapshot_loads(std::int64_t max_timely_key_count, int max_call_count) {
   std::set<std::string> keys;
   while (keys.size() < 2000) keys.insert(std::to_string(keys.size()));
   VirtualEventLoop loop;
@@ -166,7 +166,7 @@ TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
       loop, connection, 0,
       [&](const StoreUpdate& update, bool /*is_snapshot*/) { event_count = update.events.size(); });
 
-  for (int call_count = 0; call_count < 1000 && connection.range_callback; ++call_count) {
+  for (int call_count = 0; call_count < max_call_count && connection.range_callback; ++call_count) {
     const etcd::RangeRequest& request = connection.range_request;
     Expected<etcd::RangeResponse> response;
     response->mutable_header()->set_revision(5);
@@ -182,7 +182,12 @@ TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
     loop.run_for(1s);
   }
 
-  EXPECT_EQ(event_count, keys.size());
+  EXPECT_EQ(event_count, keys.size()) << "max_timely_key_count=" << max_timely_key_count;
+}
+
+TEST(EtcdWatcherTest, LoadsASnapshotWhoseLargePagesTimeOut) {
+  check_snapshot_loads(/*max_timely_key_count=*/100, /*max_call_count=*/200);
+  check_snapshot_loads(/*max_timely_key_count=*/8, /*max_call_count=*/1000);
 }
 
 }  // namespace
