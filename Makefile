@@ -1,12 +1,13 @@
 # Debian's interpreter, which has the python3-* packages of packages.txt.
 PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
-FORMATTED_FILES = $(shell find proto src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
+FORMATTED_FILES = $(shell find proto scripts src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
 GUEST_IMAGE := build/guest/initramfs.cpio
 PREFIX := /usr/local
 PREVIOUS_RELEASE := 05fcbc45fe918ff6cd44f7f601a2eb605da91fab
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
+TIDY_PLUGIN := build/skip_system_headers.so
 STEP_DURATIONS := build/test-durations.txt
 PYTEST := $(AS_ROOT) $(PYTHON) -B -m pytest --numprocesses $$(($$(nproc) / 3))
 
@@ -74,9 +75,13 @@ quick-lint: test-packages
 	NODE_PATH=/usr/share/nodejs eslint src/control_plane/dashboard/static
 	tsc --project src/control_plane/dashboard
 
-clang-tidy: test-packages build
-	run-clang-tidy -quiet -p build/release '^$(CURDIR)/(src|tools)/' > build/clang-tidy.log 2>&1 \
-	  || { grep -vE '^clang-tidy|warnings? generated' build/clang-tidy.log; exit 1; }
+clang-tidy: test-packages build $(TIDY_PLUGIN)
+	find src tools -name '*.cc' | xargs --max-args=1 --max-procs=$$(nproc) clang-tidy -quiet \
+	  -p build/release -load=$(CURDIR)/$(TIDY_PLUGIN) -checks='ipsecgw-*' > build/clang-tidy.log 2>&1 \
+	  || { grep -vE 'warnings? generated' build/clang-tidy.log; exit 1; }
+
+$(TIDY_PLUGIN): scripts/skip_system_headers.cc
+	clang++ -std=c++17 -shared -fPIC -isystem $$(llvm-config-14 --includedir) $< -o $@
 
 unit-test: release-test asan-test
 
