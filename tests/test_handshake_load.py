@@ -19,7 +19,8 @@ from harness.ike_initiator import IkeInitiator, InitiatorConfig
 from harness.namespace import NetworkNamespace
 from harness.namespace_site import GATEWAY_ADDRESS
 from harness.office import Office, OfficeSite
-from harness.process import run_in_background, wait_until
+from harness.process import IN_NEW_SESSION, run_in_background, wait_until
+from harness.timing import Timing
 from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER
 
 pytestmark = pytest.mark.interop
@@ -131,17 +132,20 @@ def test_field_case_17_two_thousand_peers_reconnect_at_once(fleet: PeerFleet,
             connection.result()
 
 
-def test_sa_init_flood_affects_neither_a_tunnel_nor_new_peers(fleet: PeerFleet,
-                                                              office: Office) -> None:
+def test_sa_init_flood_affects_neither_a_tunnel_nor_new_peers(fleet: PeerFleet, office: Office,
+                                                              timing: Timing) -> None:
     office.connect_device()
     fleet.connect_peers([0])
-    command = [*fleet.namespace.command_prefix, sys.executable, sa_init_flood.__file__,
-               GATEWAY_ADDRESS, "100.64.128.0/18", fleet.sa_init_request.hex()]
+    command = [*IN_NEW_SESSION, *fleet.namespace.command_prefix, sys.executable,
+               sa_init_flood.__file__, GATEWAY_ADDRESS, "100.64.128.0/18",
+               fleet.sa_init_request.hex()]
+    expected_series = ['ipsecgw_ike_refused_messages_total{reason="source_limit"}']
+    if timing.has_limits:  # Only a flood near its full rate exceeds a front end's limit.
+        expected_series.append('ipsecgw_dropped_packets_total{reason="ike_overload"}')
 
     with run_in_background(command, office.directory / "flood.log") as flood:
         with office.expect_no_loss():
-            for series in ('ipsecgw_dropped_packets_total{reason="ike_overload"}',
-                           'ipsecgw_ike_refused_messages_total{reason="source_limit"}'):
+            for series in expected_series:
                 wait_until(lambda: sum_metric(office.site, series), f"{series} is positive")
             fleet.connect_peers(range(2 * NAT_PEER_COUNT))
             office.replace_sa("INSTALLED", "--child-id")

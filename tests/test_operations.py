@@ -15,7 +15,7 @@ from harness.cluster import IPSECGW, Cluster, Resource, manage_cluster
 from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment, manage_deployment
 from harness.loopback_site import LoopbackSite
 from harness.process import REPOSITORY_DIRECTORY, wait_until
-from harness.scapy_endpoints import ScapyPeer
+from harness.scapy_endpoints import ScapyPeer, open_loopback_socket
 from harness.timing import Timing
 
 # `make previous-release` builds it.
@@ -213,7 +213,7 @@ def test_store_of_previous_release_opens_whole(tmp_path: Path) -> None:
     old_cluster = Cluster(tmp_path / "cluster", executable=PREVIOUS_IPSECGW)
     with manage_cluster(old_cluster.state_directory) as cluster:
         old_cluster.run_json("cluster up")
-        with LoopbackSite(old_cluster) as site:
+        with LoopbackSite(old_cluster) as site, open_loopback_socket() as new_socket:
             old_lists = [old_cluster.run_json(command) for command in commands]
             old_cluster.run_json("cluster down")
 
@@ -226,5 +226,5 @@ def test_store_of_previous_release_opens_whole(tmp_path: Path) -> None:
                     assert resource[field] == old_resource[field], field
             # The stored IKE SA still works: the gateway uses it to replace the child SA.
             assert site.peer.receive_ike_request()[:8] == site.peer.ike._spi_i
-            site.peer = ScapyPeer(site.peer.socket, site.tunnel, site.config)
+            site.peer = ScapyPeer(new_socket, site.tunnel, site.config)
             site.check_round_trip()
