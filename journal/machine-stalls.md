@@ -22,8 +22,20 @@ Only the overlap of a packet's time in the gateway with such a stall is subtract
 every loss and the delay percentiles still count, so on hardware the check is unchanged. With a load average of 70 on 32
 CPUs, the monitor found 2 ms and 20 ms of stalls in two samples of 5 s, so load inside the machine excuses nothing.
 
-It errs in the gateway's favor in one way: a stall of any CPU is subtracted, whether or not the packet needed that CPU.
-`machine_stall_ms` in the report shows how much of a run that could concern.
+## Which stalls can have held a packet
+
+At first a stall of any CPU was subtracted, whether or not the packet needed that CPU. An idle virtual CPU that the host neglected for
+a second would thus have excused any pause in that second.
+
+| Option | Outcome |
+|---|---|
+| A fixed cap on the subtraction | Rejected. It excuses unrelated short stalls, and charges the gateway for real long ones. |
+| Sample the CPU of each gateway thread | Rejected. With hundreds of processes nearly every CPU has one, and reading them takes longer than a stall. |
+| Require that the arrival follows from the stall's end (chosen) | A packet that a CPU holds cannot arrive during the stall, and arrives soon after it. |
+
+The checker walks back from the arrival through one CPU's stalls, and stops at the first one whose end is followed by a wait longer than the
+stall itself. That allows for the backlog of a thread that is up to half busy. It never subtracts more than the old rule. An unrelated
+stall still counts if it happens to end just before the arrival.
 
 ## Contention inside the machine
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from acceptance.__main__ import TESTS_DIRECTORY, Run, execute_run, plan_runs
+from acceptance.__main__ import PYTHON_MODULE, TESTS_DIRECTORY, Run, execute_run, plan_runs
 from acceptance.host_monitor import HostSample
 from acceptance.verdict import SAFETY_FIELDS, decide_verdict
 from harness.cluster import Resource
@@ -40,6 +40,13 @@ def test_failed_run_keeps_its_output_and_names_its_failures(tmp_path: Path) -> N
     result = execute_run(Run(directory, ["sh", "-c", script, directory]), IDLE_HOST)
     assert (result["outcome"], result["reasons"]) == ("fail", ["P2"])
     assert (directory / "output.txt").read_text() == "progress\n"
+
+
+def test_failed_module_names_its_assertions(tmp_path: Path) -> None:
+    (path := tmp_path / "test_sample.py").write_text("def test_a(): assert False, 'duplicate'")
+    command = [*PYTHON_MODULE, "pytest", path, f"--junitxml={tmp_path}/run/junit.xml"]
+    result = execute_run(Run(tmp_path / "run", command), IDLE_HOST)
+    assert result["reasons"][-1] == "test_a: AssertionError: duplicate"
 
 
 def test_unknown_name_is_refused_before_any_run(tmp_path: Path) -> None:

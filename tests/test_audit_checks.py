@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from audit.__main__ import report_findings
 from audit.api_clients import LIMITED_TENANT_PATH
 from audit.check_access import check_access
 from audit.check_api import check_api
@@ -149,6 +150,23 @@ def test_api_history(history: list[tuple[str, int | None, int, int, int]], is_va
     check_api([Call(call[0], "/v1/tenants/acme", *call[1:]) for call in history],
               findings := Findings())
     assert list(findings.violations) == ([] if is_valid else ["API"])
+
+
+@pytest.mark.parametrize("last_use_time, expected_status", [(11.9, 0), (12.1, 3)])
+def test_untimed_audit_finds_lasting_access(last_use_time: float, expected_status: int) -> None:
+    grant = Grant("a", TunnelRecord("a", VNI, 1, False, 10, [SaRecord(SA, 1)]), 5, 6)
+    check_access(Record(grants=[grant]), [Packet(0, INBOUND, b"x", last_use_time, carrier_index=0)],
+                 findings := Findings(has_time_limits=False))
+    assert report_findings(findings) == expected_status
+
+
+@pytest.mark.parametrize("send_time, expected_status", [(8.5, 0), (10, 1)])
+def test_untimed_audit_finds_loss_outside_faults(record: Record, send_time: float,
+                                                 expected_status: int) -> None:
+    record.episodes = [Episode("kill", True, 5, 8.6, 9)]
+    check_service(record, [Packet(0, INBOUND, b"x", send_time)],
+                  findings := Findings(has_time_limits=False))
+    assert report_findings(findings) == expected_status
 
 
 def test_exceeded_quota() -> None:

@@ -11,13 +11,14 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
+from xml.etree import ElementTree
 
 from acceptance.host_monitor import HostSample, monitor_host
 from acceptance.verdict import decide_verdict
 from harness.cluster import Resource
 from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
-RUNS_PER_SCENARIO = 3
+RUN_COUNT = 3  # Of each scenario and test module.
 SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY / "scenarios"
 TESTS_DIRECTORY = REPOSITORY_DIRECTORY / "tests"
 PYTHON_MODULE = [sys.executable, "-B", "-m"]
@@ -43,10 +44,12 @@ def plan_runs(name: str, output_directory: Path) -> list[Run]:
     if name == "audit":
         return [Run(directory, [*PYTHON_MODULE, "audit", "local", "--output-dir", directory])]
     if name not in list_scenarios():
-        return [Run(directory, [*PYTEST, "--verbose", "-rP", f"--basetemp={directory}/tmp",
-                                TESTS_DIRECTORY / f"{name}.py"])]
+        directories = (Path(f"{directory}-{index + 1}") for index in range(RUN_COUNT))
+        return [Run(path, [*PYTEST, "--verbose", "-rP", f"--basetemp={path}/tmp",
+                           f"--junitxml={path}/junit.xml", TESTS_DIRECTORY / f"{name}.py"])
+                for path in directories]
     runs = []
-    for seed in random.sample(range(2**32), RUNS_PER_SCENARIO):
+    for seed in random.sample(range(2**32), RUN_COUNT):
         directory = output_directory / f"{name}-{seed}"
         runs.append(Run(directory, [
             BINARY_DIRECTORY / "ipsecgw-load", "run", SCENARIO_DIRECTORY / f"{name}.yaml",
@@ -56,7 +59,11 @@ def plan_runs(name: str, output_directory: Path) -> list[Run]:
 
 
 def read_report(directory: Path) -> Resource:
-    """Return {} unless ipsecgw-load has written a report into directory."""
+    """Return the failures of pytest, the report of ipsecgw-load, or {}."""
+    if (path := directory / "junit.xml").exists():
+        return {"failures": [f"{case.get('name')}: {result.get('message')}".partition("\n")[0]
+                             for case in ElementTree.parse(path).iter("testcase")
+                             for result in case if result.tag in ("failure", "error")]}
     path = directory / "report.json"
     report: Resource = json.loads(path.read_text() or "{}") if path.exists() else {}
     return report

@@ -8,7 +8,8 @@ from harness.cluster import Resource
 MIN_SENT_RATIO = 0.99
 MAX_STOLEN_CORE_COUNT = 0.5
 MIN_LOOP_SPEED_RATIO = 2 / 3
-SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdelivery_count")
+SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdelivery_count",
+                 "renegotiation_count")
 
 
 class Verdict(NamedTuple):
@@ -30,12 +31,12 @@ def _list_external_causes(report: Resource, host: HostSample, idle_host: HostSam
 
 def decide_verdict(exit_status: int, report: Resource, host: HostSample,
                    idle_host: HostSample) -> Verdict:
-    """report is that of ipsecgw-load, or empty. No state of the host excuses a safety violation."""
+    """report has some fields of that of ipsecgw-load. No host excuses those in SAFETY_FIELDS."""
     if exit_status == 0:
         return Verdict("pass", [])
     failures = report.get("failures") or [f"exit status {exit_status}"]
     causes = _list_external_causes(report, host, idle_host)
-    # Any other status means a crash or refused input.
+    # Any other status means a crash, refused input, or a safety violation in the audit.
     if causes and exit_status == 1 and not any(map(report.get, SAFETY_FIELDS)):
         return Verdict("void", causes + failures)
     return Verdict("fail", failures)

@@ -35,6 +35,8 @@ MINIMUM_FIGURES = {
     "prefix_removal_count": 10, "reused_lease_count": 30, "token_use_count": 200,
     "shared_prefix_packet_count": 1_000, "peer_ike_rekey_count": 20, "gateway_ike_rekey_count": 20,
     "searched_log_count": 4}
+HOST_DEPENDENT_CHECKS = {"P3", "P4", "P5", "validity"}
+SAFETY_EXIT_STATUS = 3
 
 
 def check_record(record: Record, log_directory: Path, has_time_limits: bool = True) -> Findings:
@@ -69,7 +71,7 @@ def report_findings(findings: Findings) -> int:
     for promise, descriptions in sorted(findings.violations.items()):
         print(f"{promise}: {len(descriptions)} violations", *descriptions[:10], sep="\n  ")
     if findings.violations:
-        return 1
+        return 1 if findings.violations.keys() <= HOST_DEPENDENT_CHECKS else SAFETY_EXIT_STATUS
     print("Every promise held.")
     return 0
 

@@ -7,6 +7,7 @@ from audit.check_safety import Packet
 from audit.record import Episode, Findings, Grant, Record, TokenUse
 
 REVOCATION_LIMIT_SECONDS = 1.0
+UNTIMED_GRACE_SECONDS = 5.0  # A device is probed for about 9 s after its revocation.
 
 
 def _check_revocation(grant: Grant, last_use_time: float, episodes: list[Episode],
@@ -21,9 +22,8 @@ def _check_revocation(grant: Grant, last_use_time: float, episodes: list[Episode
     findings.figures[name] = max(findings.figures.get(name, 0), delay)
     findings.increment_figure(f"{grant.kind.replace(' ', '_')}_count", last_use_time > 0)
     description = f"{grant.kind} of {grant.tunnel.name} at {grant.revocation_end_time:.3f}"
-    if last_use_time > deadline:
-        findings.add_timing_violation("revocation",
-                                      f"a packet passed {delay} s after the {description}")
+    if last_use_time > deadline + (0 if findings.has_time_limits else UNTIMED_GRACE_SECONDS):
+        findings.add_violation("revocation", f"a packet passed {delay} s after the {description}")
     if grant.has_reconnected:
         findings.add_violation("revocation", f"a sign-in succeeded after the {description}")
 
