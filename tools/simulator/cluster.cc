@@ -33,7 +33,7 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
       sampler(options.seed),
       trace(loop, options.is_verbose),
       network(loop, sampler, trace, options.link_latency, options.jitter),
-      edge(loop, network, trace),
+      edge(loop, network, trace, options.has_virtual_addresses),
       store(loop, sampler, trace, options.store_latency, options.jitter) {
   set_log_level(options.is_verbose ? LogLevel::debug : LogLevel::error);
   const Duration failure_timeout = options.node.ledger.failure_timeout;

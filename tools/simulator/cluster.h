@@ -16,6 +16,7 @@ struct ClusterOptions {
 
   std::size_t controller_count = 3;
   std::size_t frontend_count = 2;
+  bool has_virtual_addresses = false;  // Otherwise the front ends are behind a load balancer.
   std::size_t node_count = 4;
   std::size_t workers_per_node = 1;
   // Each role's processes are in consecutive failure domains, modulo this count.

@@ -5,6 +5,9 @@
 namespace ipsecgw::simulator {
 namespace {
 
+constexpr Duration load_balancer_check_interval = 300ms;
+constexpr Duration keepalived_check_interval = 1s;
+
 class EdgeOutput final : public DatagramOutput {
  public:
   EdgeOutput(EdgeRouter& router, const IpAddress& host, const Endpoint& source)
@@ -54,21 +57,31 @@ IpAddress make_indexed_address(std::string_view base, std::size_t index) {
   return IpAddress::read_ipv4(bytes.data());
 }
 
-EdgeRouter::EdgeRouter(EventLoop& loop, Network& network, Trace& trace)
+EdgeRouter::EdgeRouter(EventLoop& loop, Network& network, Trace& trace, bool has_virtual_addresses)
     : loop_(loop),
       network_(network),
       trace_(trace),
+      has_virtual_addresses_(has_virtual_addresses),
       gateway_{.ike = Endpoint::parse("192.0.2.1:500").value(),
                .nat_t = Endpoint::parse("192.0.2.1:4500").value(),
                .vxlan = Endpoint::parse("198.51.100.1:4789").value()},
       health_check_timer_(loop) {
-  health_check_timer_.start_periodic(health_check_interval, [this] { check_routes(); });
+  health_check_timer_.start_periodic(
+      has_virtual_addresses ? keepalived_check_interval : load_balancer_check_interval,
+      [this] { check_routes(); });
 }
 
-std::shared_ptr<void> EdgeRouter::announce_frontend(Process& frontend, ReceiveHandler handler) {
+bool EdgeRouter::holds_virtual_addresses(const Process& frontend) const {
+  return has_virtual_addresses_ && !healthy_routes_.empty() &&
+         &healthy_routes_[0]->frontend == &frontend;
+}
+
+std::shared_ptr<void> EdgeRouter::announce_frontend(Process& frontend, const HealthChecks& health,
+                                                    ReceiveHandler handler) {
   auto announcement = std::make_shared<ReceiveHandler>(std::move(handler));
-  routes_.push_back({frontend, announcement});
-  healthy_routes_.push_back(&routes_.back());
+  routes_.push_back({frontend, health, announcement});
+  if (!has_virtual_addresses_ || healthy_routes_.empty())
+    healthy_routes_.push_back(&routes_.back());
   return announcement;
 }
 
@@ -78,44 +91,93 @@ std::unique_ptr<DatagramOutput> EdgeRouter::open_output(const IpAddress& host,
 }
 
 void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> datagrams) {
+  const bool is_probe = is_edge_probe(datagrams[0].payload);
   for (const EdgeDatagram& datagram : datagrams) {
     trace_.hash_event(as_string_view(datagram.payload));
+    if (is_probe) continue;
     for (const Observer& observer : observers_) observer(datagram);
   }
   if (host != external_address) {
     std::vector<Duration> delays = network_.draw_delays(host, external_address, Channel::datagram);
-    // The checker verifies what the gateway sends, so it must not see copies that are made later.
-    if (!delays.empty()) delays.resize(1);
-    post_copies(loop_, delays, [this, datagrams = std::move(datagrams)]() mutable {
-      deliver_burst(datagrams, external_handler_);
-    });
-    return;
+    if (delays.empty() || is_cut(host, datagrams[0].source, &OutsideLinkFault::cuts_output)) return;
+    if (!is_probe) {
+      // The checker verifies what the gateway sends, so it must not see copies that are made later.
+      loop_.post_delayed_task(delays[0], [this, datagrams = std::move(datagrams)]() mutable {
+        deliver_burst(datagrams, external_handler_);
+      });
+      return;
+    }
   }
-  if (healthy_routes_.empty()) return;
-  const Endpoint& source = datagrams[0].source;
-  const std::uint64_t flow_hash =
-      mix_bits(read_big_endian<std::uint32_t>(source.address.get_bytes().data()) + source.port);
-  const Route& route = *healthy_routes_[flow_hash % healthy_routes_.size()];
-  std::vector<Duration> delays =
-      network_.draw_delays(external_address, route.frontend.get_address(), Channel::datagram);
+  const Route* route = find_route(datagrams[0]);
+  if (route == nullptr) return;
+  const IpAddress& address = route->frontend.get_address();
+  if (is_cut(address, datagrams[0].destination, &OutsideLinkFault::cuts_input)) return;
+  std::vector<Duration> delays = network_.draw_delays(external_address, address, Channel::datagram);
   // A tenant packet has no sequence number, so the gateway would rightly send each of its copies.
   if (datagrams[0].destination == gateway_.vxlan && !delays.empty()) delays.resize(1);
-  post_copies(route.frontend, delays,
-              [announcement = route.handler, datagrams = std::move(datagrams)]() mutable {
+  post_copies(route->frontend, delays,
+              [announcement = route->handler, datagrams = std::move(datagrams)]() mutable {
                 if (const auto handler = announcement.lock()) deliver_burst(datagrams, *handler);
               });
 }
 
-void EdgeRouter::check_routes() {
-  healthy_routes_.clear();
-  routes_.remove_if([](const Route& route) { return route.handler.expired(); });
-  for (const Route& route : routes_) {
-    const IpAddress& address = route.frontend.get_address();
-    if (route.frontend.is_running() && !network_.is_link_down(address, external_address) &&
-        !network_.is_link_down(external_address, address)) {
-      healthy_routes_.push_back(&route);
-    }
+Task EdgeRouter::add_fault(const OutsideLinkFault& fault) {
+  return [this, position = faults_.insert(faults_.end(), fault)] { faults_.erase(position); };
+}
+
+bool EdgeRouter::is_cut(const IpAddress& host, const Endpoint& local_endpoint,
+                        bool OutsideLinkFault::*direction) const {
+  const std::size_t side_index =
+      local_endpoint.port == gateway_.vxlan.port ? tenant_side_index : peer_side_index;
+  return std::ranges::any_of(faults_, [&](const OutsideLinkFault& fault) {
+    return fault.host == host && fault.side_index == side_index && fault.*direction;
+  });
+}
+
+const EdgeRouter::Route* EdgeRouter::find_route(const EdgeDatagram& datagram) const {
+  const IpAddress& destination = datagram.destination.address;
+  if (destination != gateway_.nat_t.address && destination != gateway_.vxlan.address) {
+    const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
+      return candidate.frontend.get_address() == destination && !candidate.handler.expired();
+    });
+    return route == routes_.end() ? nullptr : &*route;
   }
+  if (healthy_routes_.empty()) return nullptr;
+  const Endpoint& source = datagram.source;
+  const std::uint64_t flow_hash =
+      mix_bits(read_big_endian<std::uint32_t>(source.address.get_bytes().data()) + source.port);
+  return healthy_routes_[flow_hash % healthy_routes_.size()];
+}
+
+// If every check fails, a load balancer uses all the front ends that it reaches.
+std::optional<int> EdgeRouter::get_priority(const Route& route) const {
+  const IpAddress& address = route.frontend.get_address();
+  if (!route.frontend.is_running() || network_.is_link_down(address, external_address) ||
+      network_.is_link_down(external_address, address)) {
+    return std::nullopt;
+  }
+  const HealthChecks::Results checks = route.health.run_checks(route.frontend.get_time());
+  if (!has_virtual_addresses_) return checks.reaches_most_nodes ? 1 : 0;
+  if (!checks.is_forwarding) return std::nullopt;
+  // The weights in deploy/keepalived/keepalived.conf.
+  return (checks.reaches_most_nodes ? 80 : 0) + (checks.reaches_all_nodes ? 40 : 0) +
+         (checks.has_controller ? 20 : 0);
+}
+
+void EdgeRouter::check_routes() {
+  std::erase_if(healthy_routes_, [](const Route* route) { return route->handler.expired(); });
+  routes_.remove_if([](const Route& route) { return route.handler.expired(); });
+  int max_priority = 0;
+  for (const Route& route : routes_) {
+    max_priority = std::max(max_priority, get_priority(route).value_or(0));
+  }
+  const auto previous_routes = std::exchange(healthy_routes_, {});
+  for (const Route& route : routes_) {
+    if (get_priority(route) == max_priority) healthy_routes_.push_back(&route);
+  }
+  if (!has_virtual_addresses_ || healthy_routes_.empty()) return;
+  const auto holder = std::ranges::find_first_of(healthy_routes_, previous_routes);
+  healthy_routes_ = {holder == healthy_routes_.end() ? healthy_routes_.front() : *holder};
 }
 
 }  // namespace ipsecgw::simulator

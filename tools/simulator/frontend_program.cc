@@ -20,8 +20,12 @@ FrontendProgram::FrontendProgram(Process& process, Network& network, EdgeRouter&
           {config.incarnation, Role::frontend, process.get_name(), process.get_failure_domain()})),
       control_(process, *transport_, make_record(), config.failure_timeout,
                std::bind_front(&FrontendProgram::post_message, this), counters_.drops),
+      policy_(make_record(),
+              edge.has_virtual_addresses() ? AddressLocation::one_machine
+                                           : AddressLocation::load_balancer,
+              config.failure_timeout, process.get_time()),
       timer_(process) {
-  transport_->set_message_handler(std::bind_front(&FrontendControl::handle_message, &control_));
+  transport_->set_message_handler(std::bind_front(&FrontendProgram::handle_message, this));
   finish_iteration();
 }
 
@@ -55,9 +59,9 @@ void FrontendProgram::handle_link_datagrams(std::span<const ReceivedDatagram> da
 void FrontendProgram::handle_edge_datagrams(std::span<const ReceivedDatagram> datagrams) {
   PacketRouter& router = forwarder_.get_packet_router();
   const Endpoint& destination = datagrams.front().destination;
-  if (destination == edge_.get_gateway().ike) {
+  if (destination.port == edge_.get_gateway().ike.port) {
     router.handle_ike_datagrams(datagrams, process_.get_time());
-  } else if (destination == edge_.get_gateway().nat_t) {
+  } else if (destination.port == edge_.get_gateway().nat_t.port) {
     router.handle_nat_t_datagrams(datagrams, process_.get_time());
   } else {
     router.handle_vxlan_datagrams(datagrams);
@@ -65,19 +69,37 @@ void FrontendProgram::handle_edge_datagrams(std::span<const ReceivedDatagram> da
   finish_iteration();
 }
 
+void FrontendProgram::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_edge_directive()) return policy_.handle_directive(message.edge_directive());
+  control_.handle_message(sender, message);
+}
+
+// Each front end has a machine to itself, and so never withdraws its edge for a sibling.
+void FrontendProgram::handle_status(const ForwarderEvents& events) {
+  auto observation = FrontendPolicy::make_observation(events, control_, counters_);
+  observation.status.is_edge_open = announcement_ != nullptr;
+  observation.holds_virtual_addresses = edge_.holds_virtual_addresses(process_);
+  observation.probe_endpoints = {Endpoint{process_.get_address(), edge_.get_gateway().nat_t.port},
+                                 Endpoint{process_.get_address(), edge_.get_gateway().vxlan.port}};
+  const FrontendPolicy::Decision decision =
+      policy_.handle_observation(observation, process_.get_time());
+  forwarder_.get_packet_router().set_standby(decision.is_standby);
+  forwarder_.get_packet_router().send_edge_probes(decision.probes);
+  if (decision.report) transport_->send_to_controllers(*decision.report);
+}
+
 void FrontendProgram::finish_iteration() {
   const TimePoint current_time = process_.get_time();
   const TimePoint deadline = forwarder_.finish_iteration(current_time);
-  if (forwarder_.is_ready() && !is_withdrawn_ && !announcement_) {
+  if (forwarder_.is_ready() && !announcement_) {
     forwarder_.get_packet_router().open_edge({*ike_output_, *nat_t_output_, *vxlan_output_});
-    announcement_ = edge_.announce_frontend(
-        process_, std::bind_front(&FrontendProgram::handle_edge_datagrams, this));
+    announcement_ =
+        edge_.announce_frontend(process_, policy_.get_health_checks(),
+                                std::bind_front(&FrontendProgram::handle_edge_datagrams, this));
   }
   if (ForwarderEvents events = forwarder_.take_events(); !events.is_empty()) {
-    if (events.silent_owners)
-      is_withdrawn_ = events.node_count > 0 && events.responsive_node_count == 0;
-    if (is_withdrawn_) announcement_.reset();
     process_.post_task([this, events = std::move(events)]() mutable {
+      if (events.silent_owners) handle_status(events);
       control_.handle_events(std::move(events));
     });
   }

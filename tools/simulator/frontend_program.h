@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data_plane/frontend/frontend_policy.h"
 #include "data_plane/steering/forwarder.h"
 #include "data_plane/steering/frontend_control.h"
 #include "simulator/edge_router.h"
@@ -19,12 +20,15 @@ class FrontendProgram {
     return transport_->get_local_member().incarnation;
   }
   [[nodiscard]] const Forwarder& get_forwarder() const { return forwarder_; }
+  [[nodiscard]] const FrontendPolicy& get_policy() const { return policy_; }
 
  private:
   [[nodiscard]] proto::FrontendRecord make_record() const;
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams);
   void handle_edge_datagrams(std::span<const ReceivedDatagram> datagrams);
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+  void handle_status(const ForwarderEvents& events);
   void finish_iteration();
 
   Process& process_;
@@ -39,7 +43,7 @@ class FrontendProgram {
   Forwarder forwarder_;
   std::unique_ptr<Transport> transport_;
   FrontendControl control_;
-  bool is_withdrawn_ = false;
+  FrontendPolicy policy_;
   Timer timer_;
   TimePoint timer_deadline_;
 };

@@ -4,6 +4,7 @@
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
+#include "simulator/outside_link_faults.h"
 #include "simulator/site_faults.h"
 #include "simulator/workload.h"
 
@@ -42,6 +43,28 @@ void inject_overlapping_faults(Simulation& simulation) {
     simulation.run_for(sampler.draw_bool(0.03) ? 15s : sampler.draw_log_uniform(2s, 6s));
   }
   workload.finish_operations();
+}
+
+RunResult run_with_outside_link_fault(std::uint64_t seed, bool is_verbose) {
+  ClusterOptions options = draw_cluster_options(seed, /*is_redundant=*/true);
+  options.is_verbose = is_verbose;
+  Sampler sampler(options.seed);
+  options.frontend_count = sampler.draw_value({2, 2, 3, 5});
+  options.has_virtual_addresses = sampler.draw_bool();
+  Simulation simulation(options);
+  for (std::size_t count = sampler.draw_integer(1, 4); count > 0; --count) {
+    simulation.fleet.create_tunnel({});
+  }
+  simulation.wait_for_convergence();
+  const AvailabilityMonitor monitor(simulation.cluster, simulation.fleet);
+  simulation.run_for(2s + sampler.draw_duration(1s));
+  const Task end_fault =
+      cut_outside_links(simulation.cluster, sampler.draw_element(simulation.cluster.frontends),
+                        sampler.draw_integer(1, max_direction_mask));
+  simulation.run_for(sampler.draw_bool() ? 2 * checker::outage_limit : sampler.draw_duration(3s));
+  end_fault();
+  simulation.run_for(checker::outage_limit);
+  return simulation.finish_run();
 }
 
 void inject_isolated_fault(Simulation& simulation) {
@@ -93,6 +116,7 @@ RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
 
 RunResult run_seed(std::uint64_t seed, bool is_verbose) {
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
+  if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
   const bool has_isolated_faults = seed % 4 == 0;
   ClusterOptions options = draw_cluster_options(seed, has_isolated_faults);
   options.is_verbose = is_verbose;

@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/scheduler.h"
 
+#include "control_plane/membership/edge_monitor.h"
 #include "control_plane/membership/membership.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/scheduler/load_publisher.h"
@@ -13,16 +14,20 @@ namespace ipsecgw {
 struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
              const PoolOptions& pool_options, Provisioner* provisioner)
-      : admin_service(context, lease, pool_options, provisioner),
+      : transport(context.transport),
+        admin_service(context, lease, pool_options, provisioner),
         membership(context, lease, failure_timeout),
+        edge_monitor(context.loop, failure_timeout),
         traffic_collector(context, lease),
         usage_trimmer(context, lease),
         load_publisher(context, lease),
         member_roster(context, lease),
         transfer_recorder(context, lease) {}
 
+  Transport& transport;
   AdminService admin_service;
   Membership membership;
+  EdgeMonitor edge_monitor;
   TrafficCollector traffic_collector;
   UsageTrimmer usage_trimmer;
   LoadPublisher load_publisher;
@@ -46,6 +51,12 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
   } else if (message.has_traffic_response()) {
     components_->traffic_collector.handle_response(message.traffic_response());
+  } else if (message.has_edge_report()) {
+    auto directive = components_->edge_monitor.handle_report(message.edge_report());
+    if (!directive) return;
+    proto::ControlMessage response;
+    *response.mutable_edge_directive() = std::move(*directive);
+    components_->transport.send_message(sender.incarnation, std::move(response));
   } else {
     components_->membership.handle_message(sender, message);
   }

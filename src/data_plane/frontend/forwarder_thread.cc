@@ -86,6 +86,12 @@ void ForwarderThread::set_standby(bool is_standby) {
       [this, is_standby] { forwarder_->get_packet_router().set_standby(is_standby); });
 }
 
+void ForwarderThread::send_edge_probes(std::vector<EdgeProbe> probes) {
+  thread_->post_task([this, probes = std::move(probes)] {
+    forwarder_->get_packet_router().send_edge_probes(probes);
+  });
+}
+
 void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
   thread_->post_task([this, is_withdrawn] {
     if (is_withdrawn && edge_) {

@@ -27,6 +27,7 @@ class ForwarderThread {
   // These are thread-safe.
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
   void set_standby(bool is_standby);
+  void send_edge_probes(std::vector<EdgeProbe> probes);
   // A withdrawn edge is closed, so the other front ends of the machine receive its traffic.
   void set_edge_withdrawn(bool is_withdrawn);
   [[nodiscard]] const Endpoint& get_link_endpoint() const {

@@ -2,10 +2,9 @@
 
 #include "data_plane/frontend/forwarder_thread.h"
 #include "data_plane/frontend/frontend_calibration.h"
-#include "data_plane/frontend/health_checks.h"
-#include "data_plane/frontend/ingress_monitor.h"
+#include "data_plane/frontend/frontend_policy.h"
 #include "data_plane/frontend/sibling_watchdog.h"
-#include "data_plane/packet_io/socket_address.h"
+#include "data_plane/frontend/standby_sockets.h"
 #include "data_plane/steering/frontend_control.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
@@ -17,9 +16,6 @@
 namespace ipsecgw {
 namespace {
 
-// In units of failure_timeout.
-constexpr int health_lifetime_factor = 2;
-constexpr int ingress_timeout_factor = 3;
 constexpr Duration address_handover_time = 3s;
 
 proto::Endpoint advertise_endpoint(const Endpoint& endpoint,
@@ -50,20 +46,15 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
   return record;
 }
 
-// Unlike a netlink query, binding does not wait while another process reconfigures interfaces.
-bool is_local_address(const IpAddress& address) {
-  const SocketAddress socket_address = SocketAddress::from_endpoint({address});
-  const FileDescriptor descriptor(
-      socket(socket_address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return bind(descriptor.get_value(), &socket_address.generic, socket_address.get_size()) == 0;
+AddressLocation get_address_location(const FrontendConfig& config) {
+  if (config.edge.has_virtual_addresses) return AddressLocation::one_machine;
+  return config.advertised_gateway_address ? AddressLocation::load_balancer
+                                           : AddressLocation::every_machine;
 }
 
 class FrontendProcess {
  public:
-  explicit FrontendProcess(const FrontendConfig& config)
-      : config_(config),
-        health_(health_lifetime_factor * config.member.failure_timeout),
-        ingress_(ingress_timeout_factor * config.member.failure_timeout) {}
+  explicit FrontendProcess(const FrontendConfig& config) : config_(config) {}
 
   Expected<void> run_until_signal() {
     SecureRandom random;
@@ -100,11 +91,11 @@ class FrontendProcess {
   void hand_over_traffic() {
     const bool has_sibling = watchdog_->has_healthy_sibling();
     const bool has_movable_addresses =
-        config_.edge.has_virtual_addresses || config_.advertised_gateway_address;
+        get_address_location(config_) != AddressLocation::every_machine;
     if (!has_sibling && !has_movable_addresses) return;
     log_info("handing the traffic over to other front ends");
     is_stopping_ = true;
-    const Duration delay = health_lifetime_factor * config_.member.failure_timeout +
+    const Duration delay = LivenessTimings(config_.member.failure_timeout).health_lifetime +
                            (has_movable_addresses ? address_handover_time : 0s);
     loop_.post_delayed_task(delay, [this] { loop_.stop(); });
     loop_.run_until_signal();
@@ -127,13 +118,24 @@ class FrontendProcess {
     ASSIGN_OR_RETURN(transport_, create_grpc_transport(loop_, {.role = Role::frontend,
                                                                .incarnation = incarnation,
                                                                .member = config_.member}));
-    control_.emplace(
-        loop_, *transport_,
-        make_frontend_record(config_, incarnation, cost_model_, forwarder_->get_link_endpoint()),
-        config_.member.failure_timeout,
-        std::bind_front(&ForwarderThread::post_message, forwarder_.get()), control_drops_);
-    transport_->set_message_handler(std::bind_front(&FrontendControl::handle_message, &*control_));
+    const proto::FrontendRecord record =
+        make_frontend_record(config_, incarnation, cost_model_, forwarder_->get_link_endpoint());
+    control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
+                     std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
+                     control_drops_);
+    policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
+                    loop_.get_time());
+    if (config_.edge.has_virtual_addresses) {
+      standby_sockets_.emplace(
+          incarnation, std::array{config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint});
+    }
+    transport_->set_message_handler(std::bind_front(&FrontendProcess::handle_message, this));
     return {};
+  }
+
+  void handle_message(const Member& sender, const proto::ControlMessage& message) {
+    if (message.has_edge_directive()) return policy_->handle_directive(message.edge_directive());
+    control_->handle_message(sender, message);
   }
 
   void handle_events(ForwarderEvents events) {
@@ -143,31 +145,26 @@ class FrontendProcess {
 
   // A periodic status has passed through both threads, so it shows that neither hangs.
   void handle_status(const ForwarderEvents& events) {
-    const HealthChecks::Status status{.is_edge_open = forwarder_->is_edge_open() && !is_stopping_,
-                                      .has_controller = control_->has_responsive_controller(),
-                                      .has_current_table = control_->has_current_table(),
-                                      .node_count = events.node_count,
-                                      .responsive_node_count = events.responsive_node_count};
-    health_.set_status(status, loop_.get_time());
-    watchdog_->answer_probes(status.is_edge_open && status.reaches_most_nodes());
-    for (const Task& task : std::exchange(next_status_tasks_, {})) task();
-    if (is_stopping_) return forwarder_->set_standby(true);
-    if (has_opened_edge_) watchdog_->kill_hung_siblings(loop_.get_time());
-    // An open edge carries on with an old table, but a closed one would only take packets from
-    // others.
-    const bool awaits_table = has_opened_edge_ && !status.is_edge_open && !status.has_current_table;
-    forwarder_->set_edge_withdrawn((!status.reaches_most_nodes() || awaits_table) &&
-                                   watchdog_->has_healthy_sibling());
-    if (config_.edge.has_virtual_addresses) {
-      forwarder_->set_standby(!is_local_address(config_.edge.nat_t_endpoint.address));
-    } else if (config_.advertised_gateway_address) {
-      const PacketCounters& counters = forwarder_->get_counters();
-      ingress_.record_counts(
-          counters.received_from_peers.get_value() + counters.received_from_tenants.get_value(),
-          counters.sent_to_peers.get_value() + counters.sent_to_tenants.get_value(),
-          loop_.get_time());
-      forwarder_->set_standby(ingress_.has_lost_ingress(loop_.get_time()));
+    if (has_opened_edge_ && !is_stopping_) watchdog_->kill_hung_siblings(loop_.get_time());
+    auto observation =
+        FrontendPolicy::make_observation(events, *control_, forwarder_->get_counters());
+    observation.status.is_edge_open = forwarder_->is_edge_open();
+    observation.is_stopping = is_stopping_;
+    observation.has_healthy_sibling = watchdog_->has_healthy_sibling();
+    observation.probe_endpoints = {config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint};
+    if (standby_sockets_) standby_sockets_->update_observation(observation);
+
+    FrontendPolicy::Decision decision = policy_->handle_observation(observation, loop_.get_time());
+    watchdog_->answer_probes(decision.is_ready);
+    forwarder_->set_edge_withdrawn(decision.is_edge_withdrawn);
+    forwarder_->set_standby(decision.is_standby);
+    if (standby_sockets_ && !observation.holds_virtual_addresses) {
+      for (const EdgeProbe& probe : decision.probes) standby_sockets_->send_probe(probe);
+    } else {
+      forwarder_->send_edge_probes(std::move(decision.probes));
     }
+    if (decision.report) transport_->send_to_controllers(*decision.report);
+    for (const Task& task : std::exchange(next_status_tasks_, {})) task();
   }
 
   void handle_edge_opened(Expected<void> result) {
@@ -188,7 +185,7 @@ class FrontendProcess {
     std::vector<Metric> metrics = forwarder_->collect_metrics();
     metrics.push_back(
         make_drop_metric(std::array{&forwarder_->get_counters().drops, &control_drops_}));
-    metrics.push_back(health_.make_metric(Clock::now()));
+    metrics.push_back(policy_->get_health_checks().make_metric(Clock::now()));
     return metrics;
   }
 
@@ -200,8 +197,8 @@ class FrontendProcess {
   bool has_opened_edge_ = false;
   bool is_stopping_ = false;
   std::vector<Task> next_status_tasks_;
-  HealthChecks health_;
-  IngressMonitor ingress_;
+  std::optional<FrontendPolicy> policy_;
+  std::optional<StandbySockets> standby_sockets_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;
   std::unique_ptr<Transport> transport_;

@@ -23,19 +23,27 @@ void HealthChecks::set_status(const Status& status, TimePoint current_time) {
   expiry_time_ = current_time + status_lifetime_;
 }
 
-Metric HealthChecks::make_metric(TimePoint current_time) const {
+HealthChecks::Results HealthChecks::run_checks(TimePoint current_time) const {
   const std::scoped_lock lock(mutex_);
-  const bool is_forwarding = status_.is_edge_open && current_time < expiry_time_;
-  const auto make_sample = [is_forwarding](const char* check, bool condition) {
-    return MetricSample{{{"check", check}}, is_forwarding && condition ? 1.0 : 0.0};
+  if (!status_.is_edge_open || current_time >= expiry_time_) return {};
+  return {.is_forwarding = true,
+          .has_controller = status_.has_controller,
+          .reaches_most_nodes = status_.reaches_most_nodes() && current_time >= recovery_time_,
+          .reaches_all_nodes = status_.responsive_node_count == status_.node_count};
+}
+
+Metric HealthChecks::make_metric(TimePoint current_time) const {
+  const Results results = run_checks(current_time);
+  const auto make_sample = [](const char* check, bool has_passed) {
+    return MetricSample{{{"check", check}}, has_passed ? 1.0 : 0.0};
   };
-  return {
-      "ipsecgw_frontend_health",
-      "1 while the check passes.",
-      MetricType::gauge,
-      {make_sample("forwarding", true), make_sample("controller", status_.has_controller),
-       make_sample("most_nodes", status_.reaches_most_nodes() && current_time >= recovery_time_),
-       make_sample("all_nodes", status_.responsive_node_count == status_.node_count)}};
+  return {"ipsecgw_frontend_health",
+          "1 while the check passes.",
+          MetricType::gauge,
+          {make_sample("forwarding", results.is_forwarding),
+           make_sample("controller", results.has_controller),
+           make_sample("most_nodes", results.reaches_most_nodes),
+           make_sample("all_nodes", results.reaches_all_nodes)}};
 }
 
 }  // namespace ipsecgw

@@ -24,6 +24,13 @@ class HealthChecks {
     [[nodiscard]] bool reaches_most_nodes() const { return 2 * responsive_node_count > node_count; }
   };
 
+  struct Results {
+    bool is_forwarding = false;
+    bool has_controller = false;
+    bool reaches_most_nodes = false;
+    bool reaches_all_nodes = false;
+  };
+
   // Every check fails while the latest status is older than status_lifetime.
   //
   // A front end that was stalled or cut off may have been removed, and has an old table. So
@@ -31,6 +38,7 @@ class HealthChecks {
   explicit HealthChecks(Duration status_lifetime) : status_lifetime_(status_lifetime) {}
 
   void set_status(const Status& status, TimePoint current_time);
+  [[nodiscard]] Results run_checks(TimePoint current_time) const;
   // Has one sample for each check, which is 1 if it passes.
   [[nodiscard]] Metric make_metric(TimePoint current_time) const;
 

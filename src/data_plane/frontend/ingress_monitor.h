@@ -7,21 +7,19 @@
 
 namespace ipsecgw {
 
-// Detects a front end that sends at its edge but receives nothing there. Behind a load balancer,
-// that is the only sign that it is cut off from the outside while it still reaches the nodes.
+// Detects a front end that sends at its edge but receives nothing there, as when its load balancer
+// no longer reaches it.
 class IngressMonitor {
  public:
   explicit IngressMonitor(Duration timeout) : timeout_(timeout) {}
 
-  // Each count is the total of the edge's datagrams.
-  void record_counts(std::uint64_t received_count, std::uint64_t sent_count,
-                     TimePoint current_time) {
-    if (received_count != received_count_) {
+  // sent_count is the total of the edge's datagrams.
+  void record_interval(bool has_received, std::uint64_t sent_count, TimePoint current_time) {
+    if (has_received) {
       deadline_.reset();
     } else if (sent_count != sent_count_ && !deadline_) {
       deadline_ = current_time + timeout_;
     }
-    received_count_ = received_count;
     sent_count_ = sent_count;
   }
 
@@ -32,7 +30,6 @@ class IngressMonitor {
 
  private:
   Duration timeout_;
-  std::uint64_t received_count_ = 0;
   std::uint64_t sent_count_ = 0;
   std::optional<TimePoint> deadline_;
 };

@@ -8,7 +8,9 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
       node_links_(port_, config.mtu, config.failure_timeout, start_time),
       table_(node_links_),
-      packet_router_(table_, port_, node_links_, ike_queue_, config.read_busy_time, counters) {}
+      edge_inputs_(config.incarnation),
+      packet_router_(table_, port_, node_links_, ike_queue_, edge_inputs_, config.read_busy_time,
+                     counters) {}
 
 void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage message,
                                TimePoint current_time) {
@@ -41,6 +43,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     next_status_time_ = current_time + timings_.heartbeat_interval;
     reported_silent_owners_ = node_links_.get_unreachable_owners();
     events_.silent_owners = reported_silent_owners_;
+    events_.edge_inputs = edge_inputs_.take_inputs();
     events_.node_count = node_links_.get_node_count();
     events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;
   }

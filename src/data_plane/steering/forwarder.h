@@ -60,6 +60,7 @@ class Forwarder {
   NodeLinks node_links_;
   SteeringTable table_;
   IkeQueue ike_queue_;
+  EdgeInputLog edge_inputs_;
   PacketRouter packet_router_;
 
   bool is_member_ = false;

@@ -46,12 +46,13 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
 }  // namespace
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-                           IkeQueue& ike_queue, BusyTimeReader read_busy_time,
-                           PacketCounters& counters)
+                           IkeQueue& ike_queue, EdgeInputLog& edge_inputs,
+                           BusyTimeReader read_busy_time, PacketCounters& counters)
     : table_(table),
       port_(port),
       node_links_(node_links),
       ike_queue_(ike_queue),
+      edge_inputs_(edge_inputs),
       counters_(counters),
       congestion_(port, std::move(read_busy_time)) {}
 
@@ -132,6 +133,14 @@ void PacketRouter::send_ike_datagram(const proto::IkeDatagram& message) {
   counters_.sent_to_peers.increment();
 }
 
+void PacketRouter::send_edge_probes(std::span<const EdgeProbe> probes) {
+  if (!edge_) return;
+  for (const EdgeProbe& probe : probes) {
+    DatagramOutput& output = probe.side_index == peer_side_index ? edge_->nat_t : edge_->vxlan;
+    output.send_datagram(probe.destination, probe.payload);
+  }
+}
+
 void PacketRouter::finish_iteration(TimePoint current_time) {
   path_mtus_.expire_reports(current_time);
   // In arrival time, a backlog is thinned evenly instead of passing as one burst and then one gap.
@@ -142,6 +151,7 @@ void PacketRouter::finish_iteration(TimePoint current_time) {
 PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram& datagram,
                                                           TimePoint current_time) {
   const MutableByteSpan payload = datagram.payload;
+  if (edge_inputs_.record_datagram(peer_side_index, payload)) return {};
   const bool is_udp = datagram.source.port != raw_esp_port;
   if (is_udp && payload.size() == 1 && payload[0] == nat_keepalive) return {};
   if (is_udp && payload.size() >= non_esp_marker.size() &&
@@ -156,6 +166,7 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
 }
 
 PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram& datagram) {
+  if (edge_inputs_.record_datagram(tenant_side_index, datagram.payload)) return {};
   ASSIGN_OR_RETURN(const VxlanHeaders headers, parse_vxlan_headers(datagram.payload));
   const TenantNetwork* network = table_.find_network(headers.vni);
   if (network == nullptr) return make_unexpected(DropReason::unknown_vni);

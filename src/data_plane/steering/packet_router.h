@@ -2,6 +2,7 @@
 
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/congestion_notifier.h"
+#include "data_plane/steering/edge_probes.h"
 #include "data_plane/steering/flood_limiter.h"
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
@@ -35,7 +36,8 @@ class PacketRouter {
  public:
   // Every argument but read_busy_time must outlive this object.
   PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-               IkeQueue& ike_queue, BusyTimeReader read_busy_time, PacketCounters& counters);
+               IkeQueue& ike_queue, EdgeInputLog& edge_inputs, BusyTimeReader read_busy_time,
+               PacketCounters& counters);
 
   // Until this call, only handle_link_segments() and send_ike_datagram() may be called.
   void open_edge(const EdgeOutputs& outputs) { edge_.emplace(outputs); }
@@ -56,6 +58,7 @@ class PacketRouter {
   void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
 
   void send_ike_datagram(const proto::IkeDatagram& message);
+  void send_edge_probes(std::span<const EdgeProbe> probes);
 
   void finish_iteration(TimePoint current_time);
 
@@ -85,6 +88,7 @@ class PacketRouter {
   LinkPort& port_;
   NodeLinks& node_links_;
   IkeQueue& ike_queue_;
+  EdgeInputLog& edge_inputs_;
   PacketCounters& counters_;
   SoftPolicers policers_;
   CongestionNotifier congestion_;
