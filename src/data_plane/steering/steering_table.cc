@@ -25,7 +25,7 @@ void SteeringTable::apply_update(const proto::SteeringUpdate& update,
   for (const Vni vni : update.removed_vnis()) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
-  for (auto& [vni, configuration] : networks) set_network(vni, std::move(configuration));
+  for (auto& network : networks) set_network(network.first, std::move(network.second));
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
   if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
