@@ -1,62 +1,87 @@
-// Replaces the weak function in which Abseil blocks a thread, so that timeouts use CLOCK_MONOTONIC.
+// Interposes the public methods of absl::CondVar, so that their timeouts use CLOCK_MONOTONIC.
 //
 // Before release 20230802, Abseil waits until an absolute CLOCK_REALTIME. A backward step of the
 // system clock then stops gRPC's timer threads for as long as the step, and with them every
-// reconnection, keepalive and deadline. See journal/promise-audit.md.
+// reconnection, keepalive and deadline. See journal/monotonic-waits.md.
 #include <absl/base/config.h>
 
 #if ABSL_LTS_RELEASE_VERSION < 20230802
 
-#include <absl/synchronization/internal/create_thread_identity.h>
-#include <absl/synchronization/internal/per_thread_sem.h>
-#include <absl/synchronization/internal/waiter.h>
-#include <absl/time/time.h>
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <absl/synchronization/mutex.h>
+#include <absl/time/clock.h>
 
-#include <atomic>
-#include <cerrno>
-#include <cstdint>
-#include <ctime>
+#include <algorithm>
+#include <array>
+#include <condition_variable>
+#include <mutex>
+#include <vector>
 
 namespace {
 
-using absl::synchronization_internal::GetOrCreateCurrentThreadIdentity;
-using absl::synchronization_internal::KernelTimeout;
-using absl::synchronization_internal::Waiter;
+using Deadline = std::chrono::steady_clock::time_point;
 
-// The only member of a Waiter. Waiter::Post() increments it and wakes the futex at its address.
-using WakeupCount = std::atomic<std::int32_t>;
-static_assert(sizeof(Waiter) == sizeof(WakeupCount));
+struct Waiter {
+  const absl::CondVar* condition = nullptr;
+  std::condition_variable wakeup;
+  bool is_signaled = false;
+};
 
-absl::Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return absl::DurationFromTimespec(time);
+// The blocked threads of the condition variables whose addresses have one hash.
+struct WaitQueue {
+  std::mutex mutex;
+  std::vector<Waiter*> waiters;
+};
+
+WaitQueue& get_wait_queue(const absl::CondVar* condition) {
+  constexpr std::size_t queue_count = 61;  // Prime, because the addresses are aligned.
+  // Never destroyed, because gRPC's threads run while the process exits.
+  static auto& queues = *new std::array<WaitQueue, queue_count>;
+  return queues[std::hash<const absl::CondVar*>()(condition) % queue_count];
+}
+
+// mutex must be held exclusively. Returns false if deadline passes before a signal.
+bool wait_for_signal(const absl::CondVar* condition, absl::Mutex& mutex, Deadline deadline) {
+  WaitQueue& queue = get_wait_queue(condition);
+  Waiter waiter{.condition = condition, .wakeup = {}};
+  {
+    std::unique_lock lock(queue.mutex);
+    queue.waiters.push_back(&waiter);
+    mutex.Unlock();
+    waiter.wakeup.wait_until(lock, deadline, [&waiter] { return waiter.is_signaled; });
+    std::erase(queue.waiters, &waiter);
+  }
+  mutex.Lock();
+  return waiter.is_signaled;
+}
+
+void signal_waiters(const absl::CondVar* condition, std::size_t max_waiter_count) {
+  WaitQueue& queue = get_wait_queue(condition);
+  const std::scoped_lock lock(queue.mutex);
+  for (Waiter* waiter : queue.waiters) {
+    if (waiter->condition != condition || waiter->is_signaled) continue;
+    waiter->is_signaled = true;
+    waiter->wakeup.notify_one();
+    if (--max_waiter_count == 0) return;
+  }
 }
 
 }  // namespace
 
-// Returns false if the timeout expires before a wakeup.
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" bool ABSL_INTERNAL_C_SYMBOL(AbslInternalPerThreadSemWait)(KernelTimeout timeout) {
-  Waiter* waiter = Waiter::GetWaiter(GetOrCreateCurrentThreadIdentity());
-  if (!timeout.has_timeout()) return waiter->Wait(timeout);
+void absl::CondVar::Wait(Mutex* mu) { wait_for_signal(this, *mu, Deadline::max()); }
 
-  const absl::Duration delay =
-      absl::DurationFromTimespec(timeout.MakeAbsTimespec()) - read_clock(CLOCK_REALTIME);
-  const timespec deadline = absl::ToTimespec(read_clock(CLOCK_MONOTONIC) + delay);
-  auto* wakeup_count = reinterpret_cast<WakeupCount*>(waiter);
-  while (wakeup_count->load() == 0) {
-    if (delay <= absl::ZeroDuration()) return false;
-    if (syscall(SYS_futex, wakeup_count, FUTEX_WAIT_BITSET_PRIVATE, 0, &deadline, nullptr,
-                FUTEX_BITSET_MATCH_ANY) != 0 &&
-        errno == ETIMEDOUT) {
-      return false;
-    }
-  }
-  return waiter->Wait(KernelTimeout::Never());  // Takes the wakeup without blocking.
+bool absl::CondVar::WaitWithTimeout(Mutex* mu, Duration timeout) {
+  const Deadline current_time = std::chrono::steady_clock::now();
+  const Deadline::duration delay =
+      std::clamp(ToChronoNanoseconds(timeout), {}, Deadline::max() - current_time);
+  return !wait_for_signal(this, *mu, current_time + delay);
 }
+
+bool absl::CondVar::WaitWithDeadline(Mutex* mu, Time deadline) {
+  return WaitWithTimeout(mu, deadline - Now());
+}
+
+void absl::CondVar::Signal() { signal_waiters(this, 1); }
+
+void absl::CondVar::SignalAll() { signal_waiters(this, SIZE_MAX); }
 
 #endif
