@@ -24,5 +24,7 @@ Only the last was built.
 The first sketch had the mark only at the end. A truncation at a field boundary then looked like a record of 0.2.0. With a mark at
 each end, either one requires the other and the CRC-32. The cost is 15 bytes a record.
 
-`RecordCodecTest` tries all 255 changes of each byte and every truncation. One case remains: a value cut to its first byte is
-how 0.2.0 stores an empty record.
+`RecordCodecTest` tries all 255 changes of each byte and every truncation. A value cut to its first byte is also how 0.2.0 stores an
+empty record, and at first passed as one: a tenant without quotas, or a sealed ledger without counters. The writers of 0.2.0 can leave only
+three types empty, so that value is now damaged for every other type. Of the three, an empty assignment equals the substitute of a damaged
+one, and the pool's load is rewritten every 2 s. A chunk of traffic totals that is cut to exactly one byte still reads as empty.

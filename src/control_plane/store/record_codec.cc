@@ -39,9 +39,18 @@ RecordStatus parse_record(std::string_view serialized_record, google::protobuf::
              : RecordStatus::damaged;
 }
 
+// Whether release 0.2.0 can store a record of this type with no field, as the version byte alone.
+// For every other type, that value is a truncated one.
+bool may_be_stored_empty(const google::protobuf::Message& record) {
+  const std::string& type_name = record.GetDescriptor()->name();
+  return type_name == "AssignmentRecord" || type_name == "PoolLoadRecord" ||
+         type_name == "TrafficRecord";
+}
+
 RecordStatus decode_unframed_record(std::string_view value, google::protobuf::Message& record) {
   if (value.starts_with(record_format_version + 1)) return RecordStatus::next_format;
   if (!value.starts_with(record_format_version)) return RecordStatus::damaged;
+  if (value.size() == 1 && !may_be_stored_empty(record)) return RecordStatus::damaged;
   const RecordStatus status = parse_record(value.substr(1), record);
   const google::protobuf::Reflection& reflection = *record.GetReflection();
   if (!reflection.GetUnknownFields(record).empty()) {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "proto/placement.pb.h"
+#include "control_plane/store/cluster_state.h"
 
 namespace ipsecgw {
 namespace {
@@ -31,8 +31,17 @@ void expect_decoded_record(std::string_view value, const proto::PlacementRecord&
 TEST(RecordCodecTest, DecodesValuesWithAndWithoutChecksum) {
   for (const auto& placement : {make_placement(5), proto::PlacementRecord()}) {
     expect_decoded_record(encode_record(store_key, placement), placement);
-    expect_decoded_record('\1' + placement.SerializeAsString(), placement);
   }
+  expect_decoded_record('\1' + make_placement(5).SerializeAsString(), make_placement(5));
+}
+
+TEST(RecordCodecTest, AcceptsTheVersionAloneOnlyForTypesThatThePreviousReleaseStoresEmpty) {
+  const auto decode_version = [](auto record) { return decode_record(store_key, "\1", record); };
+  EXPECT_EQ(decode_version(proto::AssignmentRecord()), RecordStatus::intact);
+  EXPECT_EQ(decode_version(proto::PoolLoadRecord()), RecordStatus::intact);
+  EXPECT_EQ(decode_version(proto::TrafficRecord()), RecordStatus::intact);
+  EXPECT_EQ(decode_version(proto::TenantRecord()), RecordStatus::damaged);
+  EXPECT_EQ(decode_version(proto::SealedLedgerRecord()), RecordStatus::damaged);
 }
 
 TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {
@@ -46,13 +55,11 @@ TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {
   }
 }
 
-// The version byte alone is how release 0.2.0 stores an empty record.
-TEST(RecordCodecTest, DetectsEveryTruncationThatLeavesMoreThanTheVersion) {
+TEST(RecordCodecTest, DetectsEveryTruncation) {
   const std::string value = encode_record(store_key, make_placement(5));
-  for (std::size_t size = 2; size < value.size(); ++size) {
+  for (std::size_t size = 0; size < value.size(); ++size) {
     EXPECT_EQ(get_status(value.substr(0, size)), RecordStatus::damaged) << size;
   }
-  EXPECT_EQ(get_status(""), RecordStatus::damaged);
 }
 
 TEST(RecordCodecTest, DetectsTheValueOfAnotherKey) {
