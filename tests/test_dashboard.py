@@ -322,6 +322,10 @@ def test_cluster_is_ready_only_with_current_data_and_every_member(new_cluster: C
         browser.wait_for_texts(".statistic:first-child", [f"ClusterDegraded{reason}"])
         assert not new_cluster.run_json("cluster show")["is_ready"]
 
+    restart_until_ready()
+    kill_processes(new_cluster, "store-3")
+    browser.wait_for_text(".statistic", "Degraded", "store member", "is unreachable")
+
     for names, alert in outages:
         restart_until_ready()
         kill_processes(new_cluster, *names)

@@ -1,5 +1,6 @@
 """Faults of real etcd members, while a tunnel carries packets and liveness checks."""
 
+import functools
 import shutil
 import signal
 from collections.abc import Iterator
@@ -31,6 +32,27 @@ def test_changes_continue_after_leader_is_paused_or_killed(cluster: Cluster) -> 
         if signal_number == signal.SIGSTOP:
             cluster.signal_process(leader, signal.SIGCONT)
     assert {"after-sigstop", "after-sigkill"} <= list_tenant_names(cluster)
+
+
+def test_cluster_is_not_ready_while_a_member_is_paused_or_killed(cluster: Cluster) -> None:
+    def is_ready() -> bool:
+        return bool(cluster.run_json("cluster show")["is_ready"])
+
+    def is_member_reported(name: str) -> bool:
+        status = cluster.run_json("cluster show")
+        expected_reasons = [f"store member {members[name]['endpoint']} is unreachable"]
+        return (status["unready_reasons"] == expected_reasons and status["is_operational"]
+                and not status["is_ready"])
+
+    members = get_members(cluster)
+    for name, signal_number in (("store-1", signal.SIGSTOP), ("store-3", signal.SIGKILL)):
+        wait_until(is_ready, "the cluster is ready")
+        cluster.signal_process(name, signal_number)
+        wait_until(functools.partial(is_member_reported, name), f"{name} is reported")
+        if signal_number == signal.SIGSTOP:
+            cluster.signal_process(name, signal.SIGCONT)
+    cluster.run_json("cluster up")
+    wait_until(is_ready, "the cluster is ready again")
 
 
 def test_quorum_loss_refuses_changes_and_then_converges(cluster: Cluster) -> None:
@@ -113,6 +135,7 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
 
         assert "the store is full" in cluster.run_expecting_error("tenant create refused")
         assert "the store is full" in cluster.run_text("store status")
+        assert "the store is full" in " ".join(cluster.run_json("cluster show")["unready_reasons"])
 
         cluster.run_json("store repair")
         cluster.run_json("tenant create later")

@@ -62,7 +62,7 @@ void ApiCall::send_error(const Error& error) {
     proto::AuditEntry entry = make_audit_entry(error.field);
     entry.set_tenant(principal.tenant);
     entry.set_error_code(static_cast<std::uint32_t>(error.code));
-    record_audit_entry(std::move(entry));
+    backend.audit_outbox.add_entry(std::move(entry));
   }
   const bool is_precondition_failure =
       error.code == ErrorCode::aborted && !request.if_match.empty();
@@ -124,14 +124,6 @@ proto::AuditEntry ApiCall::make_audit_entry(std::string details) const {
   if (resource_type != nullptr) entry.set_resource(format_resource_name(resource));
   entry.set_details(std::move(details));
   return entry;
-}
-
-void ApiCall::record_audit_entry(proto::AuditEntry entry) const {
-  proto::AdminRequest change;
-  *change.mutable_request_id() = to_proto(RequestId::generate(backend.context.random));
-  change.set_record_audit_entry(true);
-  *change.mutable_audit_entry() = std::move(entry);
-  backend.admin_client.submit_request(std::move(change), [](const Expected<void>& /*outcome*/) {});
 }
 
 // The digest covers the token and the whole request, so a key that is reused for another change, or

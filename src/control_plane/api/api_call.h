@@ -1,6 +1,7 @@
 // A request that has been authenticated, routed and authorized, as its handler sees it.
 #pragma once
 
+#include "control_plane/api/audit_outbox.h"
 #include "control_plane/api/cluster_reporter.h"
 #include "control_plane/api/dry_run_cache.h"
 #include "control_plane/api/move_waiter.h"
@@ -28,6 +29,7 @@ struct ApiBackend {
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};
   DryRunCache dry_runs{context.loop};
+  AuditOutbox audit_outbox{context, admin_client};
   MoveWaiter move_waiter;
   LowPriorityQueue work_queue;
   CallbackScope scope;
@@ -71,8 +73,6 @@ struct ApiCall : std::enable_shared_from_this<ApiCall> {
   [[nodiscard]] SecretBytes derive_request_secret(std::size_t change_index);
 
   [[nodiscard]] proto::AuditEntry make_audit_entry(std::string details) const;
-  // Records a call that changes nothing. It does not wait for the store.
-  void record_audit_entry(proto::AuditEntry entry) const;
 
   ApiBackend& backend;
   HttpRequest request;

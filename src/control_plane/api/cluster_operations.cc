@@ -81,7 +81,8 @@ Expected<void> get_node(ApiCall& call) {
 }
 
 Expected<void> get_cluster(ApiCall& call) {
-  return call.send_json(call.backend.cluster_reporter.describe_cluster(call.is_store_available));
+  return call.send_json(call.backend.cluster_reporter.describe_cluster(
+      call.is_store_available, call.backend.context.store.get_diagnosis()));
 }
 
 Expected<void> set_draining(bool is_draining, ApiCall& call) {
@@ -109,7 +110,7 @@ Expected<void> forget_member(ApiCall& call) {
   }
   if (transaction.writes.empty()) return call.send_json({{"was_lost", false}});
   const auto send_result = call.bind_continuation([name](ApiCall& change) {
-    change.record_audit_entry(change.make_audit_entry(name));
+    change.backend.audit_outbox.add_entry(change.make_audit_entry(name));
     return change.send_json({{"was_lost", true}});
   });
   call.backend.context.store.commit_transaction(

@@ -129,7 +129,8 @@ std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
   return usages;
 }
 
-Json ClusterReporter::describe_cluster(bool is_store_available) const {
+Json ClusterReporter::describe_cluster(bool is_store_available,
+                                       const StoreDiagnosis& store_diagnosis) const {
   Json cluster{{"unready_reasons", Json::array()},
                {"is_store_available", is_store_available},
                {"revision", state_.get_revision()},
@@ -141,6 +142,7 @@ Json ClusterReporter::describe_cluster(bool is_store_available) const {
   add_node_status(cluster);
   add_frontend_status(cluster);
   cluster["is_operational"] = cluster["unready_reasons"].empty();
+  if (!store_diagnosis.cause.empty()) add_unready_reason(cluster, store_diagnosis.cause);
   for (std::string& loss : redundancy_.list_losses(cluster["controllers"].size())) {
     add_unready_reason(cluster, std::move(loss));
   }

@@ -34,7 +34,8 @@ class ClusterReporter {
   [[nodiscard]] Expected<nlohmann::json> get_node(const std::string& name) const;
   // By name. It includes lost nodes, as failed.
   [[nodiscard]] std::vector<NodeUsage> list_node_usages() const;
-  [[nodiscard]] nlohmann::json describe_cluster(bool is_store_available) const;
+  [[nodiscard]] nlohmann::json describe_cluster(bool is_store_available,
+                                                const StoreDiagnosis& store_diagnosis) const;
 
   // Returns text in the letter case of the node that has this name, if there is one.
   [[nodiscard]] Expected<std::string> parse_node_name(std::string_view text) const;

@@ -239,7 +239,7 @@ Expected<void> export_resources(ApiCall& call) {
   RETURN_IF_ERROR(start_page(call, {tenant}, std::move(formatter)));
   if (fields != select_exported_fields(type, call.principal, /*has_secrets=*/false)) {
     call.resource.tenant = tenant;
-    call.record_audit_entry(call.make_audit_entry("secrets"));
+    call.backend.audit_outbox.add_entry(call.make_audit_entry("secrets"));
   }
   return {};
 }

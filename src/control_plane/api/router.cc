@@ -77,7 +77,7 @@ Expected<void> run_operation(ApiCall& call) {
   if (!operation.has_raw_body) call.body = FieldReader(std::move(call.raw_body));
   RETURN_IF_ERROR(operation.handler(call));
   if (operation.access == OperationAccess::tenant_secret && operation.method == "GET") {
-    call.record_audit_entry(call.make_audit_entry(""));
+    call.backend.audit_outbox.add_entry(call.make_audit_entry(""));
   }
   return {};
 }

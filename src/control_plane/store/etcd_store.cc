@@ -4,6 +4,7 @@
 #include <list>
 
 #include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/etcd_member_monitor.h"
 #include "control_plane/store/etcd_watcher.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store/transaction_batch.h"
@@ -48,6 +49,7 @@ class EtcdStore final : public Store {
         client_name_(options.client_name),
         on_history_lost_(options.on_history_lost),
         connection_(EtcdConnection::create(loop, options)),
+        member_monitor_(loop, *connection_, options.endpoints),
         flush_timer_(loop),
         tick_timer_(loop),
         status_timer_(loop) {}
@@ -87,7 +89,8 @@ class EtcdStore final : public Store {
   }
 
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override {
-    return {is_full_, is_full_ ? std::string(store_full_message) : standby_reason_};
+    if (is_full_) return {.is_full = true, .cause = std::string(store_full_message)};
+    return {.cause = standby_reason_.empty() ? member_monitor_.describe_faults() : standby_reason_};
   }
 
  private:
@@ -304,6 +307,7 @@ class EtcdStore final : public Store {
   std::string client_name_;
   Task on_history_lost_;
   std::unique_ptr<EtcdConnection> connection_;
+  EtcdMemberMonitor member_monitor_;
   std::optional<EtcdWatcher> watcher_;
   std::list<QueuedCommit> queued_commits_;
   std::array<std::unique_ptr<PendingBatch>, slot_count> slots_;
