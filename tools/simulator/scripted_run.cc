@@ -37,7 +37,9 @@ class ScriptedRun {
                      .node = {.ledger = {.checkpoint_delay = 10ms}},
                      .link_latency = step_interval,
                      .store_latency = step_interval}),
-        tunnel_(fleet_.create_tunnel(make_tunnel_options(script))) {}
+        tunnel_(fleet_.create_tunnel(make_tunnel_options(script))) {
+    fleet_.disable_handshake_timeout();
+  }
 
   ScriptResult run_to_end() {
     simulation_.wait_for_convergence();

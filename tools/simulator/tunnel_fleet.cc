@@ -150,10 +150,11 @@ void TunnelFleet::open_tunnel(const peer::TunnelConfig& config) {
     tunnel.open_tunnel(
         time, {state.tunnels.find_record(stored->second)->gateway_id(), get_psk(config.id)});
   });
-  schedule_handshake_timeout(config.id);
+  if (restarts_stalled_handshakes_) schedule_handshake_timeout(config.id);
 }
 
-// A half-open SA dies with its controller, and the peer would retransmit IKE_AUTH for 143 s.
+// A half-open SA dies with its controller and its backup, and the peer would then retransmit
+// IKE_AUTH for 143 s.
 void TunnelFleet::schedule_handshake_timeout(TunnelId id) {
   const bool was_connecting = peers_.get_tunnel(id).is_connecting();
   cluster_.loop.post_delayed_task(was_connecting ? handshake_timeout : 1s, [=, this] {

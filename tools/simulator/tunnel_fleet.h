@@ -46,6 +46,8 @@ class TunnelFleet {
   // Counts the creations and deletions that are in progress.
   [[nodiscard]] std::size_t get_pending_change_count() const { return pending_change_count_; }
   [[nodiscard]] const checker::Findings& get_findings() const { return environment_.findings; }
+  // For runs with one fault, which every handshake must survive.
+  void disable_handshake_timeout() { restarts_stalled_handshakes_ = false; }
 
  private:
   struct Port {
@@ -77,6 +79,7 @@ class TunnelFleet {
   std::size_t pending_change_count_ = 0;
   Timer timer_;
   TimePoint timer_deadline_;
+  bool restarts_stalled_handshakes_ = true;
 };
 
 }  // namespace ipsecgw::simulator
