@@ -19,6 +19,7 @@ struct PasswordAttempt {
 
 // Each limit is a leaky bucket of failures that drains by one per drain_interval. A user's limit is
 // above that of one source and drains as fast, so one source cannot lock the user out elsewhere.
+// Many sources cannot lock the user out of those from which it has signed in.
 // All IPv6 addresses of a /64 are one source.
 class PasswordThrottle {
  public:
@@ -26,9 +27,12 @@ class PasswordThrottle {
   static constexpr int max_failures_per_user_and_source = 5;
   static constexpr int max_failures_per_user = 20;
   static constexpr int max_failures_per_endpoint_and_source = 50;
+  static constexpr std::size_t max_known_sources_per_user = 4;
 
   [[nodiscard]] bool is_allowed(const PasswordAttempt& attempt, TimePoint current_time) const;
   void record_failure(const PasswordAttempt& attempt, TimePoint current_time);
+  void record_success(std::uint64_t user_uid, const IpAddress& source);
+  void remove_user(std::uint64_t user_uid) { known_sources_by_user_.erase(user_uid); }
 
  private:
   using Key = std::tuple<std::uint64_t, std::uint64_t, IpAddress>;
@@ -37,9 +41,10 @@ class PasswordThrottle {
     int capacity;
   };
 
-  [[nodiscard]] static std::vector<Bucket> list_buckets(const PasswordAttempt& attempt);
+  [[nodiscard]] std::vector<Bucket> list_buckets(const PasswordAttempt& attempt) const;
 
   std::map<Key, RateLimiter> limiters_;
+  std::map<std::uint64_t, std::vector<IpAddress>> known_sources_by_user_;  // Oldest first.
   TimePoint cleanup_time_;
 };
 

@@ -64,6 +64,30 @@ void SignInServices::handle_password_failure(const proto::PasswordFailure& failu
       context.loop.get_time());
 }
 
+std::vector<Subscription> SignInServices::watch_user_addresses() {
+  const auto record_address = [this](TunnelIndex index, const auto* /*previous*/,
+                                     const auto* current) {
+    const proto::TunnelRecord* tunnel = context.state.tunnels.find_record(index);
+    if (current == nullptr || !current->record.has_peer() || tunnel == nullptr ||
+        !tunnel->has_remote_session()) {
+      return;
+    }
+    if (const proto::UserRecord* user =
+            context.state.users.find_record({tunnel->tenant(), tunnel->remote_session().user()})) {
+      throttle.record_success(user->uid(), to_endpoint(current->record.peer()).address);
+    }
+  };
+  const auto remove_user = [this](const QualifiedName& /*name*/, const auto* previous,
+                                  const auto* current) {
+    if (previous != nullptr &&
+        (current == nullptr || current->record.uid() != previous->record.uid())) {
+      throttle.remove_user(previous->record.uid());
+    }
+  };
+  return {context.state.sessions.watch_entries(record_address),
+          context.state.users.add_listener(remove_user)};
+}
+
 RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handshake,
                            const proto::IkeDatagram& datagram, std::string frontend_group)
     : services_(services),

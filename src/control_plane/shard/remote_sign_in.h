@@ -22,6 +22,8 @@ struct SignInServices {
   // request does not name a tunnel as the responder.
   [[nodiscard]] bool is_sign_in(const ike::AuthRequest& request) const;
   void handle_password_failure(const proto::PasswordFailure& failure);
+  // Makes throttle learn each user's addresses from the stored sessions.
+  [[nodiscard]] std::vector<Subscription> watch_user_addresses();
 
   ControllerContext& context;
   ShardTelemetry& telemetry;
@@ -33,6 +35,7 @@ struct SignInServices {
   GatewayCredentials credentials{context};
   LimitedPool signature_pool{context.loop, max_running_signature_count};
   PasswordThrottle throttle;
+  std::vector<Subscription> subscriptions = watch_user_addresses();
 };
 
 class RemoteSignIn {

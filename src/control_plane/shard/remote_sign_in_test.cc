@@ -259,6 +259,26 @@ TEST_F(RemoteSignInTest, AnswersAMalformedEapRoundWithInvalidSyntax) {
   EXPECT_EQ(client.responses.at(1).notifies.at(0).type, NotifyType::invalid_syntax);
 }
 
+TEST_F(RemoteSignInTest, FailuresFromManySourcesLockAUserOutOnlyAtNewAddresses) {
+  const std::string user_name = "alice@acme.ipsecgw.internal";
+  const auto use_address_of = [&](TestPeer& peer) {
+    receiver = &peer;
+    peer.is_paused = true;
+    path.local.address = peer.address;
+  };
+  TestPeer& known_peer = *receiver;
+  ASSERT_TRUE(sign_in_as(user_name, "correct"));
+  mark_tunnel_deleted(session_index);
+  for (int count = 0; count < 25; ++count) {
+    use_address_of(add_peer(1));
+    ASSERT_FALSE(sign_in_as(user_name, "wrong"));
+  }
+  use_address_of(add_peer(1));
+  EXPECT_FALSE(sign_in_as(user_name, "correct"));
+  use_address_of(known_peer);
+  EXPECT_TRUE(sign_in_as(user_name, "correct"));
+}
+
 // The parameter is the number of exchanges after which the origin dies.
 struct InterruptedSignInTest : RemoteSignInTest, testing::WithParamInterface<int> {};
 
