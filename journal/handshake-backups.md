@@ -27,6 +27,9 @@ The origin may only be paused, so both controllers can act. A session already ac
   earlier revision, so an earlier choice of another would have been ambiguous. A claim in the store would add a write to every handshake.
 - **Separate IVs.** The two may encrypt different responses to one request, so each takeover has an IV epoch of its own.
 
-The first rule has two gaps, and each also needs a deposed origin whose stored session the backup has not seen. A device that has the keys of
+A review found that a request whose `gateway_id` had been deleted fell back to an unchanged tunnel with the same credential. It is now dropped.
+
+The first rule still has two gaps. Each also needs a deposed origin, and a copy that the backup uses before it sees the stored session or
+receives after that. A device that has the keys of
 two tunnels can sign one request for each. And a tenant's 33rd tunnel with one `peer_id` becomes a candidate without changing, when an
 older one with the same key is deleted.

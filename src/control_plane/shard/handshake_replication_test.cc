@@ -116,5 +116,18 @@ TEST_F(HandshakeReplicationTest, CopiesAreBoundedSharedBetweenSourcesAndExpire) 
   EXPECT_EQ(copies.get_entry_count(), 0);
 }
 
+TEST_F(HandshakeReplicationTest, RequestForADeletedTunnelReachesNoOtherWithItsCredential) {
+  create_tunnel(2, {.peer_id = "office-1.example"});
+  loop.run_for(10ms);
+  TestPeer& peer = run_sa_init();
+  controllers[1].reset();
+  grant_lease(scheduler_lease_index, 0);
+  mark_tunnel_deleted(1);
+  loop.run_for(10ms);
+  send_auth_request(peer, 0);
+  EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 1);
+  EXPECT_EQ(state.sessions.find_record(2), nullptr);
+}
+
 }  // namespace
 }  // namespace ipsecgw

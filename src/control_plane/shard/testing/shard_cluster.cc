@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/session_record.h"
+#include "control_plane/store/gateway_id.h"
 #include "control_plane/store/tunnel_secrets.h"
 
 namespace ipsecgw {
@@ -139,7 +140,8 @@ void ShardCluster::create_tunnel(TunnelIndex index, const ShardTunnelOptions& op
   tunnel.set_name(fmt::format("office-{}", index));
   tunnel.set_vni(vni);
   tunnel.set_peer_id(options.peer_id.empty() ? tunnel.name() + ".example" : options.peer_id);
-  tunnel.set_gateway_id(fmt::format("t{:x}.gateway.example", tunnel.uid()));
+  tunnel.set_gateway_id(
+      make_gateway_id(GatewayIdKind::tunnel, index, tunnel.uid(), tunnel.tenant()));
   *tunnel.add_remote_prefixes() = to_proto(IpPrefix::parse("10.1.0.0/24").value());
   tunnel.set_child_lifetime_seconds(options.child_lifetime_seconds);
   tunnel.set_ike_lifetime_seconds(options.ike_lifetime_seconds);
