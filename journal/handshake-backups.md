@@ -13,6 +13,10 @@ retransmissions, and strongSwan started over only after its last one.
 | Let the backup send the response | Needs no acknowledgement, but a dead backup, or one of release 0.2.0, costs a retransmission of 4 s. |
 | Copy it to one backup, and respond after its acknowledgement or 50 ms | Chosen. |
 
+With the controller killed while IKE_AUTH was lost, strongSwan carried traffic after 4.3 to 4.6 s in four runs, which is its first
+retransmission. Release 0.2.0 had not connected when the test ended after 30 s. The simulator had hidden the fault, because its peers
+restarted a stalled handshake after 4 s. Its enumerations no longer do.
+
 A sign-in has five rounds. Its random values come from a seed in the copy, so the copy needs only the requests, and the backup runs
 them again. That needs no second encoding of the EAP state, and both controllers ask the scheduler for the same tunnel with the same
 request ID.
