@@ -102,14 +102,14 @@ simulator: test-packages build
 # The comparison shows that a seed gives the same trace in a process with other addresses and hash
 # salts, and after other seeds.
 simulation-test: simulator
-	$(SIMULATOR) seeds --count 3000
+	$(SIMULATOR) seeds --count 3600
 	$(SIMULATOR) seeds --count 100 --jobs 2 > build/simulation-summary.txt
 	$(SIMULATOR) seeds --count 100 --jobs 5 | diff build/simulation-summary.txt -
 	$(SIMULATOR) interleavings --stride 7
 	$(SIMULATOR) takeovers
 
 simulation-full: simulator
-	$(SIMULATOR) seeds --count 100000
+	$(SIMULATOR) seeds --count 120000
 	$(SIMULATOR) interleavings
 	$(SIMULATOR) takeovers
 
