@@ -1,0 +1,77 @@
+# Which documented limits are faults
+
+## Problem
+
+Release 0.2.0 had answered several faults with a sentence in the manual. So each "Limits" section and each caveat in the text of `docs/` was
+reread with one question: is it a wrong result, a loss or a leak under default settings? The known gaps of the latest changes got the same
+question. The verdicts come from reading, and no open fault was reproduced for this review.
+
+A clear refusal past a stated limit is not a fault. Nor is a missing feature, a cost in time, or the effect of a setting that is off by default.
+
+## Faults that are fixed
+
+| Caveat | Verdict and reason | Fix |
+|---|---|---|
+| `is_ready` and the dashboard ignored a lost store member, and a full store | Wrong result: the next restart in turn could end the quorum | Controllers [poll every member](readiness.md). `test_store_faults.py`, `test_dashboard.py` |
+| A record cut to its first byte read as empty | Wrong result: a tenant without quotas, or a sealed ledger without counters | It is [damaged](record-checksums.md), except for traffic totals (below). `RecordCodecTest` |
+| A 403 or a read of a secret had no audit entry if the store or scheduler was down for 5 s | Loss, also for as long as the store was full | `AuditOutbox` logs the entry and retries until it is stored. Refusing the read was rejected, because an export is most needed without a store. `StoreFaultTest` |
+| A front end that received from the outside but could not send there lost its share | Loss until the repair | Front ends probe each other's outside links |
+| A laptop had to start again if a controller died during its sign-in | Loss of the sign-in | [Handshake backups](handshake-backups.md) |
+| Probes were small, so a link that dropped only large datagrams went undetected | Loss until the repair | Loss probes have the link's full size |
+| A front end that could not reach several failure domains lost its share of their packets | Loss until the repair | One reachability rule evicts it |
+| Outbound packets that waited were not charged | Wrong result: traffic above `peak_rate` | They are charged |
+
+## Faults that remain open
+
+| Caveat | Verdict and reason | What remains |
+|---|---|---|
+| A group has no limit until the scheduler has seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Tunnels that are created before the first front end joins are not checked against it |
+| Calibration measures CPU time, not the link | Wrong result (P5) where the link is slower than the CPU | The operator must set `capacity` |
+| A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream |
+| Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |
+| ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |
+| An IPv6 path that drops ICMP loses large packets | Loss that no counter shows | The tenant must set `mtu`. The gateway does not probe the path |
+| An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | Nothing steers around such a link |
+| A partition between sites of several failure domains each may evict the front ends of both | Loss that the gateway causes | The rule knows no level above the failure domain |
+| Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out | Probes to outside targets |
+| Twenty wrong passwords from any addresses lock out a user | Loss of service that a stranger can cause | Exempting the user's own addresses |
+| Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. The node could verify the address itself |
+| An export omits users' passwords | Loss when a cluster is rebuilt from an export | `apply` only warns. An export of the hashes would let tokens read them. A backup has them |
+| Without `max_peak_rate`, a tenant can create an uncapped tunnel beside a capped one | Wrong result for an operator who caps only the tunnel | The quota has no default |
+| A restore brings back the backup's tokens | Leak: a later revocation is undone, as for users, keys and CRLs | Nothing outside the store records revocations. They must be repeated |
+| A chunk of traffic totals that is cut to exactly one byte reads as empty | Loss without an alert | Indistinguishable while 0.2.0's records must be read |
+| Unstored audit entries are in one controller's memory, up to 1,000 per tenant | Loss if it dies during the outage, or past that limit | Only its log has them, from at most 5 s after the call |
+| Totals and usage omit a failed node's last 3 s, and more if the scheduler fails too | Loss of counts, always in the tenant's favor | The ledger would have to carry the counts |
+| A chunk with 1,280 usage accounts omits new ones until its next write | Loss of usage, with a warning. It takes 128 new tunnels in one chunk between two writes | Reports should wait on their nodes |
+| A tunnel's `drops` omit those of front ends, such as `worker_rate_limit` | Wrong result: under a sustained excess the count is too low | Front ends report nothing per tunnel |
+| A deletion that etcd omits from a watch is noticed about 250 ms late | Leak: a revoked token can work that long, after a compaction on a slow watch | Reads do not wait for the comparison of key counts |
+| Above 500 TLS handshakes a second from one address, that address's new connections fail. etcd's ports have no limit | Loss of access for clients behind the same NAT | Clients cannot be told apart before the handshake. etcd is on the trusted network |
+| After a damaged record, a creation can fail with "already exists" | Wrong result, if the scheduler could not restore the record | The scheduler must be restarted |
+| During an upgrade, `ETag` can differ between releases. An `Idempotency-Key` does not outlive a key rotation | Wrong result: a spurious 412, or a repeat that is executed again | Both last only for that procedure |
+
+## Not faults
+
+| Caveat | Reason |
+|---|---|
+| The outages and losses during the faults in `guarantees.md`; new SAs after overlapping faults | Within P3, or beyond its one fault. P1, P2 and P6 hold |
+| P4 fails on 8 cores, and at 10 Gbit/s on a busy host | The stated assumption of free cores is not met. It is speed work |
+| Store recovery loses SAs and recent writes when most disks are gone; a damaged record loses its content | The data is gone, and the loss is reported |
+| Records that 0.2.0 wrote last have no checksum | None can be added without changing revisions. Each gets one at its next change |
+| Reads with the role file's token may be stale; a list is not a snapshot; `apply` is not atomic, keeps omitted fields, and its dry run reserves nothing | Defined behavior. Staleness and each failure are reported |
+| Retention: 100,000 audit entries, 256 MiB of usage, 16 events per tunnel, and demand history in memory | Stated bounds. Usage has only 3 days at 60,000 always-busy tunnels, and an earlier `from` is refused |
+| Events are lost beyond 1,024 waiting tunnels; a handshake that names no tunnel is only logged | Diagnostics, which recur with the next attempt |
+| Totals are up to 33 s old; the dashboard's search omits sessions | A delay that `traffic_time` shows, and a missing feature |
+| A refusal reveals spare capacity, and response times reveal load | Inherent in admission on shared machines. Neither names another tenant |
+| Deleting a token keeps the tokens that it created; a new key or password keeps established sessions | Rotation without an outage depends on both. Each has a revocation |
+| A stale CRL locks nobody out, and there is no OCSP | Its revocations still apply, and it is reported |
+| VXLAN, the internal link and metrics are unauthenticated | The security model trusts those networks |
+| Limits on SAs, selectors, fragments, request sizes and rates | Refusals above what devices bring |
+| A flood that fills the link, or over 15,000 spoofed IKE_SA_INIT a second | The first is outside the machine. The second delays only new peers |
+| Shares are per worker, and each front end applies a limit in full | They affect only traffic above commitments, and the worker enforces the limit |
+| The autoscaler does not forecast; fallbacks reserve commitments only; front ends are not scaled; AF_XDP is calibrated on sockets | Commitments hold, or admission refuses |
+| Hashing overloads a front end with a probability below 1% | A stated assumption of P5, at full commitment after a loss |
+| A summary selector admits sources that no route has | They are in the same tenant's network, and `selectors` narrows it |
+| A failover forgets byte counts, and may forget the path MTU | It costs a rekey, or one more ICMP message |
+| `overcommit`, `vxlan_gro`, generic XDP, turning off `raw_esp` | Off by default |
+| Absent features, deviations from the RFCs, and untested devices | Stated in `compatibility.md` |
+| What the simulator, the load generator and ThreadSanitizer do not cover | Limits of the evidence, not of the gateway |
