@@ -62,7 +62,8 @@ average of 37:
 
 The guess was that the fastest batch would be the most repeatable. It is only with about 48 rounds, which take a node 0.7 s,
 and its cost per byte varied twofold with 16. So a node uses the median of 15 rounds. A front end has one workload, and uses
-the fastest of 64, which unlike the median does not follow the machine's load.
+the fastest of 64, which follows the machine's load only when no core is ever quiet. Front ends
+admitted 26.8 to 27.8 kpps at a load average of 72, and 22.0 to 22.7 kpps with that load confined to the other 16 cores.
 
 | Three clusters of 16 nodes and 2 front ends | Nodes, kpps | What the front ends admit, kpps |
 |---|---|---|

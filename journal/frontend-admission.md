@@ -17,7 +17,7 @@ one run the saturated rate also moved between 66 and 100 kpps, with no change of
 | Receivers on other threads during the calibration | Not built. A wake-up's cost depends on whether the other core is idle, so the result would follow the load at the start. |
 | Correct the capacity from the running cost | Not built. Commitments are admitted before their traffic exists, and an idle front end's cost per packet is mostly wake-ups. |
 | Eight workers, 32 networks and two packets in a link message; the fastest batch times 2 | 147 tunnels. Nothing was lost, but the survivor was saturated, with a p99 delay of 80 ms. |
-| The same, times 2.4 (chosen) | About 120 tunnels. |
+| The same, times 2.4 (chosen) | 89 to 101 tunnels in three runs under heavier load, and about 120 otherwise. Nothing was lost after outages of 0.25 to 0.30 s, and the p99 delay was 5 to 10 ms. |
 
 The factor is fitted on loopback, where a sender also pays for the receiver's softirq. It was not measured with a physical NIC.
 

@@ -13,7 +13,7 @@ constexpr std::size_t worker_count = 8;
 // keeps up with its commitments has batches of about this size.
 constexpr TunnelIndex tunnel_count = 32;
 constexpr TimePoint virtual_time{1h};
-// The fastest batch costs the same on an idle and on a busy machine. Under real traffic, sending
+// The fastest batch depends least on the other load of the machine. Under real traffic, sending
 // also wakes threads on other cores, packets are in those cores' caches, and the core's other
 // hardware thread is busy. See journal/frontend-admission.md.
 constexpr CalibrationPlan plan{.round_count = 64, .quantile = 0, .load_factor = 2.4};
