@@ -82,7 +82,7 @@ def test_unreachable_neighbor_does_not_block_other_tenants(
 
     sockets = run_command([*site.gateway.command_prefix, "ss", "-Hanuw"]).stdout
     assert max(int(line.split()[3]) for line in sockets.splitlines()) >= 2**25, sockets
-    site.check_round_trip()
+    site.check_round_trip(len(payload))  # A small packet can still fit a full raw socket.
 
 
 @pytest.mark.acceptance
@@ -92,7 +92,7 @@ def test_unreachable_neighbor_does_not_block_other_tenants(
 def test_kernel_drops_flood_and_spares_other_tenant(
         tmp_path: Path, resources: contextlib.ExitStack, edge: str, ip_version: int,
         side: str) -> None:
-    site = RoutedSite(tmp_path, resources, ip_version, frontends=1, edge=edge)
+    site = RoutedSite(tmp_path, resources, ip_version, queue_count=8, frontends=1, edge=edge)
     site.connect_peer()
     peer, vtep = add_noisy_tenant(site, site.make_address(VTEP_SUBNET, 2))
     if side == "tenant":
@@ -106,11 +106,11 @@ def test_kernel_drops_flood_and_spares_other_tenant(
         with site.block_kernel_path():
             site.check_round_trip()
         # Without a qdisc, veth's own ring of 256 frames would drop the senders' bursts.
-        site.outside.run_commands(*(f"tc qdisc add dev {interface} root pfifo limit 10000"
+        site.outside.run_commands(*(f"tc qdisc add dev {interface} root mq"
                                     for interface in ("wan0", "vtep0")))
 
     with contextlib.ExitStack() as floods:
-        for _ in range(6):
+        for _ in range(10):
             floods.enter_context(
                 run_flood(site.open_socket(source, 0), destination, datagram, math.inf))
         for _ in range(500):

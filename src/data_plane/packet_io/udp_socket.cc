@@ -68,13 +68,14 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
 }
 
 // Opens a socket that sends as the one at local_endpoint does, given its address with each
-// datagram. On the same address it would join the port's SO_REUSEPORT group, and take a share of
-// its input.
+// datagram. A UDP socket on that address would join the port's SO_REUSEPORT group, and take a share
+// of its input.
 Expected<FileDescriptor> open_overflow_socket(const Endpoint& local_endpoint,
                                               UdpSocketOptions options) {
-  options.local_endpoint = {local_endpoint.address.fill_host_bits(0, false), local_endpoint.port};
-  const SocketAddress address = SocketAddress::from_endpoint(options.local_endpoint);
   const bool is_raw = local_endpoint.port == raw_esp_port;
+  options.local_endpoint = local_endpoint;
+  if (!is_raw) options.local_endpoint.address = local_endpoint.address.fill_host_bits(0, false);
+  const SocketAddress address = SocketAddress::from_endpoint(options.local_endpoint);
   FileDescriptor descriptor(socket(address.generic.sa_family,
                                    (is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,
                                    is_raw ? ip_protocol_esp : 0));
