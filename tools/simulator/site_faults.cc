@@ -10,6 +10,9 @@ namespace {
 
 // Long enough for an evicted member to return too early, and to be evicted again.
 constexpr Duration fault_duration = 8s;
+// TCP connections neither stall nor return together. A busy one, as of a front end, stalls first.
+constexpr Duration max_stall_skew = 450ms;
+constexpr Duration max_reconnection_skew = 3s;
 constexpr Duration degraded_node_timeout = 5s;
 
 Processes list_site_processes(const Cluster& cluster, std::size_t site_index) {
@@ -57,16 +60,24 @@ void isolate_controllers_during_drain(Simulation& simulation) {
   while (!is_draining && !cluster.trace.has_violation()) simulation.run_for(1ms);
   simulation.run_for(sampler.draw_log_uniform(100us, 200ms));
 
-  const Processes controllers = list_processes(cluster.controllers);
-  LinkFault fault{.sources = collect_other_addresses(cluster, controllers),
-                  .destinations = collect_addresses(controllers),
-                  .loss_ratio = 1};
+  const AddressSet controllers = collect_addresses(list_processes(cluster.controllers));
   const auto direction = sampler.draw_value<std::string_view>({"<->", "->", "<-"});
-  cluster.trace.print_event("fault: members {} controllers", direction);
-  if (direction == "<-") std::swap(fault.sources, fault.destinations);
-  repair_fault(simulation, fault_duration,
-               direction == "<->" ? add_two_way_fault(cluster.network, fault)
-                                  : cluster.network.add_fault(fault));
+  const auto cut_off_members = [&](const Processes& members) {
+    cluster.trace.print_event("fault: links {} {} controllers", format_names(members), direction);
+    LinkFault fault{
+        .sources = collect_addresses(members), .destinations = controllers, .loss_ratio = 1};
+    if (direction == "<-") std::swap(fault.sources, fault.destinations);
+    return direction == "<->" ? add_two_way_fault(cluster.network, fault)
+                              : cluster.network.add_fault(fault);
+  };
+  const Task repair_frontends = cut_off_members(list_processes(cluster.frontends));
+  simulation.run_for(sampler.draw_duration(max_stall_skew));
+  const Task repair_nodes = cut_off_members(list_processes(cluster.nodes));
+  repair_fault(simulation, fault_duration, [&] {
+    repair_nodes();
+    simulation.run_for(sampler.draw_duration(max_reconnection_skew));
+    repair_frontends();
+  });
   simulation.fleet.apply_change(make_set_draining({node}, false), [] {});
 }
 

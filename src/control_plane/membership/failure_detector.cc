@@ -188,7 +188,7 @@ std::vector<bool> FailureDetector::find_settled_members(const Snapshot& snapshot
       const IncarnationId& observer = snapshot.identities[reporter].incarnation;
       const bool has_link_settled =
           reporter == scheduler_index
-              ? has_silence_settled(identity.incarnation, snapshot.vertices[subject].role)
+              ? has_silence_settled(snapshot, subject)
               : liveness_.get_silence(report_start_times_.at({observer, identity.owner})) >=
                         timings_.settle_time &&
                     (snapshot.reachability[reporter] == Reachability::cut_off ||
@@ -200,7 +200,9 @@ std::vector<bool> FailureDetector::find_settled_members(const Snapshot& snapshot
   return has_settled;
 }
 
-bool FailureDetector::has_silence_settled(const IncarnationId& member, Role role) const {
+bool FailureDetector::has_silence_settled(const Snapshot& snapshot, std::size_t index) const {
+  const IncarnationId& member = snapshot.identities[index].incarnation;
+  const Role role = snapshot.vertices[index].role;
   const Duration silence = role == Role::node ? reports_.nodes.get_silence(member)
                                               : reports_.frontends.get_silence(member);
   const Duration connected_duration =
@@ -209,7 +211,16 @@ bool FailureDetector::has_silence_settled(const IncarnationId& member, Role role
       connected_duration < std::min(silence, timings_.reconnection_timeout)) {
     return false;
   }
-  return role == Role::frontend || silence >= timings_.node_silence_settle_time;
+  if (role == Role::node) return silence >= timings_.node_silence_settle_time;
+  // Nobody else observes a front end, and connections stall one by one. The scheduler knows that it
+  // is not being cut off once it has heard most nodes since the front end's timeout.
+  std::ptrdiff_t heard_balance = 0;
+  for (const auto& [owner, node] : snapshot.indexes_by_owner) {
+    if (!snapshot.is_connected(node)) continue;
+    const Duration node_silence = reports_.nodes.get_silence(snapshot.identities[node].incarnation);
+    heard_balance += node_silence <= silence - timings_.control_timeout ? 1 : -1;
+  }
+  return heard_balance >= 0;
 }
 
 // A member that may still be forwarding stays if its traffic cannot continue elsewhere: the last

@@ -40,7 +40,7 @@ class FailureDetector {
 
   [[nodiscard]] bool is_failure_confirmed(const Snapshot& snapshot, std::size_t index) const;
   [[nodiscard]] std::vector<bool> find_settled_members(const Snapshot& snapshot) const;
-  [[nodiscard]] bool has_silence_settled(const IncarnationId& member, Role role) const;
+  [[nodiscard]] bool has_silence_settled(const Snapshot& snapshot, std::size_t index) const;
   [[nodiscard]] bool is_eviction_useful(const Snapshot& snapshot, std::size_t index) const;
   [[nodiscard]] Duration get_connected_duration(const IncarnationId& observer) const;
 

@@ -50,6 +50,7 @@ void LossDetector::handle_echo(const Probe& probe, TimePoint current_time) {
           : static_cast<int>(std::min(probe.number - next_echo_number_, max_large_probe_count));
   next_echo_number_ = std::max(next_echo_number_, probe.number + 1);
   if (loss_count > 0 && round_trip_time > min_round_trip_time_ + max_queue_delay) return;
+  if (loss_count > 0 && !is_measuring()) suspect_loss();
   score_ = std::clamp(score_ + loss_score * loss_count - 1, 0, max_score);
   is_lossy_ = score_ >= lossy_score || (is_lossy_ && score_ > 0);
 }

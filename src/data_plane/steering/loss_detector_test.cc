@@ -36,7 +36,7 @@ TEST_F(LossDetectorTest, ToleratesLightLoss) { EXPECT_FALSE(exchange_probes(200'
 
 TEST_F(LossDetectorTest, ToleratesOneInterruption) {
   exchange_probes(1000, 100);
-  EXPECT_FALSE(exchange_probes(20, 0));
+  EXPECT_FALSE(exchange_probes(40, 0));
   EXPECT_FALSE(detector_.is_measuring());
 }
 
@@ -46,8 +46,10 @@ TEST_F(LossDetectorTest, IgnoresLossBehindAQueue) {
 }
 
 TEST_F(LossDetectorTest, IgnoresReordering) {
-  for (std::uint64_t number = 0; number < 1000; ++number) detector_.handle_echo({number ^ 1U}, {});
-  EXPECT_FALSE(detector_.is_measuring());
+  for (std::uint64_t number = 0; number < 1000; ++number) {
+    detector_.handle_echo({number ^ 1U}, {});
+    ASSERT_FALSE(detector_.is_lossy());
+  }
 }
 
 }  // namespace

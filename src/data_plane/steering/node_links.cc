@@ -70,8 +70,8 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
       const OwnerId owner = schedule_.front().owner;
       schedule_.pop_front();
       schedule_.push_back({owner, current_time + liveness_.get_timings().heartbeat_interval});
-      probe_for_loss(nodes_.at(owner), current_time);
       probe_node(owner, table.has_tunnels(owner));
+      probe_for_loss(nodes_.at(owner), current_time);
       next_burst_time_ = current_time + burst_interval;
     }
   }
@@ -91,6 +91,8 @@ void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
     if (probe.round_count++ % rounds_per_idle_probe != 0 && !has_tunnels) return;
     probe.first_unanswered_time = liveness_.get_observed_time();
     if (is_passive) return;
+  } else {
+    node.loss_round_count = 0;  // A response is late, so loss probes are due.
   }
   if (std::exchange(probe.is_response_requested, true) && probe.has_responded)
     node.loss.suspect_loss();
