@@ -44,13 +44,18 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::DrainNodes& act
   // An earlier event may have drawn a named node at random. Draining it again only waits for it.
   const auto can_drain = [&](const LocalProcess& process) {
     return is_responsive(process) &&
-           (action.processes.name || !draining_names.contains(process.name));
+           (action.processes.name || action.processes.selection == scenario::Selection::previous ||
+            !draining_names.contains(process.name));
   };
   ASSIGN_OR_RETURN(Targets targets, selector_.select_processes(action.processes, can_drain));
   const std::vector<std::string> names = targets.get_process_names();
   changes_.access_value(
       [&](auto& changes) { changes.draining.insert(names.begin(), names.end()); });
   RETURN_IF_ERROR(wait_for_all_parts("selected"));
+  if (!action.waits_for_completion) {
+    RETURN_IF_ERROR(context_.api.set_nodes_draining(names, /*is_draining=*/true));
+    return targets;
+  }
   RETURN_IF_ERROR(observe_moves(targets.tunnel_ids, [&]() -> Expected<std::size_t> {
     if (context_.barrier.is_first_part()) RETURN_IF_ERROR(drain_targets(targets));
     RETURN_IF_ERROR(wait_for_all_parts("drained"));

@@ -81,6 +81,7 @@ struct AddNodes {
 };
 struct DrainNodes {
   ProcessSelector processes;
+  bool waits_for_completion = true;
 };
 struct UndrainNodes {
   ProcessSelector processes;

@@ -85,10 +85,12 @@ Action read_tunnel_action(const ActionFields& fields) {
   return T{fields.read_tunnels()};
 }
 
-template <typename T>
-Action read_node_action(const ActionFields& fields) {
-  return T{fields.read_nodes()};
+Action read_drain(const ActionFields& fields) {
+  return DrainNodes{fields.read_nodes(),
+                    fields.reader.read_optional("wait", parse_boolean).value_or(true)};
 }
+
+Action read_undrain(const ActionFields& fields) { return UndrainNodes{fields.read_nodes()}; }
 
 template <typename T>
 Action read_process_action(const ActionFields& fields) {
@@ -226,8 +228,8 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"forge", read_forge},
     {"flood", read_flood},
     {"add", read_add},
-    {"drain", read_node_action<DrainNodes>},
-    {"undrain", read_node_action<UndrainNodes>},
+    {"drain", read_drain},
+    {"undrain", read_undrain},
     {"kill", read_signal_fault<Kill>},
     {"restart", read_process_action<RestartProcesses>},
     {"pause", read_signal_fault<Pause>},
