@@ -40,3 +40,5 @@ idle node, since a front end that is cut off accuses the busy nodes first.
 The price is a node that is lost to the pool while the link is broken. An exponential backoff on rejoining came
 first, and was not enough: the node was given tunnels again at its first rejoin, which stretched one outage to 2.1 s. Front
 ends now probe joining owners too, and such a node is activated only when they reach it.
+
+The rules for front ends' reports were later replaced by [one rule](eviction-rule.md).
