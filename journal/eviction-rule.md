@@ -78,3 +78,7 @@ About 1.1 s of each is detection and settling. Mutual reports prove that both en
 
 `scenarios/site_partition.yaml` on 16 cores passed three of three runs, with 2.02, 1.78 and 1.99 s and no loss in the second fault. Two earlier
 versions of it failed for their own mistakes: the drain ended before the cut, and a cut that included the store also stopped the API.
+
+A killed node with 40 tunnels was evicted after 149 to 156 ms, against 154 to 157 ms in 0.2.0 (three alternating runs). In six pairs its outage was
+5 to 18 ms longer. That arises after the eviction, in a build with many other changes, and was not traced. Nobody was evicted in 40 s on two cores
+that also ran eight busy loops.
