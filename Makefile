@@ -48,17 +48,19 @@ test:
 	@$(MAKE) --jobs=2 ALLOW_PARALLEL=1 main-steps side-steps; \
 	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
+CPU_BOUND_STEPS := $(addprefix step-,release-build clang-tidy simulation-test simulation-mutants \
+  end-to-end-build)
+$(CPU_BOUND_STEPS): STEP_PREFIX := nice
+
 main-steps:
-	@nice $(MAKE) ALLOW_PARALLEL= step-release-build step-clang-tidy step-simulation-test \
-	  step-simulation-mutants step-end-to-end-build
-	@$(MAKE) ALLOW_PARALLEL= step-release-test step-end-to-end-test
+	@$(MAKE) ALLOW_PARALLEL= $(CPU_BOUND_STEPS) step-release-test step-end-to-end-test
 
 side-steps:
 	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-asan-test
 
 # Makes one target, and prints its duration.
 step-%:
-	@start_time=$$(date +%s); $(MAKE) $* && result=passed || result=FAILED; \
+	@start_time=$$(date +%s); $(STEP_PREFIX) $(MAKE) $* && result=passed || result=FAILED; \
 	  printf 'Step %-20s %s in %4d s\n' $* $$result $$(($$(date +%s) - start_time)) \
 	  | tee --append $(STEP_DURATIONS); [ $$result = passed ]
 
