@@ -189,7 +189,8 @@ def test_field_case_14_identity_of_another_type_or_a_private_address(
             office.restart_device_as(sent_id, "%any")
             office.wait_for_paths()
     for name in other_tunnels:
-        assert cluster.run_json(f"tunnel events {name}") == {"state": "down", "events": []}
+        history = cluster.run_json(f"tunnel events {name}")
+        assert (history["state"], history["events"]) == ("down", [])
 
 
 def test_refused_upload_names_the_field_and_changes_nothing(office: CertificateOffice) -> None:
