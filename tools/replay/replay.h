@@ -2,6 +2,7 @@
 // nodes and the provisioner are simulated, and there are no packets.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
