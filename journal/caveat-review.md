@@ -20,12 +20,12 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | Probes were small, so a link that dropped only large datagrams went undetected | Loss until the repair | Loss probes have the link's full size |
 | A front end that could not reach several failure domains lost its share of their packets | Loss until the repair | One reachability rule evicts it |
 | Outbound packets that waited were not charged | Wrong result: traffic above `peak_rate` | They are charged |
+| A group had no limit until the scheduler had seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Such a group [admits nothing](frontend-admission.md). `FrontendGroupTest` |
 
 ## Faults that remain open
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
-| A group has no limit until the scheduler has seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Tunnels that are created before the first front end joins are not checked against it |
 | Calibration measures CPU time, not the link | Wrong result (P5) where the link is slower than the CPU | The operator must set `capacity` |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream |
 | Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |

@@ -39,3 +39,14 @@ The factor is fitted on loopback, where a sender also pays for the receiver's so
 A tenant's token could reserve 1 Gbit/s, eight times a default cluster. A fixed fraction of the capacity would still let a few
 tenants take everything. A tenant without quotas must now leave as much free as it holds, as dynamic thresholds do in a
 switch's shared buffer. Its refusals therefore show the spare capacity once that is below twice the default quota.
+
+## A group without front ends
+
+The scheduler learns a group's capacity from its front ends' records. At the first start, after a restore, and after a takeover
+with all of them evicted, there are none, and it applied no limit.
+
+| Option | Verdict |
+|---|---|
+| Store the last capacity with the group | It does not cover the first start, and the front ends that return may be fewer or slower. |
+| Admit now, and check when a front end joins | An admitted commitment cannot be withdrawn. |
+| Refuse new tunnels and increases (chosen) | It is the rule for a pool without nodes. Decreases and deletions still work, and a mistyped group fails at the first tunnel. |

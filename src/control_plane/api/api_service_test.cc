@@ -272,9 +272,8 @@ TEST_F(ApiServiceTest, NodeIsDrainedOnceItHasNoTunnelsAndIsNoWitness) {
 
 TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   const Member scheduler = control_plane.get_controller(0).transport->get_local_member();
-  std::vector<Member> members{scheduler, {IncarnationId::generate(random), Role::frontend}};
-  control_plane.put_record(&ClusterState::frontends, members[1].incarnation,
-                           proto::FrontendRecord());
+  std::vector<Member> members{scheduler,
+                              {state.frontends.get_entries().begin()->first, Role::frontend}};
   for (ShardIndex index = 0; index < shard_count; ++index) {
     control_plane.put_record(&ClusterState::leases, index,
                              *state.leases.find_record(scheduler_lease_index));

@@ -50,8 +50,15 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
 
 Expected<void> check_frontend_group(const NodePool& pool, const std::string& name,
                                     const Rate& previous_rate, const Rate& rate) {
+  const FrontendGroup& group = pool.get_frontend_groups().get_group(name);
+  if (group.get_frontend_count() == 0) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "front-end group '{}' has no capacity, because it has no running front end; "
+                      "start one, or use a network with another frontend_group",
+                      name);
+  }
   const auto has_capacity = [&](const Rate& candidate_rate) {
-    return pool.get_frontend_groups().get_group(name).has_capacity(previous_rate, candidate_rate);
+    return group.has_capacity(previous_rate, candidate_rate);
   };
   if (has_capacity(rate)) return {};
   return explain_shortage(

@@ -125,6 +125,35 @@ TEST_F(FrontendGroupTest, AdmitsWhatTheGroupCarriesAfterOneFailure) {
   EXPECT_EQ(create_tunnels(1, {.rate = {10'000'000, 1}, .network = west}), 1);
 }
 
+TEST_F(FrontendGroupTest, AdmitsNothingBeforeTheFirstFrontendJoins) {
+  add_nodes(4);
+  const QualifiedName east = add_group("east", 0, {});
+  EXPECT_THAT(format_outcome(run_request(make_create_tunnel({.network = east}))),
+              HasSubstr("group 'east' has no capacity, because it has no running front end"));
+
+  control_plane.add_frontend("east", {5'500'000, 100'000});
+  loop.run_for(10ms);
+  EXPECT_EQ(create_tunnels(10, {.network = east}), 5);
+}
+
+TEST_F(FrontendGroupTest, NewSchedulerAdmitsNoIncreaseWhileAllFrontendsAreDown) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(1), 1);
+  Transaction eviction;
+  state.frontends.add_delete(eviction, state.frontends.get_entries().begin()->first);
+  control_plane.get_controller(0).context.store.commit_transaction(std::move(eviction),
+                                                                   [](const auto& /*result*/) {});
+  ASSERT_TRUE(loop.run_until([&] { return state.frontends.get_entries().empty(); }, 1s));
+  control_plane.elect_scheduler(1);
+  loop.run_for(10ms);
+
+  EXPECT_EQ(create_tunnels(1), 0);
+  EXPECT_THAT(format_outcome(run_request(make_update_commitment({"acme", "t0"}, {2'000'000, 100}))),
+              HasSubstr("no running front end"));
+  EXPECT_TRUE(run_request(make_update_commitment({"acme", "t0"}, {500'000, 100})));
+  EXPECT_TRUE(run_request(make_delete_tunnel({"acme", "t0"})));
+}
+
 TEST_F(FrontendGroupTest, DefaultQuotaLeavesAsMuchFreeAsTheTenantHas) {
   add_nodes(2, {.capacity = {101'000'000, 1'000'000}});
   const QualifiedName east = add_group("east", 2, {21'000'000, 100'000});
@@ -147,7 +176,7 @@ TEST_F(FrontendGroupTest, GroupPrefersItsShareOfTheNodesButCanUseAll) {
   add_nodes(40);
   const Rate capacity{100'000'000'000, 100'000'000};
   const QualifiedName east = add_group("east", 2, capacity);
-  add_group("west", 6, capacity);
+  add_group("west", 5, capacity);  // The group "default" has the eighth front end.
 
   ASSERT_EQ(create_tunnels(200, {.network = east}), 200);
   EXPECT_EQ(count_tunnels_by_node().size(), 10);

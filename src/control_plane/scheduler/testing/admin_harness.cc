@@ -9,6 +9,8 @@ namespace {
 
 // Longer than the default watch delay of MemoryStoreClient.
 constexpr Duration propagation_delay = 2ms;
+// Above that of any pool, so that only the nodes limit the group "default".
+const Rate frontend_capacity{1'000'000'000'000'000, 1'000'000'000'000};
 
 // Returns an empty string unless the worker's node is active and not draining.
 std::string find_usable_domain(const ClusterState& state, const OwnerId& owner) {
@@ -47,6 +49,7 @@ void check_domain_loss(const ClusterState& state, const std::string& lost_domain
 }  // namespace
 
 AdminHarness::AdminHarness(const PoolOptions& options) : control_plane(loop, options, &fleet) {
+  control_plane.add_frontend("default", frontend_capacity);
   const bool is_created = run_request(make_create_tenant("acme")) &&
                           run_request(make_create_network({"acme", "prod"}, 1));
   IPSECGW_CHECK(is_created, "cannot create the network acme/prod");

@@ -35,6 +35,7 @@ proto::AdminRequest make_create_network(const QualifiedName& name, Vni vni) {
   proto::NetworkRecord& network = *request.mutable_create_network();
   set_name(network, name);
   network.set_vni(vni);
+  network.set_frontend_group("default");
   *network.add_routes()->mutable_prefix() = to_proto(IpPrefix::parse("192.168.0.0/24").value());
   return request;
 }
