@@ -35,7 +35,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A partition between sites of several failure domains each may evict the front ends of both | Loss that the gateway causes | The rule knows no level above the failure domain |
 | Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out | Probes to outside targets |
 | Twenty wrong passwords from any addresses lock out a user | Loss of service that a stranger can cause | Exempting the user's own addresses |
-| Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. The node could verify the address itself |
+| Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. [No rule gives both](unverified-addresses.md) |
 | An export omits users' passwords | Loss when a cluster is rebuilt from an export | `apply` only warns. An export of the hashes would let tokens read them. A backup has them |
 | Without `max_peak_rate`, a tenant can create an uncapped tunnel beside a capped one | Wrong result for an operator who caps only the tunnel | The quota has no default |
 | A restore brings back the backup's tokens | Leak: a later revocation is undone, as for users, keys and CRLs | Nothing outside the store records revocations. They must be repeated |

@@ -12,6 +12,7 @@ from harness.store import STORE_MEMBERS, kill_processes
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 BURST_PACKET_COUNT = 20  # More than twice the credit of an unverified address.
+MARKER_PAYLOAD_SIZE = 1200  # Larger than any ESP packet of a burst.
 
 
 @pytest.mark.parametrize("names", [STORE_MEMBERS, ["controller-1", "controller-2", "controller-3"]],
@@ -28,6 +29,10 @@ def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster
                 count += datagram != NAT_KEEPALIVE and not datagram.startswith(NON_ESP_MARKER)
         return count
 
+    def is_marker_delivered() -> bool:
+        site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(MARKER_PAYLOAD_SIZE)))
+        return len(site.peer.socket.recv(2000)) > MARKER_PAYLOAD_SIZE
+
     new_cluster.run_json("cluster up", controllers=3)
     with LoopbackSite(new_cluster) as site, socket.socket(type=socket.SOCK_DGRAM) as new_socket:
         new_socket.bind(("127.0.0.77", 0))
@@ -40,3 +45,8 @@ def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster
         kill_processes(new_cluster, *names)
 
         wait_until(lambda: receive_burst() == BURST_PACKET_COUNT, "a whole burst arrives")
+
+        new_cluster.run_json("cluster up")
+
+        wait_until(lambda: receive_burst() == 0, "the limit applies again")
+        wait_until(is_marker_delivered, "traffic returns to the verified address")
