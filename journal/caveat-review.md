@@ -21,12 +21,13 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A front end that could not reach several failure domains lost its share of their packets | Loss until the repair | One reachability rule evicts it |
 | Outbound packets that waited were not charged | Wrong result: traffic above `peak_rate` | They are charged |
 | A group had no limit until the scheduler had seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Such a group [admits nothing](frontend-admission.md). `FrontendGroupTest` |
+| Calibration ignored the interface's speed | Wrong result (P5) where the link is slower than the CPU | A reported speed [bounds the capacity](frontend-admission.md). `test_interface_speed.py` |
 
 ## Faults that remain open
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
-| Calibration measures CPU time, not the link | Wrong result (P5) where the link is slower than the CPU | The operator must set `capacity` |
+| Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream |
 | Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |
 | ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |

@@ -50,3 +50,18 @@ with all of them evicted, there are none, and it applied no limit.
 | Store the last capacity with the group | It does not cover the first start, and the front ends that return may be fewer or slower. |
 | Admit now, and check when a front end joins | An admitted commitment cannot be withdrawn. |
 | Refuse new tunnels and increases (chosen) | It is the rule for a pool without nodes. Decreases and deletions still work, and a mistyped group fails at the first tunnel. |
+
+## The speed of the interfaces
+
+A node with two workers calibrated 6.8 Gbit/s whatever its link. On a TAP device that reports 10 Mbit/s it now advertises
+4.1 Mbit/s: both directions of a tunnel cross its interface each way, and 82% is committable. No physical card was measured.
+
+| Option | Verdict |
+|---|---|
+| Use the speed as a `capacity` override | An override has independent bounds on bits and packets, so it would discard the CPU's cost model and the ciphers' costs. |
+| Advertise the link as a second resource | Exact, but not built. Reservations have one cost per worker, and a scheduler of 0.2.0 would ignore the field. |
+| Raise the costs per packet and per byte to their time on the wire (chosen) | It bounds both resources for every scheduler. Where the CPU limits packets and the link limits bytes, it admits less than the exact rule, at worst half. |
+
+The front ends of a machine share its interfaces, and none knows at its start how many will follow. Each divides the speed by
+its watchdog index plus one. Some index among N siblings is at least N - 1, and admission treats all as the weakest, so no record
+has to change later. Roles or groups that share an interface do not know of each other.

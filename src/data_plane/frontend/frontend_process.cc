@@ -5,6 +5,8 @@
 #include "data_plane/frontend/frontend_policy.h"
 #include "data_plane/frontend/sibling_watchdog.h"
 #include "data_plane/frontend/standby_sockets.h"
+#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/rate_control/interface_cost.h"
 #include "data_plane/steering/frontend_control.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
@@ -46,6 +48,17 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
   return record;
 }
 
+// Returns the interfaces toward nodes, peers and tenants. A name is empty if it is unknown.
+std::array<std::string, 3> list_interface_names(const FrontendConfig& config) {
+  const auto select_name = [](const std::string& configured_name, const IpAddress& address) {
+    return configured_name.empty() ? find_interface_name(address).value_or("") : configured_name;
+  };
+  const XdpConfig xdp = config.edge.xdp.value_or(XdpConfig{});
+  return {select_name("", config.address),
+          select_name(xdp.peer_interface, config.edge.nat_t_endpoint.address),
+          select_name(xdp.tenant_interface, config.edge.vxlan_endpoint.address)};
+}
+
 AddressLocation get_address_location(const FrontendConfig& config) {
   if (config.edge.has_virtual_addresses) return AddressLocation::one_machine;
   return config.advertised_gateway_address ? AddressLocation::load_balancer
@@ -63,10 +76,6 @@ class FrontendProcess {
                                                      read_thread_cpu_share(/*thread_count=*/1)));
     RETURN_IF_ERROR(start_forwarder(incarnation));
     RETURN_IF_ERROR(start_control(incarnation));
-    ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
-                     SiblingWatchdog::open(config_.edge.nat_t_endpoint,
-                                           config_.member.failure_timeout, loop_.get_time()));
-    watchdog_.emplace(std::move(watchdog));
     log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
              incarnation.to_string());
     ASSIGN_OR_RETURN(const auto monitor,
@@ -118,8 +127,16 @@ class FrontendProcess {
     ASSIGN_OR_RETURN(transport_, create_grpc_transport(loop_, {.role = Role::frontend,
                                                                .incarnation = incarnation,
                                                                .member = config_.member}));
+    ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
+                     SiblingWatchdog::open(config_.edge.nat_t_endpoint,
+                                           config_.member.failure_timeout, loop_.get_time()));
+    watchdog_.emplace(std::move(watchdog));
+    // One of N siblings has an index of at least N - 1, and admission assumes that every front end
+    // of a group is like the weakest. So together they stay within the interfaces' speeds.
+    const proto::CostModel cost_model = apply_interface_speeds(
+        cost_model_, list_interface_names(config_), watchdog_->get_index() + 1);
     const proto::FrontendRecord record =
-        make_frontend_record(config_, incarnation, cost_model_, forwarder_->get_link_endpoint());
+        make_frontend_record(config_, incarnation, cost_model, forwarder_->get_link_endpoint());
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
                      control_drops_);

@@ -31,6 +31,8 @@ class SiblingWatchdog {
   void kill_hung_siblings(TimePoint current_time);
 
   [[nodiscard]] bool has_healthy_sibling() const { return !healthy_indexes_.empty(); }
+  // The lowest index that no sibling had in open().
+  [[nodiscard]] std::size_t get_index() const { return static_cast<std::size_t>(index_); }
 
  private:
   struct Probe {

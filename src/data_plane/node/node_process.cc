@@ -6,6 +6,8 @@
 #include "data_plane/packet_io/packet_settings.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/udp_socket.h"
+#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/rate_control/interface_cost.h"
 #include "shared/capacity/cpu_quota.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/field_reader.h"
@@ -151,7 +153,11 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
   *descriptor.mutable_incarnation() = to_proto(incarnation);
   descriptor.set_name(config.member.name);
   descriptor.set_failure_domain(config.member.failure_domain);
-  advertise_capacity(cost_model, config.worker_count, config.capacity, descriptor);
+  // Both directions of a tunnel enter and leave through the one interface.
+  const std::vector<std::string> interface_names(2,
+                                                 find_interface_name(config.address).value_or(""));
+  advertise_capacity(apply_interface_speeds(cost_model, interface_names, config.worker_count),
+                     config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
 }

@@ -62,4 +62,12 @@ Expected<std::string> find_interface_name(const IpAddress& address) {
   return make_error(ErrorCode::not_found, "no interface has address {}", address.to_string());
 }
 
+std::optional<std::uint64_t> read_interface_speed(const std::string& name) {
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  if (!query_interface(name, SIOCETHTOOL, &settings)) return std::nullopt;
+  const std::uint32_t megabits = ethtool_cmd_speed(&settings);
+  if (megabits == 0 || megabits == static_cast<std::uint32_t>(SPEED_UNKNOWN)) return std::nullopt;
+  return std::uint64_t{megabits} * 1'000'000;
+}
+
 }  // namespace ipsecgw

@@ -1,6 +1,8 @@
 // The settings of a network interface in the calling thread's network namespace.
 #pragma once
 
+#include <optional>
+
 #include "shared/common/address.h"
 
 namespace ipsecgw {
@@ -18,5 +20,9 @@ struct NetworkInterface {
 
 // Returns the name of the interface that has address.
 [[nodiscard]] Expected<std::string> find_interface_name(const IpAddress& address);
+
+// Returns bits per second, or nullopt unless the kernel reports a speed. Loopback, most virtual
+// network cards and a card without a carrier have none.
+[[nodiscard]] std::optional<std::uint64_t> read_interface_speed(const std::string& name);
 
 }  // namespace ipsecgw

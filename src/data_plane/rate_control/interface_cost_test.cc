@@ -1,0 +1,39 @@
+#include "data_plane/rate_control/interface_cost.h"
+
+#include <gtest/gtest.h>
+
+#include "shared/capacity/capacity_model.h"
+
+namespace ipsecgw {
+namespace {
+
+proto::CostModel make_cpu_model() {
+  proto::CostModel model;
+  model.set_cpu_share(0.5);
+  model.add_costs()->set_nanoseconds_per_packet(1000);
+  model.mutable_costs(0)->set_nanoseconds_per_byte(1);
+  return model;
+}
+
+TEST(InterfaceCostTest, ThreadsAndTraversalsDivideASlowInterface) {
+  const InterfaceUse use{.bits_per_second = 800'000'000, .traversal_count = 2, .thread_count = 4};
+  const TrafficRate max_rate =
+      CapacityModel(apply_interface_cost(make_cpu_model(), use)).get_max_rate();
+  const double expected_bit_rate = 100e6 * committable_share;
+  EXPECT_NEAR(max_rate.bits_per_second, expected_bit_rate, 100);
+  EXPECT_NEAR(max_rate.packets_per_second, expected_bit_rate / 8 / 202, 1);
+}
+
+TEST(InterfaceCostTest, FastInterfaceKeepsTheCpuCosts) {
+  EXPECT_EQ(apply_interface_cost(make_cpu_model(), {10'000'000'000}).SerializeAsString(),
+            make_cpu_model().SerializeAsString());
+}
+
+TEST(InterfaceCostTest, InterfaceWithoutASpeedKeepsTheCpuCosts) {
+  const std::array<std::string, 2> names{"lo", ""};
+  EXPECT_EQ(apply_interface_speeds(make_cpu_model(), names, 64).SerializeAsString(),
+            make_cpu_model().SerializeAsString());
+}
+
+}  // namespace
+}  // namespace ipsecgw
