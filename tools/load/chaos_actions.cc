@@ -28,10 +28,10 @@ Expected<void> wait_for_tasks(std::vector<std::future<Expected<void>>> tasks) {
 }  // namespace
 
 Expected<Targets> ActionExecutor::execute_action(const scenario::RunChaos& action) {
-  scenario::FaultSampler sampler(action, selector_.draw_seed());
+  scenario::FaultSampler sampler(action, selector_.sample_seed());
   while (Clock::now() + checker::min_fault_observation_time <
          get_start_time() + context_.scenario.duration) {
-    ASSIGN_OR_RETURN(const auto faults, resolve_episode(action, sampler.draw_episode()));
+    ASSIGN_OR_RETURN(const auto faults, resolve_episode(action, sampler.sample_episode()));
     if (faults.empty()) continue;
     const auto inject_faults = [&] { return run_episode(faults, action.move_count); };
     if (faults.size() > 1 || faults.front().action.is_exempt()) {
@@ -102,7 +102,7 @@ Expected<void> ActionExecutor::move_tunnels_into_fault(const Targets& targets, T
     if (index % 2 == 0 || hosted_ids.empty()) {
       moves[index].target_node = node->name;
     } else {
-      ids[index] = hosted_ids[selector_.draw_seed() % hosted_ids.size()];
+      ids[index] = hosted_ids[selector_.sample_seed() % hosted_ids.size()];
     }
   }
   return run_in_parallel(context_.stop_token, ids.size(), [&](std::size_t index) {

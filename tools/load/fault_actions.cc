@@ -26,7 +26,7 @@ Expected<ActionExecutor::ResolvedFault> ActionExecutor::resolve_fault(
   if (action.probed_tunnel_count) {  // Sampling keeps the order.
     const TunnelIds ids = std::exchange(fault.targets.tunnel_ids, {});
     std::sample(ids.begin(), ids.end(), std::back_inserter(fault.targets.tunnel_ids),
-                *action.probed_tunnel_count, peer::RandomEngine(selector_.draw_seed()));
+                *action.probed_tunnel_count, peer::RandomEngine(selector_.sample_seed()));
   }
   fault.leader_count = std::ranges::count_if(fault.targets.processes, is_leader);
   if (const auto* links = std::get_if<scenario::FailLinks>(&action.effect)) {

@@ -44,7 +44,7 @@ class TargetSelector {
   // Orders by packet rate, lowest first, and equal rates at random.
   void sort_by_packet_rate(TunnelIds& ids);
 
-  [[nodiscard]] std::uint64_t draw_seed() { return engine_(); }
+  [[nodiscard]] std::uint64_t sample_seed() { return engine_(); }
 
  private:
   [[nodiscard]] bool matches_selector(const scenario::ProcessSelector& selector,

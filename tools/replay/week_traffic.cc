@@ -33,11 +33,11 @@ double get_level(double week_hour) {
 
 WeekTraffic::WeekTraffic(std::size_t tunnel_count, double committed_share, std::uint64_t seed)
     : engine_(seed), tunnels_(tunnel_count) {
-  std::lognormal_distribution<double> draw_size(-size_sigma * size_sigma / 2, size_sigma);
+  std::lognormal_distribution<double> sample_size(-size_sigma * size_sigma / 2, size_sigma);
   double total_size = 0;
   double active_size = 0;
   for (Tunnel& tunnel : tunnels_) {
-    tunnel.commitment = std::min(draw_size(engine_), max_size);
+    tunnel.commitment = std::min(sample_size(engine_), max_size);
     tunnel.peak_rate = engine_() % 2 == 0 ? tunnel.commitment : 0;
     tunnel.offset_hours = std::uniform_real_distribution(-1.0, 1.0)(engine_);
     total_size += tunnel.commitment;
@@ -60,7 +60,7 @@ std::vector<double> WeekTraffic::sample_rates(Duration time) {
   const double memory = std::exp(-to_seconds(time - std::exchange(last_time_, time)) /
                                  to_seconds(deviation_correlation_time));
   const double amplitude = deviation_sigma * std::sqrt(3 * (1 - memory * memory));
-  std::uniform_real_distribution draw_innovation(-amplitude, amplitude);
+  std::uniform_real_distribution sample_innovation(-amplitude, amplitude);
   const double sale =
       sale_rate * get_trapezoid(hour, sale_start_hour, 0.25, 1, sale_start_hour + 6);
   std::vector<double> rates(tunnels_.size());
@@ -68,7 +68,7 @@ std::vector<double> WeekTraffic::sample_rates(Duration time) {
   for (std::size_t number = 0; number < tunnels_.size(); ++number) {
     Tunnel& tunnel = tunnels_[number];
     if (tunnel.peak_rate == 0) continue;
-    tunnel.deviation = memory * tunnel.deviation + draw_innovation(engine_);
+    tunnel.deviation = memory * tunnel.deviation + sample_innovation(engine_);
     rates[number] += tunnel.peak_rate * get_level(hour + tunnel.offset_hours) *
                      std::max(1 + tunnel.deviation, 0.0);
   }

@@ -11,13 +11,13 @@ constexpr Duration max_fault_gap = 1s;
 
 }  // namespace
 
-Episode FaultSampler::draw_episode() {
+Episode FaultSampler::sample_episode() {
   ++episode_count_;
   const bool overlaps = chaos_.overlap_interval && episode_count_ % *chaos_.overlap_interval == 0;
-  return overlaps ? draw_overlapping_faults() : draw_isolated_fault();
+  return overlaps ? sample_overlapping_faults() : sample_isolated_fault();
 }
 
-Episode FaultSampler::draw_isolated_fault() {
+Episode FaultSampler::sample_isolated_fault() {
   if (remaining_faults_.empty()) {
     remaining_faults_ = chaos_.faults;
     std::ranges::shuffle(remaining_faults_, engine_);
@@ -27,7 +27,7 @@ Episode FaultSampler::draw_isolated_fault() {
   return episode;
 }
 
-Episode FaultSampler::draw_overlapping_faults() {
+Episode FaultSampler::sample_overlapping_faults() {
   Episode episode(2 + engine_() % (max_overlapping_fault_count - 1));
   Duration offset{};
   for (TimedFault& timed : episode) {

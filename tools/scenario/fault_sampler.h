@@ -20,11 +20,11 @@ class FaultSampler {
   // chaos outlives this object.
   FaultSampler(const RunChaos& chaos, std::uint64_t seed) : chaos_(chaos), engine_(seed) {}
 
-  [[nodiscard]] Episode draw_episode();
+  [[nodiscard]] Episode sample_episode();
 
  private:
-  Episode draw_isolated_fault();
-  Episode draw_overlapping_faults();
+  Episode sample_isolated_fault();
+  Episode sample_overlapping_faults();
 
   const RunChaos& chaos_;
   peer::RandomEngine engine_;

@@ -44,10 +44,10 @@ TEST(FaultSamplerTest, DrawsEveryFaultAloneAndMakesTheOthersOverlap) {
   for (int round = 0; round < 100; ++round) {
     std::multiset<std::string> names;
     for (int count = 0; count < 3; ++count) {
-      for (const TimedFault& timed : sampler.draw_episode()) names.insert(timed.fault.name);
+      for (const TimedFault& timed : sampler.sample_episode()) names.insert(timed.fault.name);
     }
     ASSERT_EQ(names, (std::multiset<std::string>{"a", "b", "c"}));
-    const Episode episode = sampler.draw_episode();
+    const Episode episode = sampler.sample_episode();
     ASSERT_GE(episode.size(), 2);
     for (const auto& [start_offset, fault] : episode) {
       ASSERT_GT(start_offset + fault.duration.value(), episode.back().start_offset);

@@ -16,13 +16,13 @@ RoleProcess& Cluster::add_process(std::deque<RoleProcess>& role_processes, std::
                                   typename RoleProcess::Factory factory) {
   ProcessConfig config{std::move(name), std::move(failure_domain),
                        make_indexed_address("172.16.0.0", processes_.size()),
-                       [this] { return network.draw_latency(); }};
+                       [this] { return network.sample_latency(); }};
   RoleProcess& process = role_processes.emplace_back(loop, std::move(config), std::move(factory));
   processes_.push_back(&process);
   processes_by_name_[process.get_name()] = &process;
   network.add_process(process);
   // Monotonic clocks of different machines are unrelated.
-  process.advance_monotonic_clock(sampler.draw_duration(1000h));
+  process.advance_monotonic_clock(sampler.sample_duration(1000h));
   process.start_process();
   return process;
 }
@@ -89,7 +89,7 @@ void Cluster::send_request(const std::shared_ptr<PendingRequest>& pending) {
     if (!pending->callback || (!outcome && outcome.error().code == ErrorCode::unavailable)) return;
     loop.post_task(std::bind_front(std::exchange(pending->callback, nullptr), outcome));
   };
-  ControllerProcess& process = sampler.draw_element(controllers);
+  ControllerProcess& process = sampler.sample_element(controllers);
   process.post_task([&process, pending, handle_outcome] {
     if (Controller* controller = process.get_program()->get_controller()) {
       controller->get_admin_client().submit_request(pending->request, handle_outcome);

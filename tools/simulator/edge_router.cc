@@ -98,7 +98,8 @@ void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> dat
     for (const Observer& observer : observers_) observer(datagram);
   }
   if (host != external_address) {
-    std::vector<Duration> delays = network_.draw_delays(host, external_address, Channel::datagram);
+    std::vector<Duration> delays =
+        network_.sample_delays(host, external_address, Channel::datagram);
     if (delays.empty() || is_cut(host, datagrams[0].source, &OutsideLinkFault::cuts_output)) return;
     if (!is_probe) {
       // The checker verifies what the gateway sends, so it must not see copies that are made later.
@@ -112,7 +113,8 @@ void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> dat
   if (route == nullptr) return;
   const IpAddress& address = route->frontend.get_address();
   if (is_cut(address, datagrams[0].destination, &OutsideLinkFault::cuts_input)) return;
-  std::vector<Duration> delays = network_.draw_delays(external_address, address, Channel::datagram);
+  std::vector<Duration> delays =
+      network_.sample_delays(external_address, address, Channel::datagram);
   // A tenant packet has no sequence number, so the gateway would rightly send each of its copies.
   if (datagrams[0].destination == gateway_.vxlan && !delays.empty()) delays.resize(1);
   post_copies(route->frontend, delays,

@@ -8,14 +8,14 @@ constexpr std::size_t max_active_fault_count = 5;
 // Long enough for a message to outlive the move, failover or handshake to which it belongs.
 constexpr Duration max_message_delay = 3s;
 
-Duration draw_targeting_delay(Sampler& sampler) { return sampler.draw_log_uniform(50us, 20ms); }
+Duration sample_targeting_delay(Sampler& sampler) { return sampler.sample_log_uniform(50us, 20ms); }
 
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster)
     : cluster_(cluster),
       sampler_(cluster.sampler),
-      kinds_(sampler_.draw_subset<FaultKind>({
+      kinds_(sampler_.sample_subset<FaultKind>({
           {"crash", &FaultInjector::start_crash},
           {"pause", &FaultInjector::start_pause},
           {"isolation", &FaultInjector::start_isolation},
@@ -31,9 +31,9 @@ FaultInjector::FaultInjector(Cluster& cluster)
       })),
       // Any length; a race with failure detection; longer than the timeout of an acquire.
       duration_ranges_(
-          sampler_.draw_subset<DurationRange>({{1ms, 20s}, {250ms, 1500ms}, {2s, 4s}})),
-      max_interval_(sampler_.draw_log_uniform(200ms, 2s)),
-      targeting_probability_(sampler_.draw_value({0.0, 0.05, 0.3})) {
+          sampler_.sample_subset<DurationRange>({{1ms, 20s}, {250ms, 1500ms}, {2s, 4s}})),
+      max_interval_(sampler_.sample_log_uniform(200ms, 2s)),
+      targeting_probability_(sampler_.sample_value({0.0, 0.05, 0.3})) {
   watch_store();
   schedule_random_fault();
 }
@@ -61,12 +61,12 @@ void FaultInjector::watch_store() {
     Process& node = cluster_.get_process(current->record.node().name());
     Processes others = list_witnesses(node);
     others.push_back(cluster_.find_lease_holder(scheduler_lease_index));
-    schedule_targeted_fault(sampler_.draw_bool() ? Processes{&node} : others);
+    schedule_targeted_fault(sampler_.sample_bool() ? Processes{&node} : others);
     // An owner that returns just after its eviction races with its successor.
     if (current->record.state() < proto::OWNER_STATE_FAILED) return;
     for (const auto& fault : active_faults_) {
-      if (sampler_.draw_bool(targeting_probability_))
-        schedule_fault_end(fault.first, draw_targeting_delay(sampler_));
+      if (sampler_.sample_bool(targeting_probability_))
+        schedule_fault_end(fault.first, sample_targeting_delay(sampler_));
     }
   };
   const auto target_assignee = [this](TunnelIndex /*index*/, const auto* /*previous*/,
@@ -79,26 +79,26 @@ void FaultInjector::watch_store() {
 }
 
 void FaultInjector::schedule_random_fault() {
-  cluster_.loop.post_delayed_task(sampler_.draw_duration(max_interval_),
+  cluster_.loop.post_delayed_task(sampler_.sample_duration(max_interval_),
                                   scope_.bind_callback([this] {
-                                    inject_fault(draw_targets());
+                                    inject_fault(sample_targets());
                                     schedule_random_fault();
                                   }));
 }
 
 void FaultInjector::schedule_targeted_fault(Processes candidates) {
   std::erase(candidates, nullptr);
-  if (candidates.empty() || !sampler_.draw_bool(targeting_probability_)) return;
-  Process* target = sampler_.draw_element(candidates);
-  cluster_.loop.post_delayed_task(draw_targeting_delay(sampler_),
+  if (candidates.empty() || !sampler_.sample_bool(targeting_probability_)) return;
+  Process* target = sampler_.sample_element(candidates);
+  cluster_.loop.post_delayed_task(sample_targeting_delay(sampler_),
                                   scope_.bind_callback([this, target] { inject_fault({target}); }));
 }
 
 void FaultInjector::inject_fault(const Processes& targets) {
   if (active_faults_.size() == max_active_fault_count) return;
-  const FaultKind& kind = sampler_.draw_element(kinds_);
-  const auto [min_duration, max_duration] = sampler_.draw_element(duration_ranges_);
-  const Duration duration = sampler_.draw_log_uniform(min_duration, max_duration);
+  const FaultKind& kind = sampler_.sample_element(kinds_);
+  const auto [min_duration, max_duration] = sampler_.sample_element(duration_ranges_);
+  const Duration duration = sampler_.sample_log_uniform(min_duration, max_duration);
   last_targets_ = targets;
   const std::uint64_t number = ++fault_count_;
   cluster_.trace.print_event("fault {}: {} for {:.6f} s", number, kind.name, to_seconds(duration));
@@ -117,14 +117,14 @@ void FaultInjector::schedule_fault_end(std::uint64_t number, Duration delay) {
   cluster_.loop.post_delayed_task(delay, scope_.bind_callback(end_fault));
 }
 
-Processes FaultInjector::draw_targets() {
-  if (!last_targets_.empty() && sampler_.draw_bool(0.2)) return last_targets_;
+Processes FaultInjector::sample_targets() {
+  if (!last_targets_.empty() && sampler_.sample_bool(0.2)) return last_targets_;
   const Processes& all = cluster_.get_processes();
-  if (sampler_.draw_bool(0.7)) return {sampler_.draw_element(all)};
-  return sampler_.draw_value<Processes>({
+  if (sampler_.sample_bool(0.7)) return {sampler_.sample_element(all)};
+  return sampler_.sample_value<Processes>({
       all,
-      sampler_.draw_subset(all),
-      list_domain_processes(cluster_, sampler_.draw_element(all)->get_failure_domain()),
+      sampler_.sample_subset(all),
+      list_domain_processes(cluster_, sampler_.sample_element(all)->get_failure_domain()),
       list_processes(cluster_.controllers),
       list_processes(cluster_.frontends),
       list_processes(cluster_.nodes),
@@ -132,13 +132,13 @@ Processes FaultInjector::draw_targets() {
 }
 
 // Takes none, all or some of each role, since each role's links carry another protocol.
-Processes FaultInjector::draw_link_ends() {
+Processes FaultInjector::sample_link_ends() {
   Processes ends;
   for (const Processes& role :
        {list_processes(cluster_.controllers), list_processes(cluster_.frontends),
         list_processes(cluster_.nodes)}) {
-    if (sampler_.draw_bool(0.35)) continue;
-    const Processes selection = sampler_.draw_bool() ? role : sampler_.draw_subset(role);
+    if (sampler_.sample_bool(0.35)) continue;
+    const Processes selection = sampler_.sample_bool() ? role : sampler_.sample_subset(role);
     ends.insert(ends.end(), selection.begin(), selection.end());
   }
   return ends;
@@ -155,21 +155,21 @@ Processes FaultInjector::list_witnesses(const Process& node) const {
   return witnesses;
 }
 
-AddressSet FaultInjector::draw_store_clients() {
-  const Processes clients = sampler_.draw_subset(list_processes(cluster_.controllers));
+AddressSet FaultInjector::sample_store_clients() {
+  const Processes clients = sampler_.sample_subset(list_processes(cluster_.controllers));
   cluster_.trace.print_event("fault: store clients {}", format_names(clients));
   return collect_addresses(clients);
 }
 
 Task FaultInjector::impair_links(const Processes& targets, LinkFault fault) {
-  const Processes others = draw_link_ends();
+  const Processes others = sample_link_ends();
   fault.sources = collect_addresses(targets);
   fault.destinations = collect_addresses(others);
-  const bool includes_edge = sampler_.draw_bool(0.3);
+  const bool includes_edge = sampler_.sample_bool(0.3);
   if (includes_edge) fault.destinations.insert(external_address);
-  if (sampler_.draw_bool(0.3))
-    fault.channel = sampler_.draw_value({Channel::control, Channel::datagram});
-  const auto direction = sampler_.draw_value<std::string_view>({"<->", "<->", "->", "<-"});
+  if (sampler_.sample_bool(0.3))
+    fault.channel = sampler_.sample_value({Channel::control, Channel::datagram});
+  const auto direction = sampler_.sample_value<std::string_view>({"<->", "<->", "->", "<-"});
   cluster_.trace.print_event(
       "fault: links {} {} {}{}{}", format_names(targets), direction, format_names(others),
       includes_edge ? ",edge" : "",
@@ -202,24 +202,24 @@ Task FaultInjector::start_link_stall(const Processes& targets, Duration duration
 }
 
 Task FaultInjector::start_message_loss(const Processes& targets, Duration /*duration*/) {
-  return impair_links(targets, {.loss_ratio = sampler_.draw_value({0.05, 0.3, 0.7})});
+  return impair_links(targets, {.loss_ratio = sampler_.sample_value({0.05, 0.3, 0.7})});
 }
 
 Task FaultInjector::start_reordering(const Processes& targets, Duration /*duration*/) {
-  return impair_links(targets, {.delay_ratio = sampler_.draw_value({0.1, 0.5, 1.0}),
-                                .max_delay = sampler_.draw_log_uniform(2ms, max_message_delay)});
+  return impair_links(targets, {.delay_ratio = sampler_.sample_value({0.1, 0.5, 1.0}),
+                                .max_delay = sampler_.sample_log_uniform(2ms, max_message_delay)});
 }
 
 Task FaultInjector::start_duplication(const Processes& targets, Duration /*duration*/) {
   return impair_links(
-      targets, {.duplication_ratio = sampler_.draw_value({0.2, 1.0}),
-                .max_delay = sampler_.draw_value<Duration>({2ms, 300ms, max_message_delay})});
+      targets, {.duplication_ratio = sampler_.sample_value({0.2, 1.0}),
+                .max_delay = sampler_.sample_value<Duration>({2ms, 300ms, max_message_delay})});
 }
 
 Task FaultInjector::start_clock_jump(const Processes& targets, Duration /*duration*/) {
-  const Duration magnitude = sampler_.draw_log_uniform(100ms, 1000h);
-  const Duration wall_offset = magnitude * sampler_.draw_value({-1, 1});
-  const Duration monotonic_offset = magnitude * sampler_.draw_value({0, 0, 1});
+  const Duration magnitude = sampler_.sample_log_uniform(100ms, 1000h);
+  const Duration wall_offset = magnitude * sampler_.sample_value({-1, 1});
+  const Duration monotonic_offset = magnitude * sampler_.sample_value({0, 0, 1});
   cluster_.trace.print_event("fault: clocks of {} jump by {:g} s (wall) and {:g} s (monotonic)",
                              format_names(targets), to_seconds(wall_offset),
                              to_seconds(monotonic_offset));
@@ -234,20 +234,20 @@ Task FaultInjector::start_clock_jump(const Processes& targets, Duration /*durati
 
 Task FaultInjector::start_store_outage(const Processes& /*targets*/, Duration /*duration*/) {
   return cluster_.store.add_fault(
-      {.clients = draw_store_clients(), .unknown_ratio = 1, .is_watch_stalled = true});
+      {.clients = sample_store_clients(), .unknown_ratio = 1, .is_watch_stalled = true});
 }
 
 Task FaultInjector::start_unknown_outcomes(const Processes& /*targets*/, Duration /*duration*/) {
   return cluster_.store.add_fault(
-      {.clients = draw_store_clients(),
-       .unknown_ratio = sampler_.draw_value({0.1, 0.5, 1.0}),
-       .max_apply_delay = sampler_.draw_value<Duration>({0s, 300ms, max_message_delay})});
+      {.clients = sample_store_clients(),
+       .unknown_ratio = sampler_.sample_value({0.1, 0.5, 1.0}),
+       .max_apply_delay = sampler_.sample_value<Duration>({0s, 300ms, max_message_delay})});
 }
 
 Task FaultInjector::start_watch_lag(const Processes& /*targets*/, Duration /*duration*/) {
-  return cluster_.store.add_fault({.clients = draw_store_clients(),
-                                   .watch_lag = sampler_.draw_log_uniform(5ms, 2s),
-                                   .is_watch_stalled = sampler_.draw_bool()});
+  return cluster_.store.add_fault({.clients = sample_store_clients(),
+                                   .watch_lag = sampler_.sample_log_uniform(5ms, 2s),
+                                   .is_watch_stalled = sampler_.sample_bool()});
 }
 
 }  // namespace ipsecgw::simulator

@@ -32,10 +32,10 @@ class FaultInjector {
   // Does nothing if the fault has ended by then.
   void schedule_fault_end(std::uint64_t number, Duration delay);
 
-  [[nodiscard]] Processes draw_targets();
-  [[nodiscard]] Processes draw_link_ends();
+  [[nodiscard]] Processes sample_targets();
+  [[nodiscard]] Processes sample_link_ends();
   [[nodiscard]] Processes list_witnesses(const Process& node) const;
-  [[nodiscard]] AddressSet draw_store_clients();
+  [[nodiscard]] AddressSet sample_store_clients();
   // Draws the other end, the channel and the direction of fault, and applies it.
   [[nodiscard]] Task impair_links(const Processes& targets, LinkFault fault);
 

@@ -35,16 +35,17 @@ bool Network::is_link_down(const IpAddress& source, const IpAddress& destination
   });
 }
 
-std::vector<Duration> Network::draw_delays(const IpAddress& source, const IpAddress& destination,
-                                           Channel channel) {
-  std::vector<Duration> delays{draw_latency()};
+std::vector<Duration> Network::sample_delays(const IpAddress& source, const IpAddress& destination,
+                                             Channel channel) {
+  std::vector<Duration> delays{sample_latency()};
   Duration hold_time{};
   for (const LinkFault& fault : faults_) {
     if (!affects_link(fault, source, destination, channel)) continue;
-    if (sampler_.draw_bool(fault.loss_ratio)) return {};
-    if (sampler_.draw_bool(fault.delay_ratio)) delays[0] += sampler_.draw_duration(fault.max_delay);
-    if (sampler_.draw_bool(fault.duplication_ratio)) {
-      delays.push_back(latency_ + sampler_.draw_duration(fault.max_delay));
+    if (sampler_.sample_bool(fault.loss_ratio)) return {};
+    if (sampler_.sample_bool(fault.delay_ratio))
+      delays[0] += sampler_.sample_duration(fault.max_delay);
+    if (sampler_.sample_bool(fault.duplication_ratio)) {
+      delays.push_back(latency_ + sampler_.sample_duration(fault.max_delay));
     }
     hold_time = std::max(hold_time, fault.release_time - loop_.get_time());
   }
@@ -60,7 +61,7 @@ std::vector<Duration> Network::route_message(const Member& sender, const Member&
   trace_.hash_event(message.SerializeAsString());
   for (const MessageObserver& observer : message_observers_) observer(sender, recipient, message);
   std::vector<Duration> delays =
-      draw_delays(addresses_.at(sender.name), addresses_.at(recipient.name), Channel::control);
+      sample_delays(addresses_.at(sender.name), addresses_.at(recipient.name), Channel::control);
   if (trace_.is_verbose()) {
     trace_.print_event("{} -> {}{}: {}", sender.name, recipient.name,
                        delays.empty() ? " (lost)" : "", message.ShortDebugString());
@@ -77,7 +78,7 @@ std::vector<Duration> Network::route_datagram(const ReceivedDatagram& datagram) 
                         Channel::datagram);
   };
   if (std::ranges::any_of(faults_, is_too_large)) return {};
-  return draw_delays(datagram.source.address, datagram.destination.address, Channel::datagram);
+  return sample_delays(datagram.source.address, datagram.destination.address, Channel::datagram);
 }
 
 }  // namespace ipsecgw::simulator

@@ -56,9 +56,9 @@ class Network {
   // Returns whether every datagram from source to destination is lost or held.
   [[nodiscard]] bool is_link_down(const IpAddress& source, const IpAddress& destination) const;
   // Returns the delay of each copy of one message that arrives.
-  [[nodiscard]] std::vector<Duration> draw_delays(const IpAddress& source,
-                                                  const IpAddress& destination, Channel channel);
-  [[nodiscard]] Duration draw_latency() { return latency_ + sampler_.draw_duration(jitter_); }
+  [[nodiscard]] std::vector<Duration> sample_delays(const IpAddress& source,
+                                                    const IpAddress& destination, Channel channel);
+  [[nodiscard]] Duration sample_latency() { return latency_ + sampler_.sample_duration(jitter_); }
   // Every message that was sent so far arrives by this time.
   [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 

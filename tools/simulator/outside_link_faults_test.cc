@@ -39,7 +39,7 @@ TEST_P(OutsideLinkTest, EveryFaultWithdrawsOnlyItsFrontendAndKeepsP3) {
         ASSERT_THAT(list_withdrawn_frontends(cluster), testing::ElementsAre(frontend.get_name()))
             << simulation.finish_run().violation;
         end_fault();
-        simulation.run_for(2s + cluster.sampler.draw_duration(1s));
+        simulation.run_for(2s + cluster.sampler.sample_duration(1s));
         ASSERT_THAT(list_withdrawn_frontends(cluster), testing::IsEmpty());
       }
     }

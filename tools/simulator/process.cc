@@ -38,7 +38,7 @@ void Process::post_delayed_task(Duration delay, Task task) {
 }
 
 void Process::post_background_task(Task work, Task completion) {
-  const Duration delay = config_.draw_background_delay();
+  const Duration delay = config_.sample_background_delay();
   post_delayed_task(delay, std::move(work));
   post_delayed_task(delay, std::move(completion));
 }

@@ -13,7 +13,7 @@ struct ProcessConfig {
   std::string failure_domain;
   IpAddress address;  // On the internal network.
   // Returns how long one background task takes.
-  std::function<Duration()> draw_background_delay;
+  std::function<Duration()> sample_background_delay;
 };
 
 // The event loop and the clocks of one role instance, across its restarts.

@@ -15,53 +15,54 @@ namespace {
 constexpr Duration store_election_time = 650ms;
 
 // P3 needs a second instance of each role, and witnesses in two other failure domains.
-ClusterOptions draw_cluster_options(std::uint64_t seed, bool is_redundant) {
+ClusterOptions sample_cluster_options(std::uint64_t seed, bool is_redundant) {
   Sampler sampler(seed);
-  ClusterOptions options{.seed = sampler.draw_bits()};
-  options.controller_count = is_redundant ? 3 : sampler.draw_value({1, 2, 3, 3, 3, 5});
-  options.frontend_count = is_redundant ? 2 : sampler.draw_value({1, 2, 2, 3});
+  ClusterOptions options{.seed = sampler.sample_bits()};
+  options.controller_count = is_redundant ? 3 : sampler.sample_value({1, 2, 3, 3, 3, 5});
+  options.frontend_count = is_redundant ? 2 : sampler.sample_value({1, 2, 2, 3});
   options.node_count =
-      is_redundant ? sampler.draw_integer(4, 6) : sampler.draw_value({2, 3, 4, 4, 5, 5, 6, 7});
-  options.workers_per_node = sampler.draw_value({1, 1, 1, 2});
+      is_redundant ? sampler.sample_integer(4, 6) : sampler.sample_value({2, 3, 4, 4, 5, 5, 6, 7});
+  options.workers_per_node = sampler.sample_value({1, 1, 1, 2});
   options.domain_count =
-      is_redundant ? sampler.draw_integer(3, 6) : sampler.draw_value({1, 2, 3, 3, 4, 5, 7});
-  options.node.mtu = sampler.draw_value<std::size_t>({min_node_mtu, default_link_mtu, 9000});
-  options.node.ledger.checkpoint_delay = sampler.draw_log_uniform(1ms, 1s);
-  options.link_latency = sampler.draw_log_uniform(20us, 2ms);
-  options.store_latency = sampler.draw_log_uniform(200us, 10ms);
-  options.jitter = sampler.draw_value<Duration>({0s, 50us, 2ms});
+      is_redundant ? sampler.sample_integer(3, 6) : sampler.sample_value({1, 2, 3, 3, 4, 5, 7});
+  options.node.mtu = sampler.sample_value<std::size_t>({min_node_mtu, default_link_mtu, 9000});
+  options.node.ledger.checkpoint_delay = sampler.sample_log_uniform(1ms, 1s);
+  options.link_latency = sampler.sample_log_uniform(20us, 2ms);
+  options.store_latency = sampler.sample_log_uniform(200us, 10ms);
+  options.jitter = sampler.sample_value<Duration>({0s, 50us, 2ms});
   return options;
 }
 
 void inject_overlapping_faults(Simulation& simulation) {
   Sampler& sampler = simulation.cluster.sampler;
   Workload workload(simulation, Workload::Kind::unrestricted);
-  simulation.run_for(sampler.draw_duration(300ms));
+  simulation.run_for(sampler.sample_duration(300ms));
   {
     const FaultInjector injector(simulation.cluster);
     // Some runs outlast the 9 s after which the scheduler gives up on a seal quorum.
-    simulation.run_for(sampler.draw_bool(0.03) ? 15s : sampler.draw_log_uniform(2s, 6s));
+    simulation.run_for(sampler.sample_bool(0.03) ? 15s : sampler.sample_log_uniform(2s, 6s));
   }
   workload.finish_operations();
 }
 
 RunResult run_with_outside_link_fault(std::uint64_t seed, bool is_verbose) {
-  ClusterOptions options = draw_cluster_options(seed, /*is_redundant=*/true);
+  ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
   options.is_verbose = is_verbose;
   Sampler sampler(options.seed);
-  options.frontend_count = sampler.draw_value({2, 2, 3, 5});
-  options.has_virtual_addresses = sampler.draw_bool();
+  options.frontend_count = sampler.sample_value({2, 2, 3, 5});
+  options.has_virtual_addresses = sampler.sample_bool();
   Simulation simulation(options);
-  for (std::size_t count = sampler.draw_integer(1, 4); count > 0; --count) {
+  for (std::size_t count = sampler.sample_integer(1, 4); count > 0; --count) {
     simulation.fleet.create_tunnel({});
   }
   simulation.wait_for_convergence();
   const AvailabilityMonitor monitor(simulation.cluster, simulation.fleet);
-  simulation.run_for(2s + sampler.draw_duration(1s));
+  simulation.run_for(2s + sampler.sample_duration(1s));
   const Task end_fault =
-      cut_outside_links(simulation.cluster, sampler.draw_element(simulation.cluster.frontends),
-                        sampler.draw_integer(1, max_direction_mask));
-  simulation.run_for(sampler.draw_bool() ? 2 * checker::outage_limit : sampler.draw_duration(3s));
+      cut_outside_links(simulation.cluster, sampler.sample_element(simulation.cluster.frontends),
+                        sampler.sample_integer(1, max_direction_mask));
+  simulation.run_for(sampler.sample_bool() ? 2 * checker::outage_limit
+                                           : sampler.sample_duration(3s));
   end_fault();
   simulation.run_for(checker::outage_limit);
   return simulation.finish_run();
@@ -70,10 +71,10 @@ RunResult run_with_outside_link_fault(std::uint64_t seed, bool is_verbose) {
 void inject_isolated_fault(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   Sampler& sampler = cluster.sampler;
-  Processes targets{sampler.draw_element(cluster.get_processes())};
-  if (sampler.draw_bool()) {
+  Processes targets{sampler.sample_element(cluster.get_processes())};
+  if (sampler.sample_bool()) {
     targets = list_domain_processes(cluster, targets.front()->get_failure_domain());
-    if (sampler.draw_bool()) {
+    if (sampler.sample_bool()) {
       cluster.trace.print_event("fault: the store loses its leader");
       cluster.loop.post_delayed_task(
           store_election_time, cluster.store.add_fault({.clients = collect_addresses(
@@ -84,9 +85,9 @@ void inject_isolated_fault(Simulation& simulation) {
   }
   cluster.trace.count_event("faults: isolated, under P3");
   const Task end_fault =
-      sampler.draw_value({crash_processes, pause_processes, isolate_processes})(cluster, targets);
-  simulation.run_for(sampler.draw_bool() ? checker::outage_limit + 500ms
-                                         : sampler.draw_log_uniform(10ms, 2s));
+      sampler.sample_value({crash_processes, pause_processes, isolate_processes})(cluster, targets);
+  simulation.run_for(sampler.sample_bool() ? checker::outage_limit + 500ms
+                                           : sampler.sample_log_uniform(10ms, 2s));
   cluster.trace.print_event("fault: ends");
   end_fault();
   simulation.run_for(store_election_time);
@@ -94,12 +95,12 @@ void inject_isolated_fault(Simulation& simulation) {
 }
 
 RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
-  ClusterOptions options = draw_cluster_options(seed, /*is_redundant=*/true);
+  ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
   options.is_verbose = is_verbose;
   options.domain_count = site_count;
   Sampler sampler(options.seed);
-  options.frontend_count = sampler.draw_value({2, 3, 3, 4, 6});
-  options.node_count = sampler.draw_integer(5, 10);
+  options.frontend_count = sampler.sample_value({2, 3, 3, 4, 6});
+  options.node_count = sampler.sample_integer(5, 10);
   Simulation simulation(options);
   // Until then, a new controller excuses every silence.
   simulation.run_for(LivenessTimings(options.node.ledger.failure_timeout).reconnection_timeout);
@@ -107,7 +108,7 @@ RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
     simulation.fleet.create_tunnel({.packets_per_second = {20, 20}});
   }
   simulation.wait_for_convergence();
-  simulation.run_for(sampler.draw_duration(1s));
+  simulation.run_for(sampler.sample_duration(1s));
   inject_site_fault(simulation);
   return simulation.finish_run();
 }
@@ -118,7 +119,7 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
   const bool has_isolated_faults = seed % 4 == 0;
-  ClusterOptions options = draw_cluster_options(seed, has_isolated_faults);
+  ClusterOptions options = sample_cluster_options(seed, has_isolated_faults);
   options.is_verbose = is_verbose;
   Simulation simulation(options);
   if (!has_isolated_faults) {
@@ -128,8 +129,8 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
   Sampler& sampler = simulation.cluster.sampler;
   const AvailabilityMonitor monitor(simulation.cluster, simulation.fleet);
   Workload workload(simulation, Workload::Kind::steady);
-  for (std::size_t count = sampler.draw_integer(1, 2); count > 0; --count) {
-    simulation.run_for(100ms + sampler.draw_duration(2s));
+  for (std::size_t count = sampler.sample_integer(1, 2); count > 0; --count) {
+    simulation.run_for(100ms + sampler.sample_duration(2s));
     inject_isolated_fault(simulation);
   }
   workload.finish_operations();

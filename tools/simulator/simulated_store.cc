@@ -23,8 +23,8 @@ SimulatedStore::SimulatedStore(EventLoop& loop, Sampler& sampler, Trace& trace, 
 std::shared_ptr<Store> SimulatedStore::connect_client(Process& process,
                                                       const IncarnationId& incarnation) {
   auto client = std::make_shared<MemoryStoreClient>(process, store_, loop_);
-  client->set_call_policy([this, &process] { return draw_call_behavior(process.get_address()); });
-  client->set_watch_coalescing(sampler_.draw_bool());
+  client->set_call_policy([this, &process] { return sample_call_behavior(process.get_address()); });
+  client->set_watch_coalescing(sampler_.sample_bool());
   client->set_commit_observer([this, incarnation](const Transaction& transaction) {
     for (const CommitObserver& observer : observers_) observer(incarnation, transaction);
   });
@@ -42,16 +42,16 @@ Task SimulatedStore::add_fault(StoreFault fault) {
   };
 }
 
-MemoryStoreClient::CallBehavior SimulatedStore::draw_call_behavior(const IpAddress& client) {
+MemoryStoreClient::CallBehavior SimulatedStore::sample_call_behavior(const IpAddress& client) {
   for (const StoreFault& fault : faults_) {
-    if (fault.clients.contains(client) && sampler_.draw_bool(fault.unknown_ratio)) {
+    if (fault.clients.contains(client) && sampler_.sample_bool(fault.unknown_ratio)) {
       return {
-          .request_delay = latency_ + sampler_.draw_duration(fault.max_apply_delay.value_or(0s)),
-          .is_request_lost = !fault.max_apply_delay || sampler_.draw_bool(),
-          .timeout = sampler_.draw_log_uniform(5ms, 500ms)};
+          .request_delay = latency_ + sampler_.sample_duration(fault.max_apply_delay.value_or(0s)),
+          .is_request_lost = !fault.max_apply_delay || sampler_.sample_bool(),
+          .timeout = sampler_.sample_log_uniform(5ms, 500ms)};
     }
   }
-  return {.request_delay = latency_ + sampler_.draw_duration(jitter_)};
+  return {.request_delay = latency_ + sampler_.sample_duration(jitter_)};
 }
 
 void SimulatedStore::configure_watches() {

@@ -39,7 +39,7 @@ class SimulatedStore {
   void add_commit_observer(CommitObserver observer) { observers_.push_back(std::move(observer)); }
 
  private:
-  [[nodiscard]] MemoryStoreClient::CallBehavior draw_call_behavior(const IpAddress& client);
+  [[nodiscard]] MemoryStoreClient::CallBehavior sample_call_behavior(const IpAddress& client);
   void configure_watches();
 
   EventLoop& loop_;

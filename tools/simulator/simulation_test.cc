@@ -51,7 +51,7 @@ TEST_P(TwoDomainPoolTest, OwnerIsNotEvictedWhenItsWitnessesDieWithTheStoreLeader
   simulation.fleet.create_tunnel({});
   simulation.wait_for_convergence();
   const Processes witnesses{&cluster.add_node("a", "rack"), &cluster.add_node("b", "rack")};
-  simulation.run_for(1s + cluster.sampler.draw_duration(300ms));
+  simulation.run_for(1s + cluster.sampler.sample_duration(300ms));
   const OwnerId owner = cluster.nodes[0].get_program()->get_owner_id();
   const AvailabilityMonitor monitor(cluster, simulation.fleet);
 

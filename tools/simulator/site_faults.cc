@@ -40,7 +40,7 @@ void repair_fault(Simulation& simulation, Duration delay, const Task& end_fault)
 void partition_sites(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   cluster.trace.count_event("faults: site partition");
-  const std::size_t index = cluster.sampler.draw_integer(1, site_count);
+  const std::size_t index = cluster.sampler.sample_integer(1, site_count);
   const Processes first = list_site_processes(cluster, index);
   const Processes second = list_site_processes(cluster, index + 1);
   const AvailabilityMonitor availability(cluster, simulation.fleet);
@@ -54,14 +54,14 @@ void isolate_controllers_during_drain(Simulation& simulation) {
   cluster.trace.count_event("faults: controllers cut off");
   const AvailabilityMonitor availability(cluster, simulation.fleet);
   const EvictionMonitor evictions(cluster, {});
-  const std::string& node = sampler.draw_element(cluster.nodes).get_name();
+  const std::string& node = sampler.sample_element(cluster.nodes).get_name();
   bool is_draining = false;
   simulation.fleet.apply_change(make_set_draining({node}, true), [&] { is_draining = true; });
   while (!is_draining && !cluster.trace.has_violation()) simulation.run_for(1ms);
-  simulation.run_for(sampler.draw_log_uniform(100us, 200ms));
+  simulation.run_for(sampler.sample_log_uniform(100us, 200ms));
 
   const AddressSet controllers = collect_addresses(list_processes(cluster.controllers));
-  const auto direction = sampler.draw_value<std::string_view>({"<->", "->", "<-"});
+  const auto direction = sampler.sample_value<std::string_view>({"<->", "->", "<-"});
   const auto cut_off_members = [&](const Processes& members) {
     cluster.trace.print_event("fault: links {} {} controllers", format_names(members), direction);
     LinkFault fault{
@@ -71,11 +71,11 @@ void isolate_controllers_during_drain(Simulation& simulation) {
                               : cluster.network.add_fault(fault);
   };
   const Task repair_frontends = cut_off_members(list_processes(cluster.frontends));
-  simulation.run_for(sampler.draw_duration(max_stall_skew));
+  simulation.run_for(sampler.sample_duration(max_stall_skew));
   const Task repair_nodes = cut_off_members(list_processes(cluster.nodes));
   repair_fault(simulation, fault_duration, [&] {
     repair_nodes();
-    simulation.run_for(sampler.draw_duration(max_reconnection_skew));
+    simulation.run_for(sampler.sample_duration(max_reconnection_skew));
     repair_frontends();
   });
   simulation.fleet.apply_change(make_set_draining({node}, false), [] {});
@@ -85,8 +85,8 @@ void isolate_controllers_during_drain(Simulation& simulation) {
 void separate_frontend_from_two_sites(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   cluster.trace.count_event("faults: front end links");
-  const Processes frontend{&cluster.sampler.draw_element(cluster.frontends)};
-  const std::size_t index = cluster.sampler.draw_integer(1, cluster.nodes.size() - 1);
+  const Processes frontend{&cluster.sampler.sample_element(cluster.frontends)};
+  const std::size_t index = cluster.sampler.sample_integer(1, cluster.nodes.size() - 1);
   const Processes nodes{&cluster.nodes[index - 1], &cluster.nodes[index]};
   const AvailabilityMonitor availability(cluster, simulation.fleet);
   const EvictionMonitor evictions(cluster, {frontend, nodes});
@@ -98,18 +98,18 @@ void degrade_node(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   Sampler& sampler = cluster.sampler;
   cluster.trace.count_event("faults: degraded node");
-  Process& node = sampler.draw_element(cluster.nodes);
+  Process& node = sampler.sample_element(cluster.nodes);
   LinkFault fault{.sources = {node.get_address()},
                   .destinations = collect_other_addresses(cluster, {&node}),
                   .channel = Channel::datagram,
-                  .loss_ratio = sampler.draw_value({0.3, 0.0})};
+                  .loss_ratio = sampler.sample_value({0.3, 0.0})};
   if (fault.loss_ratio == 0) fault.max_payload_size = cluster.options.node.mtu - 100;
-  if (sampler.draw_bool()) std::swap(fault.sources, fault.destinations);
+  if (sampler.sample_bool()) std::swap(fault.sources, fault.destinations);
   cluster.trace.print_event("fault: {} is degraded, loss_ratio={}", node.get_name(),
                             fault.loss_ratio);
   const EvictionMonitor evictions(cluster, {{&node}});
-  const Task end_fault = sampler.draw_bool() ? add_two_way_fault(cluster.network, fault)
-                                             : cluster.network.add_fault(fault);
+  const Task end_fault = sampler.sample_bool() ? add_two_way_fault(cluster.network, fault)
+                                               : cluster.network.add_fault(fault);
   simulation.run_for(degraded_node_timeout);
   const AvailabilityMonitor availability(cluster, simulation.fleet);
   for (Duration time = degraded_node_timeout; time < fault_duration;
@@ -126,9 +126,9 @@ void degrade_node(Simulation& simulation) {
 }  // namespace
 
 void inject_site_fault(Simulation& simulation) {
-  simulation.cluster.sampler.draw_value({partition_sites, isolate_controllers_during_drain,
-                                         separate_frontend_from_two_sites,
-                                         degrade_node})(simulation);
+  simulation.cluster.sampler.sample_value({partition_sites, isolate_controllers_during_drain,
+                                           separate_frontend_from_two_sites,
+                                           degrade_node})(simulation);
 }
 
 }  // namespace ipsecgw::simulator

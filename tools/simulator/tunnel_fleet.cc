@@ -54,7 +54,7 @@ proto::AdminRequest make_tunnel_request(Cluster& cluster, const peer::TunnelConf
        .network = get_network_name(config.id),
        .remote_prefix = config.peer_prefix.to_string()});
   proto::TunnelRecord& tunnel = *request.mutable_create_tunnel()->mutable_tunnel();
-  tunnel.set_uid(cluster.sampler.draw_bits());
+  tunnel.set_uid(cluster.sampler.sample_bits());
   tunnel.set_peer_id(config.peer_id);
   const peer::SaLifetimes lifetimes = config.profile.get_gateway_lifetimes();
   tunnel.set_child_lifetime_seconds(static_cast<std::uint32_t>(lifetimes.child / 1s));
@@ -68,9 +68,9 @@ proto::AdminRequest make_tunnel_request(Cluster& cluster, const peer::TunnelConf
 TunnelFleet::TunnelFleet(Cluster& cluster)
     : cluster_(cluster),
       environment_{.gateway = cluster.edge.get_gateway(),
-                   .salt = cluster.sampler.draw_bits(),
+                   .salt = cluster.sampler.sample_bits(),
                    .key_random = cluster.sampler,
-                   .engine = peer::RandomEngine(cluster.sampler.draw_bits())},
+                   .engine = peer::RandomEngine(cluster.sampler.sample_bits())},
       peer_port_(cluster.edge, 4500),
       rebound_peer_port_(cluster.edge, 4501),
       vtep_port_(cluster.edge, vtep_port_number),

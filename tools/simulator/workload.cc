@@ -19,14 +19,14 @@ Workload::Workload(Simulation& simulation, Kind kind)
           &Workload::create_tunnel, &Workload::replace_tunnel,     &Workload::move_tunnel,
           &Workload::move_tunnel,   &Workload::drain_node,         &Workload::rekey_child_sa,
           &Workload::rekey_ike_sa,  &Workload::replay_esp_packets, &Workload::replay_ike_messages},
-      max_interval_(sampler_.draw_log_uniform(150ms, 1500ms)),
+      max_interval_(sampler_.sample_log_uniform(150ms, 1500ms)),
       timer_(cluster_.loop) {
   if (kind == Kind::unrestricted) {
     operations_.push_back(&Workload::restart_peer);
     operations_.push_back(&Workload::rebind_nat);
   }
-  operations_ = sampler_.draw_subset(operations_);
-  for (std::size_t count = sampler_.draw_integer(1, 3); count > 0; --count) create_tunnel();
+  operations_ = sampler_.sample_subset(operations_);
+  for (std::size_t count = sampler_.sample_integer(1, 3); count > 0; --count) create_tunnel();
   schedule_operation();
 }
 
@@ -41,30 +41,30 @@ void Workload::finish_operations() {
 }
 
 void Workload::schedule_operation() {
-  timer_.start_once(sampler_.draw_duration(max_interval_), [this] {
-    (this->*sampler_.draw_element(operations_))();
+  timer_.start_once(sampler_.sample_duration(max_interval_), [this] {
+    (this->*sampler_.sample_element(operations_))();
     schedule_operation();
   });
 }
 
-TunnelOptions Workload::draw_tunnel_options() {
+TunnelOptions Workload::sample_tunnel_options() {
   using peer::RekeyInitiator;
   TunnelOptions options;
   peer::PeerProfile& profile = options.profile;
-  profile.esp_cipher = sampler_.draw_value({ike::Cipher::aes_128_gcm, ike::Cipher::aes_256_gcm});
-  profile.uses_pfs = sampler_.draw_bool(0.2);
-  profile.uses_esn = sampler_.draw_bool();
-  profile.is_behind_nat = sampler_.draw_bool();
+  profile.esp_cipher = sampler_.sample_value({ike::Cipher::aes_128_gcm, ike::Cipher::aes_256_gcm});
+  profile.uses_pfs = sampler_.sample_bool(0.2);
+  profile.uses_esn = sampler_.sample_bool();
+  profile.is_behind_nat = sampler_.sample_bool();
   profile.rekey_initiator =
-      sampler_.draw_value({RekeyInitiator::peer, RekeyInitiator::gateway, RekeyInitiator::both});
-  profile.lifetimes = {.child = sampler_.draw_value<Duration>({2s, 4s, 1h, 1h}),
-                       .ike = sampler_.draw_value<Duration>({3s, 8h, 8h, 8h})};
+      sampler_.sample_value({RekeyInitiator::peer, RekeyInitiator::gateway, RekeyInitiator::both});
+  profile.lifetimes = {.child = sampler_.sample_value<Duration>({2s, 4s, 1h, 1h}),
+                       .ike = sampler_.sample_value<Duration>({3s, 8h, 8h, 8h})};
   // Nothing can reach a peer that stays silent after its NAT mapping has changed.
-  if (sampler_.draw_bool(0.3) || std::ranges::count(operations_, &Workload::rebind_nat) != 0) {
-    profile.liveness_interval = sampler_.draw_log_uniform(100ms, 5s);
+  if (sampler_.sample_bool(0.3) || std::ranges::count(operations_, &Workload::rebind_nat) != 0) {
+    profile.liveness_interval = sampler_.sample_log_uniform(100ms, 5s);
   }
-  if (sampler_.draw_bool()) {
-    options.wan = {.delay = sampler_.draw_log_uniform(1ms, 40ms),
+  if (sampler_.sample_bool()) {
+    options.wan = {.delay = sampler_.sample_log_uniform(1ms, 40ms),
                    .jitter = 2ms,
                    .reordering_ratio = 0.05,
                    .duplication_ratio = 0.05};
@@ -73,23 +73,23 @@ TunnelOptions Workload::draw_tunnel_options() {
     options.packets_per_second = {20, 20};
     return options;
   }
-  if (options.wan) options.wan->loss_ratio = sampler_.draw_value({0.0, 0.05});
-  options.packets_per_second = {sampler_.draw_value({0.0, 1.0, 10.0, 40.0}),
-                                sampler_.draw_value({0.0, 1.0, 10.0, 40.0})};
+  if (options.wan) options.wan->loss_ratio = sampler_.sample_value({0.0, 0.05});
+  options.packets_per_second = {sampler_.sample_value({0.0, 1.0, 10.0, 40.0}),
+                                sampler_.sample_value({0.0, 1.0, 10.0, 40.0})};
   options.shape = {
-      .sizes = {{.min_size = 40, .max_size = sampler_.draw_value({100U, 100U, 1400U})}},
-      .max_run_length = sampler_.draw_value({1U, 4U})};
+      .sizes = {{.min_size = 40, .max_size = sampler_.sample_value({100U, 100U, 1400U})}},
+      .max_run_length = sampler_.sample_value({1U, 4U})};
   return options;
 }
 
-std::optional<TunnelId> Workload::draw_tunnel() {
+std::optional<TunnelId> Workload::sample_tunnel() {
   const std::set<TunnelId>& tunnels = simulation_.fleet.get_open_tunnels();
   if (tunnels.empty()) return std::nullopt;
-  return sampler_.draw_element(tunnels);
+  return sampler_.sample_element(tunnels);
 }
 
 void Workload::command_peer(std::string_view description, const peer::TunnelCommand& command) {
-  if (const std::optional<TunnelId> id = draw_tunnel()) {
+  if (const std::optional<TunnelId> id = sample_tunnel()) {
     cluster_.trace.print_event("workload: the peer of t{} {}", *id, description);
     simulation_.fleet.apply_command(*id, command);
   }
@@ -109,13 +109,13 @@ void Workload::create_tunnel() {
   TunnelFleet& fleet = simulation_.fleet;
   if (fleet.get_open_tunnels().size() + fleet.get_pending_change_count() >= max_tunnel_count)
     return;
-  const TunnelId id = fleet.create_tunnel(draw_tunnel_options());
+  const TunnelId id = fleet.create_tunnel(sample_tunnel_options());
   cluster_.trace.print_event("workload: create t{}", id);
 }
 
 // The new tunnel often gets the index of this or an earlier deleted one.
 void Workload::replace_tunnel() {
-  if (const std::optional<TunnelId> id = draw_tunnel()) {
+  if (const std::optional<TunnelId> id = sample_tunnel()) {
     cluster_.trace.print_event("workload: delete t{}", *id);
     simulation_.fleet.delete_tunnel(*id);
   }
@@ -123,15 +123,15 @@ void Workload::replace_tunnel() {
 }
 
 void Workload::move_tunnel() {
-  if (const std::optional<TunnelId> id = draw_tunnel()) {
-    const std::string& node = sampler_.draw_element(cluster_.nodes).get_name();
+  if (const std::optional<TunnelId> id = sample_tunnel()) {
+    const std::string& node = sampler_.sample_element(cluster_.nodes).get_name();
     cluster_.trace.print_event("workload: move t{} to {}", *id, node);
     submit_request(make_move_tunnel(TunnelFleet::get_tunnel_name(*id), node), [] {});
   }
 }
 
 void Workload::drain_node() {
-  const std::string& node = sampler_.draw_element(cluster_.nodes).get_name();
+  const std::string& node = sampler_.sample_element(cluster_.nodes).get_name();
   if (kind_ == Kind::steady && !draining_nodes_.empty()) return;
   if (!draining_nodes_.insert(node).second) return;
   cluster_.trace.print_event("workload: drain {}", node);
@@ -140,7 +140,7 @@ void Workload::drain_node() {
     submit_request(make_set_draining({node}, false), [this, node] { draining_nodes_.erase(node); });
   });
   submit_request(make_set_draining({node}, true), [this, undrain_node] {
-    cluster_.loop.post_delayed_task(sampler_.draw_log_uniform(10ms, 2s), undrain_node);
+    cluster_.loop.post_delayed_task(sampler_.sample_log_uniform(10ms, 2s), undrain_node);
   });
 }
 

@@ -23,8 +23,8 @@ class Workload {
   using Operation = void (Workload::*)();
 
   void schedule_operation();
-  [[nodiscard]] TunnelOptions draw_tunnel_options();
-  [[nodiscard]] std::optional<TunnelId> draw_tunnel();
+  [[nodiscard]] TunnelOptions sample_tunnel_options();
+  [[nodiscard]] std::optional<TunnelId> sample_tunnel();
   void command_peer(std::string_view description, const peer::TunnelCommand& command);
   // The gateway may refuse request.
   void submit_request(proto::AdminRequest request, Task on_outcome);
