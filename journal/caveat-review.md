@@ -20,6 +20,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | Probes were small, so a link that dropped only large datagrams went undetected | Loss until the repair | Loss probes have the link's full size |
 | A front end that could not reach several failure domains lost its share of their packets | Loss until the repair | One reachability rule evicts it |
 | Outbound packets that waited were not charged | Wrong result: traffic above `peak_rate` | They are charged |
+| Twenty wrong passwords from any addresses locked out a user | Loss of service that a stranger could cause | The addresses of the user's last four sessions are exempt |
 | A group had no limit until the scheduler had seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Such a group [admits nothing](frontend-admission.md). `FrontendGroupTest` |
 | Calibration ignored the interface's speed | Wrong result (P5) where the link is slower than the CPU | A reported speed [bounds the capacity](frontend-admission.md). `test_interface_speed.py` |
 
@@ -27,15 +28,20 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
+| With a deposed controller and its active backup, one handshake's keys can reach two tunnels | Wrong result (P1), in [two narrow cases](handshake-backups.md) | Each handshake must be claimed in the store |
+| A handshake stalls if its controller and the backup both die, or its tunnel changes meanwhile | Loss of service until the device starts again | The other [cases](handshake-backups.md) are a controller without a lease, and a sign-in above 16 KiB |
+| `apply` is charged to the rate limit after it runs | Leak: one request can test many guesses of another tenant's key | The sustained rate stays below that of IKE |
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
-| A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream |
+| A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |
+| The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. In one run of `full_pool.yaml` on a busy host, a flooding tunnel got 97.9% of its commitment | That run is unexplained. It also counted 1,397,457 drops as `above_fair_share`, of 586,275 lost packets |
+| Unreachable VTEPs take entries in the kernel's neighbor table, 1,024 by default | Loss for other tenants once it is full | The operator must raise `gc_thresh3` |
 | Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |
 | ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |
 | An IPv6 path that drops ICMP loses large packets | Loss that no counter shows | The tenant must set `mtu`. The gateway does not probe the path |
 | An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | Nothing steers around such a link |
-| A partition between sites of several failure domains each may evict the front ends of both | Loss that the gateway causes | The rule knows no level above the failure domain |
-| Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out | Probes to outside targets |
-| Twenty wrong passwords from any addresses lock out a user | Loss of service that a stranger can cause | Exempting the user's own addresses |
+| A partition between sites of several failure domains each may evict members of both | Loss that the gateway causes | The rule knows no level above the failure domain |
+| Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out, or with `addressing: local`, which has no probes | Probes to outside targets |
+| Twenty wrong passwords lock out a user who is at a new address | Loss of service that a stranger can cause | The same limit bounds guessing. A certificate still works |
 | Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. [No rule gives both](unverified-addresses.md) |
 | An export omits users' passwords | Loss when a cluster is rebuilt from an export | `apply` only warns. An export of the hashes would let tokens read them. A backup has them |
 | Without `max_peak_rate`, a tenant can create an uncapped tunnel beside a capped one | Wrong result for an operator who caps only the tunnel | The quota has no default |
@@ -66,6 +72,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | Deleting a token keeps the tokens that it created; a new key or password keeps established sessions | Rotation without an outage depends on both. Each has a revocation |
 | A stale CRL locks nobody out, and there is no OCSP | Its revocations still apply, and it is reported |
 | VXLAN, the internal link and metrics are unauthenticated | The security model trusts those networks |
+| An offer of only SHA-1 with MODP-2048, and SHA-256 with MODP-1024, follows the device's KE group | Both need an opt-in |
 | Limits on SAs, selectors, fragments, request sizes and rates | Refusals above what devices bring |
 | A flood that fills the link, or over 15,000 spoofed IKE_SA_INIT a second | The first is outside the machine. The second delays only new peers |
 | Shares are per worker, and each front end applies a limit in full | They affect only traffic above commitments, and the worker enforces the limit |
