@@ -84,7 +84,7 @@ TEST_P(SocketFilterTest, DestinationRuleOverridesNetworkRule) {
 
 TEST_P(SocketFilterTest, TunnelRuleOverridesPeerRuleUntilBothAreRemoved) {
   side_ = ingress_side_peer;
-  add_rule(flow_kind_peer, {}, 0);
+  add_rule(flow_kind_peer, Bytes(4), 0);
   add_rule(flow_kind_peer_and_tunnel, Bytes{0, 0, 0x10, 1}, max_pass_limit);
   expect_passed(Bytes{0, 0, 0x10, 2});
   expect_dropped(Bytes{0, 0, 0x20, 1});
