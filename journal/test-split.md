@@ -56,7 +56,8 @@ and stayed under the rate that it was meant to exceed. It now has a session of i
 Seven mutants fail on fewer than one seed in 100, and two on about one in 9,000. Any change of the simulated code reshuffles the
 seeds, so a pinned seed or a short range alone would turn unrelated changes red. A seed takes 44 ms, so the whole search costs about 18
 core-minutes. The pin is therefore tried first and the search follows if it misses. The verdict is the same either way, and a stale pin
-costs time.
+costs time. After the change of the eviction rule, three mutants needed 7,000 to
+9,500 seeds each. Directed runs for those three would remove most of that cost, and are not written.
 
 ## Duration
 
@@ -79,4 +80,5 @@ void, but they compare variants. Every failure was P4's throughput, with no pack
 | The default scheduler slice, and 100 µs for packet threads | 4 of 12, and 7 of 12 |
 
 An earlier batch, with two to three times the stalls, failed 14 of 24. The shorter slice was a wrong guess: slow bins also occur before
-the first move, and follow `machine_stall_ms`.
+the first move, and follow `machine_stall_ms`. With two demos at a time and 0.06 stolen cores, the unchanged demo passed 10 of 10
+runs, and its worst bin was 96%.
