@@ -17,6 +17,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A 403 or a read of a secret had no audit entry if the store or scheduler was down for 5 s | Loss, also for as long as the store was full | `AuditOutbox` logs the entry and retries until it is stored. Refusing the read was rejected, because an export is most needed without a store. `StoreFaultTest` |
 | A front end that received from the outside but could not send there lost its share | Loss until the repair | Front ends probe each other's outside links |
 | A laptop had to start again if a controller died during its sign-in | Loss of the sign-in | [Handshake backups](handshake-backups.md) |
+| With a deposed controller and its active backup, one handshake's keys could reach two tunnels | Wrong result (P1) | Each handshake is [claimed in the store](handshake-backups.md#claims). `TwoHoldersTest` |
 | Probes were small, so a link that dropped only large datagrams went undetected | Loss until the repair | Loss probes have the link's full size |
 | A front end that could not reach several failure domains lost its share of their packets | Loss until the repair | One reachability rule evicts it |
 | Outbound packets that waited were not charged | Wrong result: traffic above `peak_rate` | They are charged |
@@ -28,8 +29,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
-| With a deposed controller and its active backup, one handshake's keys can reach two tunnels | Wrong result (P1), in [two narrow cases](handshake-backups.md) | Each handshake must be claimed in the store |
-| A handshake stalls if its controller and the backup both die, or its tunnel changes meanwhile | Loss of service until the device starts again | The other [cases](handshake-backups.md) are a controller without a lease, and a sign-in above 16 KiB |
+| A handshake stalls if its controller and the backup both die | Loss of service until the device starts again | The other [cases](handshake-backups.md) are a controller without a lease, and a sign-in above 16 KiB |
 | `apply` is charged to the rate limit after it runs | Leak: one request can test many guesses of another tenant's key | The sustained rate stays below that of IKE |
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |

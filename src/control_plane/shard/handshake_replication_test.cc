@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control_plane/shard/half_open_table.h"
+#include "control_plane/shard/handshake_claims.h"
 #include "control_plane/shard/testing/shard_cluster.h"
 #include "shared/common/proto_conversion.h"
 
@@ -116,17 +117,143 @@ TEST_F(HandshakeReplicationTest, CopiesAreBoundedSharedBetweenSourcesAndExpire) 
   EXPECT_EQ(copies.get_entry_count(), 0);
 }
 
-TEST_F(HandshakeReplicationTest, RequestForADeletedTunnelReachesNoOtherWithItsCredential) {
+// The origin is deposed but running, and the peer can sign any number of IKE_AUTH requests.
+struct TwoHoldersTest : HandshakeReplicationTest {
+  TwoHoldersTest() {
+    network.set_delivery_policy([this](const Member&, const Member&, const auto& message) {
+      if (message.shard_message().has_handshake_copy()) copy = message;
+      return std::vector<Duration>{100us};
+    });
+  }
+
+  void start_handshake() {
+    loop.run_for(100ms);
+    peer = &run_sa_init();
+    peer->is_paused = true;
+    half_open_session = peer->session;
+    grant_lease(scheduler_lease_index, 0);
+    loop.run_for(10ms);
+  }
+
+  void send_request(TunnelIndex index, std::size_t controller, bool names_gateway_id = true) {
+    const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
+    peer->policy.local_id = ike::Identity::parse(tunnel.peer_id()).value();
+    peer->policy.remote_id =
+        ike::Identity::parse(names_gateway_id ? tunnel.gateway_id() : "192.0.2.1").value();
+    peer->session = half_open_session;
+    ingress_controller = controller;
+    peer->run_step(&ike::Session::handle_datagram, peer->received_datagrams.front());
+  }
+
+  void delete_first_tunnel_and_repeat_copy() {
+    peer->session = ike::Session();  // Ends its retransmissions.
+    loop.run_for(500ms);
+    EXPECT_NE(state.sessions.find_record(1), nullptr);
+    mark_tunnel_deleted(1);
+    loop.run_for(500ms);
+    EXPECT_EQ(count_sessions(), 0);
+    observer.transport->send_message(controllers[0]->transport->get_local_member().incarnation,
+                                     proto::ControlMessage(copy));
+    loop.run_for(1ms);
+    EXPECT_EQ(count_copies(), 1);
+  }
+
+  [[nodiscard]] std::size_t count_sessions() const { return state.sessions.get_entries().size(); }
+
+  proto::ControlMessage copy;
+  TestPeer* peer = nullptr;
+  ike::Session half_open_session;
+};
+
+TEST_F(TwoHoldersTest, ConcurrentRequestsForTwoTunnelsYieldOneSession) {
+  create_tunnel(2);
+  start_handshake();
+  send_request(1, /*controller=*/1);
+  send_request(2, /*controller=*/0);
+  loop.run_for(10s);
+  EXPECT_EQ(count_sessions(), 1);
+}
+
+TEST_F(TwoHoldersTest, RequestForASecondTunnelIsDroppedAfterTheFirstIsDeleted) {
+  create_tunnel(2);
+  start_handshake();
+  send_request(1, /*controller=*/1);
+  delete_first_tunnel_and_repeat_copy();
+  send_request(2, /*controller=*/0);
+  loop.run_for(10s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(TwoHoldersTest, RequestForADeletedTunnelReachesNoOtherWithItsCredential) {
   create_tunnel(2, {.peer_id = "office-1.example"});
-  loop.run_for(10ms);
-  TestPeer& peer = run_sa_init();
-  controllers[1].reset();
-  grant_lease(scheduler_lease_index, 0);
-  mark_tunnel_deleted(1);
-  loop.run_for(10ms);
-  send_auth_request(peer, 0);
+  start_handshake();
+  send_request(1, /*controller=*/1);
+  delete_first_tunnel_and_repeat_copy();
+  ingress_controller = 0;
+  send_from_peer(peer->sent_datagrams.at(1));
+  loop.run_for(10s);
   EXPECT_EQ(get_metric("ipsecgw_ike_half_open_sas"), 1);
-  EXPECT_EQ(state.sessions.find_record(2), nullptr);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(TwoHoldersTest, TunnelThatBecomesACandidateByADeletionDoesNotGetTheKeys) {
+  constexpr TunnelIndex last_index = TunnelDirectory::max_candidates_per_tenant + 1;
+  for (TunnelIndex index = 2; index < last_index; ++index) {
+    create_tunnel(index, {.peer_id = "office-1.example", .psk = fmt::format("key {:016}", index)});
+  }
+  create_tunnel(last_index, {.peer_id = "office-1.example"});
+  start_handshake();
+  send_request(1, /*controller=*/1, /*names_gateway_id=*/false);
+  delete_first_tunnel_and_repeat_copy();
+  ingress_controller = 0;
+  send_from_peer(peer->sent_datagrams.at(1));
+  loop.run_for(10s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(TwoHoldersTest, BackupCompletesAHandshakeWhoseOriginDiedDuringItsClaim) {
+  start_handshake();
+  const Revision revision = state.get_revision();
+  send_request(1, /*controller=*/1);
+  ASSERT_TRUE(loop.run_until([&] { return state.get_revision() > revision; }, 100ms));
+  controllers[1].reset();
+  ingress_controller = 0;
+  peer->is_paused = false;
+  send_from_peer(peer->sent_datagrams.at(1));
+  loop.run_for(500ms);
+  EXPECT_TRUE(have_same_child(1, *peer));
+}
+
+TEST_F(HandshakeReplicationTest, BucketRestoredFromAnotherStoreRefusesNoHandshake) {
+  TestPeer& peer = run_sa_init();
+  const ike::IkeSpi spi = ike::parse_header(peer.received_datagrams.front().payload)->responder_spi;
+  proto::HandshakeClaimsRecord bucket;
+  bucket.set_min_sa_init_revision(1'000'000);
+  put_record(state.handshake_claims,
+             static_cast<std::uint32_t>(spi % HandshakeClaims::bucket_count), bucket);
+  send_auth_request(peer, 1);
+  EXPECT_TRUE(have_same_child(1, peer));
+}
+
+TEST_F(HandshakeReplicationTest, WrongKeyCausesNoClaim) {
+  TestPeer& peer = run_sa_init();
+  peer.policy.psk.front() ^= 1U;
+  send_auth_request(peer, 1);
+  EXPECT_EQ(peer.count_events(ike::EventKind::authentication_failed), 1);
+  EXPECT_TRUE(state.handshake_claims.get_entries().empty());
+}
+
+TEST_F(HandshakeReplicationTest, LostClaimCostsNoRetransmission) {
+  TestPeer& peer = run_sa_init();
+  controllers[1]->store.set_call_policy([is_first_call = true]() mutable {
+    using CallBehavior = MemoryStoreClient::CallBehavior;
+    return std::exchange(is_first_call, false)
+               ? CallBehavior{.is_request_lost = true, .timeout = 10ms}
+               : CallBehavior{};
+  });
+  send_auth_request(peer, 1);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.sent_datagrams.size(), 2);
 }
 
 }  // namespace

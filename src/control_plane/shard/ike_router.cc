@@ -11,7 +11,11 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
       telemetry_(telemetry),
       local_handler_(std::move(local_handler)),
       directory_(context.state, context.master_key),
-      sign_in_services_{context, telemetry, replicator_, std::move(submit_request),
+      sign_in_services_{context,
+                        telemetry,
+                        replicator_,
+                        claims_,
+                        std::move(submit_request),
                         std::bind_front(&IkeRouter::send_to_shard, this)},
       half_open_(context, telemetry, replicator_) {
   reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
@@ -51,12 +55,13 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
   if (message.acknowledged_copy_id() != 0) {
     return replicator_.handle_acknowledgement(message.acknowledged_copy_id());
   }
-  if (message.tunnel_index() == 0) return handle_broadcast_auth_request(message.datagram());
+  // A message without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
+  if (message.tunnel_index() == 0) return continue_handshake(message.datagram());
   if (local_handler_(message)) return;
   defer_attempt([this, message] { return local_handler_(message); }, min_retry_delay);
 }
 
-void IkeRouter::handle_broadcast_auth_request(const proto::IkeDatagram& datagram) {
+void IkeRouter::continue_handshake(const proto::IkeDatagram& datagram) {
   const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
   if (!header || directory_.find_by_spi(header->get_receiver_spi())) return;
   if (Handshake* handshake = half_open_.find_handshake(header->get_receiver_spi())) {
@@ -104,6 +109,8 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
     authenticate_request(handshake, *request, datagram, frontend->group().name());
   }
   if (handshake.tunnel) {
+    const auto retry = [this, datagram] { continue_handshake(datagram); };
+    if (!claims_.poll_claim(handshake, handshake.tunnel->uid, retry)) return true;
     return forward_datagram(*handshake.tunnel, datagram, handshake.half_open_sa.serialize_state());
   }
   if (handshake.failure_response) {
@@ -132,13 +139,6 @@ void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthReques
     return handle_authentication_failure(
         handshake, datagram, tunnel.error().message,
         directory_.list_tenant_failures(request, *verdicts, frontend_group));
-  }
-  // The origin and the backup may both be running, and must not give the keys to two tunnels.
-  if (handshake.backup &&
-      !directory_.was_selected_since(request, *tunnel,
-                                     handshake.half_open_sa.get_store_revision()) &&
-      handshake.is_origin_deposed(context_.state)) {
-    return telemetry_.count_refused_message("no_session");
   }
   handshake.tunnel = *tunnel;
 }

@@ -33,8 +33,8 @@ class IkeRouter {
   [[nodiscard]] std::size_t get_copy_count() const { return half_open_.get_copy_count(); }
 
  private:
-  // A ShardMessage without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
-  void handle_broadcast_auth_request(const proto::IkeDatagram& datagram);
+  // Does nothing unless this controller holds the unstored handshake of datagram.
+  void continue_handshake(const proto::IkeDatagram& datagram);
 
   // Each returns false if a later revision of the mirror may give the datagram a destination.
   [[nodiscard]] bool route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram);
@@ -60,6 +60,7 @@ class IkeRouter {
   LocalHandler local_handler_;
   TunnelDirectory directory_;
   HandshakeReplicator replicator_{context_};
+  HandshakeClaims claims_{context_, telemetry_};
   SignInServices sign_in_services_;
   HalfOpenTable half_open_;
   ike::HandshakeReassembler reassembler_;

@@ -99,8 +99,10 @@ RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handsh
   admission_request_.mutable_request_id()->set_high(derive_integer(handshake, "request_id_high"));
   admission_request_.mutable_request_id()->set_low(derive_integer(handshake, "request_id_low"));
   proto::OpenSessionRequest& opening = *admission_request_.mutable_open_session();
-  opening.set_tunnel_uid(derive_integer(handshake, "tunnel_uid"));
-  opening.set_name(fmt::format("session-{:016x}", opening.tunnel_uid()));
+  // The origin and the backup find one tunnel by its name. If the backup creates it again after its
+  // deletion, it has another uid, which the handshake's claim does not cover.
+  opening.set_name(fmt::format("session-{:016x}", derive_integer(handshake, "tunnel_name")));
+  opening.set_tunnel_uid(services.context.random.generate_integer<std::uint64_t>());
   opening.mutable_session()->set_uses_password(exchange_.uses_eap());
   opening.mutable_session()->set_start_unix_milliseconds(
       services.context.loop.get_wall_time().time_since_epoch() / 1ms);
@@ -315,9 +317,13 @@ void RemoteSignIn::hand_over_to_shard() {
   const auto& tunnels = services_.context.state.get_tunnels_by_name();
   const auto tunnel = tunnels.find({opening.tenant(), opening.name()});
   if (tunnel == tunnels.end()) return;
+  admission_ = Progress::finished;  // A later request could create the same uid again.
+  const std::uint64_t uid = services_.context.state.tunnels.find_record(tunnel->second)->uid();
+  const Task retry = scope_.bind_callback([this] { hand_over_to_shard(); });
+  if (!services_.claims.poll_claim(handshake_, uid, retry)) return;
   proto::ShardMessage message;
   message.set_tunnel_index(tunnel->second);
-  message.set_tunnel_uid(opening.tunnel_uid());
+  message.set_tunnel_uid(uid);
   *message.mutable_datagram() = latest_request_;
   message.set_half_open_sa(copy_to_string(exchange_.get_half_open_sa().serialize_state()));
   message.set_completed_sign_in(exchange_.get_result().SerializeAsString());

@@ -6,6 +6,7 @@
 #include "control_plane/ike/sign_in.h"
 #include "control_plane/shard/admin_submitter.h"
 #include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/shard/handshake_claims.h"
 #include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/limited_pool.h"
 #include "control_plane/shard/password_throttle.h"
@@ -28,6 +29,7 @@ struct SignInServices {
   ControllerContext& context;
   ShardTelemetry& telemetry;
   HandshakeReplicator& replicator;
+  HandshakeClaims& claims;
   AdminSubmitter submit_request;
   // Sends a message to the shard of the tunnel that it names.
   std::function<void(proto::ShardMessage)> send_to_shard;

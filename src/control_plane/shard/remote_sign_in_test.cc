@@ -310,5 +310,36 @@ TEST_P(InterruptedSignInTest, BackupCompletesTheSignIn) {
 
 INSTANTIATE_TEST_SUITE_P(, InterruptedSignInTest, testing::Range(1, 6));
 
+TEST_F(RemoteSignInTest, LateCopyDoesNotGiveTheKeysOfAnEndedSessionToANewTunnel) {
+  std::vector<proto::ControlMessage> late_messages;
+  network.set_delivery_policy([&](const Member&, const Member&, const auto& message) {
+    const proto::ShardMessage& body = message.shard_message();
+    if (body.has_handshake_copy() || !body.completed_sign_in().empty()) {
+      late_messages.push_back(message);
+    }
+    return std::vector<Duration>{100us};
+  });
+  grant_lease(scheduler_lease_index, 1);
+  loop.run_for(10ms);
+  request_count = 1;  // Controller 1 is the origin, and controller 0 the backup.
+  ASSERT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+  mark_tunnel_deleted(session_index);
+  grant_lease(scheduler_lease_index, 0);
+  loop.run_for(1s);
+  const auto send_late_messages = [this, late_messages] {
+    for (proto::ControlMessage message : late_messages) {
+      observer.transport->send_message(controllers[0]->transport->get_local_member().incarnation,
+                                       std::move(message));
+    }
+    loop.run_for(1s);
+  };
+
+  send_late_messages();
+  EXPECT_THAT(send_request(last_request), IsEmpty());
+  send_late_messages();
+  EXPECT_EQ(admin_requests.size(), 2);
+  EXPECT_EQ(state.sessions.find_record(session_index), nullptr);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -2,7 +2,6 @@
 
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/shard/gateway_credentials.h"
-#include "control_plane/store/gateway_id.h"
 #include "control_plane/store/verified_identities.h"
 
 namespace ipsecgw {
@@ -171,20 +170,6 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_p
     const std::string& frontend_group) const {
   ASSIGN_OR_RETURN(const auto candidates, list_candidates(request));
   return select_tunnel(request, verdicts, frontend_group, candidates);
-}
-
-bool TunnelDirectory::was_selected_since(const ike::AuthRequest& request,
-                                         const TunnelReference& tunnel, Revision revision) const {
-  const Stored<proto::TunnelRecord>& entry = *state_.tunnels.find_entry(tunnel.index);
-  // A new tunnel may restore the gateway_id of a deleted one.
-  if (find_by_gateway_id(request) != nullptr) return entry.create_revision <= revision;
-  if (request.responder_id &&
-      parse_gateway_id(GatewayIdKind::tunnel, request.responder_id->get_lookup_key())) {
-    return false;  // It may have selected a tunnel that has been deleted since.
-  }
-  return entry.mod_revision <= revision &&
-         (!entry.record.uses_certificates() ||
-          state_.tenants.get_condition(entry.record.tenant()).mod_revision <= revision);
 }
 
 std::vector<AuthenticationFailure> TunnelDirectory::list_tenant_failures(

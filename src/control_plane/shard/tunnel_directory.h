@@ -59,11 +59,6 @@ class TunnelDirectory {
       const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
       const std::string& frontend_group) const;
 
-  // Whether request, for which authenticate_peer() returned tunnel, can have selected no other
-  // tunnel from revision on.
-  [[nodiscard]] bool was_selected_since(const ike::AuthRequest& request,
-                                        const TunnelReference& tunnel, Revision revision) const;
-
   // For a request that authenticate_peer() refused, returns the failure that each tenant would get
   // if it were the only one, so that no tenant's events depend on another's tunnels.
   [[nodiscard]] std::vector<AuthenticationFailure> list_tenant_failures(

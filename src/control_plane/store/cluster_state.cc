@@ -117,6 +117,7 @@ ClusterState::ClusterState()
              &assignments,
              &placements,
              &sessions,
+             &handshake_claims,
              &tunnel_events,
              &endpoints,
              &endpoint_events,

@@ -10,6 +10,7 @@
 #include "proto/admin.pb.h"
 #include "proto/configuration.pb.h"
 #include "proto/controller.pb.h"
+#include "proto/handshake_claim.pb.h"
 #include "proto/history.pb.h"
 #include "proto/membership.pb.h"
 #include "proto/placement.pb.h"
@@ -36,8 +37,8 @@ struct QualifiedName {
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
     {"clients", "deleted_owners", "endpoint_events", "expected_frontends", "expected_nodes",
-     "frontends", "leases", "nodes", "placements", "pool_load", "scheduler_commits",
-     "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
+     "frontends", "handshake_claims", "leases", "nodes", "placements", "pool_load",
+     "scheduler_commits", "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -95,6 +96,7 @@ class ClusterState {
   Table<TunnelIndex, proto::AssignmentRecord> assignments{"assignments"};
   Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
   Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
+  Table<std::uint32_t, proto::HandshakeClaimsRecord> handshake_claims{"handshake_claims"};
   Table<TunnelIndex, proto::TunnelEventsRecord> tunnel_events{"tunnel_events"};
   Table<Vni, proto::RemoteEndpointRecord> endpoints;
   Table<Vni, proto::TunnelEventsRecord> endpoint_events{"endpoint_events"};

@@ -63,4 +63,11 @@ bool fill_substitute(TunnelIndex /*index*/, Revision revision, proto::SessionRec
   return true;
 }
 
+// Every lost claim counts as evicted, because its handshake began before revision.
+bool fill_substitute(std::uint32_t /*index*/, Revision revision,
+                     proto::HandshakeClaimsRecord& bucket) {
+  bucket.set_min_sa_init_revision(revision);
+  return true;
+}
+
 }  // namespace ipsecgw

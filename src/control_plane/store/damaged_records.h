@@ -23,6 +23,7 @@ bool fill_substitute(TunnelIndex index, Revision revision, proto::TunnelRecord& 
 bool fill_substitute(TunnelIndex index, Revision revision, proto::AssignmentRecord& assignment);
 bool fill_substitute(TunnelIndex index, Revision revision, proto::PlacementRecord& placement);
 bool fill_substitute(TunnelIndex index, Revision revision, proto::SessionRecord& session);
+bool fill_substitute(std::uint32_t index, Revision revision, proto::HandshakeClaimsRecord& bucket);
 bool fill_substitute(const auto& /*key*/, Revision /*revision*/, auto& /*record*/) { return false; }
 
 }  // namespace ipsecgw
