@@ -1,1 +1,1 @@
-"""Compares ipsecgw with other IPsec gateways (docs/performance.md)."""
+"""Compares ipsecgw with other IPsec gateways (docs/results.md)."""

@@ -124,3 +124,16 @@ keep neighbors confirmed. A netlink query can wait while another process reconfi
 **A destination changes path only in a gap of its traffic**, or rarely without one, because the socket and AF_XDP
 may use different queues and a peer's window is 32 packets. The first version could switch within a batch,
 whose frames leave before its datagrams.
+
+## What takes the slow path
+
+| Direction | Packets |
+|---|---|
+| Received | IKE on port 500, ARP, neighbor discovery and ICMP. Fragments, IP options, extension headers and VLAN tags. Frames above 1,792 bytes. In `native` mode, everything on a bond. |
+| Sent | The first packets to a destination. Packets above the path MTU, or routed through another interface. Without zero-copy, traffic that comes in runs long enough for GSO. |
+
+Routes and neighbors stay the kernel's. A thread of the front end asks for each destination's next hop, makes the kernel
+keep confirming the neighbors in use, and notices a change of route, neighbor or path MTU within about a second.
+
+Received frames have their IPv4 header checksum verified, and VXLAN its UDP checksum if it has one. Sent IPv4 datagrams
+have no UDP checksum.

@@ -25,3 +25,46 @@ With 48 clients that list without pause, a failover of 2,000 tunnels took 0.499,
   In that last phase every controller used a full core, since each tunnel is also placed. So a faster YAML parser was not tried.
 - Every request waits for one linearizable read, which is most of the 2.4 ms of a small read. Changes used to skip it within 50 ms of
   the last one, but that would let a revoked token through.
+
+## Response times of release 0.2.0
+
+`PYTHONPATH=tests python3 -m bench.api_latency` times each operation and client command. These figures are from a local cluster
+of 40 nodes and 3 controllers on 16 cores of a busy machine, with one client, no connected device and two tunnels for each tenant.
+They omit remote access. The goals are a p99 of 10 ms for a read and 50 ms for a change. Large pages and scans miss the first.
+
+| p99 of 300 calls, worst operation of the row | 10 tunnels | 60,000 tunnels |
+|---|---|---|
+| Read a resource, one tenant's list, the nodes or the cluster | 6.2 ms | 5.8 ms |
+| Create, update or delete | 10.6 ms | 13.0 ms |
+| Move a tunnel, until it runs on the target | 16 ms | 22 ms |
+| Start a drain (worst of 3) | 16 ms | 19 ms |
+| A page of 100 tunnels, or of 1,000 with two `fields` | 4.0 ms | 8.7 ms |
+| A page of 1,000 tenants or audit entries | 8.3 ms | 9.8 ms |
+| A page of 1,000 networks | 3.6 ms | 12 ms |
+| A page of 1,000 tunnels | 4.3 ms | 35 ms |
+| 100 tunnels of one node; a `search` or audit filter without a match | 4.1 ms | 17 ms |
+| A `state` filter without a match | 3.5 ms | 113 ms |
+
+| Command, worst of 3 runs | 10 tunnels | 60,000 tunnels |
+|---|---|---|
+| Any command on one resource or one tenant | 0.06 s | 0.07 s |
+| `tenant list`, `network list`, `tunnel list` | 0.05 s | 0.35 s, 0.57 s, 1.1 s |
+| `tunnel list --output json` | 0.05 s | 4.9 s |
+| `export --secrets` | 0.05 s | 4.5 s |
+| `apply` to an empty cluster | 0.09 s (one run) | 25 s (the others: 19 s) |
+| `apply` again, which changes nothing | 0.06 s | 7.2 s |
+| `node drain`, `store backup` | 0.16 s, 0.11 s | 0.49 s, 1.3 s |
+
+### Dashboard
+
+With 400 nodes and traffic on 60,000 tunnels (`scenarios/dashboard.yaml`), from `tests/dashboard_latency.py`. Each of two
+clusters gave 10 samples:
+
+| Action | Medians | Worst |
+|---|---|---|
+| Load the pool view | 296 and 377 ms | 468 ms |
+| Load the list of tunnels | 188 and 296 ms | 332 ms |
+| Load a tunnel's page | 180 and 257 ms | 318 ms |
+| A search that scans every name, with the 100 ms delay after a keystroke | 203 and 225 ms | 287 ms |
+
+Chromium, the load generator and the cluster (a clang `-O1` build) shared 16 vCPUs. Times include WebDriver's overhead.

@@ -42,3 +42,13 @@ All fail P4, which needs 90%. In the last two, the generator itself was stalled 
 explain the miss. A later run on the same 14 cores, with the other 18 saturated, shed 11% and failed too. On 32 idle cores
 the scenario passed, with no loss and a worst bin of 97%. By then the checker also bounded what a delay costs a bin
 (`promise-audit.md`), so the two causes are not separated.
+
+## Failures of the provisioner
+
+| Event | Reaction |
+|---|---|
+| A start takes half of `start_timeout` | Another node starts beside it. |
+| A start fails or times out | The node is stopped, and its name is tried last. Further starts back off from 1 s to 1 min. |
+| A stop fails or hangs | It is repeated. |
+| The load rises during a scale-in | Draining nodes return to service before others start. |
+| The scheduler fails | Its successor finds each unfinished start, drain and stop in the store, and completes it. |

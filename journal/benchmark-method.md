@@ -98,3 +98,22 @@ It then took 1.5 µs. The 282 above did not repeat: three later runs gave 218 to
 
 Lowering the load does not help once the host steals 4 cores or more. In one `make bench` it did so for two of the three rounds, all
 eight of their `mixed` runs failed, and the median ratio was zero. The third round counted at the highest load.
+
+## The resulting method
+
+- **Links.** Each run has a new network namespace with two veth pairs. Both ends receive in NAPI threads, and the
+  generator and the gateway have separate cores, so each pays for its own receive work.
+- **Placement.** Each of the three front ends and four workers has a core. The six NAPI threads of `mixed` share three
+  further cores, and the two of `bulk` share one. Controllers, etcd and all other threads share one. The generator has the
+  rest. `ipsec-secgw` has one core for polling and one for its two NAPI threads, which was its best placement.
+- **CPU time** is that of the gateway's processes, its NAPI threads, and `ksoftirqd` on its cores.
+- **Traffic** comes from the peers and the checker of `ipsecgw-load`, over packet sockets, with
+  AES-256-GCM. Every packet is verified, except in `mixed_dpdk_memory`, which uses the program's own counter. Delay
+  includes the interrupt coalescing of both ends: up to 150 µs for this gateway, and 50 µs for the generator.
+- **ipsecgw** runs with every promise on, and rekeys at the rate of hourly lifetimes. `mixed` and `bulk` set
+  `ledger_interval` to 300 µs. `summary.json` also lists the rejected runs.
+- **Competitors** get the same traffic shape on 2,000 tunnels, without VXLAN. Each runs overloaded and then at the rate
+  that it delivered. The better figure counts, whatever its loss and delay. `ipsec-secgw` has one polling core, static
+  keys, raw ESP and no replay check, and is built from Debian's `dpdk-doc` for the local CPU.
+- **Roofline.** The AF_XDP hop is the time of `mixed_dpdk` less that of `mixed_dpdk_memory`. The other stages come from
+  `esp_benchmark`, `packet_io_benchmark` and `node_benchmark`.

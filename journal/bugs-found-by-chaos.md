@@ -63,3 +63,41 @@ ports, and 306 ms before the next fault paused a node. The generator lagged by u
 belong to the next fault, or a joining front end may lose one. None of the valid runs showed it. The
 [audit](promise-audit.md#two-old-outages) later found how a joining front end could.
 It was not reproduced. `full-scale.md` explains why an overloaded machine yields outages of just over 4 s.
+
+## Outage by fault
+
+These are from the runs above, before release 0.2.0. The last column names a further test of each fault.
+
+| Fault | What tenants see | Outage: median, worst | Test |
+|---|---|---|---|
+| Node killed or paused | Its tunnels stop, and resume on other nodes | 0.44, 0.62 s | `node_faults.yaml` |
+| Node restarted before detection | The same | 0.28, 0.44 s | `chaos.yaml` |
+| Two nodes killed, which may be owner and witness | The same | 0.64, 0.80 s | `MembershipFailureTest` |
+| Node cut off, in both directions or one, or from other nodes only | The same | 0.44, 0.69 s | `partitions.yaml` |
+| Node answers heartbeats but reaches no front end | The same. It gets no tunnel until front ends reach it | 0.43, 0.62 s | `partitions.yaml` |
+| Node cut off from one front end | Its tunnels lose that front end's share until they fail over | 1.39, 1.50 s | `partitions.yaml` |
+| Node cut off from the controllers | Its tunnels fail over after 1.5 s. One that was being moved or rekeyed may stop until then | 1.43, 1.70 s | `MembershipFailureTest` |
+| Two nodes separated | A move between them pauses longer | 0.13, 0.35 s | `TransferTest` |
+| Any process separated from one controller | Nothing: another controller relays | 0.12, 0.26 s | `RelayingTransportTest` |
+| Front end killed | Its share of the packets is lost | 0.31, 0.45 s | `test_frontend_loss.py` |
+| Front end paused | The same, until a sibling kills it | 1.26, 1.39 s | `test_frontend_loss.py` |
+| Front end cut off from nodes, controllers or both | The same, until it closes its ports | 0.51, 1.43 s | `test_frontend_loss.py` |
+| Controller killed, paused or cut off | IKE and API requests wait for the takeover | 0.09, 0.20 s | `role_faults.yaml` |
+| Store leader killed, paused or cut off | IKE and API requests wait for the election | 0.02, 0.12 s | `test_store_faults.py` |
+| Machine killed, paused or cut off | The effects of its roles together | 0.73, 1.51 s | `machine_loss.yaml` |
+| Controllers' clocks step by 2 h | Nothing, unless a certificate is invalid at that time | 0.13, 0.36 s | `degradation.yaml` |
+| Every link duplicates 10% | Nothing | 0.14, 0.26 s | `degradation.yaml` |
+| Every link loses 3% and reorders 10%, for 2 s | Packet loss while it lasts | 2.05, 2.21 s | `degradation.yaml` |
+| The whole cluster is starved of CPU for 2 s | Loss and delay until the queues have drained | 2.86, 3.55 s | `degradation.yaml` |
+| Two to four of these overlap | Tunnels may stop until a fault is repaired, and get new SAs if their counters are lost | 0.47, 6.06 s | `chaos.yaml` |
+
+Memory was followed for 20 minutes at a tenth of the packet rate, through 351 faults, 6,730 moves and 47,457 rekeys. The
+faults restart processes, so this bounds growth only over several minutes. That run was on an overloaded machine and is
+invalid for timing.
+
+| Largest process, MiB | Minutes 0-5 | 5-10 | 10-15 | 15-20 |
+|---|---|---|---|---|
+| Controller | 23 | 25 | 25 | 26 |
+| Front end | 34 | 38 | 36 | 36 |
+| Node | 20 | 21 | 19 | 20 |
+| etcd | 136 | 189 | 147 | 118 |

@@ -69,3 +69,25 @@ admitted 26.8 to 27.8 kpps at a load average of 72, and 22.0 to 22.7 kpps with t
 |---|---|---|
 | Before | 237-399 | 52.8-65.9 |
 | After | 264-359 | 30.2-30.9, with the [new factor](frontend-admission.md) |
+
+## The resulting model
+
+A packet costs a thread `nanoseconds_per_packet + nanoseconds_per_byte × size`, with one pair of values per cipher. A
+commitment is charged for both directions and for the costliest cipher that its tunnel allows, because the peer selects the
+cipher later. Ciphers are charged in four tiers: AES-GCM, ChaCha20-Poly1305, AES-CBC with SHA-1 or SHA-256, and AES-CBC with
+SHA-384 or SHA-512. A `capacity` that the operator sets is the same for all tiers.
+Commitments may fill 82% of a thread's CPU time. The rest pays for failed decryptions and for shedding.
+
+Each node and front end measures its costs when it starts, by running its real packet path on sockets at its own
+`address`. That needs a working loopback interface.
+
+| | Node | Front end |
+|---|---|---|
+| Measured work | Link I/O, ESP, a ledger round, and three witnesses' work for that round | A packet's way in and out, as one datagram each, in small batches for eight workers |
+| CPU time per thread | The least of one core, `cpu_limit`, and the affinity mask and cgroup quota divided by `workers`, less 6% of a core for fixed costs | The lesser of one core and the cgroup quota |
+
+The measurement reads the thread's CPU time, so it excludes waiting for a core, and it samples many cores. A node multiplies
+its median cost by 1.3, because a core is slower while its other hardware thread is busy. A front end multiplies its
+least cost by 2.4, which also covers waking the receivers.
+Nothing detects other processes that will later compete for the same cores. `node list --output json` shows each
+node's `cost_model`, and as `capacity` the largest commitment in each dimension alone.

@@ -45,3 +45,15 @@ keeps the maximum over failure domains an upper bound.
 
 Two cases are undercharged. Calibration fills the vector lanes, which a few CBC packets among many GCM ones do not. And a
 tunnel whose list is narrowed is charged less at once, while its present SA keeps its cipher until the rekey.
+
+## The whole gateway
+
+| ESP cipher | Packets per gateway CPU-second | Node CPU µs per packet |
+|---|---|---|
+| AES-256-GCM | 26,700 (26,200 to 28,000) | 15.2 |
+| ChaCha20-Poly1305 | 25,700 (25,200 to 26,200) | 16.1 |
+| AES-256-CBC with HMAC-SHA-256 | 25,300 (25,200 to 25,500) | 17.0 |
+
+These are medians and ranges of three alternating 6 s runs of `ipsecgw-load`: 100,000 `mixed` packets/s on 200 tunnels, 4 nodes
+and 3 socket front ends, with a clang build on 16 cores of a busy machine. No packet was lost. Batches are small at this load,
+and the p99 delay was 1.3 to 3.5 ms, so compare the rows only with each other.

@@ -13,7 +13,7 @@ small writes were the largest cost. Under reconnects, glibc's allocator took a f
 
 | Change | Reason |
 |---|---|
-| [Low-priority queues](../docs/shards.md#overload) for IKE, API and load messages | Limiting the intake keeps every later queue short, so the shards' work queue needs no priorities. |
+| [Low-priority queues](#the-queues) for IKE, API and load messages | Limiting the intake keeps every later queue short, so the shards' work queue needs no priorities. |
 | Throttling during a failover | A failover mostly waits for other processes, and an idle loop would start a slice before each step. |
 | Takeover backoff, [resumed steering streams](steering-updates.md#resuming-a-stream) | They remove the feedback. No later run needed the backoff, so only unit tests show it. |
 | Delivery of IKE and statuses every 10 ms, relay every 20 ms, small commits every 15 ms | Only under sustained load. Nearly empty commits had cost etcd two cores. |
@@ -76,3 +76,24 @@ copies get different treatment, the gateway accepts another request than that on
 
 Each has a unit test. The cases were inferred from the code and the times of the failures, not from captures. The last fix came after the
 runs above, and covers neither a laptop's sign-in nor a change of the minute in between.
+
+## The queues
+
+A controller handles heartbeats, membership and the steps of moves and failovers as they arrive. Other work waits in one queue
+per class, and the queues take turns of 4 ms: `ike_sa_init`, other `ike` messages, `routed_ike` messages on their way to a shard,
+`admin` changes, `load` summaries, and API requests.
+
+| Condition | Effect |
+|---|---|
+| A queue of other IKE messages holds over 256 KiB | New handshakes wait |
+| A failover has made progress in the last 150 ms | Each queue of messages gets under 1% of the event loop |
+| A queue of messages holds 4 MiB | Further ones are dropped, and their senders repeat them |
+| A controller repeatedly falls silent and returns, at intervals under a minute | After its second return it loses its leases only after 2 × `failure_timeout` of silence, and after later ones 3 ×. It regains shards after 4 to 32 s instead of 1 s |
+
+Each controller also has these limits:
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Size of an IKE_SA_INIT request | 8,192 bytes | The request is dropped and logged |
+| IKE timer events, which start rekeys | 2,000 a second | They run later |
+| Concurrent planned moves to one worker | 64 | They wait; failovers do not |

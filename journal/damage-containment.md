@@ -32,3 +32,18 @@ The scheduler is the only writer of configuration, so it stores the previous val
 ## Limits
 
 [Checksums](record-checksums.md) came later, for damage that parses. The replacement of child SAs is tested with fake nodes, and the simulator injects no damage.
+
+## Effect by record
+
+| Record | Effect | What to do |
+|---|---|---|
+| Session | The tunnel loses its SAs, and its device must connect again. | Nothing |
+| Placement, node, sealed ledger | The child SAs of the tunnels that depend on it are replaced. | `store discard-damaged` clears the alert. |
+| Lease, front end | It is written again. | Nothing |
+| Assignment | The tunnel stays on its node, and the next scheduler assigns it again. | Nothing |
+| Tunnel | It carries no traffic, and the API omits it. | `store discard-damaged`, and create it again. |
+| Network | Its tunnels carry no traffic. | Create it again with the same tenant and VNI. |
+| Tenant | It trusts no certificate, and can add no tunnel. | Set its quotas and certificates again. |
+| Endpoint, user, token | It is absent, and its sessions end. | Create it again. |
+| Gateway authority | Handshakes with certificates or passwords fail. | `store restore`. Or discard it, restart a controller, and give devices the new authority. |
+| Any other | Its events, totals, usage, audit entries, request outcomes or node settings are lost. | `store discard-damaged` |

@@ -59,3 +59,64 @@ is flat: 22% in the C library, mostly allocation, 10% in the lease manager's sca
 OpenSSL. A longer failure timeout would make seeds cheaper, but P3 is a promise about the default. The ledger's
 checkpoint delay is drawn from 1 ms to 1 s instead of 5 s, which shortens the wait for convergence and makes
 checkpoints race with everything else.
+
+## What it runs and checks
+
+A seed draws the cluster (1 to 5 controllers, 1 to 3 front ends, 2 to 7 nodes with 1 or 2 workers, 1 to 7 failure
+domains, latencies, MTU), up to five tunnels at a time, and a subset of each of these lists.
+
+| Operations | |
+|---|---|
+| Operator | Create a tunnel, delete one and reuse its index, move one, drain and undrain a node |
+| Peer | Rekey a child or IKE SA, restart, get another NAT mapping. Short lifetimes add rekeys by either end |
+| Replay | Of recent ESP packets or IKE messages. ESP is also replayed after every activation, and at the end |
+
+| Faults | |
+|---|---|
+| Processes | Crash and restart, pause, isolation, jumps of the wall and monotonic clocks. They hit one process, a failure domain, a role or everything |
+| Links | Partition, stall, loss, reordering, duplication up to 3 s late. Each may be one-way or partial, and affect control messages, datagrams or both |
+| Outside links | One front end loses any combination of its two inputs and two outputs. One seed in 16 has only this fault, under P3 |
+| Store | Outage for some or all controllers, a lagging or coalesced watch, unknown outcomes that are applied up to 3 s late |
+
+Most seeds inject up to five faults at once. Some faults are aimed at the processes that a store write
+has just involved in a move, a rekey or a witness change. A seed that is a multiple of four instead crashes,
+pauses or isolates one process or one failure domain at a time, which is what P3 covers.
+
+A seed that is 2 modulo 16 has three sites and one lasting network fault: a partition between two sites, controllers
+cut off during a drain, a front end separated from nodes of two sites, or a node that loses 30% or all large datagrams.
+
+| Property | When | Rule |
+|---|---|---|
+| P1, P2, P6 | After every task | As peers and tenant networks see them. All tenants have the same prefixes |
+| P3 | Under isolated faults, and in both enumerations | No tunnel is silent for 3 s in either direction, and no peer renegotiates |
+| Eviction | Under faults between sites | Only one side of a broken link is evicted, and nobody if only the controllers are cut off. A lossy node is out within 5 s, and stays out |
+| Lease fencing | Each store write | Only a lease's holder writes its records, so a paused controller that wakes changes nothing |
+| Failure finality | Each store write | A failed owner never becomes live or changes its witnesses |
+| Epoch order, SA order | Each store write | Epochs increase, also across reuses of an index. A removed SA never returns |
+| SA installation | Each command | An SA is stored first, and never goes to the target of an earlier epoch |
+| Release fencing | Each status | A worker never holds a tunnel at an epoch that it has released |
+| IKE nonce uniqueness | Each IKE message | No IV encrypts two messages of one IKE SA |
+| Configuration | Each outcome | A valid change is not refused, and a confirmed tunnel is stored |
+| Liveness | Within 400 s of the last fault | Every tunnel carries packets on its assigned worker, and the store names exactly the running processes. No worker, witness, front end or scheduler holds an extra tunnel, SA, ledger entry or reservation. The same holds after every tunnel is deleted |
+
+A failed `IPSECGW_CHECK` in production code is reported with its seed too.
+
+A script is a run of one tunnel in which every latency is 200 µs. It runs once without a fault to record its
+steps: the times of its store writes, IKE messages, commands, statuses, seals and releases. It then runs once for
+each fault at each step. A crashed process returns only after the operations have completed.
+
+| Mode | Scripts | Faults at each step |
+|---|---|---|
+| `interleavings` | A child or IKE SA rekey by the peer, by the gateway or by both at once, with a move that starts at each multiple of 200 µs, from wholly before the rekey to wholly after it | A crash of each process that takes part in the step |
+| `takeovers` | Creation and handshake, deletion, reconnection, each rekey, move, drain, failover, and a rekey after about 300 unstored liveness checks | A crash of each controller, and a pause of 1 s, in which it loses its shards and any scheduler lease |
+
+`interleavings` thus covers every alignment of the two protocols. Orders that need one message to be much slower
+than others are left to the seeded runs.
+
+Release 0.2.0 had these results:
+
+| Arguments of `ipsecgw-sim` | Runs | Failures | Worst outage under P3, in virtual time |
+|---|---|---|---|
+| `seeds --count 100000` | 100,000 | 0 | At most 1.9 s |
+| `interleavings` | 16,341 | 0 | At most 0.6 s |
+| `takeovers` | 1,225 | 0 | At most 0.9 s |

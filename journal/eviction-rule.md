@@ -82,3 +82,11 @@ versions of it failed for their own mistakes: the drain ended before the cut, an
 A killed node with 40 tunnels was evicted after 149 to 156 ms, against 154 to 157 ms in 0.2.0 (three alternating runs). In six pairs its outage was
 5 to 18 ms longer. That arises after the eviction, in a build with many other changes, and was not traced. Nobody was evicted in 40 s on two cores
 that also ran eight busy loops.
+
+## Exceptions and delays
+
+- An observer that misses most running nodes is itself cut off, and its reports evict nobody.
+- A node that the connected set reports from two failure domains is evicted at once, in up to two domains at a time. Any other report
+  must last 0.9 s.
+- The last running front end of a group stays, and so does a running node whose ledger could not be sealed.
+- An evicted process is held down until it reaches the set again. Repeated evictions double the delay, up to a minute.

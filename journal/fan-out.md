@@ -103,7 +103,7 @@ packets per CPU-second.
 | `mixed_vs_strongswan` | 0 | 55 (54-62) | 10 |
 | `node_vs_dpdk_memory` | 0.34 | 0.34 (0.28-0.34) | 3 |
 
-The second, at commit 61d3549, is in `docs/performance.md` because it measures later code. Its higher `mixed` ratios in
+The second, at commit 61d3549, is in `docs/results.md` because it measures later code. Its higher `mixed` ratios in
 `summary.json` come from a quieter host, and show no gain in efficiency. These are all of its `mixed` runs. None lost a packet,
 and the bold ones count.
 
@@ -118,3 +118,76 @@ Two rejected `node` runs lost 59% and 8% of their packets while the host stole 1
 
 `sockets` against the tag `baseline` gave 38 (36-40) against 40 (38-41) thousand packets per CPU-second earlier, and
 37.3 (37.0-37.7) against 37.5 (37.5-37.7) at 61d3549.
+
+## The second run in full
+
+These are the results of one `make bench` at commit 61d3549, on kernel 6.18. It lowers this gateway's load in steps of 10% until
+a run counts, at most three times, and the table has the last run of each series.
+
+| Case | Delivered, kpps | Thousand packets per CPU-second | Loss | p99 delay, ms | Runs that count, of those tried |
+|---|---|---|---|---|---|
+| `mixed`: AF_XDP, 8,000 tunnels on 4 nodes | 766-945 | 124 (107-125) | 0 | 1.7-3.4 | 2 of 8 |
+| `mixed_dpdk`: DPDK 22.11 `ipsec-secgw` | 436-582 | 244 (230-323) | 0-41% | 2.6-43 | |
+| `mixed_strongswan`: 5.9.8, `kernel-libipsec` | 3-4 | 2.0 (1.8-2.2) | 0 | 44-76 | |
+| `bulk`: sockets with GSO and `vxlan_gro` | 899-999 | 168 (155-177) | 0 | 1.7-1.9 | 3 of 4 |
+| `bulk_dpdk` | 350-491 | 265 (176-276) | 2-56% | 12-59 | |
+| `node`: CPU time of only one worker with 2,000 tunnels, and its witnesses | 608-750 | 633 (620-674) | 0 | 1.7-2.0 | 3 of 6 |
+| `mixed_dpdk_memory`: no network | | 1,972 (1,957-2,021) | | | |
+
+| Ratio | In `summary.json`, where a run that does not count is zero | Without the delay limit | Goal |
+|---|---|---|---|
+| `mixed_vs_dpdk` | 0.51 | 0.51 (0.33-0.54) | 2 |
+| `bulk_vs_dpdk` | 0.64 | 0.64 (0.64-0.88) | 2 |
+| `mixed_vs_strongswan` | 62 | 62 (48-68) | 10 |
+| `node_vs_dpdk_memory` | 0.32 | 0.32 (0.31-0.34) | 3 |
+
+### Other traffic
+
+Each row changes the first, which is `mixed,seconds=2,tunnels=2000,packet_rate=1000000,rate_count=1`. The load is fixed, so the
+gateway shed much of it while the host stole its cores. The quiet runs lost nothing.
+
+| Case | Offered, kpps | Thousand packets per CPU-second | Worst loss | In the quiet run | Its p99 delay, ms |
+|---|---|---|---|---|---|
+| `mixed` | 1,000 | 134 (133-137) | 9% | 137 | 1.6 |
+| `small_packets`: 64 bytes | 1,000 | 151 (140-166) | 22% | 151 | 1.5 |
+| `inbound` | 1,000 | 143 (96-146) | 43% | 146 | 1.7 |
+| `outbound` | 1,000 | 148 (70-152) | 65% | 152 | 1.3 |
+| `night` | 200 | 45 (44-45) | 0 | 45 | 1.3 |
+| `half_load` with batches at 100 µs, rounds and coalescing at 50 µs (p99 goal: 0.5) | 500 | 74 (63-78) | 0 | 63 | 0.94 |
+
+Compare these rows only within each pair. The last pair was measured before commit 8eba68a, and the others at 61d3549.
+
+| Case | Offered, kpps | Thousand packets per CPU-second | p99 delay, ms |
+|---|---|---|---|
+| `sockets`: 2,000 tunnels, four front ends without AF_XDP, default intervals, no coalescing | 250 | 37.3 (37.0-37.7) | 1.6 (1.6-3.1) |
+| The same with the tag `baseline`, which has no other back end | 250 | 37.5 (37.5-37.7) | 1.6 (1.5-2.0) |
+| `mixed` with 8,000 tunnels | 900 | 122 (121-123) | 1.7 (1.7-2.1) |
+| 60,000 tunnels on the same four nodes: 93% of that (goal: 80%) | 900 | 114 (113-115) | 1.7 (1.7-2.0) |
+| `many_routes`: 160 tunnels, 10,000 routes and one destination host in each network | 300 | 59 (58-61) | 1.5 (1.3-3.5) |
+| The same with one route | 300 | 60 (58-65) | 1.7 (1.5-9.5) |
+
+### Against the roofline
+
+| µs per packet of the median `mixed` run | Measured | Roofline |
+|---|---|---|
+| Edge: kernel receive work, and front ends | 2.1 + 2.8 | 3.6 for an AF_XDP hop, 0.18 for a link hop |
+| Nodes | 2.8, or 1.6 in `node` | 0.18 for AES-GCM, 0.18 for a link hop |
+| Controllers and etcd | 0.4 | 0 |
+| Total | 8.1 | 4.1 |
+
+The ledger takes about 18% of the nodes' CPU time (goal: 10%): in the quiet runs they used 2.55 cores for `mixed`, and 2.08 for
+`outbound`, which needs almost no rounds. It adds 0.4 ms: the median delay was 1.2 ms for `inbound` and 0.8 ms for `outbound`.
+
+Eight workers process 5.5 (4.0-6.7) times the packets of one, without system calls (`node_benchmark
+--benchmark_filter=run_workers`; the goal is 7). One machine cannot feed eight workers through a network.
+
+### One tunnel
+
+`scenarios/single_tunnel.yaml` offers 10.1 Gbit/s to a tunnel that moves once a second. It **passes only on a quiet host**, because the
+worker and the generator then each need nine tenths of a core. A run that falls behind violates P4, and usually P5.
+
+| Offered, Gbit/s | Runs that pass | Delivered, Gbit/s | Loss in the worst move |
+|---|---|---|---|
+| 10.1 | 0 of 3 | 4.6 (3.9-7.7) | 0-57% |
+| 10.1, on a second VM of the same type | 1 of 3 | 9.9 (9.4-10.1) | 0-22% |
+| 5.05, on 16 cores of that VM | 3 of 3 | 5.05 | 0, with pauses of at most 4.4 ms |

@@ -32,3 +32,21 @@ only while a sibling reaches most nodes, so that some front end always relays IK
 - keepalived's `track_file` reacts at once, but a hung process cannot write the file. A script polls instead.
 - At first nodes also sent through the standby machine. One that had lost its outside link would have answered probes and
   dropped its share, so a standby now ignores probes. The cost is that one machine carries both directions.
+
+## Measured
+
+The longest gap between replies to 200 pings a second, from an office behind strongSwan to a host behind a kernel VXLAN
+device. The command is `sudo python3 -m pytest -s tests/test_frontend_loss.py`, in network namespaces on a busy 32-core machine.
+
+| Fault of the front end that has the traffic | On one machine | With keepalived |
+|---|---|---|
+| Killed | 0.02 s | 0.99 s |
+| Process stopped | 1.30 s | 1.29 s |
+| Packet thread stopped | 1.27 s | 0.76 s |
+| Cut off from the nodes | 0.70 s | 1.60 s |
+| Cut off from the controllers | Not measured | 0.32 s |
+| One side or its output drops everything | Not applicable | 1.69 s |
+| Link to the peers down | Not applicable | 0.40 s |
+
+Each figure is the worst of two to four runs. With keepalived, the phase of its checks can add up to a second. Tunnels
+that a node sends through a killed front end lose about 0.3 s, until its probes time out.

@@ -60,3 +60,48 @@ watch events, 20% writes to gRPC and 17% reconciles tunnels. Only one record for
 
 **Drain.** It takes 4.1 to 5.1 s on an otherwise calm pool. In the scenario it starts a second after 48,479 devices have reconnected, and a fifth of
 each controller's time goes to sessions, against 4 to 7% for placement. A faster drain also needs more of the nodes' cores at once.
+
+## The passing run at commit 7bb773b
+
+The scenario connects 60,000 tunnels to 400 node processes, with over 200,000 `mixed` packets/s, a liveness check per
+tunnel every 10 s, and over ten times the hourly rate of rekeys. It kills a node with 2,000 tunnels and 52,000 packets/s
+and freezes another, moves a tunnel with 1 Gbit/s each way 20 times, moves 1,500 tunnels while they rekey, kills a third
+node while 48,479 devices reconnect, drains 51 nodes, and kills the scheduler. It takes 3 minutes.
+
+Every node is offered traffic, but about 90% of it is on three, because one machine cannot afford the wake-ups of 400
+lightly loaded nodes.
+
+A local cluster with 100 or more nodes gives 13 of every 32 cores to front ends and the generator, 6 to
+controllers and etcd, and 13 to nodes.
+
+| Figure | Goal | Measured |
+|---|---|---|
+| Outage: node killed, node frozen | 300 ms | 460 ms, 430 ms |
+| Outage: node killed during the reconnects | 300 ms | 575 ms |
+| Outage after the scheduler's controller is killed | P3's 3 s | 727 ms |
+| False evictions | 0 | 0 |
+| Full redundancy again, for the three nodes | 1 s | 0.61 s, 0.63 s, 0.83 s |
+| Packets lost around planned moves | 0 | 0 |
+| Worst throughput of a moving tunnel | P4's 90% | 93% |
+| p99 pause of a move, with the machine's ordinary delay | 5 ms | 6.1 ms |
+| Rekeys that overlapped a move | 1,000 | 1,359 |
+| Drain of 50 nodes | 5 s | 7.6 s |
+| Setups | 3,000/s | 2,999.8/s |
+| Controller takeover | 1 s | 482 ms |
+| Idle node's memory | 50 MiB | 6.9 MiB |
+| Idle node's share of a core (`scenarios/idle_pool.yaml`) | 1% | 1.38% |
+| Node memory per tunnel: connected; at each node's peak, with packet buffers | 8 KiB | 7.3 KiB; 49 KiB |
+| Controller memory per tunnel | 16 KiB | 11.2 KiB |
+
+Milliseconds from each fault of that run. The third node did not qualify for the
+shorter timeout. Detection and the one store write per tunnel take about equally long.
+
+| Step | Killed | Frozen | Killed during the reconnects |
+|---|---|---|---|
+| `evicted`: the node is marked failed | 169 | 165 | 263 |
+| `sealed`: its ledger is stored | 237 | 233 | 423 |
+| `rewitnessed`: it is nobody's witness | 307 | 271 | 522 |
+| `acquired`: its last tunnel has a new target | 344 | 355 | 482 |
+| **Worst outage** | **460** | **430** | **575** |
+| `activated`: its last tunnel is stored as active | 509 | 533 | 684 |
+| `reassigned`: every tunnel has a fallback again | 611 | 632 | 835 |

@@ -15,7 +15,7 @@ are unknown unless stated.
 | 1 | | 330 of 400 nodes ready after 60 s, and 89 removals of front ends. The host withheld most of the CPU time, so this says little. |
 | 2 | Fewer wake-ups, merged probes, IKE_AUTH on any controller. 392,000 packets/s | Up in 90 s, at 1,339 setups/s. 255,000 packets/s delivered, at a p99 delay of 705 ms. Collapsed after 13 s, before any fault. |
 | 3 | IKE batching, lower priority for nodes, one peak at a time. 203,000 packets/s | Up in 101 s, at 1,229 setups/s. Delivered the load at a p99 delay of 61 ms. Collapsed 1 s after the first eviction. |
-| 4 | Control streams read ahead, and 8 front ends in place of 6 | Up in 47 s. Every event completed with no false eviction, at a p99 delay of 19 ms. P3, P4 and P5 violated: `docs/scaling.md` has the figures. |
+| 4 | Control streams read ahead, and 8 front ends in place of 6 | Up in 47 s. Every event completed with no false eviction, at a p99 delay of 19 ms. P3, P4 and P5 violated: the manual of that time had the figures. |
 | 5 | The same with 28,000 `mixed` packets/s | P3 held, with a worst outage of 990 ms. Moves of the 1 Gbit/s tunnel lost 1,293 packets. |
 
 Cores in attempts 2 and 3: nodes 11.9 and 8.6, front ends 5.3 and 4.8, controllers 2.3 and 3.4, etcd 1.0 and 1.8.
@@ -161,3 +161,51 @@ controller did, because it applied one watch response per pass of its event loop
 `ipsecgw-sim scale` passed at 250,000 tunnels on its first run, with the same writes and messages per tunnel as at 5,000. It
 found none of the above, because work takes no virtual time there. Draining 125 nodes in three concurrent requests took 8.1 s of
 virtual time, against 0.2 s for 50 of 400 nodes in one request. The cause was in the [commit queue](scheduler-commits.md#drains-in-several-requests).
+
+The production code runs with 3 controllers, 4 front ends and failure domains of 10 nodes. One tunnel in 100 sends
+steadily, those that a fault or move affects are probed, and all are probed at the end. P1, P2, P3 and P6 held, no packet
+was lost outside faults, and no running member was evicted. Work takes no virtual time, so the simulator gives counts
+and protocol delays, and cannot show a saturated controller or store.
+
+| Phase | Tunnels affected | Virtual time | Control messages | Store writes |
+|---|---|---|---|---|
+| Create and connect, each with its own tenant and network | 250,000 | 12.6 s | 4,004,909 | 1,770,011 (423 MB) |
+| Idle | | 1 s | 14,660 | 0 |
+| A node crashes, until redundant | about 250 | 0.6 s | 7,617 | 958 |
+| A domain crashes with a front end | about 2,500 | 0.7 s | 15,587 | 9,878 |
+| The scheduler's controller crashes | | 0.4 s | 41,634 | 71 |
+| 125 nodes drain in three requests while their tunnels rekey | 31,091 | 1.5 s | 652,144 | 191,066 |
+
+The worst outage was 612 ms. Message counts include the idle ones of the same time.
+
+## How the costs grow
+
+The constants are those of release 0.2.0. A setup now has one more write, for its [claim](handshake-backups.md#claims).
+T is the number of tunnels, N of nodes, W of workers per node, F of front ends in a group, and C of controllers.
+
+| Work | Grows as | Constant | Source |
+|---|---|---|---|
+| Controller memory | T, on every controller | 10 KiB per tunnel | Measured |
+| Node memory | Its own tunnels | 7 MiB idle, and 7 KiB per tunnel | Measured |
+| Statuses and load summaries | N × C | 3.3 a second to each controller, and 2 to the scheduler | Simulated |
+| Heartbeats and probes | N × W × F | 13.3 × (6 + 2F) datagrams a second per worker. A worker with little traffic sends about a quarter of those probes, but at least as many as for two front ends | From the code |
+| A controller with idle nodes | N | For 400 nodes on separate machines, 11 to 16% of a vCPU in its event loop, 20% in the scheduler's, and 30 to 40% in gRPC's threads | Measured |
+| Membership pass | N | 13 a second, and one per changed status | From the code |
+| Liveness checks | T / interval | Up to 3 control messages, and no store write | From the code |
+| Creation and setup | T | 7 writes of 1.6 kB in all, and 16 messages | Simulated |
+| Failover | The node's tunnels, and their steering by F | 4 writes each, of which 1 is within the outage | Simulated |
+| Drain with rekeys | The nodes' tunnels | 6 writes each | Simulated |
+| Controller takeover | T / C queries; a new scheduler reads T records from memory | About 256 / C lease writes | Simulated |
+| A front end's change of controller | The entries that changed meanwhile | The whole table only after an absence of over 10 s | From the code |
+| etcd's file | T, and the write rate × `history_retention` | 207 MiB with 60,000 tunnels, and 449 MiB after the reconnects and the drain | Measured |
+
+The simulated constants per tunnel are the same at 5,000, 60,000 and 250,000 tunnels. Under 185 rekeys a second,
+`scenarios/steady_rekeys.yaml` ended with a file of 162 MiB, whose median was the same in the middle and the last three
+of its nine minutes.
+
+These saturate first:
+
+1. **Front ends**, by packets.
+2. **A controller's event loop**, in a failover. From eviction to the end of the outage, 2,000 tunnels take
+   0.2 s with 5 nodes, and 0.25 to 0.3 s with 400.
+3. **etcd**, at about 14,000 acquires a second: those of 2,000 tunnels were stored within 0.15 s.

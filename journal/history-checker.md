@@ -45,3 +45,34 @@ two: 10 ms next to the outage, and 250 ms elsewhere.
 A mistake: the first version charged a loss to every fault of the last 4 s. A pause and a kill 3.5 s apart, with outages
 of about 0.4 s each, were reported as one outage of 3,898 ms. A packet that a later fault explains now extends an earlier
 outage only if that had not ended. Two outages of 2 s with no recovery between them still fail, and both cases are tests.
+
+## Exact definitions
+
+**Outage** runs from the fault until the last lost packet was sent or the last delayed packet arrived. Every tunnel is
+observed until 4 s after the fault and 1 s after its outage. A packet is delayed if it takes over 250 ms, or over
+10 ms if it was sent within 100 ms of the fault, of a loss or of an unbroken run of delayed packets.
+It is lost if it takes over 5 s. The tunnels of a failed node,
+or all tunnels for another role, are probed every 50 ms, except that the slowest tenth get their first probe after 3 s.
+A later fault extends an earlier outage only if that had not ended.
+
+**Throughput** is the bytes that arrive in a bin divided by the bytes sent in it, so a stall counts even without loss. A packet
+that takes at most 2 ms counts in the bin in which it was sent. Delay lowers a bin's throughput by at most 1% for
+each millisecond of its longest delay, even if a large burst arrives just after the bin's end.
+
+On a virtual machine, the tool measures when the hypervisor withholds a CPU for 2 ms or more, and reports the worst CPU's total as
+`machine_stall_ms`. Outage and throughput omit the stalls of one CPU that can have held a packet: those whose end the packet's
+arrival, or the next such stall, follows within the stall's own length. Loss, the delay
+percentiles and any delay from load inside the machine always count.
+
+**Renegotiation** is a handshake or a new child SA that no event asked for, or a rekey by the gateway in the first half
+of both the SA's lifetime and its sequence space.
+
+A run is **invalid** if the generator sent under 99% of the planned packets, or if its own sockets dropped any. It is
+open loop, and skips packets that are over 250 ms late. Without CAP_NET_ADMIN, `net.core.rmem_max` limits its buffers and
+the gateway's: allow 4 MiB or more for the large scenarios.
+
+For `chaos`, an episode starts when every process is a member again and every tunnel has passed a probe. The run fails if that takes 45 s, or if a process crashes.
+
+P3, P4 and P5 are suspended from 250 ms before overlapping faults, starvation, or loss or reordering on data links, until
+the cluster has recovered. The report calls these faults *exempt*. P1, P2 and P6 always apply. If an exempt fault
+overlaps no other, a renegotiation still violates P3, and every promise applies again 3 s after the fault ends.

@@ -50,3 +50,59 @@ child waits only while another child covers its selectors and that child's IKE S
 - **That an invalid public value in a response is a failed rekey.** RFC 6989, 2.5 requires deleting the IKE SA.
 - **That an IKE collision ends within one exchange.** If the loser sees the DELETE of the old SA before the response
   to its own rekey, it never learns of its redundant SA. The winner removes that one by timeouts, after about 5.5 minutes.
+
+## Rules that let any controller continue
+
+| Hazard | Rule |
+|---|---|
+| A retransmitted request reaches another controller | The response bytes are stored with the state |
+| Liveness checks are not stored, so the stored message ID lags | Any authenticated request at or above the stored ID is accepted |
+| Such a check is replayed from another address | The address is used only after it answers a new request |
+| A rollback or takeover repeats an AES-GCM IV | The IV is the shard's epoch and a counter that is outside the session |
+| A late IKE_AUTH derives the same ESP keys with new counters | The session lists its last 16 handshakes and refuses those and all older ones |
+
+| The child was created by | The gateway sends on it |
+|---|---|
+| The gateway's request | When the response arrives |
+| The device's request, and no other child covers its selectors | At once |
+| The device's rekey | At the device's next request, normally the DELETE of the old child |
+| A new handshake with INITIAL_CONTACT | At once. Older IKE SAs are removed |
+| A new handshake without INITIAL_CONTACT | At the device's next request, or when the old IKE SA is deleted or leaves a liveness check unanswered for 1 s |
+
+A handshake that started before the tunnel's previous one was stored may be one that the device has abandoned. Its
+INITIAL_CONTACT is ignored, and liveness checks decide which IKE SA stays.
+
+## Timers
+
+| Timer | Default |
+|---|---|
+| Rekey by the gateway | At a random point in the last tenth of the lifetime |
+| Retry of a rekey | 1-3 s after TEMPORARY_FAILURE, 20-60 s after any other refusal |
+| Expiry | At the first refused rekey from 1.1 lifetimes on. The expiry of a child also deletes its IKE SA. TEMPORARY_FAILURE counts as a refusal after 200 times |
+| Incomplete fragments are discarded | After 143 s |
+| Retransmission | After 1, 2, 4 and 8 s, then every 16 s. The IKE SA is removed after the tunnel's `dpd_timeout` |
+| A deleted child still accepts packets | 5 s |
+| A deleted IKE SA still answers a retransmitted DELETE | 30 s |
+| The gateway deletes an SA that the device replaced but did not delete | 3 min |
+
+## Cost
+
+CPU time of the core alone, from `build/release/bin/ike_benchmark` on a shared AMD EPYC VM with OpenSSL 3.0:
+
+| Step | Time |
+|---|---|
+| Handshake as responder, with serialization: X25519 / P-256 / MODP-2048 | 182 / 137 / 935 µs |
+| Cookie response | 4.6 µs |
+| Liveness response | 4.1 µs |
+| Restore of a session with one child (642 bytes) | 2.6 µs |
+
+Certificates add CPU time on the controllers' thread pool, from the same benchmark. The setup time is from strongSwan's log,
+from its IKE_SA_INIT to its installed child, on a local cluster with X25519. The device sends one intermediate, and both
+authorities have P-256 keys. Ranges are over three runs, of 20 setups each for the setup time.
+
+| Authentication | Added CPU time | Median setup time | Longest |
+|---|---|---|---|
+| Pre-shared key | | 14-15 ms | 18 ms |
+| RSA-2048, built-in gateway certificate | 1.9-2.4 ms | 21-23 ms | 29 ms |
+| RSA-2048, uploaded gateway certificate | 2.2-2.6 ms | not measured | |
+| P-256, uploaded gateway certificate | 1.8-2.2 ms | 21-23 ms | 29 ms |

@@ -80,3 +80,47 @@ judged against the commitment.
 
 `node_benchmark` with 2,000 tunnels, five alternating runs at a load average of 67: 300-931 ns a packet before, and 313-579
 after. The noise hides any difference. The benchmark omits the kernel's receive timestamps, whose cost is unmeasured.
+
+## The resulting rules
+
+A thread compares the kernel's receive timestamps with the time at which it reads, and takes the least delay of each 10 ms.
+It is congested if that delay is above 5 ms, is not falling, and also meets one of these conditions:
+
+| Condition | Typical cause |
+|---|---|
+| The load explains it, and it has twice in a row grown by a third of the elapsed time | A flood |
+| The load explains it, and it has been constant for 50 ms | A full receive buffer |
+| It is above 40 ms, and keeps growing or has been constant for 50 ms | A slight overload, or a wrong model |
+| The thread was congested within the last second | A continuing overload |
+
+A worker's load is that of its model, and a front end's is its measured CPU time. The backlog after a stall, or of a core
+that is briefly slower, causes no drop.
+
+Each congested interval lowers the tenants' share by 30%, and each clear one raises it by enough for 8% more load on the worker.
+The share thus follows the capacity that is really spare, even if the model is wrong. Overload ends after 1 s without
+congestion or drops.
+
+Shedding on a worker does not protect its receive buffer, so the worker sends the front ends a limit for each tunnel and
+kind of source that it sheds. The limit is 1.25 times what it forwards, and at least 1.25 times the commitment and the
+failure budget, and doubles after each 50 ms without drops. A front end drops the excess as `worker_rate_limit`. It forgets a limit after 250 ms unless the worker
+repeats it, and never applies it to the tunnel's next worker.
+
+A congested front end tells the workers that send through it. They lower the shares as for their own congestion, but
+only for packets that enter or leave by that front end.
+
+**Failure budgets.** Only authenticated packets are charged to a commitment, a peak rate or a share. ESP that is forged,
+replayed or has an unknown SPI is charged to one of its tunnel's two budgets:
+
+| Source | Budget, in bits and in packets |
+|---|---|
+| The peer's current address | 125% of the commitment, and 20 packets/s |
+| Any other | 10% of the commitment, and 20 packets/s |
+
+| A tunnel's packets wait for | Its buffer holds |
+|---|---|
+| A move or a failover | 100 ms of its commitment in both directions, or 16 MiB if that is more |
+| The keys of a new SA, or sequence numbers | 500 ms of it, or 16 MiB |
+
+A worker holds at most 512 MiB in all, and from 64 MiB accepts only packets within those times. It drops the rest as
+`tunnel_buffer_full`. After the wait it forwards the first 8 MiB as fast as it can, and the remainder at 2 Gbit/s above the
+rate of arrival.

@@ -80,3 +80,11 @@ profile of one loaded worker and its three witnesses:
 The design that is left to try has one timer for the whole path: a front end's batch wakes the worker, its round the
 witnesses, and their answers the worker, with three wake-ups per round and no waiting between them.
 `wake-up-costs.md` bounds its gain at 10%.
+
+## What each setting trades
+
+| Field | Role | Default | Effect |
+|---|---|---|---|
+| `batch_interval` | Node, front end | 200 µs | The time between wake-ups under load. At 250 kpps, 100 µs lowers p99 by 0.5 ms and efficiency by 9%. 400 µs raises them by 0.8 ms and 27%. At 900 kpps, 400 µs on nodes alone (`--node-batch-interval`, with a `ledger_interval` below it) saves 15% of their CPU time and adds 0.2 ms to the median. |
+| `ledger_interval` | Node | 500 µs | The time between ledger rounds under load, for which inbound packets wait. At 1,000 kpps, 300 µs lowers p99 by about 0.2 ms. Each round also wakes any idle witness. |
+| `worker_cores`, `forwarder_core` | Node, front end | any core | Pins each packet thread. Keep a front end's NAPI threads on another core. |

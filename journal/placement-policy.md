@@ -47,3 +47,21 @@ successor would finish the job. One of 300 seeds of `AdminFaultTest` (267) left 
 pool: repair goes in index order and need not find the packing that the drain found. The flags and the response are now
 stored last, and all 300 seeds pass. An interrupted drain is planned again from what was stored, so it can be refused
 after some tunnels have already moved.
+
+## The invariant
+
+The scheduler keeps this true for every worker:
+
+```
+assigned + departing + max over failure domains D of standby[D]  <=  capacity
+```
+
+| Term | Commitments of the tunnels that |
+|---|---|
+| `assigned` | are assigned to the worker, whether connected or not |
+| `departing` | are moving away and may still run on it |
+| `standby[D]` | run in domain D and have the worker as their fallback |
+
+An increase keeps the tunnel's worker if that has room, and otherwise moves it. A decrease always succeeds. Requests are
+decided one at a time, and each outcome is stored under the scheduler's lease in the transaction of its reservation, so
+neither concurrent requests nor a takeover can admit too much.

@@ -31,3 +31,28 @@ costs 12% more nodes. Placement by commitments stays as a switch for pools in wh
 Preferring the nodes that already carry a group was considered and not built: one failover spreads a node's tunnels over
 the pool, and the group's set of nodes would never shrink again. The preference is instead a function of the membership
 alone: rendezvous hashing with a quota for each group. Its gain in batch size has not been measured.
+
+## The resulting rules
+
+Each choice compares up to 16 nodes from a random position in the pool, and tries every node before it refuses.
+
+| Choice | Preference, in order |
+|---|---|
+| Worker | A node with room for the tunnel's load; a node of its front-end group; the domain with the fewest of the tenant's tunnels per node; the node with the lowest utilization, by commitments or load, whichever is higher; the same among that node's workers. |
+| Fallback | Of eight candidate nodes, which are the same for all tunnels of the worker's node, the one that would inherit the least from the worker's domain. A node that would inherit over 1/16 of its capacity is replaced by a further one. The same among that node's workers. |
+
+Front-end groups divide the nodes in proportion to their numbers of front ends, so that each front end sends large
+batches to few nodes. It is only a preference, and applies when every group gets at least four nodes.
+
+Twice a second each node reports the offered load of each worker and of its 64 busiest tunnels. Three levels follow from
+`target_utilization`:
+
+| Level | Default | Rule |
+|---|---|---|
+| Hot | 92.5% | A worker that is above it in two successive evaluations loses tunnels. |
+| Fill limit | 88.75% | No rebalancing or scale-in takes a worker above it. |
+| Target | 85% | A hot worker loses tunnels until it is here. |
+
+The scheduler moves the smallest tunnel that removes the whole excess, or else the largest one, and repeats. A moved
+tunnel then stays for ten evaluations. A tunnel that fills a worker by itself stays, and its neighbors leave. Load that
+fits is never evened out.

@@ -68,3 +68,12 @@ In one run each, the controllers grew to 0.9-1.0 GB with 0.2.0 and to 0.26-0.45 
 - A network is one record, so a single route change rewrites and parses all of it. The API's rate limit charges those bytes.
 - A packet is matched against a tunnel's selectors one by one, up to 1,024 for each IKE SA.
 - The turns between tenants and the worker's count of selectors are reasoned. The load generator's devices reach 129 selectors.
+
+## The resulting bounds
+
+| Work | Bound |
+|---|---|
+| Tunnels that are ready for a step | Tenants take turns, in batches of at most 4 ms |
+| A change of a network, endpoint or tenant reaches its tunnels | For each tenant, 4,000 tunnels a second and a fifth of the event loop, behind other work |
+| More than 8 routes reach a node | The node fetches them once for all its tunnels, and later only their changes. A controller sends each tenant at most 100 MB/s |
+| A steering update | It ends after 1,024 routes, and after 1,024 remote prefixes |

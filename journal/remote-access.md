@@ -53,3 +53,15 @@ held their answers while the store is down. A request with only NAT detection an
 
 A test expected a laptop's selectors to shrink when a route is removed. The shard narrows the installed SA without an
 exchange, so the laptop keeps the route and its packets are dropped. The test now checks the packets.
+
+## Measured
+
+strongSwan and a local cluster in network namespaces on a shared, busy 32-core VM, with the controllers built at
+`-O1`. Sign-ins are timed from strongSwan's log, and the rest with 500 pings a second.
+
+| Operation | Median | Range | Runs |
+|---|---|---|---|
+| Sign-in with a password, from IKE_SA_INIT to the child SA | 76 ms | 73-93 | 10 |
+| The same with a certificate | 47 ms | 41-60 | 10 |
+| From the start of the command that revokes a user to the last packet | 56 ms | 40-60 | 5 |
+| Gap in traffic during a make-before-break reauthentication | 129 ms | 126-137 | 5 |

@@ -2,7 +2,7 @@
 
 On one machine no link has a delay, no disk loses power, and a dead process answers with a reset. The network available for
 a test gave each machine one address and dropped every other, so neither a shared gateway address nor an address per device
-was possible. [Scaling](../docs/scaling.md#separate-machines-measured) describes the machines and has the tables.
+was possible. [Results](../docs/results.md#separate-machines) describes the machines and has the main table.
 
 ## Design
 
@@ -87,6 +87,62 @@ Runs 4, 7 and 10 failed on delays that the links produce without a fault. Only t
 
 The quantile is that high because P4 takes the worst of hundreds of bins. The price is resolution: with a median of 9 ms and a
 baseline of 75 ms, a move's pause of 60 ms would pass. Runs on one machine, which keep the fixed thresholds, measure that.
+
+| Figure | With a baseline |
+|---|---|
+| Outage | The larger of 10 ms and the baseline takes the place of 10 ms. |
+| Move throughput | Each delay is shortened by the amount by which the baseline exceeds 2 ms. |
+| Loss, delays over 250 ms, delay percentiles | Unchanged. |
+
+Each generator thread has its own baseline, and the report's `baseline_delay_ms` is the largest. A pause shorter than it cannot
+be distinguished from the network's delay. Each entry of `faults` also has `interruption_ms`, which ends with the last packet that was lost
+or took over 250 ms. Only `max_interruption` bounds it.
+
+## Parts and external faults
+
+With `--next-hop`, the generator plays the load balancer of a group with `addressing: load_balancer`, so the network needs
+no shared address. It hashes each device and each VNI to a healthy front end. It reads their `most_nodes`
+health check every 200 ms, and withdraws one that has not passed for 600 ms.
+
+The parts of a scenario follow these rules:
+
+- They wait up to 3 minutes for each other before connecting, before and after the traffic, and around a drain. They do so
+  by creating and deleting empty tenants, and need no common clock.
+- Each has its own Zipf distribution, and applies the events on tunnels, with their `count` and `when`, to its own tunnels.
+  Tunnel numbers in `diagnostics` count within a part.
+- The first part drains and undrains nodes, and all parts measure the moves. Such an event cannot repeat or select `busiest`.
+- `minimums` and `maximums` apply to the merged report, which is invalid if any part is.
+
+The report has no CPU or memory figures and no gateway counters. `max_node_count` and `node_seconds` count the nodes that
+were active at the start, `min_node_count` those at the end, and `lower_bound_node_seconds` only the first part's load.
+
+Inject the fault once every part has printed `expecting the fault`. From then on the probes flow, and the part connects to
+the port every 25 ms. After a second without a connection, it dates the fault to the start of the last successful attempt.
+The outage is measured from there as for a local fault, on every tunnel, and is
+overstated by up to 25 ms. If a partition reaches other machines before the generator, the earlier losses count against P5.
+
+## Reconnects and throughput
+
+With 8 × 2 front ends, the 400-node run failed P3 and P5: after one lost power, the other's link could not carry the group's
+25,000 packets/s. In faults of etcd and front ends, 400 tunnels were probed, and the others observed by their own traffic.
+
+With 3 controllers and 60 nodes, 60,000 devices that restart at once are stored and installed again in 15.5 to 16.5 s, or 3,600 to
+3,900 a second. A node with 1,000 tunnels that loses power meanwhile causes an outage of 412 to 503 ms (three runs, with baselines of
+36 to 61 ms).
+
+Delivered packets/s over 5 s, with the share lost. Traffic grows in proportion to both counts:
+
+| Groups of 2 front ends, with 100 nodes | 1 | 2 | 4 |
+|---|---|---|---|
+| 40,000 offered per group | 40,000 | 80,100 | 160,300 |
+| 80,000 offered per group, the limit of its links | 79,300 (0.8%) | 159,700 (0.1%) | 313,900 (1.9%) |
+
+| Nodes, with 12 front ends and `uniform` traffic | 4 | 8 | 16 |
+|---|---|---|---|
+| 10,000 offered per node | 40,100 | 80,200 | 160,300 |
+| 20,000 offered per node, near the limit of its vCPU | 79,400 (0.8%) | 160,300 | 319,900 |
+
+The second rows offer four times the configured `capacity`. Those runs violated P5 with 2 groups and with 4 nodes.
 
 ## Open problems
 

@@ -38,6 +38,19 @@ many offices, and anyone could block an office by spoofing its address at that l
 limit applies only once the shared rate is used up. Not built: cookies on the front end, which would raise the limit for
 spoofed floods but spend the packet thread's time on them.
 
+A source is an IPv4 address or an IPv6 /48. ESP shares none of these limits.
+
+| Where | Limit | Beyond it |
+|---|---|---|
+| Front end | Per second: 10,000 requests without a cookie, 10,000 with one, and 30,000 other IKE messages. Each KiB counts as one | Each class has a reserve of 5,000 a second, of which a source gets 100 (burst 200). The rest is dropped as `ike_overload` |
+| Controller | 512 half-open SAs, or 64 of one source | The peer must return a cookie |
+| Controller | 2,048 half-open SAs of one source | The request is dropped |
+| Controller | 16,384 half-open SAs and as many copies of other controllers', each for 30 s | The source with the most loses its oldest |
+| Controller | 32 key exchanges in progress | Sources take turns |
+
+As initiator, each controller sends one IPv4 /24 or IPv6 /48 at most one unanswered request a second, after a burst of 8, so that a tenant cannot
+use it to flood a third party. Tenants take turns, and a handshake that succeeds does not count.
+
 ## What the field cases found
 
 On the code before this work, the simulator's cases 1, 2, 4, 6, 13 and 15 passed with a move and a node's death. Case 10

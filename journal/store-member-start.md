@@ -42,3 +42,35 @@ they wait, and `store repair --lost B` is the operator's statement that it is th
 | Killing two members just after a join | No leader was ever elected. etcd syncs its commit index only with the next entry, so after the crash the promotion was undone, and the bare majority held a learner. | The join writes two more entries, and the learner serves no client until then. |
 | Reasoning | The first member of a new store, once running, looked to the others like the only survivor of an old one. | Members announce the bootstrap, and start when all have. |
 | Reasoning | A learner that was interrupted had a new log but no vote, and could be chosen for the bare majority. | A marker file makes it count as empty. |
+
+## The resulting rule
+
+| The other members | The member |
+|---|---|
+| Have a quorum | Is removed and added again as a learner, with an empty disk. It gets its vote back once it has caught up. |
+| Have no quorum, and all answer | Compares the ends of the Raft logs. A bare majority with the newest logs starts, and the rest join it as learners. |
+| All answer, and every disk is empty | Creates a new store with them. |
+| Have no quorum, and one does not answer | Waits, because only that one may have the latest writes. |
+
+So restart members one at a time, and wait until `store status` shows each as a follower. Until then, its disk
+counts as empty, and no other member can join. If it must form a majority with a disk that is older than that disk's own
+last join, etcd exits with "the member has been permanently removed", and both count as gone.
+
+## Recovery times
+
+A default local cluster on 14 cores of a shared machine, with 5,000 tunnels and 20,000 packets/s from
+`ipsecgw-load run --state-dir`. Each time is that of the command, and a range covers three runs. In the first five rows,
+no packet was lost and no tunnel renegotiated.
+
+| Event | Command | Time |
+|---|---|---|
+| The leader is killed | The next `tenant create` | 0.47-0.49 s |
+| A member returns with an empty disk | `cluster up`, until it votes | 1.6-1.9 s |
+| Two killed members return | `cluster up`, until all vote | 3.1-3.3 s |
+| Space is reclaimed | `store repair` | 1.0-1.2 s |
+| Backup, of 2.0 MB | `store backup` | 0.18 s |
+| Restore, without traffic | `store restore`, and `cluster up` until it is ready | 1.7-1.8 s |
+| Every process is killed | `cluster up` | 8.0 s, by which time all traffic is back |
+
+With 200 tunnels that rekey every 2 s and a `history_retention` of 1 s, the database had 5.1 MB after 10 s and 5.2 MB after
+90 s and 9,998 rekeys. `tests/test_store_*.py` test each case.

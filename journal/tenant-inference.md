@@ -29,3 +29,21 @@ before it, so one handshake's events are written together. Above 64 tenants none
 A tenant without quotas could reserve all of it. Refusing tokens until quotas are set adds a step to every first use, and limiting only a
 token's own requests misses the sessions of its laptops. So absent quotas have defaults while the tenant has a writable token. P5 still
 requires refusing what does not fit.
+
+## Every channel
+
+| Channel | Rule |
+|---|---|
+| Paths | Another tenant's path gets the 404 of a tenant that does not exist, before any lookup. |
+| Lists, filters, page tokens | They cover only the tenant's own resources. The audit log's page token is encrypted, because a position counts everybody's changes. |
+| Conflicts | Names and prefixes are unique within a tenant. Only VNIs and tenant names are unique in the cluster, and only operators choose them. |
+| Capacity | A refusal has figures only if the tenant's own quota caused it. A tenant that can make changes always has quotas, which are checked first. Its dry runs do not check capacity. |
+| `gateway_id`, inbound SPIs | They contain the tunnel's index, which is random. Its range doubles from 114,000 tunnels on, so a larger cluster should raise `pool.tunnel_index_bits`. |
+| Events | A refused handshake gives each tenant the event that it would get as the only tenant, if at most 64 tenants use that `peer_id`. |
+| Placement | Responses omit `node`, `worker`, `target_node` and `fallback_node`, and the log omits operators' moves. |
+| Entity tags | They are keyed digests of the resource, not store revisions. |
+| Idempotency keys | Each token has its own. |
+| A reused tenant name | A tenant cannot be deleted while it has tokens, and its successor sees none of its log. |
+
+`tests/test_tenant_access.py` calls every operation with a tenant's token, against another tenant and an absent one, and
+compares the responses.

@@ -42,7 +42,7 @@ struct ReplayResult {
 
 [[nodiscard]] ReplayResult run_replay(const ReplayOptions& options);
 
-// Returns the figures that docs/capacity.md reports, by name.
+// Returns the figures that docs/results.md reports, by name.
 [[nodiscard]] std::map<std::string, double> compute_figures(const ReplayResult& result);
 
 }  // namespace ipsecgw::replay

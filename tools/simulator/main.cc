@@ -1,4 +1,4 @@
-// The ipsecgw-sim command. See docs/simulation.md.
+// The ipsecgw-sim command. See docs/testing.md.
 #include <malloc.h>
 #include <sched.h>
 
