@@ -18,26 +18,34 @@ std::string format_initial_cluster(const StoreConfig& config) {
 
 std::string format_store_url(const Endpoint& endpoint) { return "https://" + endpoint.to_string(); }
 
+// --pre-vote: a member that was cut off does not depose the leader when it returns.
+// --election-timeout: a failover writes to the store, so an election counts toward its 3 s.
+// --strict-reconfig-check: it refuses a learner, which has no vote, while another member is down.
+// --auto-compaction-mode: every rekey and move adds revisions, and a full store refuses writes.
 std::vector<std::string> make_etcd_command(const StoreConfig& config,
                                            const std::vector<std::string>& overrides) {
   const std::string client_url = format_store_url(config.local_member.client_endpoint);
   const std::string peer_url = format_store_url(config.local_member.peer_endpoint);
   std::vector<std::string> command{
-      "etcd", "--name=" + config.local_member.name, "--data-dir=" + config.data_directory.string(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-      "--initial-cluster=" + format_initial_cluster(config), "--peer-cert-allowed-cn=store",
-      // A member that was cut off does not depose the leader when it returns.
+      "etcd",
+      "--name=" + config.local_member.name,
+      "--data-dir=" + config.data_directory.string(),
+      "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_url,
+      "--initial-advertise-peer-urls=" + peer_url,
+      "--initial-cluster=" + format_initial_cluster(config),
+      "--peer-cert-allowed-cn=store",
       "--pre-vote",
-      // A failover writes to the store, so an election counts toward its 3 s.
-      "--heartbeat-interval=25", "--election-timeout=300",
-      // The check refuses a learner while another member is down, although a learner has no vote.
+      "--heartbeat-interval=25",
+      "--election-timeout=300",
       "--strict-reconfig-check=false",
-      // Every rekey and move adds revisions, and a full store refuses writes.
       "--auto-compaction-mode=periodic",
       fmt::format("--auto-compaction-retention={}s", config.history_retention / 1s),
-      fmt::format("--quota-backend-bytes={}", config.quota_bytes), "--snapshot-count=10000",
-      "--enable-grpc-gateway=false", "--logger=zap"};
+      fmt::format("--quota-backend-bytes={}", config.quota_bytes),
+      "--snapshot-count=10000",
+      "--enable-grpc-gateway=false",
+      "--logger=zap"};
   for (const std::string prefix : {"--", "--peer-"}) {
     command.push_back(prefix + "client-cert-auth");
     command.push_back(prefix + "trusted-ca-file=" + config.tls.ca_file.string());
