@@ -1,6 +1,7 @@
 #include "control_plane/store_admin/key_rotation.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/reencryption.h"
@@ -11,6 +12,10 @@ namespace ipsecgw {
 namespace {
 
 constexpr int max_pass_count = 20;
+// Just after a controller's restart, the store can still name its previous process as a lease
+// holder, or lack the new one's announcement.
+constexpr Duration restart_timeout = 5s;
+constexpr Duration poll_interval = 250ms;
 
 Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
                                           const MasterKey& master_key) {
@@ -52,13 +57,21 @@ Expected<std::vector<Transaction>> plan_pass(const ClusterState& state, const St
 Expected<std::size_t> rotate_master_key(StoreClient& client, const Endpoint& endpoint,
                                         const SecretBytes& key_versions) {
   std::size_t record_count = 0;
-  for (int pass = 0; pass < max_pass_count; ++pass) {
+  const auto restart_deadline = std::chrono::steady_clock::now() + restart_timeout;
+  for (int pass_count = 0; pass_count < max_pass_count;) {
     ClusterState state;
     ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
-    ASSIGN_OR_RETURN(const auto transactions, plan_pass(state, snapshot, key_versions));
+    auto plan = plan_pass(state, snapshot, key_versions);
+    if (!plan && plan.error().code == ErrorCode::failed_precondition &&
+        std::chrono::steady_clock::now() < restart_deadline) {
+      std::this_thread::sleep_for(poll_interval);
+      continue;
+    }
+    ASSIGN_OR_RETURN(const auto transactions, std::move(plan));
     if (transactions.empty()) return record_count;
     ASSIGN_OR_RETURN(const auto count, commit_in_batches(client, endpoint, state, transactions));
     record_count += count;
+    ++pass_count;
   }
   return make_error(ErrorCode::unavailable,
                     "secrets under an old key remain after {} passes, so run it again",
