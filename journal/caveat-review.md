@@ -24,6 +24,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | Twenty wrong passwords from any addresses locked out a user | Loss of service that a stranger could cause | The addresses of the user's last four sessions are exempt |
 | A group had no limit until the scheduler had seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Such a group [admits nothing](frontend-admission.md). `FrontendGroupTest` |
 | Calibration ignored the interface's speed | Wrong result (P5) where the link is slower than the CPU | A reported speed [bounds the capacity](frontend-admission.md). `test_interface_speed.py` |
+| After a stall, the flood filter overestimated flows | Loss (P5) for a flooding tunnel, and over twice the true count in `above_fair_share` | Estimates [allow for stalls and GRO](flood-filter.md#commitments-on-a-host-that-stalls). `FloodLimiterTest` |
 
 ## Faults that remain open
 
@@ -33,7 +34,9 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | `apply` is charged to the rate limit after it runs | Leak: one request can test many guesses of another tenant's key | The sustained rate stays below that of IKE |
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |
-| The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. In one run of `full_pool.yaml` on a busy host, a flooding tunnel got 97.9% of its commitment | That run is unexplained. It also counted 1,397,457 drops as `above_fair_share`, of 586,275 lost packets |
+| The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. A rule outlasts its flood by tens of milliseconds, or by a stall of the front end | A socket filter has no state and no clock |
+| A flood from a tunnel that commits over half of a front end overflows its queue at first | Loss (P5) for other tenants, for about 300 ms in virtual time | Its burst allowance and sampling margin leave little capacity to drain the queue |
+| On a badly overloaded host, forgeries from a peer's own address can exhaust its failure budget | Loss (P5) of that tunnel's inbound packets | [Probably](flood-filter.md#commitments-on-a-host-that-stalls) a stall turns them into a burst |
 | Unreachable VTEPs take entries in the kernel's neighbor table, 1,024 by default | Loss for other tenants once it is full | The operator must raise `gc_thresh3` |
 | Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |
 | ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |

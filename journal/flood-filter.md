@@ -42,6 +42,43 @@ Without privilege and with `rmem_max` at 4 MiB, the buffer fills in under 3 ms. 
 
 A few thousand datagrams still overflow there in each run, and the generator's own sockets dropped some in five of these 16 runs.
 
+## Commitments on a host that stalls
+
+On a busy host, a flooding tunnel in `full_pool.yaml` once got 97.9% of its commitment, and the front end counted 1.4 million drops of
+586,275. Fifteen clusters at once on 16 busy cores, with 4 MiB buffers, reproduced the loss. There the front end is not overloaded: a
+stall starts the episode. Virtual-time tests and traces of the rules showed these causes:
+
+| Cause | Fix |
+|---|---|
+| A stall delayed a rule, but datagrams that had passed in full got its weight. In virtual time, 30 ms gave 2.4 times the true drop count | The time at which a rule applies is recorded, and an uncertain datagram gets the lowest possible weight |
+| Rates were per time of reading, so a backlog looked like a larger flood | They are per time of arrival |
+| With GRO the kernel decides once for up to 64 datagrams, which counted as 64 samples | Messages are counted |
+| Stalls drove the spare rate to 2,000 pps for all flows together. Coalesced flows then had gaps of 108-128 ms in virtual time | The minimum is an eighth of the uncommitted read rate, up to 64 kpps |
+| A flow that its worker limited seemed to have no commitment, was cut to about 1,000 pps, and kept the episode alive | Only flows without a commitment are cut despite spare capacity |
+| After its flood ended, a flow still lost committed packets 70 ms later | A gap between samples lowers the estimate at once, and the reservation covers what the kernel dropped |
+
+Each row has runs of 15 clusters on 16 cores. Other load on the host varied, so the rows compare only roughly, and no fix was measured alone.
+
+| Version | Runs that violated P5 | Worst delivery |
+|---|---|---|
+| Before | 7 of 15 | 89.1% |
+| 500 more messages a second for each flow, instead of the minimum spare rate | 5 of 60, and 7 of 15 and 12 of 30 with even less CPU | 99.6% in the 60 |
+| Final | 1 of 15, in which the receive buffer overflowed | 99.509% |
+
+The limit of 500 messages made rules for quiet tunnels after a burst of six packets. With five or ten clusters at once, the final version held
+P5 in 35 of 35 runs. Three more attempts failed in virtual time:
+
+- A history of 64 rules covered only 32 ms of a filling queue. Older datagrams then got the weight 1, and the overflow sustained itself.
+- Lowering the estimate after one missing message, instead of four, passed enough of 16 coalesced floods to overflow the queue.
+- So did a constant 64 kpps, on a thread that reads 200 kpps.
+
+A stateless filter remains a probabilistic guarantee. If a flood ends while the front end is stalled, its rule stays until the thread runs.
+Two of the virtual-time tests fail for 2 and 1 of 12 other seeds of the kernel's random numbers. A flood from a tunnel that commits
+55% of the thread overflowed the queue for about 300 ms in virtual time, beside two other floods.
+
+With the least CPU, inbound packets were also lost in runs without any rule. Traces of such losses showed the workers' failure budget
+for the peer's address exhausted, probably because a stall delivers the forgeries in one burst.
+
 ## Wrong guesses
 
 - Hashing only the /64 of an IPv6 peer made a forger and its victim one flow. The /64 is now only the aggregate.

@@ -145,7 +145,9 @@ void ForwarderThread::limit_floods(TimePoint current_time) {
   if (rules == nullptr) return;
   if (const Expected<void> result = edge_->set_ingress_rules(*rules); !result) {
     log_error("cannot filter a flood: {error}", result.error().to_string());
+    return;
   }
+  flood_limiter_->confirm_rules(Clock::now());
 }
 
 void ForwarderThread::maintain_edge() {

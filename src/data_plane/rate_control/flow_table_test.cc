@@ -27,10 +27,10 @@ TEST(FlowTableTest, SinglePacketsOfAShortIntervalAreNoFlood) {
 
 TEST(FlowTableTest, FirstRuleIgnoresTheInitialBurst) {
   FlowTable table;
-  FlowSample sample{.flow = 1U << 16U, .aggregate = 2U << 16U, .is_accepted = true};
+  FlowSample sample{
+      .flow = 1U << 16U, .aggregate = 2U << 16U, .is_accepted = true, .committed_rate = 250};
   for (int index = 0; index < 200; ++index) {
     sample.is_committed = index < 100;
-    if (!sample.is_committed) sample.exceeded_rate = 250;
     table.add_sample(sample);
   }
   table.finish_interval(1ms, current_time);

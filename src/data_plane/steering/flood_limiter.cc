@@ -25,14 +25,21 @@ constexpr double committed_rate_factor = 1.25;
 constexpr Duration target_delay = 2ms;
 constexpr double decrease_factor = 0.7;
 constexpr double load_increase = 0.04;
-constexpr double min_spare_rate = 2000;
-// A backlog shows only that a flood exceeds the thread's rate, not by how much. Until it has
-// drained, the rules pass this part of the spare rate.
-constexpr double draining_factor = 1.0 / 16;
+// A stall looks like a lack of spare capacity, and random drops spare a low commitment only if much
+// more passes. So the rules always pass this part of what the commitments leave of max_read_rate,
+// up to about a tenth of what a core forwards.
+constexpr double sampling_rate_factor = 1.0 / 8;
+constexpr double min_sampling_rate = 2000;
+constexpr double max_sampling_rate = 64'000;
+// The growth of a backlog shows only roughly by what factor a flood exceeds the thread's rate.
+constexpr int max_overload_factor = 16;
+// Until the backlog has drained, the rules pass this part of the spare rate.
+constexpr double draining_factor = 1.0 / max_overload_factor;
 // An episode lasts while the kernel drops this many datagrams for each one that is read.
 constexpr double min_filtered_ratio = 1.0 / 32;
 
-constexpr std::size_t max_history_length = 64;
+// Longer than the delay of a full queue.
+constexpr Duration rule_history_duration = 1s;
 
 }  // namespace
 
@@ -41,24 +48,20 @@ FloodLimiter::FloodLimiter(const SteeringTable& table, std::uint32_t seed, DropC
 
 void FloodLimiter::measure_datagram(IngressSide side, const ReceivedDatagram& datagram,
                                     bool is_accepted) {
-  const TimePoint arrival_time = time_ - datagram.queue_delay;
-  const IngressRules& rules =
-      std::find_if(rule_history_.rbegin(), rule_history_.rend() - 1, [&](const auto& entry) {
-        return entry.start_time <= arrival_time;
-      })->rules;
   const ByteSpan source = datagram.source.address.get_bytes();
   const IngressDatagram fields{side, source.data(), static_cast<std::uint32_t>(source.size()),
                                datagram.payload.data(), std::to_address(datagram.payload.end())};
-  const FlowIds flows = get_flow_ids(&fields, rules.seed);
+  const FlowIds flows = get_flow_ids(&fields, rule_history_.back().rules.seed);
 
-  FlowSample sample{.weight = (UINT16_MAX + 1.0) / (find_pass_limit(&rules, &flows) + 1),
+  // The segments of a message are adjacent in the receive buffer.
+  FlowSample sample{.is_first_segment = fields.payload != episode_->payload_end,
                     .is_accepted = is_accepted};
+  episode_->payload_end = fields.payload_end;
   const std::optional<TunnelIndex> tunnel_index =
       side == ingress_side_peer ? classify_peer_datagram(datagram, flows, sample)
                                 : classify_tenant_datagram(datagram, flows, sample);
-  if (tunnel_index) charge_commitment(*tunnel_index, side, arrival_time, sample);
-  episode_->flows.add_sample(sample);
-  episode_->filtered_count += sample.weight - 1;
+  if (tunnel_index) charge_commitment(*tunnel_index, side, time_ - datagram.queue_delay, sample);
+  episode_->pending_samples.push_back({sample, flows, datagram.queue_delay});
   ++episode_->interval.read_count;
   if (!sample.is_committed) ++episode_->interval.excess_count;
 }
@@ -73,7 +76,7 @@ std::optional<TunnelIndex> FloodLimiter::classify_peer_datagram(const ReceivedDa
   const auto commitment = table_.find_commitment(index);
   if (!commitment || commitment->peer_address != datagram.source.address) return std::nullopt;
   sample.network = commitment->vni;
-  return sample.is_accepted ? std::optional(index) : std::nullopt;
+  return index;
 }
 
 std::optional<TunnelIndex> FloodLimiter::classify_tenant_datagram(const ReceivedDatagram& datagram,
@@ -89,36 +92,63 @@ std::optional<TunnelIndex> FloodLimiter::classify_tenant_datagram(const Received
   sample.flow = flows.ids[flow_kind_vni_and_destination];
   sample.aggregate = flows.ids[flow_kind_vni];
   sample.network = headers->vni;
-  if (!sample.is_accepted) return std::nullopt;
   const auto info = parse_ip_packet(datagram.payload.subspan(vxlan_headers_size));
   return info ? network->find_tunnel(*info) : std::nullopt;
 }
 
 void FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
                                      TimePoint arrival_time, FlowSample& sample) {
-  const double rate = committed_rate_factor *
-                      static_cast<double>(table_.find_commitment(tunnel_index)->packets_per_second);
-  if (rate == 0) return;
+  const auto commitment = table_.find_commitment(tunnel_index);
+  if (!commitment) return;
+  const double rate = committed_rate_factor * static_cast<double>(commitment->packets_per_second);
+  sample.committed_rate = rate;
+  if (rate == 0 || !sample.is_accepted) return;
   const Duration burst_duration = std::chrono::duration_cast<Duration>(
       RateMeter::burst_duration * (1 - backlog_.occupancy / critical_occupancy));
   TimePoint& charged_until = episode_->charged_until[{tunnel_index, side}];
-  if (charged_until > arrival_time + std::max(min_burst_duration, burst_duration)) {
-    sample.exceeded_rate = rate;
-    return;
-  }
+  if (charged_until > arrival_time + std::max(min_burst_duration, burst_duration)) return;
   sample.is_committed = true;
   charged_until =
       std::max(charged_until, arrival_time) + std::chrono::duration_cast<Duration>(1s / rate);
 }
 
+std::uint32_t FloodLimiter::find_max_pass_limit(const FlowIds& flows, TimePoint min_arrival_time,
+                                                TimePoint max_arrival_time) const {
+  std::uint32_t limit = 0;
+  const auto last_entry = std::partition_point(
+      rule_history_.rbegin(), rule_history_.rend(),
+      [&](const AppliedRules& entry) { return entry.min_start_time > max_arrival_time; });
+  for (auto entry = last_entry; entry != rule_history_.rend(); ++entry) {
+    limit = std::max(limit, find_pass_limit(&entry->rules, &flows));
+    if (entry->max_start_time <= min_arrival_time) return limit;
+  }
+  return max_pass_limit;
+}
+
+// A stall makes it uncertain which rules a datagram passed. It gets the lowest possible weight,
+// because an overestimate makes the next rule stricter, and thereby the next error larger.
+void FloodLimiter::add_pending_samples(TimePoint current_time) {
+  for (auto& [sample, flows, queue_delay] : episode_->pending_samples) {
+    const std::uint32_t limit =
+        find_max_pass_limit(flows, time_ - queue_delay, current_time - queue_delay);
+    sample.weight = (UINT16_MAX + 1.0) / (limit + 1);
+    sample.arrival_time = current_time - queue_delay;
+    episode_->flows.add_sample(sample);
+    episode_->filtered_count += sample.weight - 1;
+  }
+  episode_->pending_samples.clear();
+}
+
 const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimePoint current_time) {
+  if (episode_) add_pending_samples(current_time);
   time_ = current_time;
   backlog_ = backlog;
   const bool has_backlog = backlog.occupancy >= measured_occupancy;
   if (!episode_) {
     if (!has_backlog) return nullptr;
-    episode_ = Episode{
-        .interval = {.start_time = time_}, .reference_backlog = backlog, .reference_time = time_};
+    episode_ = Episode{.interval = {.start_time = time_, .start_delay = backlog_.delay},
+                       .reference_backlog = backlog,
+                       .reference_time = time_};
   }
   Interval& interval = episode_->interval;
   interval.standing_delay = std::min(interval.standing_delay, backlog.delay);
@@ -130,7 +160,8 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
   if (!has_backlog && time_ >= episode_->end_time) episode_.reset();
   if (!episode_ || !episode_->spare_rate) return replace_rules({});
   const double spare_rate = *episode_->spare_rate * (episode_->is_draining ? draining_factor : 1);
-  return replace_rules(episode_->flows.make_rules(std::max(spare_rate, min_spare_rate), time_));
+  return replace_rules(
+      episode_->flows.make_rules(std::max(spare_rate, episode_->sampling_rate), time_));
 }
 
 // Neither sign suffices alone. A socket's occupancy falls only in large steps, and an AF_XDP ring,
@@ -147,9 +178,12 @@ bool FloodLimiter::detect_filling_queue() {
 
 void FloodLimiter::finish_interval(bool is_queue_filling) {
   Episode& episode = *episode_;
-  const Interval interval = std::exchange(episode.interval, {.start_time = time_});
+  const Interval interval =
+      std::exchange(episode.interval, {.start_time = time_, .start_delay = backlog_.delay});
   const Duration duration = time_ - interval.start_time;
-  episode.flows.finish_interval(duration, time_);
+  // Datagrams are read faster than they arrived while a backlog shrinks, and slower while it grows.
+  const Duration arrival_duration = duration + interval.start_delay - backlog_.delay;
+  episode.flows.finish_interval(std::max(arrival_duration, duration / max_overload_factor), time_);
   absl::erase_if(episode.charged_until,
                  [this](const auto& entry) { return entry.second < time_ - backlog_.delay; });
 
@@ -160,9 +194,15 @@ void FloodLimiter::finish_interval(bool is_queue_filling) {
   episode.filtered_count -= static_cast<double>(filtered_count);
   drops_.count_drop(DropReason::above_fair_share, filtered_count);
 
+  const double excess_rate = interval.excess_count / to_seconds(duration);
+  const double read_rate = interval.read_count / to_seconds(duration);
+  episode.max_read_rate = std::max(episode.max_read_rate, read_rate);
+  const double uncommitted_rate = episode.max_read_rate - (read_rate - excess_rate);
+  episode.sampling_rate =
+      std::clamp(sampling_rate_factor * uncommitted_rate, min_sampling_rate, max_sampling_rate);
   if (!is_queue_filling && !episode.spare_rate) return;
   if (is_queue_filling || interval.standing_delay > target_delay) {
-    episode.spare_rate = decrease_factor * interval.excess_count / to_seconds(duration);
+    episode.spare_rate = decrease_factor * excess_rate;
     episode.is_draining |= is_queue_filling;
   } else {
     *episode.spare_rate += load_increase * interval.read_count / to_seconds(duration);
@@ -173,8 +213,11 @@ void FloodLimiter::finish_interval(bool is_queue_filling) {
 const IngressRules* FloodLimiter::replace_rules(std::span<const std::uint64_t> rules) {
   const IngressRules& previous = rule_history_.back().rules;
   if (std::ranges::equal(rules, std::span(previous.rules, previous.rule_count))) return nullptr;
-  rule_history_.push_back({time_, {previous.seed, static_cast<std::uint32_t>(rules.size())}});
-  if (rule_history_.size() > max_history_length) rule_history_.pop_front();
+  rule_history_.push_back({.min_start_time = time_,
+                           .rules = {previous.seed, static_cast<std::uint32_t>(rules.size())}});
+  while (rule_history_[1].min_start_time < time_ - rule_history_duration) {
+    rule_history_.pop_front();
+  }
   IngressRules& result = rule_history_.back().rules;
   std::ranges::copy(rules, result.rules);
   return &result;

@@ -30,15 +30,27 @@ class FloodLimiter {
   }
 
   // Returns the rules that the edge must apply from now on, or null if they are unchanged.
+  // current_time must be later than this iteration's reads.
   [[nodiscard]] const IngressRules* finish_iteration(const Backlog& backlog,
                                                      TimePoint current_time);
+
+  // Call it as soon as the edge applies the rules that finish_iteration() returned.
+  void confirm_rules(TimePoint current_time) { rule_history_.back().max_start_time = current_time; }
 
  private:
   struct Interval {
     TimePoint start_time;
+    Duration start_delay{};
     Duration standing_delay = Duration::max();
     double read_count = 0;
     double excess_count = 0;  // Of those read, above their commitments.
+  };
+
+  // Its weight depends on the time at which the iteration ends.
+  struct PendingSample {
+    FlowSample sample;
+    FlowIds flows;
+    Duration queue_delay;
   };
 
   // Lasts from a backlog until that has drained, or until the flood has ended.
@@ -48,16 +60,22 @@ class FloodLimiter {
     TimePoint reference_time;
     // Packets per second above the commitments. Unset until a queue has been filling.
     std::optional<double> spare_rate;
+    double max_read_rate = 0;
+    double sampling_rate = 0;  // The rules pass at least this much above the commitments.
     bool is_draining = false;
     TimePoint end_time;
     double filtered_count = 0;  // Estimated, and not yet added to drops_.
+    std::vector<PendingSample> pending_samples;
+    const std::uint8_t* payload_end = nullptr;  // Of the last datagram.
     FlowTable flows;
     // The times until which packets have used up each commitment.
     absl::flat_hash_map<std::pair<TunnelIndex, IngressSide>, TimePoint> charged_until;
   };
 
   struct AppliedRules {
-    TimePoint start_time;
+    // The kernel started to apply them between these times.
+    TimePoint min_start_time;
+    TimePoint max_start_time = TimePoint::max();
     IngressRules rules{};
   };
 
@@ -69,9 +87,13 @@ class FloodLimiter {
   std::optional<TunnelIndex> classify_tenant_datagram(const ReceivedDatagram& datagram,
                                                       const FlowIds& flows,
                                                       FlowSample& sample) const;
-  // Sets either is_committed or exceeded_rate of sample.
+  // Sets committed_rate and is_committed of sample.
   void charge_commitment(TunnelIndex tunnel_index, IngressSide side, TimePoint arrival_time,
                          FlowSample& sample);
+  // Returns the highest pass limit that may have applied at any time in the range.
+  [[nodiscard]] std::uint32_t find_max_pass_limit(const FlowIds& flows, TimePoint min_arrival_time,
+                                                  TimePoint max_arrival_time) const;
+  void add_pending_samples(TimePoint current_time);
 
   bool detect_filling_queue();
   void finish_interval(bool is_queue_filling);

@@ -13,6 +13,8 @@ constexpr std::size_t queue_capacity = 14'000;
 constexpr double victim_rate = 110'000;  // Above an equal share.
 constexpr double small_rate = 250;
 constexpr std::string_view victim_peer = "203.0.113.3";
+// A longer time without a delivery violates a commitment, whatever burst preceded it.
+constexpr double max_gap_milliseconds = 100;
 
 // A front end that reads read_rate datagrams a second from one queue, in virtual time. Tunnel 3 has
 // the commitment victim_rate, and the others small_rate.
@@ -22,9 +24,12 @@ class FloodLimiterTest : public ForwarderFixture {
     IngressSide side = ingress_side_tenant;
     std::vector<std::pair<IpAddress, Bytes>> datagrams;  // Sent in turn.
     double rate = 0;
+    std::size_t segment_count = 1;  // With GRO, the kernel passes or drops this many together.
     double credit = 0;
     std::size_t sent_count = 0;
     std::size_t lost_count = 0;
+    TimePoint pass_time = TimePoint::max();  // Of the last datagram that entered the queue.
+    Duration max_gap{};                      // From pass_time to a loss.
   };
 
   FloodLimiterTest() {
@@ -47,22 +52,30 @@ class FloodLimiterTest : public ForwarderFixture {
     return senders_.emplace_back(Sender{ingress_side_tenant, {make_vxlan(vni, destination)}, rate});
   }
 
-  void run_traffic(Duration duration, bool is_stalled = false) {
+  void run_traffic(Duration duration) {
     for (const TimePoint end_time = time_ + duration; time_ < end_time;) {
-      for (Sender& sender : senders_) {
-        sender.credit += sender.rate * to_seconds(iteration_time);
-        while (sender.credit >= 1) send_datagram(sender);
-      }
-      if (is_stalled) {
-        time_ += iteration_time;
-      } else {
-        run_iteration();
-      }
+      send_due_messages();
+      run_iteration();
     }
+  }
+
+  void stall_frontend(Duration duration) {
+    for (const TimePoint end_time = time_ + duration; time_ < end_time; time_ += iteration_time) {
+      send_due_messages();
+    }
+  }
+
+  double get_counted_drop_ratio() const {
+    double lost_count = 0;
+    for (const Sender& sender : senders_) lost_count += static_cast<double>(sender.lost_count);
+    return static_cast<double>(counters_.drops.get_count(DropReason::above_fair_share) +
+                               overflow_count_) /
+           lost_count;
   }
 
   std::deque<Sender> senders_;
   IngressRules rules_{};
+  Duration next_rule_delay_{};  // A stall between computing the next rules and applying them.
   std::size_t overflow_count_ = 0;
 
  private:
@@ -70,22 +83,34 @@ class FloodLimiterTest : public ForwarderFixture {
     IngressSide side;
     std::pair<IpAddress, Bytes>* datagram;
     TimePoint arrival_time;
+    std::size_t segment_index;
   };
 
-  void send_datagram(Sender& sender) {
-    --sender.credit;
-    auto& datagram = sender.datagrams[sender.sent_count++ % sender.datagrams.size()];
+  void send_due_messages() {
+    for (Sender& sender : senders_) {
+      sender.credit += sender.rate * to_seconds(iteration_time);
+      while (sender.credit >= static_cast<double>(sender.segment_count)) send_message(sender);
+    }
+  }
+
+  void send_message(Sender& sender) {
+    sender.credit -= static_cast<double>(sender.segment_count);
+    auto& datagram = sender.datagrams[sender.sent_count % sender.datagrams.size()];
+    sender.sent_count += sender.segment_count;
     const IngressDatagram fields{sender.side, datagram.first.get_bytes().data(),
                                  IpAddress::ipv4_size, datagram.second.data(),
                                  std::to_address(datagram.second.end())};
     const FlowIds flows = get_flow_ids(&fields, rules_.seed);
-    if ((random_() & max_pass_limit) > find_pass_limit(&rules_, &flows)) {
-      ++sender.lost_count;
-    } else if (queue_.size() == queue_capacity) {
-      ++sender.lost_count;
-      ++overflow_count_;
-    } else {
-      queue_.push_back({sender.side, &datagram, time_});
+    const bool is_filtered = (random_() & max_pass_limit) > find_pass_limit(&rules_, &flows);
+    if (is_filtered || queue_.size() >= queue_capacity) {
+      sender.lost_count += sender.segment_count;
+      sender.max_gap = std::max(sender.max_gap, time_ - sender.pass_time);
+      if (!is_filtered) overflow_count_ += sender.segment_count;
+      return;
+    }
+    sender.pass_time = time_;
+    for (std::size_t index = 0; index < sender.segment_count; ++index) {
+      queue_.push_back({sender.side, &datagram, time_, index});
     }
   }
 
@@ -93,21 +118,28 @@ class FloodLimiterTest : public ForwarderFixture {
     Backlog backlog;
     for (int count = 0; count < read_rate * to_seconds(iteration_time) && !queue_.empty();
          ++count) {
-      const auto [side, datagram, arrival_time] = queue_.front();
+      const auto [side, datagram, arrival_time, segment_index] = queue_.front();
       queue_.pop_front();
       backlog.delay = time_ - arrival_time;
+      const std::size_t size = datagram->second.size();
+      const auto payload = MutableByteSpan(receive_buffer_).subspan(segment_index * size, size);
+      std::ranges::copy(datagram->second, payload.begin());
       limiter_.record_datagram(
-          side,
-          {.source = {datagram->first}, .payload = datagram->second, .queue_delay = backlog.delay},
+          side, {.source = {datagram->first}, .payload = payload, .queue_delay = backlog.delay},
           /*is_accepted=*/true);
     }
     backlog.occupancy = static_cast<double>(queue_.size()) / queue_capacity;
     time_ += iteration_time;
-    if (const IngressRules* rules = limiter_.finish_iteration(backlog, time_)) rules_ = *rules;
+    if (const IngressRules* rules = limiter_.finish_iteration(backlog, time_)) {
+      stall_frontend(std::exchange(next_rule_delay_, {}));
+      rules_ = *rules;
+      limiter_.confirm_rules(time_);
+    }
   }
 
   FloodLimiter limiter_{forwarder_.get_table(), /*seed=*/7, counters_.drops};
   std::deque<QueuedDatagram> queue_;
+  Bytes receive_buffer_ = Bytes(UINT16_MAX);
   std::mt19937 random_{1};
 };
 
@@ -120,8 +152,7 @@ TEST_F(FloodLimiterTest, KeepsEveryCommitmentAndLeavesTheRestToTheFlood) {
   EXPECT_EQ(victim.lost_count, 0);
   EXPECT_EQ(same_network.lost_count, 0);
   EXPECT_GT(flood.sent_count - flood.lost_count, 0.7 * (read_rate - victim_rate));
-  const auto counted = static_cast<double>(counters_.drops.get_count(DropReason::above_fair_share));
-  EXPECT_NEAR(counted / static_cast<double>(flood.lost_count), 1, 0.05);
+  EXPECT_NEAR(get_counted_drop_ratio(), 1, 0.05);
 
   flood.rate = 0;
   run_traffic(2s);
@@ -172,9 +203,56 @@ TEST_F(FloodLimiterTest, LimitsPulsedFlood) {
   EXPECT_EQ(victim.lost_count, 0);
 }
 
+TEST_F(FloodLimiterTest, KeepsCommitmentAndDropCountIfStallDelaysRules) {
+  const Sender& flood = add_vtep(100, "10.1.0.1", 1.5 * read_rate);
+  next_rule_delay_ = 30ms;
+  run_traffic(1s);
+  EXPECT_LT(to_milliseconds(flood.max_gap), max_gap_milliseconds);
+  EXPECT_NEAR(get_counted_drop_ratio(), 1, 0.1);
+}
+
+TEST_F(FloodLimiterTest, KeepsCommitmentsOfCoalescedFloodsThroughStalls) {
+  for (int host = 1; host <= 8; ++host) {
+    add_vtep(100, fmt::format("10.1.0.{}", host), read_rate / 4).segment_count = 44;
+  }
+  for (int count = 0; count < 20; ++count) {
+    run_traffic(60ms);
+    stall_frontend(60ms);
+  }
+  run_traffic(100ms);
+  for (const Sender& flood : senders_) {
+    EXPECT_LT(to_milliseconds(flood.max_gap), max_gap_milliseconds);
+  }
+  EXPECT_NEAR(get_counted_drop_ratio(), 1, 0.2);
+}
+
+TEST_F(FloodLimiterTest, BoundsTheSamplesOfManyCoalescedFloods) {
+  for (int host = 1; host <= FlowTable::max_flows_per_aggregate; ++host) {
+    add_vtep(100, fmt::format("10.1.0.{}", host), read_rate / 4).segment_count = 64;
+  }
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(2s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, RestoresCommitmentsWhenFloodsEndBesideAnother) {
+  add_vtep(100, "10.1.0.1", 4 * read_rate);
+  Sender& small_sender = add_vtep(100, "10.1.2.1", 4 * read_rate);
+  Sender& large_sender = add_vtep(200, "10.1.0.1", 10 * read_rate);
+  run_traffic(500ms);
+  small_sender.rate = small_rate;
+  large_sender.rate = victim_rate;
+  run_traffic(70ms);
+  small_sender.lost_count = large_sender.lost_count = 0;
+  run_traffic(1s);
+  EXPECT_EQ(small_sender.lost_count, 0);
+  EXPECT_EQ(large_sender.lost_count, 0);
+}
+
 TEST_F(FloodLimiterTest, DropsNothingAboveCommitmentAfterStall) {
   const Sender& sender = add_vtep(100, "10.1.0.1", 0.9 * read_rate);
-  run_traffic(70ms, /*is_stalled=*/true);
+  stall_frontend(70ms);
   run_traffic(1s);
   EXPECT_EQ(sender.lost_count, 0);
 }
