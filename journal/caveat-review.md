@@ -33,6 +33,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A handshake stalls if its controller and the backup both die | Loss of service until the device starts again | The other [cases](handshake-backups.md) are a controller without a lease, and a sign-in above 16 KiB |
 | `apply` is charged to the rate limit after it runs | Leak: one request can test many guesses of another tenant's key | The sustained rate stays below that of IKE |
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
+| A front end's calibration has a fixed allowance for waking local receivers | Wrong result (P3, P5): `frontend_loss.yaml` [fails on an idle host](frontend-admission.md#the-factor-does-not-hold-on-an-idle-host) | Capacity must follow the running cost |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |
 | The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. A rule outlasts its flood by tens of milliseconds, or by a stall of the front end | A socket filter has no state and no clock |
 | A flood from a tunnel that commits over half of a front end overflows its queue at first | Loss (P5) for other tenants, for about 300 ms in virtual time | Its burst allowance and sampling margin leave little capacity to drain the queue |

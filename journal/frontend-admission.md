@@ -21,6 +21,24 @@ one run the saturated rate also moved between 66 and 100 kpps, with no change of
 
 The factor is fitted on loopback, where a sender also pays for the receiver's softirq. It was not measured with a physical NIC.
 
+### The factor does not hold on an idle host
+
+On all 32 cores of an idle VM, `frontend_loss.yaml` failed three runs of three. The survivor saturated at 44 to 55 kpps and built a standing
+queue, and 46% of its time was in `sock_def_readable`. The wake-ups were the load generator's: its process made 69,000 voluntary context switches a
+second, stall monitors included, and all nodes together 3,500. It sizes itself for the 490 kpps that the scenario plans, although admission refuses nine
+tenths, so 14 mostly idle threads each sleep between packets.
+
+| Variant, three runs each | Tunnels | Outage | Median delay | Passed |
+|---|---|---|---|---|
+| Factor 2.4, 14 generator threads | 99 to 111 | 1.7 to 12 s | 3 to 791 ms | 0 |
+| Factor 2.9 | 69 to 86 | 0.25 to 6.1 s | 2 to 9 ms | 1. Another admitted under the minimum of 80 |
+| Factor 2.4, a copy with `generator_threads: 2` | 95 to 99 | 0.24 to 0.30 s | 0.7 ms | 3, with the survivor at 0.9 of a core |
+
+I guessed that the factor was merely too small, but a larger one still saturated at 42 kpps, so it stays 2.4. The last row is a diagnosis, and the
+scenario is unchanged. Either the front end must stop paying for local wake-ups, or a review must agree that the generator, which stands for remote
+devices, should not be woken by arrivals. That would also raise every loopback efficiency figure, of old releases too. The scenario lacks a bound
+on delay: one further run had an outage of 0.38 s, but a median delay of 352 ms.
+
 ## How many front ends count
 
 - With keepalived, three machines counted as two, and one carries the traffic. Front ends now record that they have virtual addresses.
