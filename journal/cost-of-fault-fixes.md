@@ -14,3 +14,6 @@ Release 0.2.0 (05fcbc4) and the code with the fault fixes, except the last chang
   handshake. They were not measured separately. The claim could join the session's transaction once no shard of 0.2.0 can be running.
 - The failover is about 30 ms longer. [Eviction](eviction-rule.md) is no slower, and the rest was not traced.
 - Both failed starts were moves that admission refused, so calibration noise still fails this scenario.
+
+`full_scale` did not finish within the comparison's timeout for either version. One later run with all fixes violated P4 (worst bin 88.5%, no loss),
+as 0.2.0 does. Its drain took 10.2 s, and it set up 1,729 tunnels a second.
