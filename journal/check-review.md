@@ -1,7 +1,7 @@
 # Review of the checks that changed after 0.2.0
 
 A language model that wrote none of the changes made this review. It read every removed or changed line of a test, scenario, mutant,
-simulator monitor, checker, verdict, harness, Makefile and lint setting from 05fcbc4 to dce0e9c, and compared the test names of both
+simulator monitor, checker, verdict, harness, Makefile and lint setting from 05fcbc4 to 5618dee, and compared the test names of both
 versions. It ran only the two tests that it repaired. So it says what the checks require, not that they pass.
 
 ## Weaker checks that remain
@@ -69,3 +69,5 @@ failures beside 0.2.0.
 | A backup could give a deleted tunnel's handshake, and so its keys, to another tunnel with the same credential | Fixed, with a test. See `handshake-backups.md` |
 | A front end that was evicted for lossy links stayed the nodes' egress | Fixed. No simulator fault checks the eviction of a lossy front end |
 | Nodes of 0.2.0 do not check sources under nested prefixes, and the API accepts those during an upgrade | Open. The packets stay within one tenant's network |
+
+The later change to the flood filter, which added four tests, was read only before it was committed.
