@@ -84,6 +84,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .address = reader.read_required("address", IpAddress::parse),
       .group =
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
+      .data_path = settings::data_path.read_value(reader),
       .batch_interval = settings::batch_interval.read_value(reader),
       .forwarder_core =
           reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),

@@ -1,6 +1,7 @@
 // The configuration file of a front end.
 #pragma once
 
+#include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/xdp/xdp_filter.h"
@@ -51,6 +52,7 @@ struct FrontendConfig {
   MemberConfig member;
   IpAddress address;  // On the internal network. The port is ephemeral.
   std::string group;  // In lower case.
+  DataPath data_path = DataPath::relay;
   Duration batch_interval = default_batch_interval;
   std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
   std::size_t mtu = default_link_mtu;  // Of the internal network.

@@ -180,6 +180,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
                         fmt::format("expected one core for each of {} workers, got {}",
                                     config.worker_count, config.worker_cores.size()));
   }
+  config.data_path = settings::data_path.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
   config.batch_interval = settings::batch_interval.read_value(reader);

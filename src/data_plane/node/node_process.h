@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "shared/capacity/capacity_override.h"
 #include "shared/common/address.h"
@@ -20,6 +21,7 @@ struct NodeConfig {
   std::uint32_t worker_count = 1;  // workers
   double cpu_limit = 1;            // The share of a core that each worker may use.
   std::vector<int> worker_cores;   // Empty, or the only core of each worker.
+  DataPath data_path = DataPath::relay;
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
   Duration batch_interval = default_batch_interval;

@@ -1,9 +1,23 @@
 #pragma once
 
+#include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "shared/common/setting.h"
 
 namespace ipsecgw::settings {
+
+inline constexpr SettingType<DataPath> data_path_type{
+    "relay|direct", "a data path",
+    [](std::string_view text) {
+      return EnumParser<DataPath>{{"relay", "direct"}}(text);
+    },
+    [](DataPath path) -> std::string { return path == DataPath::relay ? "relay" : "direct"; }};
+
+inline constexpr Setting<DataPath> data_path{
+    .path = "data_path",
+    .type = data_path_type,
+    .description = "With direct, front ends steer in the kernel and nodes send for themselves",
+    .default_value = DataPath::relay};
 
 inline constexpr Setting<Duration> batch_interval{
     .path = "batch_interval",

@@ -1,0 +1,21 @@
+// The wire format in which a front end's steering program sends a packet to a worker. This header
+// is both C, for BPF, and C++.
+//
+//   outer IP | UDP | SteeredHeader | the IP packet as it reached the gateway
+//
+// The outer addresses and ports are those of the link between the two. So steered packets, end
+// markers and probes are one flow, which takes one path and one queue.
+#pragma once
+
+#include <linux/types.h>
+
+// A link segment starts with a zero byte.
+enum SteeredKind { steered_kind_esp = 0x51, steered_kind_tenant = 0x52 };
+
+struct SteeredHeader {
+  __u8 kind;
+  __u8 tunnel_index[3];  // Big-endian.
+  // Counts the packets of this link, and wraps. The segments of a GSO aggregate share one value.
+  __be32 counter;
+  __be64 link_id;  // make_link_id(front end, worker)
+};

@@ -1,0 +1,35 @@
+// The interface through which a worker on the direct path sends to peers and VTEPs.
+#pragma once
+
+#include "shared/common/address.h"
+#include "shared/common/bytes.h"
+
+namespace ipsecgw {
+
+// The outer headers of a datagram. If both ports are raw_esp_port, it has no UDP header.
+struct EdgeHeader {
+  Endpoint source;  // One of the endpoints of a front-end group, which this machine need not hold.
+  Endpoint destination;
+  std::uint8_t ds_field = 0;          // DSCP and ECN.
+  bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
+  std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
+
+  bool operator==(const EdgeHeader&) const = default;
+};
+
+// Datagrams with the same source address and destination leave in the order of their reservation.
+// It never blocks: it counts and drops a datagram that cannot be sent. Not thread-safe.
+class EdgeOutput {
+ public:
+  virtual ~EdgeOutput() = default;
+
+  // Queues a datagram and returns its uninitialized payload, which the caller may write until
+  // flush_datagrams().
+  [[nodiscard]] virtual MutableByteSpan reserve_datagram(const EdgeHeader& header,
+                                                         std::size_t payload_size) = 0;
+  // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
+  // interface has left some queued, for which the caller must call it again soon.
+  virtual bool flush_datagrams() = 0;
+};
+
+}  // namespace ipsecgw
