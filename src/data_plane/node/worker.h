@@ -5,6 +5,7 @@
 #include "data_plane/node/node_options.h"
 #include "data_plane/node/rate_limit_sender.h"
 #include "data_plane/node/transfer_driver.h"
+#include "shared/packet/edge_output.h"
 
 namespace ipsecgw {
 
@@ -16,6 +17,7 @@ struct WorkerContext {
   DatagramOutput& ledger_output;
   RandomSource& random;
   WorkerCounters& counters;
+  EdgeOutput* edge_output = nullptr;  // Null on the relay, where the front ends send.
 };
 
 // What the scheduler must know about a worker's ledger.
