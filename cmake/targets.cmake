@@ -102,7 +102,7 @@ function(ipsecgw_embed_bpf_object target source)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
   add_custom_command(
     OUTPUT ${object} DEPENDS ${source} DEPFILE ${object}.d
-    COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Wextra -Werror -MD -MF ${object}.d
+    COMMAND ${BPF_COMPILER} -target bpf -mcpu=v3 -O2 -g -Wall -Wextra -Werror -MD -MF ${object}.d
             -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
             -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object})
   # A command of its own, because ccache does not see the file that .incbin reads.

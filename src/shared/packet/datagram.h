@@ -26,6 +26,8 @@ struct ReceivedDatagram {
   WallTime receive_time;
   Duration queue_delay{};     // From receive_time until it was read.
   std::uint8_t ds_field = 0;  // DSCP and ECN. A socket needs UdpSocketOptions::reads_ds_field.
+  // Not zero only for a steered datagram that holds a GSO aggregate: the size of its segments.
+  std::uint16_t segment_size = 0;
 };
 
 struct OutgoingDatagram {
