@@ -10,12 +10,18 @@
 #include <linux/types.h>
 
 // A link segment starts with a zero byte.
-enum SteeredKind { steered_kind_esp = 0x51, steered_kind_tenant = 0x52 };
+enum SteeredKind {
+  steered_kind_esp = 0x51,
+  steered_kind_tenant = 0x52,
+  // The packet was a GSO aggregate when it was steered, so it may arrive as several datagrams.
+  steered_kind_tenant_aggregate = 0x53,
+};
 
 struct SteeredHeader {
   __u8 kind;
   __u8 tunnel_index[3];  // Big-endian.
-  // Counts the packets of this link, and wraps. The segments of a GSO aggregate share one value.
+  // Counts the packets of this link on all CPUs. It wraps, and never restarts under one link_id.
+  // The segments of a GSO aggregate share one value.
   __be32 counter;
   __be64 link_id;  // make_link_id(front end, worker)
 };
