@@ -95,8 +95,9 @@ asan-build: test-packages
 	cmake --preset asan
 	cmake --build --preset asan
 
+# The tests of the direct path load BPF programs, which needs root.
 release-test asan-test: %-test: %-build
-	ctest --preset $* --parallel $$(nproc)
+	$(AS_ROOT) ctest --preset $* --parallel $$(nproc)
 
 simulator: test-packages build
 	cmake --build --preset release --target ipsecgw-sim

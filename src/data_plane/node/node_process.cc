@@ -3,6 +3,7 @@
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/node/worker_calibration.h"
+#include "data_plane/packet_io/direct/receive_rings.h"
 #include "data_plane/packet_io/packet_settings.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/udp_socket.h"
@@ -25,6 +26,9 @@ namespace {
 constexpr std::size_t link_messages_per_iteration = 512;
 // The time in which idle witnesses answer. A worker that waits this long wakes up once for all.
 constexpr Duration acknowledgement_delay = 200us;
+// The first holds 25 ms at 10 Gbit/s, and the second every update in flight of many workers.
+constexpr std::uint32_t link_ring_size = 32U << 20U;
+constexpr std::uint32_t ledger_ring_size = 2U << 20U;
 
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {
@@ -51,6 +55,8 @@ class DataPlane {
     UdpSocketOptions link_options = socket_options;
     link_options.kernel_buffer_size = link_kernel_buffer_size;
     link_options.has_receive_timestamps = true;
+    link_options.accepts_steered_datagrams = true;
+    link_options.accepts_zero_checksum = true;
     link_options.receive_message_count = link_messages_per_iteration;
     for (WorkerIndex index = 0; index < config.worker_count; ++index) {
       WorkerThread& worker = workers_.emplace_back();
@@ -66,6 +72,7 @@ class DataPlane {
     ASSIGN_OR_RETURN(witness_socket_, UdpSocket::open(socket_options, drops));
     witness_ =
         std::make_unique<WitnessHost>(options_, *witness_socket_, random_, drops, Clock::now());
+    if (config.data_path == DataPath::direct) RETURN_IF_ERROR(open_rings(config.address));
     return {};
   }
 
@@ -77,14 +84,14 @@ class DataPlane {
       WorkerHost* host = worker.host.get();
       PacketThread* thread = worker.thread.get();  // worker.thread is null while the thread stops.
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
-      worker.thread->add_input(*worker.link_socket,
-                               std::bind_front(&WorkerHost::handle_link_datagrams, host));
+      add_input(*thread, *worker.link_socket,
+                std::bind_front(&WorkerHost::handle_link_datagrams, host));
       if (witness != nullptr) {
-        worker.thread->add_input(*witness_socket_,
-                                 std::bind_front(&WitnessHost::handle_datagrams, witness));
+        add_input(*thread, *witness_socket_,
+                  std::bind_front(&WitnessHost::handle_datagrams, witness));
       }
-      worker.thread->add_input(*worker.ledger_socket,
-                               std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
+      add_input(*thread, *worker.ledger_socket,
+                std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
       worker.thread->start(fmt::format("worker-{}", index), [=, &worker](TimePoint current_time) {
         const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
         const std::uint64_t previous_update_count = sent_updates.get_value();
@@ -134,6 +141,25 @@ class DataPlane {
   }
 
  private:
+  Expected<void> open_rings(const IpAddress& address) {
+    const auto get_port = [](const auto& socket) { return socket->get_local_endpoint().port; };
+    std::vector<ReceiveRingOptions> options{
+        {get_port(witness_socket_), ledger_ring_size, &workers_.front().counters.drops}};
+    for (WorkerThread& worker : workers_) {
+      options.push_back({get_port(worker.link_socket), link_ring_size, &worker.counters.drops});
+      options.push_back({get_port(worker.ledger_socket), ledger_ring_size, &worker.counters.drops});
+    }
+    ASSIGN_OR_RETURN(ReceiveRings rings, ReceiveRings::open(address, options));
+    rings_.emplace(std::move(rings));
+    return {};
+  }
+
+  void add_input(PacketThread& thread, UdpSocket& socket,
+                 const PacketThread::BatchHandler& handler) {
+    if (rings_) thread.add_input(rings_->get_input(socket.get_local_endpoint().port), handler);
+    thread.add_input(socket, handler);
+  }
+
   template <typename Host>
   static HostBinding<Host> bind_host(Host& host, const WorkerThread& worker) {
     return {&host, std::bind_front(&PacketThread::post_task, worker.thread.get())};
@@ -144,6 +170,7 @@ class DataPlane {
   std::deque<WorkerThread> workers_;
   std::unique_ptr<UdpSocket> witness_socket_;
   std::unique_ptr<WitnessHost> witness_;
+  std::optional<ReceiveRings> rings_;  // On the direct path.
 };
 
 proto::NodeDescriptor make_descriptor(const NodeConfig& config, const IncarnationId& incarnation,

@@ -135,8 +135,15 @@ class PollingThread final : public PacketThread {
   void wait_for_events(TimePoint deadline) {
     const Duration timeout = std::clamp<Duration>(deadline - Clock::now(), 0s, 1h);
     const timespec kernel_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    for (const Input& input : inputs_) input.source->release_batch();
+    if (timeout > 0s) set_waiting(true);
     // An interruption by a signal only causes an early iteration.
     ppoll(descriptors_.data(), descriptors_.size(), &kernel_timeout, nullptr);
+    if (timeout > 0s) set_waiting(false);
+  }
+
+  void set_waiting(bool is_waiting) {
+    for (const Input& input : inputs_) input.source->set_waiting(is_waiting);
   }
 
   void run_tasks() {

@@ -3,6 +3,8 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include "data_plane/packet_io/direct/aggregate.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -29,15 +31,17 @@ WallTime to_wall_time(const timespec& time) {
 
 }  // namespace
 
-UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint, std::size_t message_count,
-                         DropCounters& drops)
+UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint,
+                         const UdpSocketOptions& options, DropCounters& drops)
     : descriptor_(descriptor),
       local_endpoint_(local_endpoint),
+      accepts_steered_datagrams_(options.accepts_steered_datagrams),
       drops_(drops),
-      buffers_(std::make_unique_for_overwrite<std::uint8_t[]>(message_count * buffer_size)),
-      headers_(message_count),
-      messages_(message_count) {
-  for (std::size_t index = 0; index < message_count; ++index) {
+      buffers_(std::make_unique_for_overwrite<std::uint8_t[]>(options.receive_message_count *
+                                                              buffer_size)),
+      headers_(options.receive_message_count),
+      messages_(options.receive_message_count) {
+  for (std::size_t index = 0; index < messages_.size(); ++index) {
     messages_[index].io_vector = {&buffers_[index * buffer_size], buffer_size};
     reset_header(index);
   }
@@ -107,10 +111,10 @@ void UdpReceiver::reset_header(std::size_t message_index) {
 void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time) {
   const Message& message = messages_[message_index];
   msghdr& header = headers_[message_index].msg_hdr;
-  MutableByteSpan bytes(static_cast<std::uint8_t*>(message.io_vector.iov_base),
-                        headers_[message_index].msg_len);
-  ReceivedDatagram datagram{.source = message.source.to_endpoint(), .destination = local_endpoint_};
-  std::size_t segment_size = bytes.size();
+  ReceivedDatagram datagram{.source = message.source.to_endpoint(),
+                            .destination = local_endpoint_,
+                            .payload = {static_cast<std::uint8_t*>(message.io_vector.iov_base),
+                                        headers_[message_index].msg_len}};
 
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {
@@ -118,7 +122,7 @@ void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time
       return control->cmsg_level == level && control->cmsg_type == type;
     };
     if (has_type(SOL_UDP, UDP_GRO)) {
-      segment_size = read_control_message<int>(control);
+      datagram.segment_size = static_cast<std::uint16_t>(read_control_message<int>(control));
     } else if (has_type(IPPROTO_IP, IP_TOS)) {
       datagram.ds_field = read_control_message<std::uint8_t>(control);
     } else if (has_type(IPPROTO_IPV6, IPV6_TCLASS)) {
@@ -134,12 +138,7 @@ void UdpReceiver::append_datagrams(std::size_t message_index, WallTime read_time
       datagram.queue_delay = std::max<Duration>(read_time - datagram.receive_time, 0s);
     }
   }
-
-  do {
-    datagram.payload = bytes.first(std::min(segment_size, bytes.size()));
-    bytes = bytes.subspan(datagram.payload.size());
-    datagrams_.push_back(datagram);
-  } while (!bytes.empty());
+  split_aggregate(datagram, accepts_steered_datagrams_, datagrams_);
 }
 
 }  // namespace ipsecgw

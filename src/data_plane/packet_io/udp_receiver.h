@@ -7,15 +7,14 @@
 
 #include "data_plane/packet_io/socket_address.h"
 #include "data_plane/packet_io/socket_filter.h"
-#include "shared/packet/datagram.h"
-#include "shared/packet/drop_reason.h"
+#include "data_plane/packet_io/udp_socket.h"
 
 namespace ipsecgw {
 
 // The receiving half of a UdpSocket: turns one recvmmsg() call into datagrams.
 class UdpReceiver {
  public:
-  UdpReceiver(int descriptor, const Endpoint& local_endpoint, std::size_t message_count,
+  UdpReceiver(int descriptor, const Endpoint& local_endpoint, const UdpSocketOptions& options,
               DropCounters& drops);
 
   [[nodiscard]] ReceivedBatch receive_batch();
@@ -40,6 +39,7 @@ class UdpReceiver {
 
   int descriptor_;
   Endpoint local_endpoint_;
+  bool accepts_steered_datagrams_;
   DropCounters& drops_;
   SocketFilter filter_;
   double queue_occupancy_ = 0;

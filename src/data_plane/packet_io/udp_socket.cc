@@ -95,7 +95,7 @@ class KernelUdpSocket : public UdpSocket {
         local_endpoint_(local_endpoint),
         options_(options),
         drops_(drops),
-        receiver_(descriptor_.get_value(), local_endpoint, options.receive_message_count, drops),
+        receiver_(descriptor_.get_value(), local_endpoint, options, drops),
         sender_(descriptor_.get_value(), options.uses_gso, drops) {}
 
   int get_descriptor() const override { return descriptor_.get_value(); }

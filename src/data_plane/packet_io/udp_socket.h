@@ -32,7 +32,8 @@ struct UdpSocketOptions {
   // Where a kernel tunnel device on this machine sends to the socket, GRO splits an inner UDP
   // aggregate at offsets that the inner sender chooses. Such a socket must turn it off.
   bool uses_gro = true;
-  bool has_receive_timestamps = false;  // Costs a clock read per packet on the whole machine.
+  bool has_receive_timestamps = false;     // Costs a clock read per packet on the whole machine.
+  bool accepts_steered_datagrams = false;  // See split_aggregate().
   bool reads_ds_field = false;
   bool accepts_zero_checksum = false;  // With IPv6. IPv4 always does.
 };

@@ -70,8 +70,13 @@ class DatagramInput {
   // Returns a file descriptor that is readable while datagrams are waiting.
   [[nodiscard]] virtual int get_descriptor() const = 0;
 
-  // Never blocks. The result and its payloads are valid until the next call.
+  // Never blocks. The result and its payloads are valid until the next call or release_batch().
   [[nodiscard]] virtual ReceivedBatch receive_batch() = 0;
+
+  // An input in shared memory stays readable until its batch is released, and wakes its reader only
+  // if that has announced its wait.
+  virtual void release_batch() {}
+  virtual void set_waiting(bool /*is_waiting*/) {}
 };
 
 }  // namespace ipsecgw
