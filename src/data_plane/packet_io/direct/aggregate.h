@@ -8,8 +8,8 @@
 namespace ipsecgw {
 
 [[nodiscard]] inline bool has_steered_header(ByteSpan payload) {
-  return payload.size() > sizeof(SteeredHeader) &&
-         (payload[0] == steered_kind_esp || payload[0] == steered_kind_tenant);
+  return payload.size() > sizeof(SteeredHeader) && payload[0] >= steered_kind_esp &&
+         payload[0] <= steered_kind_tenant_aggregate;
 }
 
 // Appends the datagrams in the payload of message, whose segment_size is zero unless the kernel has
