@@ -15,6 +15,7 @@ void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
   spec.set_revision(networks.get_spec_revision(records, node));
   networks.fill_network(records, node, spec);
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
+  *spec.mutable_outbound_committed_rate() = records.tunnel.record.outbound_committed_rate();
   spec.set_has_route_priority(is_checked_under_traffic(records.tunnel.record));
   spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());

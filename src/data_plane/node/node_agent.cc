@@ -14,6 +14,8 @@ namespace {
 constexpr Duration urgent_status_interval = 50ms;
 // Groups the last counts of tunnels that leave. A drained node must have sent them when it stops.
 constexpr Duration departure_report_interval = 100ms;
+// Groups the demand reports of all workers.
+constexpr Duration demand_report_delay = 10ms;
 
 }  // namespace
 
@@ -75,6 +77,8 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
          route_cache_.apply_update(message.route_table_update())) {
       handle_commands(controller, commands);
     }
+  } else if (message.has_node_shares()) {
+    handle_shares(message.node_shares());
   } else if (message.has_seal_request()) {
     handle_seal_request(sender.incarnation, message.seal_request());
   } else if (message.has_traffic_request() &&
@@ -161,6 +165,7 @@ void NodeAgent::handle_worker_report(WorkerReport report) {
   collect_traffic(report.traffic);
   send_tunnel_statuses(std::move(report.statuses));
   if (report.load) collect_load(report.worker.index, std::move(*report.load));
+  if (report.demand) collect_demand(report.worker.index, std::move(*report.demand));
   LedgerHealth& health = owner_.worker_healths[report.worker.index];
   if (health == report.ledger_health) return;
   health = std::move(report.ledger_health);
@@ -224,6 +229,30 @@ void NodeAgent::send_load() {
     *node_load.add_workers() = std::move(entry.second);
   }
   transport_.send_message(scheduler_, std::move(message));
+}
+
+void NodeAgent::handle_shares(const proto::NodeShares& shares) {
+  if (to_owner_id(shares.owner()) != owner_.id || shares.workers_size() != std::ssize(workers_)) {
+    return;
+  }
+  for (int index = 0; index < shares.workers_size(); ++index) {
+    workers_[index].post_task(
+        [host = workers_[index].host, part = shares.workers(index)]() mutable {
+          host->set_shares(std::move(part));
+        });
+  }
+}
+
+void NodeAgent::collect_demand(WorkerIndex index, proto::WorkerDemand demand) {
+  demand.set_worker_index(index);
+  *owner_.unsent_demand.add_workers() = std::move(demand);
+  if (demand_timer_.is_pending()) return;
+  demand_timer_.start_once(demand_report_delay, [this] {
+    proto::ControlMessage message;
+    *message.mutable_node_demand() = std::exchange(owner_.unsent_demand, {});
+    *message.mutable_node_demand()->mutable_owner() = to_proto(owner_.id);
+    transport_.send_message(scheduler_, std::move(message));
+  });
 }
 
 void NodeAgent::collect_traffic(const TrafficBatch& batch) {

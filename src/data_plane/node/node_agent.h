@@ -42,6 +42,7 @@ class NodeAgent {
     std::vector<LedgerHealth> worker_healths;
     std::map<WorkerIndex, proto::WorkerLoad> unsent_loads;
     std::uint64_t load_count = 0;
+    proto::NodeDemand unsent_demand;
     TrafficOutbox traffic;
   };
 
@@ -68,6 +69,8 @@ class NodeAgent {
   void send_node_status();
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
   void send_load();
+  void handle_shares(const proto::NodeShares& shares);
+  void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
   void send_traffic(const IncarnationId& controller);
   void send_tunnel_statuses(StatusBatch statuses);
@@ -88,6 +91,7 @@ class NodeAgent {
   std::uint64_t status_count_ = 0;
   Timer status_timer_;
   Timer departure_timer_{loop_};
+  Timer demand_timer_{loop_};
   CallbackScope scope_;
 };
 

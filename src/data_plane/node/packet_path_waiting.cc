@@ -9,7 +9,7 @@ namespace {
 std::size_t get_committed_buffer_size(const HostedTunnel& tunnel) {
   constexpr double overhead_per_packet = 128;  // ESP and the queue's entry.
   const Duration wait_time = tunnel.is_acquiring() ? 100ms : 500ms;
-  const TrafficRate& rate = tunnel.meters.commitment;
+  const TrafficRate rate = tunnel.meters.commitment.get_mean();
   const double bytes_per_direction =
       rate.bits_per_second / 8 + rate.packets_per_second * overhead_per_packet;
   return static_cast<std::size_t>(2 * bytes_per_direction * to_seconds(wait_time));

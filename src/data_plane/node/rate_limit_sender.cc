@@ -18,8 +18,11 @@ TrafficRate get_required_rate(const TunnelMeters& meters, proto::TrafficClass tr
                               const TrafficRate& forwarded_rate) {
   TrafficRate rate;
   if (traffic_class != proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS) {
-    rate = {std::max(forwarded_rate.bits_per_second, meters.commitment.bits_per_second),
-            std::max(forwarded_rate.packets_per_second, meters.commitment.packets_per_second)};
+    const TrafficRate& commitment = traffic_class == proto::TRAFFIC_CLASS_OUTBOUND
+                                        ? meters.commitment.outbound
+                                        : meters.commitment.inbound;
+    rate = {std::max(forwarded_rate.bits_per_second, commitment.bits_per_second),
+            std::max(forwarded_rate.packets_per_second, commitment.packets_per_second)};
   }
   if (traffic_class == proto::TRAFFIC_CLASS_OUTBOUND) return rate;
   rate = get_esp_rate(rate);

@@ -21,7 +21,8 @@ void prefault_move_buffers(const proto::AcquireCommand& command) {
   constexpr std::uint64_t max_byte_count = 4U << 20U;
   constexpr std::uint64_t pauses_per_second = 32;  // Covers 16 ms in both directions.
   if (command.predecessors().empty() || !command.predecessors(0).has_live()) return;
-  const std::uint64_t bytes_per_second = command.spec().committed_rate().bits_per_second() / 8;
+  const auto bytes_per_second =
+      static_cast<std::uint64_t>(get_commitment(command.spec()).get_mean().bits_per_second / 8);
   PacketBuffer::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
 }
 

@@ -70,24 +70,11 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
                                   : static_cast<std::uint16_t>(std::clamp<std::size_t>(
                                         spec.mtu(), min_ipv4_mtu, TunnelMtu::unlimited));
   tunnel.routes = TenantRoutes(network, routes);
-  tunnel.meters.set_rates(to_traffic_rate(spec.committed_rate()),
-                          static_cast<double>(spec.peak_bits_per_second()));
+  tunnel.meters.set_rates(get_commitment(spec), static_cast<double>(spec.peak_bits_per_second()));
   tunnel.has_route_priority = spec.has_route_priority();
   tunnel.dpd_delay_seconds = spec.dpd_delay_seconds();
   tunnel.child_lifetime_bytes = spec.child_lifetime_bytes();
-  tunnel.meters.tenant = share_tenant_usage(network.tenant());
-}
-
-std::shared_ptr<TenantUsage> TunnelTable::share_tenant_usage(const std::string& tenant_name) {
-  const auto [position, is_new] = tenants_.try_emplace(tenant_name);
-  if (!is_new) return position->second.lock();
-  std::shared_ptr<TenantUsage> usage(new TenantUsage,
-                                     [this, entry = position](TenantUsage* unused) {
-                                       tenants_.erase(entry);
-                                       delete unused;
-                                     });
-  position->second = usage;
-  return usage;
+  tunnel.meters.tenant = tenants_.get_tenant(network.tenant());
 }
 
 bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {

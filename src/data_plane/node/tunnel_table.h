@@ -34,6 +34,7 @@ class TunnelTable {
   // index cursor and advances it. At the end of the table, resets it to 0 and returns true.
   bool visit_next_tunnels(TunnelIndex& cursor, absl::FunctionRef<void(HostedTunnel&)> visit_tunnel);
   [[nodiscard]] std::size_t get_tunnel_count() const { return tunnels_.size(); }
+  [[nodiscard]] TenantTable& get_tenants() { return tenants_; }
 
   // Exists for every index, held or not. The result is valid until the next non-const call.
   [[nodiscard]] Ownership& get_ownership(TunnelIndex index);
@@ -65,13 +66,11 @@ class TunnelTable {
 
   // Destroys the SAs that tunnel.children still owns.
   void remove_children(HostedTunnel& tunnel);
-  [[nodiscard]] std::shared_ptr<TenantUsage> share_tenant_usage(const std::string& tenant_name);
 
   LedgerReplicator& ledger_;
   FrontendDirectory& frontends_;
   CapacityModel measured_capacity_;
-  std::map<std::string, std::weak_ptr<TenantUsage>>
-      tenants_;  // It outlives tunnels_, which own the entries.
+  TenantTable tenants_;  // It outlives tunnels_, which own the entries.
   HugePagePool sa_pool_{sizeof(InstalledSa)};
   std::map<TunnelIndex, HostedTunnel> tunnels_;
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;

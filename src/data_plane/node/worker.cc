@@ -126,11 +126,12 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
   reporter_.scan_tunnels(current_time);
   link_.flush_segments();
   load_meter_.scan_tunnels(current_time);
+  demand_meter_.scan_tunnels(current_time);
   counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
   counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);
   return std::min({switch_deadline, packets_.get_backlog_deadline(), transfers_.get_deadline(),
                    ledger_.get_deadline(), frontends_.get_deadline(), reporter_.get_deadline(),
-                   load_meter_.get_deadline()});
+                   load_meter_.get_deadline(), demand_meter_.get_deadline()});
 }
 
 LedgerHealth Worker::get_ledger_health() const {

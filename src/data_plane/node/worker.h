@@ -1,6 +1,7 @@
 // One worker of one owner: its tunnels, its packet path and its part of the ledger.
 #pragma once
 
+#include "data_plane/node/demand_meter.h"
 #include "data_plane/node/load_meter.h"
 #include "data_plane/node/node_options.h"
 #include "data_plane/node/rate_limit_sender.h"
@@ -46,6 +47,9 @@ class Worker {
     transfers_.handle_acquire(command, routes, current_time);
   }
   void handle_discard(const proto::DiscardCommand& command) { transfers_.handle_discard(command); }
+  void handle_shares(const proto::WorkerShares& shares, TimePoint current_time) {
+    tunnels_.get_tenants().set_shares(shares, current_time);
+  }
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
 
@@ -55,6 +59,7 @@ class Worker {
 
   [[nodiscard]] StatusBatch take_statuses() { return reporter_.take_statuses(); }
   [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
+  [[nodiscard]] auto take_demand() { return demand_meter_.take_demand(); }
   [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
   [[nodiscard]] LedgerHealth get_ledger_health() const;
 
@@ -75,6 +80,7 @@ class Worker {
   RateEnforcer enforcer_;
   RateLimitSender rate_limits_;
   LoadMeter load_meter_;
+  DemandMeter demand_meter_{tunnels_};
   PacketPath packets_;
   TunnelReporter reporter_;
   TransferDriver transfers_;

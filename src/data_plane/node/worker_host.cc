@@ -36,6 +36,7 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
     }
   }
   if (!worker_) return TimePoint::max();
+  if (const auto shares = std::exchange(shares_, {})) worker_->handle_shares(*shares, current_time);
 
   for (int count = 0; count < max_commands_per_iteration && !command_batches_.empty();) {
     count += run_next_command(current_time);
@@ -68,9 +69,11 @@ int WorkerHost::run_next_command(TimePoint current_time) {
 
 void WorkerHost::send_report() {
   WorkerReport report{worker_->get_id(), worker_->get_ledger_health(), worker_->take_statuses(),
-                      worker_->take_load()};
-  if (report.statuses.is_empty() && !report.load && report.ledger_health == reported_health_)
+                      worker_->take_load(), worker_->take_demand()};
+  if (report.statuses.is_empty() && !report.load && !report.demand &&
+      report.ledger_health == reported_health_) {
     return;
+  }
   reported_health_ = report.ledger_health;
   report.traffic = worker_->take_traffic();
   report_handler_(std::move(report));

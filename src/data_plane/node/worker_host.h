@@ -14,6 +14,7 @@ struct WorkerReport {
   LedgerHealth ledger_health;
   StatusBatch statuses;
   std::optional<proto::WorkerLoad> load;
+  std::optional<proto::WorkerDemand> demand;
   TrafficBatch traffic;
 };
 
@@ -48,6 +49,8 @@ class WorkerHost {
   void set_directive(std::shared_ptr<const proto::NodeDirective> directive) {
     directive_ = std::move(directive);
   }
+  // Applies shares at the next iteration.
+  void set_shares(proto::WorkerShares shares) { shares_ = std::move(shares); }
   // Wipes the keys of the current owner, and drops its packets and commands.
   void stop_owner();
   // commands is not empty.
@@ -65,6 +68,7 @@ class WorkerHost {
   WorkerContext context_;
   ReportHandler report_handler_;
   std::shared_ptr<const proto::NodeDirective> directive_;
+  std::optional<proto::WorkerShares> shares_;
   std::deque<std::shared_ptr<WorkerCommands>> command_batches_;  // None is empty.
   std::unique_ptr<Worker> worker_;
   LedgerHealth reported_health_;

@@ -25,6 +25,16 @@ void RateEnforcer::set_packet_path(ClassMeters& meters, LinkMemberId ingress,
       !congested_frontends_.contains(ingress) && !congested_frontends_.contains(egress);
 }
 
+bool RateEnforcer::charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                                std::size_t inner_size) const {
+  meters.get_excess(traffic_class).offered.add_packet(inner_size);
+  ShareMeters& share = meters.tenant->get_share(traffic_class);
+  share.peak.charge_packet(arrival_time_, inner_size);
+  if (!share.committed.has_credit(arrival_time_)) return false;
+  share.committed.charge_packet(arrival_time_, inner_size);
+  return true;
+}
+
 Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& meters,
                                                               proto::TrafficClass traffic_class,
                                                               std::size_t size) {
@@ -40,10 +50,19 @@ Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& mete
   if (!class_meters.failure_budget.has_credit(arrival_time_)) {
     return drop_packet(DropReason::failure_budget_exhausted);
   }
-  if (!direction.peak.has_credit(arrival_time_)) return drop_packet(DropReason::above_peak_rate);
+  if (!is_within_peak_rates(meters, traffic_class, size)) {
+    return drop_packet(DropReason::above_peak_rate);
+  }
+  TenantMeters& tenant = *meters.tenant;
   if (direction.committed.has_credit(arrival_time_) || class_meters.is_path_uncongested ||
-      fair_share_.has_credit(*meters.tenant, arrival_time_)) {
+      (tenant.has_share && tenant.get_share(traffic_class).committed.has_credit(arrival_time_)) ||
+      fair_share_.has_credit(tenant.usage, arrival_time_)) {
     return {};
+  }
+  if (tenant.has_share) {
+    ExcessCount& excess = meters.get_excess(traffic_class);
+    excess.offered.add_packet(size);
+    excess.is_shed = true;
   }
   direction.offered.add_packet(size);
   class_meters.shed.add_packet(size);

@@ -34,7 +34,7 @@ class RateEnforcer {
     work_ += meters.cost.get_cost(size);
     if (is_overloaded()) [[unlikely]]
       return admit_under_overload(meters, traffic_class, size);
-    if (meters.get_direction(traffic_class).peak.has_credit(arrival_time_)) return {};
+    if (is_within_peak_rates(meters, traffic_class, size)) return {};
     return make_unexpected(DropReason::above_peak_rate);
   }
 
@@ -47,8 +47,11 @@ class RateEnforcer {
     forwarded_work_ += work;
     if (direction.committed.has_credit(arrival_time_)) {
       direction.committed.charge_packet(arrival_time_, inner_size);
-    } else if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
-      fair_share_.charge_work(*meters.tenant, work, arrival_time_);
+      return;
+    }
+    if (meters.tenant->has_share && charge_share(meters, traffic_class, inner_size)) return;
+    if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
+      fair_share_.charge_work(meters.tenant->usage, work, arrival_time_);
     }
   }
 
@@ -70,6 +73,21 @@ class RateEnforcer {
   [[nodiscard]] bool is_overloaded() const { return fair_share_.is_limited(); }
 
  private:
+  // The tenant's peak rate spares what is within the tunnel's own commitment.
+  [[nodiscard]] bool is_within_peak_rates(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                                          std::size_t size) const {
+    const DirectionMeters& direction = meters.get_direction(traffic_class);
+    if (!direction.peak.has_credit(arrival_time_)) return false;
+    if (direction.committed.has_credit(arrival_time_) || !meters.tenant->has_share ||
+        meters.tenant->get_share(traffic_class).peak.has_credit(arrival_time_)) {
+      return true;
+    }
+    meters.get_excess(traffic_class).capped.add_packet(size);
+    return false;
+  }
+  // Returns whether the packet is within the tenant's share of its commitment.
+  [[nodiscard]] bool charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                                  std::size_t inner_size) const;
   [[nodiscard]] Expected<void, DropReason> admit_under_overload(TunnelMeters& meters,
                                                                 proto::TrafficClass traffic_class,
                                                                 std::size_t size);

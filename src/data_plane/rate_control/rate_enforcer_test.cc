@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <deque>
-#include <map>
 #include <random>
 
 namespace ipsecgw {
@@ -31,11 +30,24 @@ class RateEnforcerTest : public testing::Test {
                            double peak_packet_rate = 0) {
     TunnelMeters& meters = tunnels_.emplace_back();
     meters.cost = {.per_packet = 1 / (worker_packet_rate * committable_share)};
-    meters.tenant =
-        tenants_.try_emplace(tenant_name, std::make_shared<TenantUsage>()).first->second;
-    meters.set_rates({committed_packet_rate * bits_per_packet, committed_packet_rate},
-                     peak_packet_rate * bits_per_packet);
+    meters.tenant = tenants_.get_tenant(tenant_name);
+    const TrafficRate committed_rate{committed_packet_rate * bits_per_packet,
+                                     committed_packet_rate};
+    meters.set_rates({committed_rate, committed_rate}, peak_packet_rate * bits_per_packet);
     return meters;
+  }
+
+  void set_share(const std::string& tenant_name, double committed_packet_rate,
+                 std::optional<double> peak_packet_rate = {}) {
+    const auto make_rate = [](double packet_rate) {
+      return to_proto(TwoWayRate{.inbound = {packet_rate * bits_per_packet, packet_rate}});
+    };
+    proto::WorkerShares shares;
+    proto::TenantShare& share = *shares.add_tenants();
+    share.set_tenant(tenant_name);
+    *share.mutable_committed() = make_rate(committed_packet_rate);
+    if (peak_packet_rate) *share.mutable_peak() = make_rate(*peak_packet_rate);
+    tenants_.set_shares(shares, time_);
   }
 
   Source& add_source(const Source& source) { return sources_.emplace_back(source); }
@@ -116,7 +128,7 @@ class RateEnforcerTest : public testing::Test {
 
   TimePoint time_{1h};
   std::mt19937_64 engine_;
-  std::map<std::string, std::shared_ptr<TenantUsage>> tenants_;
+  TenantTable tenants_;
   std::deque<TunnelMeters> tunnels_;
   std::deque<Source> sources_;
   std::deque<std::pair<TimePoint, Source*>> queue_;
@@ -269,6 +281,41 @@ TEST_F(RateEnforcerTest, ShedsAboveCommitmentForCongestedFrontend) {
   EXPECT_EQ(committed.dropped_count, 0);
   EXPECT_LT(excess.forwarded_count, 3000);
   EXPECT_EQ(unaffected.dropped_count, 0);
+}
+
+TEST_F(RateEnforcerTest, TunnelsKeepTheirTenantsShareDuringFlood) {
+  set_share("a", 75'000);
+  const Source& first = add_source({add_tunnel("a", 100), 60'000});
+  const Source& second = add_source({add_tunnel("a", 100), 15'000});
+  add_flood();
+  run_for(2s);
+  EXPECT_EQ(first.dropped_count + second.dropped_count, 0);
+
+  set_share("a", 0);
+  run_for(2s);
+  EXPECT_GT(first.dropped_count + second.dropped_count, 40'000);
+  EXPECT_TRUE(first.meters.inbound_excess.is_shed);
+}
+
+TEST_F(RateEnforcerTest, TenantsPeakRateLimitsOnlyTheExcessOfItsTunnels) {
+  set_share("a", 0, /*peak_packet_rate=*/10'000);
+  const Source& first = add_source({add_tunnel("a", 1000), 20'000});
+  const Source& second = add_source({add_tunnel("a", 1000), 20'000});
+  const Source& committed = add_source({add_tunnel("a", 1000), 1000});
+  run_for(4s);
+  EXPECT_NEAR(first.forwarded_count + second.forwarded_count, 4.25 * 12'000, 250);
+  EXPECT_EQ(committed.dropped_count, 0);
+  EXPECT_EQ(first.meters.inbound_excess.capped.packet_count, first.dropped_count);
+}
+
+TEST_F(RateEnforcerTest, EachDirectionHasItsOwnCommitment) {
+  TunnelMeters& tunnel = add_tunnel("a", 1);
+  tunnel.set_rates({{1e9, 100}, {1e9, 70'000}}, /*peak_bits_per_second=*/0);
+  const Source& outbound = add_source({tunnel, 70'000, proto::TRAFFIC_CLASS_OUTBOUND});
+  const Source& inbound = add_source({tunnel, 70'000});
+  run_for(2s);
+  EXPECT_EQ(outbound.dropped_count, 0);
+  EXPECT_GT(inbound.dropped_count, 70'000);
 }
 
 }  // namespace

@@ -36,6 +36,12 @@ class RateMeter {
     add_charge(packets_charged_until_, nanoseconds_per_packet_);
   }
 
+  // Afterwards it has credit at time.
+  void forgive_debt(TimePoint time) {
+    bytes_charged_until_ = std::min(bytes_charged_until_, time);
+    packets_charged_until_ = std::min(packets_charged_until_, time);
+  }
+
  private:
   TimePoint bytes_charged_until_ = TimePoint::min();
   TimePoint packets_charged_until_ = TimePoint::min();

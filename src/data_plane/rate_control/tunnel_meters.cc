@@ -24,10 +24,11 @@ TrafficRate get_esp_rate(const TrafficRate& inner_rate) {
       inner_rate.packets_per_second};
 }
 
-void TunnelMeters::set_rates(const TrafficRate& committed_rate, double peak_bits_per_second) {
+void TunnelMeters::set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second) {
   commitment = committed_rate;
+  inbound.committed.set_rate(commitment.inbound);
+  outbound.committed.set_rate(commitment.outbound);
   for (DirectionMeters* direction : {&inbound, &outbound}) {
-    direction->committed.set_rate(committed_rate);
     direction->peak.set_rate({.bits_per_second = peak_bits_per_second});
   }
   for (const proto::TrafficClass traffic_class : inbound_classes) {
@@ -39,7 +40,7 @@ TrafficRate TunnelMeters::get_failure_budget(proto::TrafficClass traffic_class) 
   if (traffic_class == proto::TRAFFIC_CLASS_OUTBOUND) return {};
   const double factor =
       traffic_class == proto::TRAFFIC_CLASS_FROM_PEER ? peer_failure_factor : other_failure_factor;
-  const TrafficRate rate = get_esp_rate(commitment);
+  const TrafficRate rate = get_esp_rate(commitment.inbound);
   return {base_failure_budget.bits_per_second + factor * rate.bits_per_second,
           base_failure_budget.packets_per_second + factor * rate.packets_per_second};
 }

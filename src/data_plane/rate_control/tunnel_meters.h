@@ -1,11 +1,7 @@
 // The state of rate enforcement that a worker keeps for each tunnel.
 #pragma once
 
-#include <memory>
-
-#include "data_plane/rate_control/fair_share.h"
-#include "data_plane/rate_control/rate_meter.h"
-#include "shared/capacity/capacity_model.h"
+#include "data_plane/rate_control/tenant_table.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
@@ -25,13 +21,22 @@ struct ClassMeters {
   bool is_path_uncongested = false;  // Under overload, that of the latest packet.
 };
 
+// One direction's traffic above the commitment since the last demand report. It is counted only if
+// the tenant has a share.
+struct ExcessCount {
+  TrafficCount offered;  // A part of DirectionMeters::offered.
+  TrafficCount capped;   // Above the tenant's peak rate, and no part of offered.
+  bool is_shed = false;
+  std::optional<TrafficCount> reported_total;  // DirectionMeters::offered at that report.
+};
+
 // Returns an upper bound on the ESP that carries inner_rate.
 [[nodiscard]] TrafficRate get_esp_rate(const TrafficRate& inner_rate);
 
 // It is not transferred in a move, so a tunnel starts on its new worker with full buckets.
 struct TunnelMeters {
   // peak_bits_per_second is zero if the tunnel has no peak rate.
-  void set_rates(const TrafficRate& committed_rate, double peak_bits_per_second);
+  void set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second);
 
   // Returns the rate of ESP of traffic_class that may fail authentication under overload.
   [[nodiscard]] TrafficRate get_failure_budget(proto::TrafficClass traffic_class) const;
@@ -41,13 +46,18 @@ struct TunnelMeters {
   [[nodiscard]] DirectionMeters& get_direction(proto::TrafficClass traffic_class) {
     return traffic_class == proto::TRAFFIC_CLASS_OUTBOUND ? outbound : inbound;
   }
+  [[nodiscard]] ExcessCount& get_excess(proto::TrafficClass traffic_class) {
+    return traffic_class == proto::TRAFFIC_CLASS_OUTBOUND ? outbound_excess : inbound_excess;
+  }
 
   PacketCost cost;
   DirectionMeters inbound;
   DirectionMeters outbound;
-  std::shared_ptr<TenantUsage> tenant;
+  std::shared_ptr<TenantMeters> tenant;
   std::array<ClassMeters, proto::TrafficClass_ARRAYSIZE> classes;
-  TrafficRate commitment;
+  ExcessCount inbound_excess;
+  ExcessCount outbound_excess;
+  TwoWayRate commitment;
   TunnelIndex index = 0;
 };
 

@@ -8,7 +8,7 @@ namespace {
 // Returns how many forgeries of size bytes the budget of the peer's address admits in 10 s.
 int count_admitted_forgeries(std::size_t size) {
   TunnelMeters meters;
-  meters.set_rates({.bits_per_second = 1000 * 100 * 8, .packets_per_second = 1000},
+  meters.set_rates({.inbound = {.bits_per_second = 1000 * 100 * 8, .packets_per_second = 1000}},
                    /*peak_bits_per_second=*/0);
   RateMeter& budget = meters.classes[proto::TRAFFIC_CLASS_FROM_PEER].failure_budget;
   int count = 0;

@@ -7,6 +7,7 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
   switch (kind) {
     case Message::kNodeStatus:
     case Message::kNodeLoad:
+    case Message::kNodeDemand:
     case Message::kRouteTableRequest:
     case Message::kSealResponse:
     case Message::kTrafficResponse:
