@@ -194,11 +194,8 @@ class FrameTransport final : public load::HostTransport {
                                                choose_framing(wiring_, kind), number, uses_gso)};
   }
 
-  void connect_inputs(PacketThread& thread, const BatchHandler& handler) override {
-    for (const PortKind kind : {PortKind::peer, PortKind::vtep}) {
-      thread.add_input(get_input(kind),
-                       [handler, kind](auto datagrams, TimePoint) { handler(kind, datagrams); });
-    }
+  std::vector<Input> list_inputs() override {
+    return {{PortKind::peer, &peer_input_}, {PortKind::vtep, &tenant_input_}};
   }
 
   std::uint64_t count_dropped_packets() override {

@@ -5,6 +5,8 @@ namespace {
 
 // The resolution of send times.
 constexpr Duration batch_interval = 100us;
+// The longest time for which a datagram waits for an idle thread.
+constexpr Duration idle_read_interval = 1ms;
 
 // A packet's send time is taken before its batch is sent, so the sending of the packets ahead of it
 // counts as the gateway's delay. These limits keep that error near 0.1 ms.
@@ -37,9 +39,12 @@ Expected<void> GeneratorThread::start(std::size_t thread_index) {
   ASSIGN_OR_RETURN(thread_, PacketThread::create(batch_interval));
   ASSIGN_OR_RETURN(plain_ports_, open_tunnel_ports(/*uses_gso=*/false));
   ASSIGN_OR_RETURN(segmenting_ports_, open_tunnel_ports(/*uses_gso=*/true));
-  transport_->connect_inputs(*thread_, std::bind_front(&GeneratorThread::handle_batch, this));
+  inputs_ = transport_->list_inputs();
+  for (const HostTransport::Input& input : inputs_) {
+    descriptors_.push_back({.fd = input.source->get_descriptor(), .events = POLLIN});
+  }
   thread_->start(fmt::format("generator-{}", thread_index),
-                 [this](TimePoint /*current_time*/) { return send_due_packets(); });
+                 std::bind_front(&GeneratorThread::run_iteration, this));
   return {};
 }
 
@@ -72,6 +77,21 @@ Expected<peer::SharedPort> GeneratorThread::open_port(PortKind kind, bool uses_g
   return peer::SharedPort{port.number, &queues_.emplace_back(*port.output)};
 }
 
+TimePoint GeneratorThread::run_iteration(TimePoint start_time) {
+  const TimePoint next_read_time = start_time + (read_inputs() ? 0s : idle_read_interval);
+  for (int index = 0; index < max_batches_per_iteration; ++index) send_batch();
+  return std::min(next_read_time, tunnels_.get_next_deadline());
+}
+
+bool GeneratorThread::read_inputs() {
+  if (poll(descriptors_.data(), descriptors_.size(), /*timeout=*/0) <= 0) return false;
+  for (std::size_t index = 0; index < inputs_.size(); ++index) {
+    if (descriptors_[index].revents == 0) continue;
+    handle_batch(inputs_[index].kind, inputs_[index].source->receive_batch().datagrams);
+  }
+  return true;
+}
+
 void GeneratorThread::handle_batch(PortKind kind, std::span<const ReceivedDatagram> datagrams) {
   const Duration wall_clock_offset = measure_wall_clock_offset();
   const TimePoint time = Clock::now();
@@ -85,11 +105,6 @@ void GeneratorThread::handle_batch(PortKind kind, std::span<const ReceivedDatagr
       tunnels_.handle_vtep_datagram(arrival_time, datagram);
     }
   }
-}
-
-TimePoint GeneratorThread::send_due_packets() {
-  for (int index = 0; index < max_batches_per_iteration; ++index) send_batch();
-  return tunnels_.get_next_deadline();
 }
 
 void GeneratorThread::send_batch() {

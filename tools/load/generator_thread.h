@@ -1,8 +1,11 @@
 #pragma once
 
+#include <poll.h>
+
 #include <future>
 #include <list>
 
+#include "data_plane/packet_io/packet_thread.h"
 #include "load/host_transport.h"
 #include "load/run_record.h"
 #include "peer/tunnel_set.h"
@@ -10,6 +13,10 @@
 namespace ipsecgw::load {
 
 // One thread that sends, receives and checks all packets of its tunnels, so it needs no lock.
+//
+// It reads on a timer and never waits for its inputs. On one machine the gateway's sending thread
+// would pay for each wake-up, which no remote host makes it do. Delays come from the kernel's
+// receive timestamps, so the timer does not add to them.
 class GeneratorThread {
  public:
   GeneratorThread(std::unique_ptr<HostTransport> transport, const peer::GatewayEndpoints& gateway,
@@ -33,8 +40,10 @@ class GeneratorThread {
  private:
   [[nodiscard]] Expected<peer::TunnelPorts> open_tunnel_ports(bool uses_gso);
   [[nodiscard]] Expected<peer::SharedPort> open_port(PortKind kind, bool uses_gso);
+  TimePoint run_iteration(TimePoint start_time);
+  // Returns whether any input had a datagram.
+  bool read_inputs();
   void handle_batch(PortKind kind, std::span<const ReceivedDatagram> datagrams);
-  TimePoint send_due_packets();
   void send_batch();
   [[nodiscard]] std::size_t count_queued_datagrams() const;
 
@@ -42,6 +51,8 @@ class GeneratorThread {
   peer::Environment environment_;
   peer::TunnelSet tunnels_{environment_};
   std::unique_ptr<HostTransport> transport_;
+  std::vector<HostTransport::Input> inputs_;
+  std::vector<pollfd> descriptors_;  // One for each input.
   std::list<DatagramQueue> queues_;  // One for each port.
   peer::TunnelPorts plain_ports_;
   peer::TunnelPorts segmenting_ports_;

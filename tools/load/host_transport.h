@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
-#include "data_plane/packet_io/packet_thread.h"
+#include "shared/common/error.h"
+#include "shared/packet/datagram.h"
 
 namespace ipsecgw::load {
 
@@ -17,14 +19,16 @@ class HostTransport {
     std::uint16_t number = 0;
     DatagramOutput* output = nullptr;
   };
-  // Each datagram has its receive_time.
-  using BatchHandler = std::function<void(PortKind, std::span<const ReceivedDatagram> datagrams)>;
+  struct Input {
+    PortKind kind;
+    DatagramInput* source;  // Each of its datagrams has a receive_time.
+  };
 
   virtual ~HostTransport() = default;
 
   [[nodiscard]] virtual Expected<Port> open_port(PortKind kind, bool uses_gso) = 0;
-  // Makes thread pass what the open ports receive to handler.
-  virtual void connect_inputs(PacketThread& thread, const BatchHandler& handler) = 0;
+  // Returns the inputs of the open ports.
+  [[nodiscard]] virtual std::vector<Input> list_inputs() = 0;
   // Returns the number of packets that the transport itself lost, in either direction.
   [[nodiscard]] virtual std::uint64_t count_dropped_packets() = 0;
 };

@@ -29,12 +29,10 @@ class RouterTransport final : public HostTransport {
     return Port{port.number, &port};
   }
 
-  void connect_inputs(PacketThread& thread, const BatchHandler& handler) override {
-    for (TranslatedPort& port : ports_) {
-      thread.add_input(port, [handler, kind = port.kind](auto datagrams, TimePoint) {
-        handler(kind, datagrams);
-      });
-    }
+  std::vector<Input> list_inputs() override {
+    std::vector<Input> inputs;
+    for (TranslatedPort& port : ports_) inputs.push_back({port.kind, &port});
+    return inputs;
   }
 
   std::uint64_t count_dropped_packets() override { return drops_.get_total_count(); }

@@ -30,12 +30,11 @@ class SocketTransport final : public HostTransport {
     return port;
   }
 
-  void connect_inputs(PacketThread& thread, const BatchHandler& handler) override {
-    for (const PortSocket& port : sockets_) {
-      thread.add_input(*port.socket, [handler, kind = port.kind](auto datagrams, TimePoint) {
-        handler(kind, datagrams);
-      });
-    }
+  std::vector<Input> list_inputs() override {
+    std::vector<Input> inputs;
+    inputs.reserve(sockets_.size());
+    for (const PortSocket& port : sockets_) inputs.push_back({port.kind, port.socket.get()});
+    return inputs;
   }
 
   std::uint64_t count_dropped_packets() override {
