@@ -158,7 +158,7 @@ audit: test-packages build
 bench-build: build
 	scripts/install-packages.sh test bench
 	cmake --build --preset release \
-	  --target ipsecgw-bench esp_benchmark node_benchmark packet_io_benchmark
+	  --target ipsecgw-bench esp_benchmark node_benchmark
 
 bench: bench-build
 	$(AS_ROOT) scripts/bench.sh --runs 3 --summary build/bench/summary.json

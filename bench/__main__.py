@@ -4,27 +4,47 @@ import argparse
 import json
 import secrets
 import signal
+from dataclasses import replace
 from pathlib import Path
 
-from bench.cases import STANDARD_CASES, parse_case
+from bench.cases import STANDARD_CASES, Case, parse_case
 from bench.measurement import Measurement
-from bench.roofline import measure_stage_nanoseconds
+from bench.microbenchmarks import measure_cipher_nanoseconds
 from bench.runner import run_case
-from bench.summary import Results, make_summary
+from bench.summary import RATIOS, Results, compute_ratios, make_summary
 
 
-def format_measurement(name: str, measurement: Measurement) -> str:
-    cores = ", ".join(f"{role} {count:.2f}" for role, count in measurement.cores.items())
-    text = (f"{name}: {measurement.compute_efficiency():,.0f} packets per CPU-second at "
-            f"{measurement.packets_per_second / 1000:,.0f} kpps; cores: {cores}")
+def format_measurement(measurement: Measurement) -> str:
+    rate, cpu = max(measurement.packets_per_second, 1), measurement.cpu
+    times = ", ".join(f"{role} {1e6 * count / rate:.2f}" for role, count in cpu.cores.items())
+    text = (f"{1e6 * sum(cpu.cores.values()) / rate:.2f} us per packet at {rate / 1000:,.0f} kpps "
+            f"({times})")
     if report := measurement.report:
-        text += (f"; loss {report['loss_ratio']:.3%}; p50 {report['p50_delay_us']} us, "
-                 f"p99 {report['p99_delay_us']} us; steal {measurement.stolen_cores:.2f}")
-        if not report["is_valid"]:
-            text += f"; invalid: {report['failures'][0]}"
+        text += (f"; offered {measurement.offered_rate / 1000:,.0f} kpps, "
+                 f"loss {report['loss_ratio']:.3%}, p50 {report['p50_delay_us']} us, "
+                 f"p99 {report['p99_delay_us']} us; cores stolen {cpu.stolen_cores:.2f}, "
+                 f"unattributed {cpu.unattributed_cores:.2f}")
         if drops := report["diagnostics"]["gateway_drops"]:
             text += f"; drops: {drops}"
+        if not report["is_valid"]:
+            text += f"; {report['failures'][0]}"
+    if measurement.unmet_conditions:
+        text += f"; unmet: {', '.join(measurement.unmet_conditions)}"
     return text
+
+
+def print_trial(trial: Measurement) -> None:
+    print(f"  trial: {format_measurement(trial)}", flush=True)
+
+
+def parse_cases(names: list[str]) -> dict[str, Case]:
+    cases: dict[str, Case] = {}
+    for name in names:
+        case = parse_case(name)
+        if case.load_of and case.load_of not in cases:
+            raise ValueError(f"{name}: load_of needs the case {case.load_of!r} before it")
+        cases[name] = case
+    return cases
 
 
 def main() -> None:
@@ -34,12 +54,12 @@ def main() -> None:
                         help="cases and fields of bench/cases.py (default: the standard cases)")
     parser.add_argument("--runs", type=int, default=1, help="runs of each case (default: 1)")
     parser.add_argument("--profile", type=Path, metavar="FILE",
-                        help="record one second of the gateway with perf")
+                        help="record one second of the last trial with perf")
     parser.add_argument("--summary", type=Path, metavar="FILE",
                         help="also measure the roofline, and write all figures as JSON")
     arguments = parser.parse_args()
     try:
-        cases = {name: parse_case(name) for name in arguments.cases}
+        cases = parse_cases(arguments.cases)
     except ValueError as error:
         parser.error(str(error))
 
@@ -49,12 +69,18 @@ def main() -> None:
     for _ in range(arguments.runs):
         seed = secrets.randbits(32)
         for name, case in cases.items():
-            result = run_case(case, seed, arguments.profile)
+            if case.load_of:
+                load = results[case.load_of][-1].offered_rate
+                case = replace(case, packet_rate=load * case.load_percent // 100)
+            result = run_case(case, seed, print_trial, arguments.profile)
             results[name].append(result)
-            for run in (*result.rejected_runs, result):
-                print(format_measurement(name, run), flush=True)
+            print(f"{name}: {format_measurement(result)}", flush=True)
+    ratios = compute_ratios(results)
+    for name in filter(lambda name: ratios[name] is not None, RATIOS):
+        print(f"{name}: {ratios[name]:.2f}")
     if arguments.summary:
-        summary = make_summary(results, measure_stage_nanoseconds())
+        summary = make_summary(results, measure_cipher_nanoseconds())
+        arguments.summary.parent.mkdir(parents=True, exist_ok=True)
         arguments.summary.write_text(json.dumps(summary, indent=2) + "\n")
 
 

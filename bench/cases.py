@@ -9,15 +9,18 @@ from harness.cluster import IPSECGW
 
 @dataclass(frozen=True)
 class Case:
-    system: str = "ipsecgw"  # Or dpdk, dpdk_memory or strongswan.
-    seconds: int = 5  # Of the measurement window.
+    system: str = "ipsecgw"  # Or worker_memory, dpdk, dpdk_memory or strongswan.
+    seconds: int = 3  # Of the measurement window.
 
     shape: str = "mixed"
     tunnels: int = 8000
-    packet_rate: int = 1_000_000  # 0 selects the rate at which the system saturates.
-    # A run that misses a condition of the efficiency figure is followed by one at a lower rate, up
-    # to this many rates in all.
-    rate_count: int = 1
+    packet_rate: int = 200_000
+    # If not empty, packet_rate is a share of the load at which this case was measured just before.
+    load_of: str = ""
+    load_percent: int = 100
+    # With "down", the load falls from packet_rate until the efficiency counts. With "full" it first
+    # rises to saturation. With "none" there is one trial.
+    search: str = "full"
     packet_size: int = 0  # 0 selects the sizes of shape.
     inbound_percent: int = 50
 
@@ -31,22 +34,23 @@ class Case:
 
     # For ipsecgw only.
     executable: str = str(IPSECGW)
+    data_path: str = "relay"
+    one_hop: int = 0  # If 1, each node's machine has a front end and gets its own tunnels' packets.
     options: tuple[str, ...] = ()  # Further ones for `ipsecgw cluster up`.
     frontends: int = 4
     nodes: int = 4
     workers: int = 1
     worker_cores: int = 0  # How many the workers of all nodes share. 0 gives each its own.
-    node: str = ""  # If not empty, every tunnel is on this node.
     tenants: int = 0  # 0 selects the default of a scenario.
     routes: int = 1  # Of each network.
 
     def count_cores(self) -> dict[str, int]:
         """Return the gateway's number of cores for each kind of thread."""
-        is_cluster = self.system == "ipsecgw"
-        return {"edge": self.frontends if is_cluster else 1,
-                "napi": self.napi_cores,
-                "worker": (self.worker_cores or self.nodes * self.workers) if is_cluster else 0,
-                "other": 4 if self.system == "strongswan" else 1}
+        if self.system != "ipsecgw":
+            return {"edge": 1, "napi": self.napi_cores, "worker": 0,
+                    "other": 4 if self.system == "strongswan" else 1}
+        return {"edge": self.frontends if self.data_path == "relay" else 0, "napi": self.napi_cores,
+                "worker": self.worker_cores or self.nodes * self.workers, "other": 1}
 
     def make_scenario(self, generator_thread_count: int) -> dict[str, Any]:
         traffic: dict[str, Any] = {"shape": self.shape, "packet_rate": self.packet_rate}
@@ -55,43 +59,43 @@ class Case:
         if self.inbound_percent != 50:
             traffic.update(inbound_share=f"{self.inbound_percent}%", one_way_share=0)
         group = {"name": "offices", "count": self.tunnels, "committed_rate": "4 kbit/s",
-                 "traffic": traffic, **({"node": self.node} if self.node else {}),
-                 **({"tenants": self.tenants} if self.tenants else {})}
-        return {"duration": f"{self.seconds + 1}s", "measurement": {"from": "1s"},
-                "generator_threads": generator_thread_count, "groups": [group]}
+                 "traffic": traffic, **({"tenants": self.tenants} if self.tenants else {})}
+        return {"duration": f"{self.seconds}s", "generator_threads": generator_thread_count,
+                "groups": [group]}
 
 
-SOCKETS = Case(queues=4, napi_cores=4, packet_rate=400_000)
-# It lowers the p99 delay by 0.17 ms, at no cost if the witnesses are loaded too.
-SHORT_ROUNDS = "--ledger-interval=300us"
-MIXED = Case(options=("--edge=xdp", SHORT_ROUNDS), frontends=3, queues=3, napi_cores=3,
-             coalescing_us=150)
-BULK = Case(shape="bulk", options=("--vxlan-gro=on", SHORT_ROUNDS), gso=1, frontends=3,
-            napi_cores=1, coalescing_us=100)
-# Without the large capacity, the rebalancer would spread the tunnels.
-NODE = replace(MIXED, tunnels=2000, node="node-1", packet_rate=750_000, coalescing_us=100,
-               options=("--edge=xdp", "--node-rate=100G", "--node-packet-rate=20M"))
+MIXED = Case(data_path="direct", frontends=2, queues=2, napi_cores=4, coalescing_us=150)
+BULK = replace(MIXED, shape="bulk", gso=1, queues=1, napi_cores=2, packet_rate=400_000)
+FAN_OUT = replace(MIXED, nodes=16, worker_cores=8, load_of="mixed", search="down")
+RELAY = Case(queues=4, napi_cores=4, packet_rate=100_000)
 # A competitor has the tunnels of one node.
-DPDK = Case(system="dpdk", tunnels=2000, packet_rate=0, napi_cores=1, coalescing_us=200)
+DPDK = Case(system="dpdk", tunnels=2000, napi_cores=1, coalescing_us=200)
 
 STANDARD_CASES = {
-    "mixed": replace(MIXED, packet_rate=1_050_000, rate_count=4),
+    "mixed": MIXED,
     "mixed_dpdk": DPDK,
-    "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=0),
-    "bulk": replace(BULK, rate_count=4),
+    "one_hop": replace(MIXED, one_hop=1, frontends=4),
+    "fan_out_16": FAN_OUT,
+    "fan_out_4": replace(MIXED, load_of="fan_out_16", search="none"),
+    "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=2000),
+    "bulk": BULK,
     "bulk_dpdk": replace(DPDK, shape="bulk", coalescing_us=400),
-    "node": replace(NODE, rate_count=4),
-    "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory"),
+    "worker_memory": Case(system="worker_memory", tunnels=2000, seconds=1),
+    "mixed_dpdk_memory": replace(DPDK, system="dpdk_memory", seconds=2),
 }
 CASES = {
     **STANDARD_CASES,
-    "sockets": SOCKETS,
-    "half_load": replace(MIXED, packet_rate=MIXED.packet_rate // 2),
-    "night": replace(MIXED, packet_rate=MIXED.packet_rate // 5),
+    "night": replace(MIXED, load_of="mixed", load_percent=20, search="none"),
+    "relay": RELAY,
+    "relay_bulk": replace(RELAY, shape="bulk", gso=1, frontends=3, queues=1, napi_cores=1,
+                          coalescing_us=100),
+    # The most efficient settings of release 0.2.0.
+    "relay_xdp": Case(options=("--edge=xdp", "--ledger-interval=300us"), frontends=3, queues=3,
+                      napi_cores=3, coalescing_us=150),
     "small_packets": replace(MIXED, packet_size=64),
     "inbound": replace(MIXED, inbound_percent=100),
     "outbound": replace(MIXED, inbound_percent=0),
-    "many_routes": replace(MIXED, tunnels=160, tenants=1, routes=10_000, packet_rate=300_000),
+    "many_routes": replace(MIXED, tunnels=160, tenants=1, routes=10_000),
 }
 
 
@@ -110,4 +114,8 @@ def parse_case(text: str) -> Case:
         if isinstance(fields[field], int) and not value.isdigit():
             raise ValueError(f"{field}: expected an integer, but got {value!r}")
         fields[field] = type(fields[field])(value)
+    if fields["search"] not in ("full", "down", "none"):
+        raise ValueError(f"search: expected full, down or none, but got {fields['search']!r}")
+    if fields["packet_rate"] == 0:
+        raise ValueError("packet_rate: expected at least 1")
     return Case(**fields)

@@ -48,7 +48,6 @@ class DpdkGateway(ExternalGateway):
     """It has static keys, no replay check, no UDP encapsulation and no VXLAN."""
 
     kind = "static_keys"
-    overload_packet_rate = 800_000
 
     def start_with_tunnels(self, tunnels: list[Tunnel]) -> None:
         option = f"busy_budget={self.testbed.case.busy_budget}"
@@ -56,7 +55,8 @@ class DpdkGateway(ExternalGateway):
                                      for port, interface in self.get_interfaces().items()])
 
     def get_interfaces(self) -> dict[int, str]:
-        return {WAN_PORT: self.testbed.wan, LAN_PORT: self.testbed.lan}
+        return {WAN_PORT: self.testbed.wan.gateway_end.name,
+                LAN_PORT: self.testbed.lan.gateway_end.name}
 
     def start_process(self, tunnels: list[Tunnel], devices: list[str], *options: str) -> None:
         testbed = self.testbed

@@ -5,9 +5,10 @@ Its output is discarded, so this is the one figure that rests on a gateway's own
 
 import time
 
+from bench.accounting import CpuUsage, read_cpu_seconds
 from bench.dpdk import DpdkGateway
 from bench.gateway import Tunnel
-from bench.measurement import Measurement, measure_gateway, read_cpu_seconds
+from bench.measurement import Measurement, TrafficSession
 from bench.testbed import Testbed
 from harness.process import run_in_background, wait_until
 
@@ -32,9 +33,10 @@ class PacketRecorder(DpdkGateway):
             self.devices.append(f"net_pcap{port},rx_pcap={path},infinite_rx=1")
 
 
-def measure_from_memory(testbed: Testbed, seed: int, seconds: int) -> Measurement:
+def measure_from_memory(testbed: Testbed, seed: int) -> Measurement:
+    seconds = testbed.case.seconds
     gateway = PacketRecorder(testbed)
-    measure_gateway(gateway, seed)
+    TrafficSession(gateway, seed).run_trial(CAPTURE_PACKET_RATE, seconds=1.5)
     gateway.start_process(gateway.tunnels, gateway.devices, "-t", "1", "-s", "32768")
     [pid] = gateway.process_roles
 
@@ -46,4 +48,4 @@ def measure_from_memory(testbed: Testbed, seed: int, seconds: int) -> Measuremen
     elapsed_seconds, cpu_seconds, packet_count = (
         end - begin for begin, end in zip(sample_counter(0), sample_counter(seconds)))
     return Measurement(packet_count / elapsed_seconds,
-                       {"ipsec-secgw": cpu_seconds / elapsed_seconds})
+                       CpuUsage({"ipsec-secgw": cpu_seconds / elapsed_seconds}))

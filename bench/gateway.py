@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from typing import Any
 
-from bench.testbed import Testbed
+from bench.testbed import Link, Testbed
 
 Tunnel = dict[str, Any]  # As tools/bench/traffic_run.cc prints it.
 
@@ -19,20 +19,16 @@ class Gateway(ABC):
         # The IDs of the threads that read the links' queues, in their order, and of the workers.
         self.edge_threads: list[int] = []
         self.worker_threads: list[int] = []
+        # Peers send through the first and networks through the last, unless their node has a link.
+        self.ingress_links = [testbed.wan, testbed.lan]
+        self.ingress_links_by_node: dict[str, Link] = {}
 
     def finish_setup(self) -> None:
         """Run after the tunnels have connected, and before the traffic."""
 
-    def list_unmet_conditions(self) -> list[str]:
-        """Return how the gateway differs from its case after the traffic."""
-        return []
-
 
 class ExternalGateway(Gateway):
     """A gateway that the generator cannot configure through the REST API."""
-
-    # A load that saturates it on any machine.
-    overload_packet_rate: int
 
     @abstractmethod
     def start_with_tunnels(self, tunnels: list[Tunnel]) -> None:

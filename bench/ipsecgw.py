@@ -4,7 +4,7 @@ import json
 
 from bench.affinity import find_threads
 from bench.gateway import Gateway
-from bench.testbed import GATEWAY_ADDRESS, VXLAN_ADDRESS, Testbed
+from bench.testbed import GATEWAY_ADDRESS, PEER_RANGE, VTEP_RANGE, VXLAN_ADDRESS, Interface, Testbed
 from harness.cluster import manage_cluster
 
 
@@ -17,12 +17,24 @@ class Ipsecgw(Gateway):
         self.cluster = testbed.resources.enter_context(
             manage_cluster(testbed.directory / "cluster", testbed.gateway_prefix, case.executable))
         options = dict(option.removeprefix("--").split("=", 1) for option in case.options)
+        if case.data_path != "relay":  # Earlier releases lack the option.
+            options["data-path"] = case.data_path
+        if case.one_hop:
+            options["frontend-location"] = "nodes"
         status = self.cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,
                                        frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
                                        vxlan_address=VXLAN_ADDRESS, **options)
         self.process_roles = {process["pid"]: process["role"] for process in status["processes"]}
         self.edge_threads = find_threads(self.process_roles, "forwarder")
         self.worker_threads = find_threads(self.process_roles, "worker")
+        node_links = {
+            process["name"]: testbed.connect_link(Interface(process["network_namespace"], "edge0"),
+                                                  process["edge_link"], [PEER_RANGE, VTEP_RANGE])
+            for process in status["processes"]
+            if process["role"] == "node" and case.data_path == "direct"}
+        if case.one_hop:
+            self.ingress_links = list(node_links.values())
+            self.ingress_links_by_node = node_links
 
     def finish_setup(self) -> None:
         """Add routes of five prefix lengths to each network."""
@@ -36,10 +48,3 @@ class Ipsecgw(Gateway):
         path = self.testbed.directory / "networks.json"
         path.write_text(json.dumps({"networks": networks}))
         self.cluster.run_json(f"apply -f {path}")
-
-    def list_unmet_conditions(self) -> list[str]:
-        case = self.testbed.case
-        if not case.node:
-            return []
-        count = self.cluster.run_json(f"node show {case.node}")["tunnel_count"]
-        return [] if count == case.tunnels else [f"{case.node} has only {count} tunnels"]

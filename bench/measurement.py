@@ -1,66 +1,39 @@
-"""One run of traffic through a gateway, with the gateway's CPU time."""
+"""Trials of traffic through a gateway, each with the gateway's CPU time."""
 
-import collections
+import contextlib
 import json
-import os
 import subprocess
-import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from bench.accounting import CpuUsage, FrameCounts, find_misplaced_work, measure_cpu_usage
 from bench.affinity import (confine_processes, find_kernel_threads, find_threads,
                             make_affinity_prefix, pin_threads)
 from bench.gateway import ExternalGateway, Gateway
 from bench.testbed import GATEWAY_ADDRESS, GATEWAY_MAC, ROUTER_MAC, VXLAN_ADDRESS, Testbed
-from harness.process import BINARY_DIRECTORY, run_command
+from harness.process import BINARY_DIRECTORY
 
 # Under load the generator's NAPI threads wake up from a timer, and not at the gateway's expense.
 GENERATOR_COALESCING_US = 50
 GENERATOR_EMPTY_POLL_COUNT = 100
+SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdelivery_count")
 
 
 @dataclass
 class Measurement:
     packets_per_second: float
-    cores: dict[str, float]  # CPU time per second, by role.
+    cpu: CpuUsage
+    offered_rate: int = 0
     report: dict[str, Any] = field(default_factory=dict)  # As in docs/load-testing.md.
-    stolen_cores: float = 0  # Steal time per second, over all cores.
-    # The runs at higher rates that preceded this one, and missed a condition.
-    rejected_runs: list["Measurement"] = field(default_factory=list)
+    # Why the efficiency does not count.
+    unmet_conditions: list[str] = field(default_factory=list)
+    # The other trials of the search that chose this one, in their order.
+    other_trials: list["Measurement"] = field(default_factory=list)
 
-    def compute_efficiency(self, role: str | None = None) -> float:
-        """Return packets per CPU-second of role, or of the whole gateway."""
-        return self.packets_per_second / (self.cores[role] if role else sum(self.cores.values()))
-
-
-def read_cpu_seconds(pid: int) -> float:
-    """Return the time for which the process ran, including the softirqs that interrupted it."""
-    return time.clock_gettime(~pid << 3 | 2)  # The result of clock_getcpuclockid(pid).
-
-
-def read_steal_seconds() -> float:
-    """Return the total time for which a hypervisor has kept this machine's cores waiting."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-
-
-def measure_cores(process_roles: dict[int, str], window: dict[str, int],
-                  profile_path: Path | None) -> tuple[dict[str, float], float]:
-    """Return the CPU time per second of each role, and the steal time per second."""
-    def sample_at(time_ns: int) -> tuple[float, dict[int, float]]:
-        time.sleep(max(0, time_ns - time.monotonic_ns()) / 1e9)
-        return time.monotonic(), {pid: read_cpu_seconds(pid) for pid in process_roles}
-
-    begin_time, begin_samples = sample_at(window["begin_ns"])
-    begin_steal_seconds = read_steal_seconds()
-    if profile_path:
-        run_command(["perf", "record", "-g", "--no-buildid", "--no-bpf-event", "-o", profile_path,
-                     "--pid", ",".join(map(str, process_roles)), "sleep", 1])
-    end_time, end_samples = sample_at(window["end_ns"])
-    cores: dict[str, float] = collections.defaultdict(float)
-    for pid, role in process_roles.items():
-        cores[role] += (end_samples[pid] - begin_samples[pid]) / (end_time - begin_time)
-    return dict(cores), (read_steal_seconds() - begin_steal_seconds) / (end_time - begin_time)
+    def compute_efficiency(self) -> float:
+        """Return packets per CPU-second."""
+        return self.packets_per_second / sum(self.cpu.cores.values())
 
 
 def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
@@ -72,7 +45,11 @@ def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
     options_path.write_text(json.dumps({
         "gateway_kind": gateway.kind, "state_directory": str(testbed.directory / "cluster"),
         "seed": seed, "gateway_address": GATEWAY_ADDRESS, "vxlan_address": VXLAN_ADDRESS,
-        "peer_interface": testbed.generator_wan, "tenant_interface": testbed.generator_lan,
+        "network_namespace": testbed.generator_namespace.path,
+        "peer_interface": testbed.get_generator_index(gateway.ingress_links[0]),
+        "tenant_interface": testbed.get_generator_index(gateway.ingress_links[-1]),
+        "node_interfaces": [{"node": node, "interface": testbed.get_generator_index(link)}
+                            for node, link in gateway.ingress_links_by_node.items()],
         "gateway_mac": GATEWAY_MAC, "router_mac": ROUTER_MAC}))
     generator = testbed.resources.enter_context(subprocess.Popen(
         [*testbed.namespace.command_prefix, *make_affinity_prefix(testbed.generator_cores),
@@ -82,48 +59,74 @@ def start_generator(gateway: Gateway, seed: int) -> subprocess.Popen[str]:
     return generator
 
 
-def pin_gateway(gateway: Gateway) -> list[int]:
-    """Return the PIDs of the kernel threads that work for the gateway."""
-    testbed, case = gateway.testbed, gateway.testbed.case
+def pin_gateway(gateway: Gateway) -> dict[int, str]:
+    """Return the roles of the kernel threads that work for the gateway, by PID."""
+    testbed = gateway.testbed
     cores = testbed.cores_by_kind
-    wan_pids, lan_pids = (testbed.start_napi_threads(interface, case.coalescing_us)
-                          for interface in (testbed.wan, testbed.lan))
-    pin_threads(wan_pids + lan_pids, cores["napi"] or cores["edge"])
+    napi_pids = [pid for link in gateway.ingress_links
+                 for pid in link.gateway_end.start_napi_threads(testbed.case.coalescing_us)]
+    pin_threads(napi_pids, cores["napi"] or cores["edge"] or cores["worker"])
     confine_processes(gateway.process_roles, cores["other"])
     pin_threads(gateway.edge_threads, cores["edge"])
     pin_threads(gateway.worker_threads, cores["worker"])
-    return wan_pids + lan_pids + [pid for pid, name in find_kernel_threads("ksoftirqd/").items()
-                                  if int(name.split("/")[1]) in testbed.gateway_cores]
+    return dict.fromkeys(napi_pids, "napi") | {
+        pid: "ksoftirqd" for pid, name in find_kernel_threads("ksoftirqd/").items()
+        if int(name.split("/")[1]) in testbed.gateway_cores}
 
 
 def pin_generator(testbed: Testbed, pid: int) -> None:
     thread_ids = find_threads([pid], "generator")
     pin_threads(thread_ids, testbed.generator_cores)
-    pin_threads((pid for interface in (testbed.generator_wan, testbed.generator_lan)
-                 for pid in testbed.start_napi_threads(interface, GENERATOR_COALESCING_US,
-                                                       GENERATOR_EMPTY_POLL_COUNT)),
+    pin_threads((pid for link in testbed.links for pid in link.generator_end.start_napi_threads(
+                    GENERATOR_COALESCING_US, GENERATOR_EMPTY_POLL_COUNT)),
                 testbed.generator_cores[len(thread_ids):] or testbed.generator_cores)
 
 
-def measure_gateway(gateway: Gateway, seed: int, profile_path: Path | None = None) -> Measurement:
-    generator = start_generator(gateway, seed)
-    assert generator.stdin and generator.stdout
+class TrafficSession:
+    """The generator, with its tunnels connected. tools/bench/traffic_run.h has the protocol."""
 
-    def parse_output(text: str) -> Any:
-        assert text, f"ipsecgw-bench exited with {generator.wait()}"
-        return json.loads(text)
+    def __init__(self, gateway: Gateway, seed: int, profile_path: Path | None = None) -> None:
+        self.gateway = gateway
+        self.profile_path = profile_path
+        self.generator = start_generator(gateway, seed)
+        if isinstance(gateway, ExternalGateway):
+            gateway.start_with_tunnels(self._read_line())
+            self._write_line("configured")
+        self._read_line()
+        gateway.finish_setup()
+        pin_generator(gateway.testbed, self.generator.pid)
+        self.process_roles = gateway.process_roles | pin_gateway(gateway)
 
-    if isinstance(gateway, ExternalGateway):
-        gateway.start_with_tunnels(parse_output(generator.stdout.readline()))
-        print(file=generator.stdin, flush=True)
-    parse_output(generator.stdout.readline())
-    gateway.finish_setup()
-    pin_generator(gateway.testbed, generator.pid)
-    kernel_pids = pin_gateway(gateway)
-    print(file=generator.stdin, flush=True)
-    cores, stolen_cores = measure_cores(
-        gateway.process_roles | dict.fromkeys(kernel_pids, "softirq"),
-        parse_output(generator.stdout.readline()), profile_path)
-    report = parse_output(generator.stdout.read())
-    report["unmet_efficiency_conditions"] += gateway.list_unmet_conditions()
-    return Measurement(report["delivered_packets_per_second"], cores, report, stolen_cores)
+    def run_trial(self, packet_rate: int, seconds: float) -> Measurement:
+        testbed = self.gateway.testbed
+        begin_counts = FrameCounts.read(testbed)
+        self._write_line({"load_factor": packet_rate / testbed.case.packet_rate,
+                          "milliseconds": round(1000 * seconds)})
+        with self._start_profiler():
+            cpu = measure_cpu_usage(testbed, self.process_roles, self._read_line())
+        result = self._read_line()
+        report = result["report"]
+        # No load excuses these, so a lower one must not hide them.
+        assert not any(report[name] for name in SAFETY_FIELDS), report["failures"]
+        return Measurement(
+            result["arrived_packet_count"] / seconds, cpu, packet_rate, report,
+            [*report["unmet_efficiency_conditions"],
+             *find_misplaced_work(begin_counts, FrameCounts.read(testbed))])
+
+    def _start_profiler(self) -> contextlib.AbstractContextManager[object]:
+        if not self.profile_path:
+            return contextlib.nullcontext()
+        testbed = self.gateway.testbed
+        cores = ",".join(map(str, testbed.generator_cores + testbed.gateway_cores))
+        return subprocess.Popen(
+            ["perf", "record", "--quiet", "-g", "--freq", "2500", "--no-buildid", "--cpu", cores,
+             "-o", self.profile_path, "sleep", "1"])
+
+    def _read_line(self) -> Any:
+        assert self.generator.stdout
+        line = self.generator.stdout.readline()
+        assert line, f"ipsecgw-bench exited with {self.generator.wait()}"
+        return json.loads(line)
+
+    def _write_line(self, value: object) -> None:
+        print(json.dumps(value), file=self.generator.stdin, flush=True)

@@ -37,14 +37,13 @@ secrets {{
 
 class StrongSwanGateway(ExternalGateway):
     kind = "ike"
-    overload_packet_rate = 60_000
 
     def start_with_tunnels(self, tunnels: list[Tunnel]) -> None:
         testbed = self.testbed
         # kernel-libipsec installs a route only if the machine has an address in the local selector.
         batch_path = testbed.directory / "addresses"
         batch_path.write_text("".join(
-            f"address add {ipaddress.ip_network(prefix)[2]} dev {testbed.lan}\n"
+            f"address add {ipaddress.ip_network(prefix)[2]} dev {testbed.lan.gateway_end.name}\n"
             for prefix in {tunnel["network_prefix"] for tunnel in tunnels}))
         testbed.namespace.run_commands(f"ip -batch {batch_path}", "sysctl net.ipv4.ip_forward=1")
         config = CONNECTION.format(gateway_address=GATEWAY_ADDRESS, peer_range=PEER_PREFIX_RANGE,

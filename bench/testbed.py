@@ -1,6 +1,8 @@
-"""A network namespace in which two veth pairs stand for a gateway's network cards.
+"""Two network namespaces, between which veth pairs stand for a gateway's network cards.
 
-    generator === wan === GATEWAY_ADDRESS   gateway   VXLAN_ADDRESS === lan === generator
+    generator === wan === GATEWAY_ADDRESS  front ends  VXLAN_ADDRESS === lan === generator
+                                               |
+                    generator === a link of each node machine, on the direct path
 
 veth normally runs the receiver's work on the sender's core. Here both ends receive in NAPI threads
 on their own side's cores, so that the generator and the gateway each pay for their own work.
@@ -8,7 +10,10 @@ on their own side's cores, so that the generator and the gateway each pay for th
 
 import contextlib
 import itertools
+import json
 import os
+import socket
+from dataclasses import dataclass
 from pathlib import Path
 
 from bench.affinity import find_kernel_threads
@@ -18,14 +23,48 @@ from harness.process import run_command
 
 GATEWAY_ADDRESS, VXLAN_ADDRESS = "192.0.2.1", "198.51.100.1"
 GATEWAY_MAC = "02:00:00:00:01:01"
-# No interface has this address, so the IP stack ignores the frames that the generator reads.
-ROUTER_MAC = "02:00:00:00:01:02"
+# No interface has these addresses, so the IP stack ignores the frames that the generator reads.
+ROUTER_ADDRESS, ROUTER_MAC = "203.0.113.1", "02:00:00:00:01:02"
 # As in tools/bench/address_plan.cc.
 PEER_RANGE, VTEP_RANGE = "240.0.0.0/9", "240.128.0.0/9"
 PEER_PREFIX_RANGE, NETWORK_PREFIX_RANGE = "10.0.0.0/9", "10.128.0.0/9"
 
 # veth's own ring has 256 entries. A queue in front of it stands for the rest of a card's ring.
 QUEUE_LENGTH = 8192
+
+
+@dataclass(frozen=True)
+class Interface:
+    namespace_path: str
+    name: str
+
+    def run_command(self, command: str) -> str:
+        """Return the output of a shell command in the interface's namespace."""
+        return run_command(["nsenter", f"--net={self.namespace_path}", "sh", "-ec", command]).stdout
+
+    def start_napi_threads(self, coalescing_us: int, empty_poll_count: int = 2) -> list[int]:
+        """Return their PIDs in the order of the queues. Attaching an XDP program may end them.
+
+        A thread polls every coalescing_us until empty_poll_count polls in a row find no packet.
+        """
+        settings = {"threaded": 1, "gro_flush_timeout": 1000 * coalescing_us,
+                    "napi_defer_hard_irqs": empty_poll_count if coalescing_us else 0}
+        script = "mount -t sysfs sysfs /sys" + "".join(
+            f"; echo {value} > /sys/class/net/{self.name}/{name}"
+            for name, value in settings.items())
+        # Interfaces of other namespaces may have the same name.
+        earlier_names = find_kernel_threads(f"napi/{self.name}-")
+        self.run_command(f"unshare --mount sh -ec '{script}'")
+        names = find_kernel_threads(f"napi/{self.name}-")
+        pids = names.keys() - earlier_names.keys()
+        assert pids, f"{self} has no NAPI thread"
+        return sorted(pids, key=lambda pid: int(names[pid].rpartition("-")[2]))
+
+
+@dataclass(frozen=True)
+class Link:
+    gateway_end: Interface
+    generator_end: Interface
 
 
 class Testbed:
@@ -43,46 +82,45 @@ class Testbed:
         next_cores = itertools.cycle(self.gateway_cores)
         self.cores_by_kind = {kind: list(itertools.islice(next_cores, count))
                               for kind, count in core_counts.items()}
-        self.namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
+        self.namespace, self.generator_namespace = (
+            resources.enter_context(contextlib.closing(NetworkNamespace())) for _ in range(2))
         self.gateway_prefix = self.namespace.command_prefix
-        # NAPI threads are named after their interfaces, so these are unique on the machine.
-        self.wan, self.lan, self.generator_wan, self.generator_lan = (
-            f"{name}{os.getpid()}" for name in ("wan", "lan", "genwan", "genlan"))
-        self._add_link(self.wan, self.generator_wan, GATEWAY_ADDRESS, [PEER_RANGE])
-        self._add_link(self.lan, self.generator_lan, VXLAN_ADDRESS,
-                       [VTEP_RANGE, NETWORK_PREFIX_RANGE])
+        self.links: list[Link] = []
+        self.wan = self._create_link("wan", [PEER_RANGE])
+        self.lan = self._create_link("lan", [VTEP_RANGE, NETWORK_PREFIX_RANGE])
+        if not case.one_hop:
+            self.namespace.run_commands(f"ip address add {GATEWAY_ADDRESS}/24 dev wan",
+                                        f"ip address add {VXLAN_ADDRESS}/24 dev lan")
 
-    def _add_link(self, interface: str, generator_interface: str, address: str,
-                  remote_prefixes: list[str]) -> None:
-        options = (f"numtxqueues {self.case.queues} numrxqueues {self.case.queues} "
-                   f"txqueuelen {QUEUE_LENGTH}")
-        self.namespace.run_commands(f"ip link add {interface} address {GATEWAY_MAC} {options} "
-                                    f"type veth peer name {generator_interface} {options}")
-        for end in (interface, generator_interface):
+    def _create_link(self, name: str, remote_prefixes: list[str]) -> Link:
+        queues = f"numtxqueues {self.case.queues} numrxqueues {self.case.queues}"
+        self.namespace.run_commands(f"ip link add {name} {queues} type veth peer name far {queues}")
+        return self.connect_link(Interface(self.namespace.path, name), "far", remote_prefixes)
+
+    def connect_link(self, gateway_end: Interface, peer_name: str,
+                     remote_prefixes: list[str]) -> Link:
+        """Give the generator the peer of gateway_end, which is peer_name in self.namespace."""
+        generator_end = Interface(self.generator_namespace.path, f"gen{len(self.links)}")
+        self.namespace.run_commands(f"ip link set {peer_name} netns {generator_end.namespace_path} "
+                                    f"name {generator_end.name}")
+        gateway_end.run_command(f"ip link set {gateway_end.name} address {GATEWAY_MAC}")
+        for end in (gateway_end, generator_end):
             # veth uses NAPI only if the receiver has GRO and the sender has no TSO.
-            self.namespace.run_commands(
-                f"ethtool -K {end} gro on tso off "
-                f"tx-udp-segmentation {'on' if self.case.gso else 'off'}",
-                f"ip link set {end} addrgenmode none", f"ip link set {end} up",
-                f"tc qdisc replace dev {end} root {'mq' if self.case.queues > 1 else 'pfifo_fast'}")
-        router_address = address.removesuffix("1") + "2"
-        self.namespace.run_commands(
-            f"ip address add {address}/24 dev {interface}",
-            f"ip neighbor add {router_address} lladdr {ROUTER_MAC} dev {interface}",
-            *(f"ip route add {prefix} via {router_address}" for prefix in remote_prefixes))
+            end.run_command(
+                f"ethtool -K {end.name} gro on tso off "
+                f"tx-udp-segmentation {'on' if self.case.gso else 'off'}; "
+                f"ip link set {end.name} txqueuelen {QUEUE_LENGTH} addrgenmode none; "
+                f"ip link set {end.name} up")
+            [details] = json.loads(end.run_command(f"ip -json -details link show {end.name}"))
+            end.run_command(f"tc qdisc replace dev {end.name} root "
+                            + ("mq" if details["num_tx_queues"] > 1 else "pfifo_fast"))
+        next_hop = f"{ROUTER_ADDRESS} dev {gateway_end.name}"
+        gateway_end.run_command(f"ip neighbor add {next_hop} lladdr {ROUTER_MAC}" + "".join(
+            f"; ip route add {prefix} via {next_hop} onlink" for prefix in remote_prefixes))
+        self.links.append(Link(gateway_end, generator_end))
+        return self.links[-1]
 
-    def start_napi_threads(self, interface: str, coalescing_us: int,
-                           empty_poll_count: int = 2) -> list[int]:
-        """Return their PIDs in the order of the queues. Attaching an XDP program may end them.
-
-        A thread polls every coalescing_us until empty_poll_count polls in a row find no packet.
-        """
-        settings = {"threaded": 1, "gro_flush_timeout": 1000 * coalescing_us,
-                    "napi_defer_hard_irqs": empty_poll_count if coalescing_us else 0}
-        script = "mount -t sysfs sysfs /sys" + "".join(
-            f"; echo {value} > /sys/class/net/{interface}/{name}"
-            for name, value in settings.items())
-        run_command([*self.namespace.command_prefix, "unshare", "--mount", "sh", "-ec", script])
-        names = find_kernel_threads(f"napi/{interface}-")
-        assert len(names) == self.case.queues, f"{interface} has the NAPI threads {names}"
-        return sorted(names, key=lambda pid: int(names[pid].rpartition("-")[2]))
+    def get_generator_index(self, link: Link) -> int:
+        """Return the interface index of link.generator_end."""
+        return self.generator_namespace.call_function(
+            lambda: socket.if_nametoindex(link.generator_end.name))

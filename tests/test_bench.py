@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from bench import runner
-from bench.cases import Case
+from bench.accounting import CpuUsage, FrameCounts, find_misplaced_work
+from bench.load_search import LoadSearch
 from bench.measurement import Measurement
 from bench.summary import compute_ratios
 from harness.process import REPOSITORY_DIRECTORY, run_command
@@ -16,8 +16,9 @@ BENCH_SCRIPT = REPOSITORY_DIRECTORY / "scripts/bench.sh"
 
 @pytest.mark.acceptance
 def test_every_gateway_delivers_verified_packets(tmp_path: Path) -> None:
-    network_cases = [f"{name},seconds=1,tunnels=20,packet_rate=2000,rate_count=1"
-                     for name in ("mixed", "bulk", "mixed_dpdk", "mixed_strongswan")]
+    network_cases = [f"{name},seconds=1,tunnels=20,packet_rate=2000,search=none"
+                     for name in ("mixed", "bulk", "one_hop", "relay", "mixed_dpdk",
+                                  "mixed_strongswan")]
     memory_case = "mixed_dpdk_memory,seconds=1,tunnels=20"
     path = tmp_path / "summary.json"
     run_command([BENCH_SCRIPT, "--summary", path, *network_cases, memory_case], timeout=600)
@@ -26,15 +27,15 @@ def test_every_gateway_delivers_verified_packets(tmp_path: Path) -> None:
     for name in network_cases:
         [run] = summary["cases"][name]["runs"]
         assert run["loss_ratio"] == 0 and run["packets_per_second"] > 0, name
-        assert run["cores"]["softirq"] > 0, name
+        assert run["cores"]["napi"] > 0, name
     assert summary["cases"][memory_case]["packets_per_cpu_second"]["median"] > 0
     assert all(time > 0 for time in summary["roofline_ns"].values())
 
 
 def test_run_that_misses_a_condition_counts_as_zero() -> None:
     def make_run(packets_per_second: int, *conditions: str) -> Measurement:
-        return Measurement(packets_per_second, {"node": 1, "softirq": 1},
-                           {"unmet_efficiency_conditions": conditions})
+        return Measurement(packets_per_second, CpuUsage({"node": 1, "napi": 1}),
+                           unmet_conditions=list(conditions))
 
     ratios = compute_ratios({"mixed": [make_run(200), make_run(300), make_run(900, "loss")],
                              "mixed_dpdk": [make_run(100, "loss")] * 3})
@@ -43,17 +44,40 @@ def test_run_that_misses_a_condition_counts_as_zero() -> None:
     assert ratios["bulk_vs_dpdk"] is None
 
 
-def test_rate_falls_until_a_run_counts(monkeypatch: pytest.MonkeyPatch) -> None:
-    def measure_case(case: Case, *_: object) -> Measurement:
-        conditions = ["loss"] if case.packet_rate > 800 else []
-        return Measurement(case.packet_rate, {}, {"unmet_efficiency_conditions": conditions})
+def make_search(capacity: int, max_counted_rate: float) -> LoadSearch:
+    def run_trial(rate: int, seconds: float) -> Measurement:
+        return Measurement(min(rate, capacity), CpuUsage({"node": 1}), rate, {"seconds": seconds},
+                           ["delay"] if rate > max_counted_rate else [])
 
-    monkeypatch.setattr(runner, "measure_case", measure_case)
-    run = runner.run_case(Case(packet_rate=1000, rate_count=4), seed=1)
-    assert run.packets_per_second == 729
-    assert [rejected.packets_per_second for rejected in run.rejected_runs] == [1000, 900, 810]
-    last_run = runner.run_case(Case(packet_rate=1000, rate_count=2), seed=1)
-    assert last_run.report["unmet_efficiency_conditions"] == ["loss"]
+    return LoadSearch(run_trial, seconds=3)
+
+
+@pytest.mark.parametrize("capacity", [3000, 250_000, 9_000_000])
+def test_search_finds_highest_counted_load_of_any_machine(capacity: int) -> None:
+    search = make_search(capacity, max_counted_rate=0.6 * capacity)
+    run = search.lower_until_counted(search.find_saturation_rate(200_000))
+    assert 0.54 * capacity <= run.offered_rate <= 0.6 * capacity
+    assert run.report["seconds"] == 3 and not run.unmet_conditions
+    assert capacity in [trial.offered_rate for trial in run.other_trials]
+
+
+def test_search_reports_that_no_load_counts() -> None:
+    assert make_search(1000, 0).lower_until_counted(1000).unmet_conditions == ["delay"]
+
+
+def test_competitor_is_measured_at_saturation_whatever_its_delay() -> None:
+    search = make_search(700_000, 0)
+    run = search.find_best_efficiency(search.find_saturation_rate(2000))
+    assert run.packets_per_second == 700_000
+
+
+def test_receive_work_on_wrong_side_is_found() -> None:
+    begin = FrameCounts(0, 0, 0)
+    assert find_misplaced_work(begin, FrameCounts(1000, 1000, 1005)) == []
+    [message] = find_misplaced_work(begin, FrameCounts(1000, 1000, 1100))
+    assert "100 frames" in message and "uncounted cores" in message
+    # Without any NAPI thread the two sides exchange their work, and their totals still agree.
+    assert len(find_misplaced_work(begin, FrameCounts(1000, 0, 1000))) == 2
 
 
 def test_unknown_field_is_refused() -> None:

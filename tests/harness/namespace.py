@@ -26,7 +26,8 @@ class NetworkNamespace:
     def __init__(self) -> None:
         self._thread = ThreadPoolExecutor(max_workers=1)
         self._thread_id = self._thread.submit(_enter_new_namespace).result()
-        self.command_prefix = ["nsenter", f"--net=/proc/{self._thread_id}/ns/net"]
+        self.path = f"/proc/{self._thread_id}/ns/net"
+        self.command_prefix = ["nsenter", f"--net={self.path}"]
         self.run_commands("ip link set lo up")
 
     def close(self) -> None:

@@ -22,6 +22,11 @@ IpAddress make_address(std::uint32_t range, std::size_t host_index, std::size_t 
 
 }  // namespace
 
+peer::TunnelId get_tunnel_of_peer(const IpAddress& peer_address) {
+  const auto offset = read_big_endian<std::uint32_t>(peer_address.get_bytes().data()) - peer_range;
+  return (offset >> thread_index_shift) / max_thread_count;
+}
+
 Expected<void> assign_addresses(scenario::Plan& plan, const load::Generator& generator,
                                 bool has_unique_prefixes) {
   if (plan.tunnels.size() > max_host_count) {

@@ -10,6 +10,10 @@ namespace ipsecgw::bench {
 
 inline constexpr unsigned thread_index_shift = 2;
 inline constexpr unsigned max_thread_count = 32;
+// This bit of the range is set in the address of a VTEP or a tenant's host, and not of a peer.
+inline constexpr unsigned tenant_side_shift = 23;
+
+[[nodiscard]] peer::TunnelId get_tunnel_of_peer(const IpAddress& peer_address);
 
 // Replaces the loopback addresses of plan, with which generator was started, before the generator
 // adds its networks. has_unique_prefixes is for a gateway without VNIs, which cannot separate

@@ -4,7 +4,6 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
-#include <net/if.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -40,20 +39,21 @@ Expected<std::uint8_t*> map_receive_ring(int descriptor) {
   return static_cast<std::uint8_t*>(ring);
 }
 
-Expected<void> join_fanout_group(int descriptor, const std::string& interface) {
-  const sockaddr_ll address{.sll_family = AF_PACKET,
-                            .sll_protocol = htons(ETH_P_IP),
-                            .sll_ifindex = static_cast<int>(if_nametoindex(interface.c_str()))};
-  if (address.sll_ifindex == 0 ||
-      bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return make_system_error("bind a packet socket to " + interface);
+Expected<void> join_fanout_group(int descriptor) {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+  if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return make_system_error("bind a packet socket");
   }
-  const int group = PACKET_FANOUT_CBPF << 16 | (address.sll_ifindex & 0xffff);
-  RETURN_IF_ERROR(set_option(descriptor, SOL_PACKET, PACKET_FANOUT, group));
+  RETURN_IF_ERROR(set_option(descriptor, SOL_PACKET, PACKET_FANOUT, PACKET_FANOUT_CBPF << 16));
   auto program = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_ABS, ipv4_destination_offset),
-      BPF_STMT(BPF_ALU | BPF_RSH, thread_index_shift),
-      BPF_STMT(BPF_ALU | BPF_AND, max_thread_count - 1),
+      BPF_STMT(BPF_ALU | BPF_RSH, tenant_side_shift),
+      BPF_STMT(BPF_ALU | BPF_AND, 1),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_ABS, ipv4_destination_offset),
+      BPF_STMT(BPF_ALU | BPF_RSH, thread_index_shift - 1),
+      BPF_STMT(BPF_ALU | BPF_AND, 2 * (max_thread_count - 1)),
+      BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0),
       BPF_STMT(BPF_RET | BPF_A, 0),
   });
   return set_option(descriptor, SOL_PACKET, PACKET_FANOUT_DATA,
@@ -62,7 +62,7 @@ Expected<void> join_fanout_group(int descriptor, const std::string& interface) {
 
 }  // namespace
 
-Expected<std::unique_ptr<FrameSocket>> FrameSocket::open(const std::string& interface) {
+Expected<std::unique_ptr<FrameSocket>> FrameSocket::open() {
   FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open()) return make_system_error("create a packet socket");
   const int value = descriptor.get_value();
@@ -70,7 +70,7 @@ Expected<std::unique_ptr<FrameSocket>> FrameSocket::open(const std::string& inte
   RETURN_IF_ERROR(set_option(value, SOL_PACKET, PACKET_VNET_HDR, 1));
   ASSIGN_OR_RETURN(std::uint8_t* const ring, map_receive_ring(value));
   std::unique_ptr<FrameSocket> frame_socket(new FrameSocket(std::move(descriptor), ring));
-  RETURN_IF_ERROR(join_fanout_group(value, interface));
+  RETURN_IF_ERROR(join_fanout_group(value));
   return frame_socket;
 }
 

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <string>
 
 #include "shared/common/bytes.h"
 #include "shared/common/error.h"
@@ -34,18 +33,20 @@ struct ReceivedFrame {
   WallTime receive_time;
 };
 
-// An AF_PACKET socket for IPv4 frames, which it receives through a ring without system calls. The
-// Nth socket that is opened on an interface receives the frames for thread N (address_plan.h).
-// It needs CAP_NET_RAW and CAP_NET_ADMIN.
+// An AF_PACKET socket for the IPv4 frames of all interfaces of a network namespace, which it
+// receives through a ring without system calls. In the order of opening, socket 2N receives the
+// frames for the peers of thread N, and socket 2N + 1 those for its networks (address_plan.h). It
+// needs CAP_NET_RAW and CAP_NET_ADMIN.
 class FrameSocket {
  public:
-  [[nodiscard]] static Expected<std::unique_ptr<FrameSocket>> open(const std::string& interface);
+  [[nodiscard]] static Expected<std::unique_ptr<FrameSocket>> open();
   ~FrameSocket();
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
 
-  // Each message is an OffloadHeader and an Ethernet frame. A frame for which the receiver has no
-  // room is the receiver's loss, as on a wire, and does not count as dropped here.
+  // Each message is an OffloadHeader and an Ethernet frame, and names its interface. A frame for
+  // which the receiver has no room is the receiver's loss, as on a wire, and does not count as
+  // dropped here.
   void send_frames(std::span<mmsghdr> messages);
 
   // Returns the next frame of the current block of the ring, or nullopt at its end.

@@ -1,12 +1,17 @@
 #include "bench/frame_transport.h"
 
+#include <fcntl.h>
 #include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <netinet/in.h>
+#include <sched.h>
 
+#include <future>
 #include <list>
 
 #include "bench/address_plan.h"
 #include "bench/frame_socket.h"
+#include "checker/test_packet.h"
 #include "data_plane/packet_io/udp_sender.h"
 #include "shared/packet/checksum.h"
 
@@ -29,13 +34,14 @@ Framing choose_framing(const Wiring& wiring, PortKind kind) {
 
 class FrameOutput final : public DatagramOutput {
  public:
-  FrameOutput(FrameSocket& socket, const Wiring& wiring, Framing framing, std::uint16_t port,
+  FrameOutput(FrameSocket& socket, const Wiring& wiring, PortKind kind, std::uint16_t port,
               bool uses_gso)
       : socket_(socket),
         wiring_(wiring),
-        framing_(framing),
+        kind_(kind),
+        framing_(choose_framing(wiring, kind)),
         port_(port),
-        uses_gso_(uses_gso && framing == Framing::udp) {}
+        uses_gso_(uses_gso && framing_ == Framing::udp) {}
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {
     headers_.resize(datagrams.size());
@@ -45,8 +51,11 @@ class FrameOutput final : public DatagramOutput {
     for (auto headers = headers_.begin(); !datagrams.empty(); ++headers) {
       const auto run = datagrams.first(uses_gso_ ? get_gso_run_length(datagrams) : 1);
       datagrams = datagrams.subspan(run.size());
-      messages_.push_back({.msg_hdr = {.msg_iov = io_vector, .msg_iovlen = 1 + run.size()}});
-      *io_vector++ = {&*headers, sizeof(OffloadHeader) + write_headers(*headers, run)};
+      messages_.push_back({.msg_hdr = {.msg_name = &headers->link,
+                                       .msg_namelen = sizeof(headers->link),
+                                       .msg_iov = io_vector,
+                                       .msg_iovlen = 1 + run.size()}});
+      *io_vector++ = {&headers->offload, sizeof(OffloadHeader) + write_headers(*headers, run)};
       for (const OutgoingDatagram& datagram : run) {
         const ByteSpan payload =
             datagram.payload.subspan(framing_ == Framing::plain_ip ? vxlan_headers_size : 0);
@@ -58,13 +67,29 @@ class FrameOutput final : public DatagramOutput {
 
  private:
   struct Headers {
+    sockaddr_ll link;
     OffloadHeader offload;
     std::array<std::uint8_t, udp_payload_offset> frame;
   };
 
+  [[nodiscard]] int select_interface(const OutgoingDatagram& datagram) const {
+    const bool is_peer = kind_ == PortKind::peer;
+    if (!wiring_.tunnel_interfaces.empty()) {
+      const peer::TunnelId id =
+          is_peer ? get_tunnel_of_peer(datagram.source_address.value())
+                  : checker::read_packet_label(datagram.payload.subspan(vxlan_headers_size))
+                        .value()
+                        .tunnel;
+      if (const int index = wiring_.tunnel_interfaces[id]; index != 0) return index;
+    }
+    return is_peer ? wiring_.peer_interface : wiring_.tenant_interface;
+  }
+
   // Returns the number of bytes of headers.frame that it wrote.
   std::size_t write_headers(Headers& headers, std::span<const OutgoingDatagram> run) {
-    headers = {};
+    headers = {.link = {.sll_family = AF_PACKET,
+                        .sll_protocol = htons(ETH_P_IP),
+                        .sll_ifindex = select_interface(run.front())}};
     std::ranges::copy(wiring_.gateway_mac.bytes, headers.frame.begin());
     std::ranges::copy(wiring_.router_mac.bytes, &headers.frame[ETH_ALEN]);
     write_big_endian<std::uint16_t>(&headers.frame[offsetof(ethhdr, h_proto)], ETH_P_IP);
@@ -103,6 +128,7 @@ class FrameOutput final : public DatagramOutput {
 
   FrameSocket& socket_;
   const Wiring& wiring_;
+  const PortKind kind_;
   const Framing framing_;
   const std::uint16_t port_;
   const bool uses_gso_;
@@ -190,8 +216,8 @@ class FrameTransport final : public load::HostTransport {
   // No peer changes its port in a benchmark, so all ports of a kind have the standard number.
   Expected<Port> open_port(PortKind kind, bool uses_gso) override {
     const std::uint16_t number = kind == PortKind::peer ? nat_t_port : vxlan_port;
-    return Port{number, &outputs_.emplace_back(get_input(kind).get_socket(), wiring_,
-                                               choose_framing(wiring_, kind), number, uses_gso)};
+    return Port{number, &outputs_.emplace_back(get_input(kind).get_socket(), wiring_, kind, number,
+                                               uses_gso)};
   }
 
   std::vector<Input> list_inputs() override {
@@ -214,12 +240,21 @@ class FrameTransport final : public load::HostTransport {
   std::list<FrameOutput> outputs_;
 };
 
+// Leaves the calling thread in wiring.network_namespace.
+Expected<std::unique_ptr<load::HostTransport>> open_transport(const Wiring& wiring) {
+  const FileDescriptor file(open(wiring.network_namespace.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() || setns(file.get_value(), CLONE_NEWNET) != 0) {
+    return make_system_error("enter " + wiring.network_namespace.string());
+  }
+  ASSIGN_OR_RETURN(auto peer_socket, FrameSocket::open());
+  ASSIGN_OR_RETURN(auto tenant_socket, FrameSocket::open());
+  return std::make_unique<FrameTransport>(wiring, std::move(peer_socket), std::move(tenant_socket));
+}
+
 }  // namespace
 
 Expected<std::unique_ptr<load::HostTransport>> create_frame_transport(const Wiring& wiring) {
-  ASSIGN_OR_RETURN(auto peer_socket, FrameSocket::open(wiring.peer_interface));
-  ASSIGN_OR_RETURN(auto tenant_socket, FrameSocket::open(wiring.tenant_interface));
-  return std::make_unique<FrameTransport>(wiring, std::move(peer_socket), std::move(tenant_socket));
+  return std::async(std::launch::async, open_transport, std::cref(wiring)).get();
 }
 
 }  // namespace ipsecgw::bench

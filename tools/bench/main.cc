@@ -8,6 +8,13 @@
 namespace ipsecgw::bench {
 namespace {
 
+constexpr IntegerParser<int> parse_interface_index{1};
+
+std::pair<std::string, int> read_node_interface(FieldReader& reader) {
+  return {reader.read_required("node", parse_string),
+          reader.read_required("interface", parse_interface_index)};
+}
+
 Expected<TrafficOptions> load_options(const std::string& path) {
   ASSIGN_OR_RETURN(FieldReader reader, FieldReader::load_yaml_file(path));
   const IpAddress gateway_address = reader.read_required("gateway_address", IpAddress::parse);
@@ -19,10 +26,14 @@ Expected<TrafficOptions> load_options(const std::string& path) {
       .gateway = {.ike = {gateway_address, ike_port},
                   .nat_t = {gateway_address, nat_t_port},
                   .vxlan = {reader.read_required("vxlan_address", IpAddress::parse), vxlan_port}},
-      .wiring = {.peer_interface = reader.read_required("peer_interface", parse_string),
-                 .tenant_interface = reader.read_required("tenant_interface", parse_string),
-                 .gateway_mac = reader.read_required("gateway_mac", MacAddress::parse),
-                 .router_mac = reader.read_required("router_mac", MacAddress::parse)}};
+      .wiring = {
+          .network_namespace = reader.read_required("network_namespace", parse_string),
+          .peer_interface = reader.read_required("peer_interface", parse_interface_index),
+          .tenant_interface = reader.read_required("tenant_interface", parse_interface_index),
+          .gateway_mac = reader.read_required("gateway_mac", MacAddress::parse),
+          .router_mac = reader.read_required("router_mac", MacAddress::parse)}};
+  const auto node_interfaces = reader.read_optional_list("node_interfaces", read_node_interface);
+  options.node_interfaces = {node_interfaces.begin(), node_interfaces.end()};
   RETURN_IF_ERROR(reader.finish_reading());
   return options;
 }
@@ -32,16 +43,14 @@ Expected<void> run_command(const std::string& scenario_path, const std::string& 
   ASSIGN_OR_RETURN(const scenario::Scenario scenario,
                    scenario::read_scenario(reader, load::get_figure_names()));
   ASSIGN_OR_RETURN(const TrafficOptions options, load_options(options_path));
-  ASSIGN_OR_RETURN(load::RunRecord record, run_traffic(scenario, options));
-  std::cout << load::Report(scenario, std::move(record)).format_json();
-  return {};
+  return run_traffic(scenario, options);
 }
 
 }  // namespace
 }  // namespace ipsecgw::bench
 
 int main(int argc, char** argv) {
-  CLI::App app("Sends a scenario's traffic over two Ethernet links, and prints the JSON report",
+  CLI::App app("Sends a scenario's traffic over Ethernet links, as scripts/bench.sh directs",
                "ipsecgw-bench");
   std::string scenario_path;
   std::string options_path;

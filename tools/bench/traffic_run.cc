@@ -7,6 +7,7 @@
 
 #include "bench/address_plan.h"
 #include "load/process_metrics.h"
+#include "load/report.h"
 #include "load/tunnel_lifecycle.h"
 
 namespace ipsecgw::bench {
@@ -19,16 +20,11 @@ constexpr Vni first_vni = 1;
 constexpr Spi first_static_spi = 256;
 constexpr std::size_t max_concurrent_handshake_count = 16;
 constexpr Duration handshake_timeout = 30s;
-// Before the traffic, for the work that setup left to end, and after it, for late packets.
-constexpr Duration settling_time = 500ms;
+constexpr Duration warm_up_time = 300ms;
+// A trial ends when no packet has arrived for this long.
+constexpr Duration drain_timeout = 100ms;
 
 void print_line(const nlohmann::json& value) { std::cout << value << '\n' << std::flush; }
-
-Expected<void> wait_for_harness(const nlohmann::json& request) {
-  print_line(request);
-  if (std::string line; std::getline(std::cin, line)) return {};
-  return make_error(ErrorCode::unavailable, "standard input ended before the gateway was ready");
-}
 
 proto::ChildSaParameters make_static_child(TunnelId id) {
   proto::ChildSaParameters child;
@@ -51,13 +47,15 @@ class TrafficRun {
         options_(options),
         wiring_(options.wiring),
         plan_(scenario::make_plan(scenario, options.seed, first_vni)),
-        ids_(plan_.tunnels.size()) {
+        ids_(plan_.tunnels.size()),
+        tunnel_interfaces_(options.node_interfaces.empty() ? 0 : ids_.size()) {
+    wiring_.tunnel_interfaces = tunnel_interfaces_;
     std::iota(ids_.begin(), ids_.end(), 0);
     wiring_.uses_udp_encapsulation = options.gateway_kind != GatewayKind::static_keys;
     wiring_.uses_vxlan = options.gateway_kind == GatewayKind::ipsecgw;
   }
 
-  Expected<load::RunRecord> run_phases() {
+  Expected<void> run_phases() {
     ASSIGN_OR_RETURN(
         generator_,
         load::Generator::start(scenario_, plan_, options_.gateway, options_.seed,
@@ -71,11 +69,11 @@ class TrafficRun {
       generator_->add_network(index, network.gateway_mac);
     }
     RETURN_IF_ERROR(options_.gateway_kind == GatewayKind::ike ? negotiate_keys() : install_keys());
-    return measure_traffic();
+    return serve_trials([] { return Expected<load::DropCounts>(); });
   }
 
  private:
-  Expected<load::RunRecord> run_on_cluster() {
+  Expected<void> run_on_cluster() {
     ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(options_.state_directory));
     ASSIGN_OR_RETURN(const ApiClientConfig api_config, cluster.get_api_config());
     load::GatewayApi api(api_config, plan_, "bench-");
@@ -90,9 +88,20 @@ class TrafficRun {
                         admitted_ids.size(), ids_.size());
     }
     RETURN_IF_ERROR(lifecycle.move_to_initial_nodes(ids_));
-    ASSIGN_OR_RETURN(load::RunRecord record, measure_traffic());
-    ASSIGN_OR_RETURN(record.gateway_drops, cluster.list_processes().map(load::fetch_drop_counts));
-    return record;
+    return serve_trials([&]() -> Expected<load::DropCounts> {
+      RETURN_IF_ERROR(route_tunnels_to_nodes(api));
+      return cluster.list_processes().map(load::fetch_drop_counts);
+    });
+  }
+
+  Expected<void> route_tunnels_to_nodes(load::GatewayApi& api) {
+    if (tunnel_interfaces_.empty()) return {};
+    ASSIGN_OR_RETURN(const std::vector<std::string> nodes, api.list_tunnel_nodes());
+    for (const TunnelId id : ids_) {
+      const auto found = options_.node_interfaces.find(nodes[id]);
+      tunnel_interfaces_[id] = found == options_.node_interfaces.end() ? 0 : found->second;
+    }
+    return {};
   }
 
   // get_secrets returns the further fields of a tunnel.
@@ -105,7 +114,9 @@ class TrafficRun {
                          {"network_prefix", config.network.prefix.to_string()}});
       tunnels.back().update(get_secrets(id));
     }
-    return wait_for_harness(tunnels);
+    print_line(tunnels);
+    if (std::string line; std::getline(std::cin, line)) return {};
+    return make_error(ErrorCode::unavailable, "standard input ended before the gateway was ready");
   }
 
   Expected<void> install_keys() {
@@ -146,38 +157,69 @@ class TrafficRun {
     return {};
   }
 
-  Expected<load::RunRecord> measure_traffic() {
-    RETURN_IF_ERROR(wait_for_harness("connected"));
-    std::this_thread::sleep_for(settling_time);
+  // poll_gateway runs before and after each trial, and returns the gateway's total drops.
+  Expected<void> serve_trials(const std::function<Expected<load::DropCounts>()>& poll_gateway) {
+    ASSIGN_OR_RETURN(load::DropCounts earlier_drops, poll_gateway());
+    print_line("connected");
+    for (std::string line; std::getline(std::cin, line);) {
+      const auto request = nlohmann::json::parse(line);
+      load::RunRecord record{.seed = options_.seed,
+                             .start_time = Clock::now(),
+                             .tenant_count = plan_.tenant_count,
+                             .tunnel_count = ids_.size(),
+                             .measurement_duration = request.at("milliseconds").get<int>() * 1ms};
+      const std::uint64_t arrived_count =
+          run_trial(request.at("load_factor").get<double>(), record.measurement_duration);
+      record.generator = generator_->collect_results();
+      generator_->reset_results();
+      ASSIGN_OR_RETURN(const load::DropCounts drops, poll_gateway());
+      for (const auto& [name, count] : drops) {
+        const std::uint64_t earlier_count = std::exchange(earlier_drops[name], count);
+        if (count > earlier_count) record.gateway_drops[name] = count - earlier_count;
+      }
+      const load::Report report(scenario_, std::move(record));
+      print_line({{"arrived_packet_count", arrived_count},
+                  {"report", nlohmann::json::parse(report.format_json())}});
+    }
+    return {};
+  }
+
+  // Returns the number of packets that arrived in the measurement window.
+  std::uint64_t run_trial(double load_factor, Duration duration) {
     const TimePoint start_time = Clock::now();
-    const checker::TimeRange window{start_time + scenario_.measurement.begin,
-                                    start_time + scenario_.measurement.end};
+    const checker::TimeRange window{start_time + warm_up_time,
+                                    start_time + warm_up_time + duration};
     generator_->set_measurement_window(window);
     print_line({{"begin_ns", window.begin.time_since_epoch() / 1ns},
                 {"end_ns", window.end.time_since_epoch() / 1ns}});
-    set_load_factor(1);
-    if (options_.gateway_kind == GatewayKind::ipsecgw) rekey_until(window.end);
-    std::this_thread::sleep_until(start_time + scenario_.duration);
+    set_load_factor(load_factor);
+    std::this_thread::sleep_until(window.begin);
+    const std::uint64_t begin_count = count_delivered_packets();
+    if (options_.gateway_kind == GatewayKind::ipsecgw) rekey_tunnels(window);
+    std::this_thread::sleep_until(window.end);
+    const std::uint64_t end_count = count_delivered_packets();
     set_load_factor(0);
-    std::this_thread::sleep_for(settling_time);
+    for (std::uint64_t count = count_delivered_packets(), last_count = 0; count != last_count;) {
+      std::this_thread::sleep_for(drain_timeout);
+      last_count = std::exchange(count, count_delivered_packets());
+    }
     generator_->apply_command(
         ids_, [](SimulatedTunnel& tunnel, TimePoint) { tunnel.get_checker().finalize_history(); });
-    return load::RunRecord{.seed = options_.seed,
-                           .start_time = start_time,
-                           .tenant_count = plan_.tenant_count,
-                           .tunnel_count = ids_.size(),
-                           .measurement_duration = window.end - window.begin,
-                           .generator = generator_->collect_results()};
+    return end_count - begin_count;
+  }
+
+  std::uint64_t count_delivered_packets() {
+    return generator_->collect_results().findings.delivered.packet_count;
   }
 
   // All SAs are new, so this stands in for the rekeys of a population whose ages are uniform.
-  void rekey_until(TimePoint end_time) {
-    TimePoint time = Clock::now();
-    for (const TunnelId& id : ids_) {
-      time += plan_.tunnels[id].config.profile.lifetimes.child / std::ssize(ids_);
-      if (time >= end_time) return;
+  void rekey_tunnels(const checker::TimeRange& window) {
+    const Duration interval =
+        plan_.tunnels.front().config.profile.lifetimes.child / std::ssize(ids_);
+    for (TimePoint time = window.begin + interval / 2; time < window.end; time += interval) {
       std::this_thread::sleep_until(time);
-      generator_->apply_command({&id, 1}, &SimulatedTunnel::rekey_child_sa);
+      generator_->apply_command({&ids_[rekey_count_++ % ids_.size()], 1},
+                                &SimulatedTunnel::rekey_child_sa);
     }
   }
 
@@ -192,13 +234,14 @@ class TrafficRun {
   Wiring wiring_;
   scenario::Plan plan_;
   load::TunnelIds ids_;
+  std::vector<std::atomic<int>> tunnel_interfaces_;
+  std::size_t rekey_count_ = 0;
   std::unique_ptr<load::Generator> generator_;
 };
 
 }  // namespace
 
-Expected<load::RunRecord> run_traffic(const scenario::Scenario& scenario,
-                                      const TrafficOptions& options) {
+Expected<void> run_traffic(const scenario::Scenario& scenario, const TrafficOptions& options) {
   if (!scenario.events.empty()) {
     return make_field_error(ErrorCode::invalid_argument, "events", "need ipsecgw-load");
   }

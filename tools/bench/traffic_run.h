@@ -1,12 +1,18 @@
-// One run of a scenario's traffic through a gateway on two Ethernet links, which need not be
-// ipsecgw. The harness in bench/ starts the gateway and measures its CPU time. A run tells it what
-// it needs in lines of JSON on standard output:
+// Sends a scenario's traffic over Ethernet links through a gateway, which need not be ipsecgw. The
+// harness in bench/ starts the gateway, chooses the loads and measures the CPU time. The two
+// exchange lines of JSON over standard input (<) and output (>):
 //
-//   [{"peer_address": ...}, ...]        The tunnels to configure, unless the gateway is ipsecgw.
-//   "connected"                         Every tunnel is up.
-//   {"begin_ns": ..., "end_ns": ...}    The measurement window, on CLOCK_MONOTONIC.
+//   > [{"peer_address": ...}, ...]        The tunnels to configure, unless the gateway is ipsecgw.
+//   < "configured"
+//   > "connected"                         Every tunnel is up.
 //
-// After each of the first two it waits for a line on standard input.
+// Then, for each trial until the input ends:
+//
+//   < {"load_factor": ..., "milliseconds": ...}
+//   > {"begin_ns": ..., "end_ns": ...}    The measurement window, on CLOCK_MONOTONIC.
+//   > {"arrived_packet_count": ..., "report": {...}}
+//
+// arrived_packet_count counts the packets verified in the window, whenever they were sent.
 #pragma once
 
 #include "bench/frame_transport.h"
@@ -26,11 +32,13 @@ struct TrafficOptions {
   std::filesystem::path state_directory;  // Of the local cluster, for GatewayKind::ipsecgw.
   std::uint64_t seed = 0;
   peer::GatewayEndpoints gateway;
-  Wiring wiring;  // Only its interfaces and MAC addresses.
+  Wiring wiring;  // Only its namespace, two interfaces and MAC addresses.
+  // By node name. If not empty, each packet is sent through the interface of its tunnel's node.
+  std::map<std::string, int> node_interfaces;
 };
 
-// The scenario has no events. Its cluster is not started.
-[[nodiscard]] Expected<load::RunRecord> run_traffic(const scenario::Scenario& scenario,
-                                                    const TrafficOptions& options);
+// Only the scenario's groups and generator_threads apply. It has no events.
+[[nodiscard]] Expected<void> run_traffic(const scenario::Scenario& scenario,
+                                         const TrafficOptions& options);
 
 }  // namespace ipsecgw::bench

@@ -29,6 +29,7 @@ class CommitmentMeter {
 
   // Returns nullopt if no packet was within the commitment.
   [[nodiscard]] std::optional<double> get_min_delivery_ratio() const;
+  void reset_counts() { *this = CommitmentMeter(commitment_); }
 
  private:
   // The times until which the charged packets use up each committed rate (the generic cell rate

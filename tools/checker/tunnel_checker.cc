@@ -157,6 +157,8 @@ void TunnelChecker::finalize_history() {
   if (std::min(measured_delivery_balance_.inbound, measured_delivery_balance_.outbound) < 0) {
     ++findings_.starved_tunnel_count;
   }
+  commitment_meter_.reset_counts();
+  measured_delivery_balance_ = {};
 }
 
 PacketRecord* TunnelChecker::find_record(std::uint64_t index) {

@@ -72,7 +72,8 @@ class TunnelChecker {
   // Counts the delivered packets that were sent in range and are not finalized.
   [[nodiscard]] std::uint64_t count_delivered_packets(const TimeRange& range) const;
 
-  // Finalizes every packet and completes the findings. Call it once, last, with every move ended.
+  // Finalizes every packet and completes the findings. Every move must have ended. Later packets
+  // form a new history, in which a copy of an earlier packet or number is still detected.
   void finalize_history();
 
  private:

@@ -77,6 +77,19 @@ TEST_F(TunnelCheckerTest, AcceptsCorrectHistory) {
   EXPECT_EQ(findings_.measured_delays.get_quantile(0.99), normal_delay);
 }
 
+TEST_F(TunnelCheckerTest, NewHistoryOmitsEarlierLossesButDetectsDuplicates) {
+  const Bytes packet = offer_packet();
+  deliver_packet(packet);
+  send_traffic(2s, 1ms, lost);
+  EXPECT_EQ(find_violations(), "P5");
+
+  findings_ = {.measurement_window = {time_, time_ + 1s}};
+  send_traffic(1s, 1ms);
+  deliver_packet(packet);
+  EXPECT_EQ(find_violations(), "P2");
+  EXPECT_EQ(findings_.starved_tunnel_count, 0);
+}
+
 TEST_F(TunnelCheckerTest, EmptyHistoryExercisesNoPromise) {
   checker_.finalize_history();
   for (const PromiseResult& promise : evaluate_promises(findings_)) {

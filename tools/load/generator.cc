@@ -153,6 +153,10 @@ GeneratorResults Generator::collect_results() {
   return results;
 }
 
+void Generator::reset_results() {
+  for (const auto& thread : threads_) thread->reset_results().get();
+}
+
 void Generator::visit_tunnels(
     std::span<const TunnelId> ids,
     const std::function<void(peer::TunnelSet&, std::size_t index)>& visit) {

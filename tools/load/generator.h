@@ -36,6 +36,8 @@ class Generator {
   // With is_baseline, later faults and moves are compared with the delays in window.
   void set_measurement_window(const checker::TimeRange& window, bool is_baseline = false);
   [[nodiscard]] GeneratorResults collect_results();
+  // Later results cover only what follows. Finalize the history of every tunnel first.
+  void reset_results();
 
  private:
   explicit Generator(const scenario::Plan& plan) : plan_(plan) {}

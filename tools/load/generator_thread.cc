@@ -59,7 +59,16 @@ std::future<void> GeneratorThread::post_task(TunnelSetTask task) {
 std::future<void> GeneratorThread::copy_results(GeneratorResults& results) {
   return post_task([this, &results](peer::TunnelSet& /*tunnels*/, peer::Environment& environment) {
     results = {environment.findings, environment.statistics, /*thread_count=*/1,
-               transport_->count_dropped_packets()};
+               transport_->count_dropped_packets() - dropped_count_at_reset_};
+  });
+}
+
+std::future<void> GeneratorThread::reset_results() {
+  return post_task([this](peer::TunnelSet& /*tunnels*/, peer::Environment& environment) {
+    environment.findings = {.machine_stalls = environment.findings.machine_stalls,
+                            .is_overload_expected = environment.findings.is_overload_expected};
+    environment.statistics = {};
+    dropped_count_at_reset_ = transport_->count_dropped_packets();
   });
 }
 

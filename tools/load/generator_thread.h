@@ -36,6 +36,7 @@ class GeneratorThread {
       std::function<void(peer::TunnelSet& tunnels, peer::Environment& environment)>;
   [[nodiscard]] std::future<void> post_task(TunnelSetTask task);
   [[nodiscard]] std::future<void> copy_results(GeneratorResults& results);
+  [[nodiscard]] std::future<void> reset_results();
 
  private:
   [[nodiscard]] Expected<peer::TunnelPorts> open_tunnel_ports(bool uses_gso);
@@ -51,6 +52,7 @@ class GeneratorThread {
   peer::Environment environment_;
   peer::TunnelSet tunnels_{environment_};
   std::unique_ptr<HostTransport> transport_;
+  std::uint64_t dropped_count_at_reset_ = 0;
   std::vector<HostTransport::Input> inputs_;
   std::vector<pollfd> descriptors_;  // One for each input.
   std::list<DatagramQueue> queues_;  // One for each port.
