@@ -3,6 +3,7 @@
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/node/worker_calibration.h"
+#include "data_plane/packet_io/direct/ethernet_output.h"
 #include "data_plane/packet_io/direct/receive_rings.h"
 #include "data_plane/packet_io/packet_settings.h"
 #include "data_plane/packet_io/packet_thread.h"
@@ -37,6 +38,7 @@ struct WorkerThread {
   std::unique_ptr<UdpSocket> ledger_socket;
   std::unique_ptr<WorkerHost> host;
   std::unique_ptr<PacketThread> thread;
+  std::unique_ptr<EthernetOutput> edge_output;  // On the direct path. It posts tasks to thread.
 };
 
 // The packet threads of a node. The witness shares the first worker's thread: under load that
@@ -47,7 +49,9 @@ class DataPlane {
   DataPlane(const DataPlane&) = delete;
   DataPlane& operator=(const DataPlane&) = delete;
   ~DataPlane() {
-    for (WorkerThread& worker : workers_) worker.thread.reset();
+    for (WorkerThread& worker : workers_) {
+      if (worker.thread) worker.thread->stop();
+    }
   }
 
   Expected<void> open_sockets(const NodeConfig& config) {
@@ -65,8 +69,15 @@ class DataPlane {
                        UdpSocket::open(socket_options, worker.counters.drops));
       ASSIGN_OR_RETURN(worker.thread,
                        PacketThread::create(config.batch_interval, config.cpu_limit));
-      worker.host = std::make_unique<WorkerHost>(WorkerContext{
-          index, options_, *worker.link_socket, *worker.ledger_socket, random_, worker.counters});
+      if (config.data_path == DataPath::direct) {
+        // Every iteration ends with a flush.
+        const auto start_iteration = [&worker] { worker.thread->post_task([] {}); };
+        ASSIGN_OR_RETURN(worker.edge_output,
+                         EthernetOutput::open(start_iteration, worker.counters.drops));
+      }
+      worker.host = std::make_unique<WorkerHost>(
+          WorkerContext{index, options_, *worker.link_socket, *worker.ledger_socket, random_,
+                        worker.counters, worker.edge_output.get()});
     }
     DropCounters& drops = workers_.front().counters.drops;
     ASSIGN_OR_RETURN(witness_socket_, UdpSocket::open(socket_options, drops));
@@ -82,7 +93,7 @@ class DataPlane {
     for (WorkerIndex index = 0; index < workers_.size(); ++index) {
       WorkerThread& worker = workers_[index];
       WorkerHost* host = worker.host.get();
-      PacketThread* thread = worker.thread.get();  // worker.thread is null while the thread stops.
+      PacketThread* thread = worker.thread.get();
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
       add_input(*thread, *worker.link_socket,
                 std::bind_front(&WorkerHost::handle_link_datagrams, host));

@@ -13,6 +13,7 @@
   X(receive_buffer_full)                \
   X(send_buffer_full)                   \
   X(send_failed)                        \
+  X(no_next_hop)                        \
   X(thread_stalled)                     \
   /* Links. */                          \
   X(malformed_segment)                  \

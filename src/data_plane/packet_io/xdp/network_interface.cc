@@ -40,6 +40,8 @@ Expected<NetworkInterface> NetworkInterface::read(const std::string& name) {
   std::memcpy(&interface.mac_address.bytes, hardware.ifr_hwaddr.sa_data, sizeof(MacAddress));
   ASSIGN_OR_RETURN(const ifreq mtu, query_interface(name, SIOCGIFMTU));
   interface.mtu = mtu.ifr_mtu;
+  ASSIGN_OR_RETURN(const ifreq flags, query_interface(name, SIOCGIFFLAGS));
+  interface.is_running = (flags.ifr_flags & IFF_RUNNING) != 0;
   // A driver that does not report channels has one queue.
   ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
   interface.queue_count = query_interface(name, SIOCETHTOOL, &channels)

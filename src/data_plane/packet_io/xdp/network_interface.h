@@ -16,6 +16,7 @@ struct NetworkInterface {
   MacAddress mac_address;
   std::uint32_t mtu = 0;
   std::uint32_t queue_count = 0;  // Of receive queues.
+  bool is_running = false;        // It is up and has a carrier.
 };
 
 // Returns the name of the interface that has address.

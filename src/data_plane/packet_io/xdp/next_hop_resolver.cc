@@ -71,7 +71,7 @@ std::optional<EthernetNextHop> NextHopResolver::resolve_next_hop(const IpAddress
 }
 
 void NextHopResolver::detect_changes() {
-  const bool have_routes_changed = netlink_.consume_changes();
+  const bool have_routes_changed = netlink_.consume_changes().have_routes_changed;
   if (have_routes_changed) {
     interface_.mtu = NetworkInterface::read(interface_.name).value_or(interface_).mtu;
   }

@@ -74,6 +74,10 @@ std::optional<KernelRoute> parse_route(const nlmsghdr& message, const IpAddress&
       .path_mtu = find_integer(find_attribute(attributes, RTA_METRICS), RTAX_MTU)};
 }
 
+const ndmsg& get_neighbor_header(const nlmsghdr& message) {
+  return *static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&message));
+}
+
 Expected<FileDescriptor> open_socket(std::uint32_t groups) {
   FileDescriptor descriptor(
       socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
@@ -88,26 +92,30 @@ Expected<FileDescriptor> open_socket(std::uint32_t groups) {
 
 }  // namespace
 
-Expected<RouteNetlink> RouteNetlink::open() {
-  constexpr std::uint32_t ipv6_rule_group = 1U << (RTNLGRP_IPV6_RULE - 1);
+Expected<RouteNetlink> RouteNetlink::open(bool reports_changes) {
+  constexpr std::uint32_t groups = RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE |
+                                   RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                                   1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_NEXTHOP - 1);
   ASSIGN_OR_RETURN(FileDescriptor query_socket, open_socket(0));
-  ASSIGN_OR_RETURN(FileDescriptor change_socket,
-                   open_socket(RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
-                               RTMGRP_IPV4_RULE | ipv6_rule_group));
+  ASSIGN_OR_RETURN(FileDescriptor change_socket, open_socket(reports_changes ? groups : 0));
   return RouteNetlink(std::move(query_socket), std::move(change_socket));
 }
 
 std::optional<KernelRoute> RouteNetlink::find_route(const IpAddress& source,
                                                     const IpAddress& destination) {
   const auto bit_count = static_cast<std::uint8_t>(destination.get_bit_count());
-  Request request(RTM_GETROUTE, rtmsg{.rtm_family = get_socket_family(destination),
-                                      .rtm_dst_len = bit_count,
-                                      .rtm_src_len = bit_count});
-  request.add_address(RTA_SRC, source);
-  request.add_address(RTA_DST, destination);
   std::optional<KernelRoute> route;
-  send_request(request.get_message(),
-               [&](const nlmsghdr& response) { route = parse_route(response, destination); });
+  // The kernel refuses a query from an IPv4 address that this machine does not hold.
+  for (const IpAddress& query_source : {source, source.fill_host_bits(0, false)}) {
+    Request request(RTM_GETROUTE, rtmsg{.rtm_family = get_socket_family(destination),
+                                        .rtm_dst_len = bit_count,
+                                        .rtm_src_len = bit_count});
+    request.add_address(RTA_SRC, query_source);
+    request.add_address(RTA_DST, destination);
+    send_request(request.get_message(),
+                 [&](const nlmsghdr& response) { route = parse_route(response, destination); });
+    if (route || !source.is_ipv4()) break;
+  }
   return route;
 }
 
@@ -117,29 +125,39 @@ std::optional<MacAddress> RouteNetlink::find_neighbor(int interface_index,
   Request request(RTM_GETNEIGH, header);
   request.add_address(NDA_DST, address);
   std::optional<MacAddress> mac_address;
-  bool is_stale = false;
+  std::uint16_t state = NUD_NONE;
   send_request(request.get_message(), [&](const nlmsghdr& response) {
     // The kernel includes the address only in the states in which it would use it.
     const ByteSpan bytes = find_attribute(get_attributes(response, sizeof(ndmsg)), NDA_LLADDR);
     if (bytes.size() == sizeof(MacAddress)) mac_address = read_mac_address(bytes.data());
-    is_stale = static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&response))->ndm_state == NUD_STALE;
+    state = get_neighbor_header(response).ndm_state;
   });
-  if (is_stale) {
+  if (state == NUD_NONE || state == NUD_STALE || state == NUD_FAILED) {
     header.ndm_flags = NTF_USE;
-    Request probe(RTM_NEWNEIGH, header, NLM_F_ACK);
+    Request probe(RTM_NEWNEIGH, header, NLM_F_CREATE | NLM_F_ACK);
     probe.add_address(NDA_DST, address);
     send_request(probe.get_message(), [](const nlmsghdr&) {});
   }
   return mac_address;
 }
 
-bool RouteNetlink::consume_changes() {
-  bool has_changed = false;
-  // ENOBUFS reports that notifications were lost.
-  while (recv(change_socket_.get_value(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) {
-    has_changed = true;
+NetworkChanges RouteNetlink::consume_changes() {
+  NetworkChanges changes;
+  alignas(nlmsghdr) std::array<std::uint8_t, 1024> buffer;  // It truncates no neighbor message.
+  const auto& message = *reinterpret_cast<const nlmsghdr*>(buffer.data());
+  while (true) {
+    const auto size = recv(change_socket_.get_value(), buffer.data(), buffer.size(), 0);
+    if (size < 0 && errno != ENOBUFS) return changes;
+    // ENOBUFS reports that notifications were lost.
+    if (size < 0 || message.nlmsg_type == RTM_NEWLINK || message.nlmsg_type == RTM_DELLINK) {
+      changes.have_interfaces_changed = changes.have_routes_changed = true;
+    } else if (message.nlmsg_type != RTM_NEWNEIGH && message.nlmsg_type != RTM_DELNEIGH) {
+      changes.have_routes_changed = true;
+    } else if (const auto address = IpAddress::from_bytes(
+                   find_attribute(get_attributes(message, sizeof(ndmsg)), NDA_DST))) {
+      changes.neighbors.emplace_back(get_neighbor_header(message).ndm_ifindex, *address);
+    }
   }
-  return has_changed;
 }
 
 void RouteNetlink::send_request(const nlmsghdr& request,

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <vector>
 
 #include "shared/common/address.h"
 #include "shared/common/file_descriptor.h"
@@ -12,28 +13,38 @@ struct nlmsghdr;
 
 namespace ipsecgw {
 
+// The index of an interface, and an address on its link.
+using NeighborKey = std::pair<int, IpAddress>;
+
+struct NetworkChanges {
+  bool have_routes_changed = false;  // Or the routing rules, or an interface.
+  bool have_interfaces_changed = false;
+  std::vector<NeighborKey> neighbors;  // Incomplete if have_interfaces_changed is set.
+};
+
 struct KernelRoute {
   int interface_index = 0;
   IpAddress neighbor;                     // The gateway, or the destination if it is on the link.
   std::optional<std::uint32_t> path_mtu;  // If the route sets one, or ICMP reported one.
 };
 
-// A query blocks while another process reconfigures interfaces, so no packet thread may make one.
 class RouteNetlink {
  public:
-  [[nodiscard]] static Expected<RouteNetlink> open();
+  [[nodiscard]] static Expected<RouteNetlink> open(bool reports_changes = true);
 
-  // Returns nullopt unless there is a unicast route that adds no encapsulation.
+  // Returns nullopt unless there is a unicast route that adds no encapsulation. An IPv4 source
+  // affects the result only if this machine holds it. The kernel takes no lock for this query.
   [[nodiscard]] std::optional<KernelRoute> find_route(const IpAddress& source,
                                                       const IpAddress& destination);
 
-  // Returns nullopt if the kernel has not resolved address. Makes the kernel probe a stale entry,
-  // as sending a packet through it would.
+  // Returns nullopt if the kernel has not resolved address. Makes the kernel resolve or confirm it,
+  // as sending a packet to it would. Blocks while another process reconfigures interfaces.
   [[nodiscard]] std::optional<MacAddress> find_neighbor(int interface_index,
                                                         const IpAddress& address);
 
-  // Returns whether a route, a routing rule or an interface has changed since the last call.
-  [[nodiscard]] bool consume_changes();
+  // Returns a file descriptor that is readable while consume_changes() has something to report.
+  [[nodiscard]] int get_change_descriptor() const { return change_socket_.get_value(); }
+  [[nodiscard]] NetworkChanges consume_changes();
 
  private:
   RouteNetlink(FileDescriptor query_socket, FileDescriptor change_socket)

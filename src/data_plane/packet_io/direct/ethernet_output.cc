@@ -1,0 +1,114 @@
+#include "data_plane/packet_io/direct/ethernet_output.h"
+
+#include "shared/packet/datagram.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr Duration expiry_check_interval = 200ms;
+
+}  // namespace
+
+Expected<std::unique_ptr<EthernetOutput>> EthernetOutput::open(std::function<void()> request_flush,
+                                                               DropCounters& drops) {
+  // Sockets are opened when a route first needs them. This one reports a missing privilege now.
+  RETURN_IF_ERROR(FrameSocket::open(/*interface_index=*/0, drops));
+  ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open(std::move(request_flush)));
+  return std::make_unique<EthernetOutput>(std::move(next_hops), drops);
+}
+
+MutableByteSpan EthernetOutput::reserve_datagram(const EdgeHeader& header,
+                                                 std::size_t payload_size) {
+  const MutableByteSpan payload = writer_.reserve_datagram(header, payload_size);
+  if (writer_.get_runs().back().datagram_count == 1) {
+    next_hops_.prefetch_route(header.source.address, header.destination.address);
+  }
+  return payload;
+}
+
+bool EthernetOutput::flush_datagrams() {
+  const TimePoint current_time = Clock::now();
+  if (next_hops_.apply_updates(current_time) || current_time >= retry_time_) {
+    retry_time_ = current_time + expiry_check_interval;
+    retry_unresolved_runs(current_time);
+  }
+  for (const DatagramRun& run : writer_.get_runs()) {
+    if (const CachedNeighbor* next_hop = route_run(run)) {
+      hold_run(next_hop->key, run, current_time + resolution_timeout);
+    }
+  }
+  bool is_complete = true;
+  for (auto& [interface_index, socket] : sockets_) is_complete &= socket.flush_frames();
+  writer_.clear_runs();
+  resolved_storage_.clear();
+  return is_complete;
+}
+
+const CachedNeighbor* EthernetOutput::route_run(const DatagramRun& run) {
+  const EdgeHeader& header = run.header;
+  const auto drop_run = [&](DropReason reason) {
+    drops_.count_drop(reason, run.datagram_count);
+    return nullptr;
+  };
+  if (run.payloads.size() > max_udp_payload_size) return drop_run(DropReason::packet_too_large);
+  if (header.source.address.get_family() != header.destination.address.get_family()) {
+    return drop_run(DropReason::no_next_hop);
+  }
+  CachedRoute& route = next_hops_.find_route(header.source.address, header.destination.address);
+  if (route.next_hop == nullptr) return drop_run(DropReason::no_next_hop);
+  if (!route.next_hop->link) return route.next_hop;
+  FrameSocket* socket = find_socket(route.next_hop->key.first);
+  if (socket == nullptr) return drop_run(DropReason::send_failed);
+
+  EthernetLink link = *route.next_hop->link;
+  link.mtu = std::min<std::uint32_t>(link.mtu, route.mtu);
+  if (header.path_mtu != 0) link.mtu = std::min<std::uint32_t>(link.mtu, header.path_mtu);
+  writer_.write_frames(run, link, route.packet_id,
+                       [socket](const Frame& frame) { socket->queue_frame(frame); });
+  return nullptr;
+}
+
+FrameSocket* EthernetOutput::find_socket(int interface_index) {
+  if (const auto entry = sockets_.find(interface_index); entry != sockets_.end()) {
+    return &entry->second;
+  }
+  Expected<FrameSocket> socket = FrameSocket::open(interface_index, drops_);
+  return socket ? &sockets_.emplace(interface_index, std::move(*socket)).first->second : nullptr;
+}
+
+void EthernetOutput::hold_run(const NeighborKey& neighbor, const DatagramRun& run,
+                              TimePoint expiry_time) {
+  UnresolvedRun& copy = unresolved_runs_[neighbor].emplace_back(UnresolvedRun{
+      run,
+      Bytes(run.payloads.data() - DatagramRun::headroom_size, std::to_address(run.payloads.end())),
+      expiry_time});
+  copy.run.payloads = MutableByteSpan(copy.storage).subspan(DatagramRun::headroom_size);
+  unresolved_size_ += copy.get_memory_size();
+  while (unresolved_size_ > max_unresolved_size) {
+    const auto oldest = std::ranges::min_element(
+        unresolved_runs_, {}, [](const auto& entry) { return entry.second.front().expiry_time; });
+    for (const UnresolvedRun& entry : oldest->second) {
+      drops_.count_drop(DropReason::no_next_hop, entry.run.datagram_count);
+      unresolved_size_ -= entry.get_memory_size();
+    }
+    unresolved_runs_.erase(oldest);
+  }
+}
+
+void EthernetOutput::retry_unresolved_runs(TimePoint current_time) {
+  for (auto& [neighbor, queue] : unresolved_runs_) {
+    for (; !queue.empty(); queue.pop_front()) {
+      UnresolvedRun& entry = queue.front();
+      if (entry.expiry_time <= current_time) {
+        drops_.count_drop(DropReason::no_next_hop, entry.run.datagram_count);
+      } else if (route_run(entry.run) != nullptr) {
+        break;
+      }
+      unresolved_size_ -= entry.get_memory_size();
+      resolved_storage_.push_back(std::move(entry.storage));
+    }
+  }
+  std::erase_if(unresolved_runs_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,56 @@
+// The EdgeOutput of a worker on the direct path (journal/direct-egress.md).
+#pragma once
+
+#include <deque>
+
+#include "data_plane/packet_io/direct/frame_writer.h"
+#include "data_plane/packet_io/direct/next_hop_table.h"
+
+namespace ipsecgw {
+
+// Sends through the Ethernet interfaces that the kernel's routes select. A datagram above the MTU
+// of its interface, route or path leaves in fragments, whatever allows_fragmentation says.
+class EthernetOutput final : public EdgeOutput {
+ public:
+  // A datagram waits this long for its next hop to be resolved, which allows one lost ARP request.
+  static constexpr Duration resolution_timeout = 1200ms;
+  // The limit for all waiting datagrams. The next hop that has waited longest loses its own.
+  static constexpr std::size_t max_unresolved_size = 32 << 20;
+
+  // Needs CAP_NET_RAW and CAP_NET_ADMIN. Another thread calls request_flush when flush_datagrams()
+  // may be able to send datagrams that wait for a next hop. drops must outlive the result.
+  [[nodiscard]] static Expected<std::unique_ptr<EthernetOutput>> open(
+      std::function<void()> request_flush, DropCounters& drops);
+
+  EthernetOutput(NextHopTable next_hops, DropCounters& drops)
+      : next_hops_(std::move(next_hops)), drops_(drops) {}
+
+  MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override;
+  bool flush_datagrams() override;
+
+ private:
+  struct UnresolvedRun {
+    DatagramRun run;
+    Bytes storage;  // Of the headroom and payloads of run.
+    TimePoint expiry_time;
+
+    [[nodiscard]] std::size_t get_memory_size() const { return sizeof(*this) + storage.size(); }
+  };
+
+  // Queues or drops run, or else returns its unresolved next hop.
+  const CachedNeighbor* route_run(const DatagramRun& run);
+  FrameSocket* find_socket(int interface_index);
+  void hold_run(const NeighborKey& neighbor, const DatagramRun& run, TimePoint expiry_time);
+  void retry_unresolved_runs(TimePoint current_time);
+
+  NextHopTable next_hops_;
+  DropCounters& drops_;
+  FrameWriter writer_;
+  std::map<int, FrameSocket> sockets_;                                // By interface index.
+  std::map<NeighborKey, std::deque<UnresolvedRun>> unresolved_runs_;  // No value is empty.
+  std::size_t unresolved_size_ = 0;
+  TimePoint retry_time_;
+  std::vector<Bytes> resolved_storage_;  // What frames refer to until the flush ends.
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,106 @@
+#include "data_plane/packet_io/direct/frame_socket.h"
+
+#include <linux/if_packet.h>
+
+#include <cerrno>
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::size_t messages_per_call = 256;
+// The kernel doubles it. That is 3 ms at 20 Gbit/s, which outlasts the time between two flushes.
+constexpr int kernel_buffer_size = 4 << 20;
+
+}  // namespace
+
+Expected<FrameSocket> FrameSocket::open(int interface_index, DropCounters& drops) {
+  // With protocol 0, the kernel passes it no frame.
+  FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open()) {
+    return make_system_error("open a packet socket, which needs CAP_NET_RAW");
+  }
+  const auto set_option = [&](int level, int option, int value) {
+    return setsockopt(descriptor.get_value(), level, option, &value, sizeof(value)) == 0;
+  };
+  if (!set_option(SOL_PACKET, PACKET_VNET_HDR, 1) ||
+      !set_option(SOL_SOCKET, SO_SNDBUFFORCE, kernel_buffer_size)) {
+    return make_system_error("configure a packet socket, which needs CAP_NET_ADMIN");
+  }
+  FrameSocket result(std::move(descriptor), interface_index, drops);
+  if (!result.bind_interface()) {
+    return make_system_error(fmt::format("bind to interface_index={}", interface_index));
+  }
+  return result;
+}
+
+FrameSocket::FrameSocket(FileDescriptor descriptor, int interface_index, DropCounters& drops)
+    : descriptor_(std::move(descriptor)),
+      interface_index_(interface_index),
+      drops_(drops),
+      queue_(messages_per_call),
+      messages_(messages_per_call),
+      io_vectors_(messages_per_call) {
+  for (std::size_t index = 0; index < messages_per_call; ++index) {
+    messages_[index].msg_hdr = {.msg_iov = &io_vectors_[index], .msg_iovlen = 1};
+  }
+}
+
+bool FrameSocket::bind_interface() const {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = interface_index_};
+  return bind(descriptor_.get_value(), reinterpret_cast<const sockaddr*>(&address),
+              sizeof(address)) == 0;
+}
+
+void FrameSocket::queue_frame(const Frame& frame) {
+  if (queue_.full()) queue_.set_capacity(2 * queue_.capacity());
+  queue_.push_back({frame});
+}
+
+bool FrameSocket::flush_frames() {
+  while (!queue_.empty()) {
+    std::size_t frame_count = send_leading_frames();
+    if (frame_count == 0) {
+      copy_new_frames();
+      return false;
+    }
+    for (; frame_count > 0; --frame_count) {
+      backlog_size_ -= queue_.front().copy.size();
+      queue_.pop_front();
+    }
+  }
+  return true;
+}
+
+std::size_t FrameSocket::send_leading_frames() {
+  const auto frame_count = static_cast<unsigned>(std::min(queue_.size(), messages_per_call));
+  for (std::size_t index = 0; index < frame_count; ++index) {
+    const ByteSpan bytes = queue_[index].frame.bytes;
+    io_vectors_[index] = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+  }
+  const int sent_count = sendmmsg(descriptor_.get_value(), messages_.data(), frame_count, 0);
+  if (sent_count > 0) return sent_count;
+  const int error_number = errno;
+  // The kernel unbinds the socket when its interface is removed, and the index can be used again.
+  if (error_number == EAGAIN || (error_number == ENXIO && bind_interface())) return 0;
+  // ENOBUFS reports that the queueing discipline or the driver has dropped the frame.
+  drops_.count_drop(
+      error_number == ENOBUFS ? DropReason::send_buffer_full : DropReason::send_failed,
+      queue_.front().frame.datagram_count);
+  return 1;
+}
+
+void FrameSocket::copy_new_frames() {
+  auto position = std::partition_point(
+      queue_.begin(), queue_.end(), [](const QueuedFrame& entry) { return !entry.copy.empty(); });
+  for (; position != queue_.end() && backlog_size_ < max_backlog_size; ++position) {
+    position->copy.assign(position->frame.bytes.begin(), position->frame.bytes.end());
+    position->frame.bytes = position->copy;
+    backlog_size_ += position->copy.size();
+  }
+  for (auto excess_count = queue_.end() - position; excess_count > 0; --excess_count) {
+    drops_.count_drop(DropReason::send_buffer_full, queue_.back().frame.datagram_count);
+    queue_.pop_back();
+  }
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,51 @@
+// Collects datagrams into runs, and turns runs into Ethernet frames.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "data_plane/packet_io/direct/frame_socket.h"
+#include "data_plane/packet_io/direct/neighbor_resolver.h"
+#include "shared/packet/edge_output.h"
+
+namespace ipsecgw {
+
+// Datagrams that one GSO frame can carry. A run of raw ESP has one datagram.
+struct DatagramRun {
+  // The OffloadHeader, and the headers of Ethernet, IPv6 and UDP.
+  static constexpr std::size_t headroom_size = sizeof(OffloadHeader) + 14 + 40 + 8;
+
+  EdgeHeader header;
+  MutableByteSpan payloads;      // Concatenated, after headroom_size writable bytes.
+  std::size_t segment_size = 0;  // Of each payload. The last may be shorter.
+  std::size_t datagram_count = 1;
+};
+
+// All memory that it returns is valid until clear_runs().
+class FrameWriter {
+ public:
+  using FrameHandler = absl::FunctionRef<void(const Frame&)>;
+
+  // Extends the last run or starts one, and returns the uninitialized payload.
+  [[nodiscard]] MutableByteSpan reserve_datagram(const EdgeHeader& header,
+                                                 std::size_t payload_size);
+  [[nodiscard]] std::span<const DatagramRun> get_runs() const { return runs_; }
+  void clear_runs();
+
+  // Writes one frame into the headroom of run, or fragments if a datagram exceeds link.mtu. The
+  // payloads have at most max_udp_payload_size bytes. Advances packet_id by the IDs that it uses.
+  void write_frames(const DatagramRun& run, const EthernetLink& link, std::uint32_t& packet_id,
+                    FrameHandler handle_frame);
+
+ private:
+  // Returns size bytes that follow DatagramRun::headroom_size others.
+  MutableByteSpan allocate_payload(std::size_t size);
+  void write_fragments(const DatagramRun& datagram, const EthernetLink& link,
+                       std::uint32_t packet_id, FrameHandler handle_frame);
+
+  std::vector<DatagramRun> runs_;
+  std::vector<Bytes> blocks_;
+  std::size_t used_block_count_ = 0;
+  MutableByteSpan free_space_;  // Of the last used block.
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,70 @@
+// One thread's cache of the kernel's routes and neighbors.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <random>
+
+#include "data_plane/packet_io/direct/neighbor_resolver.h"
+#include "shared/packet/prefetch.h"
+
+namespace ipsecgw {
+
+struct CachedNeighbor {
+  NeighborKey key;
+  std::optional<EthernetLink> link;
+  TimePoint watch_time;  // Of the latest request to the resolver.
+};
+
+struct CachedRoute {
+  CachedNeighbor* next_hop = nullptr;  // Null if the kernel has no route.
+  std::uint32_t generation = 0;
+  std::uint32_t packet_id = 0;     // The IP identification that was last used. It starts at random.
+  std::uint16_t mtu = UINT16_MAX;  // Unless the route sets one.
+};
+
+// No method blocks. A route is known at once, and the link of a new next hop after a later call of
+// apply_updates(). Not thread-safe.
+class NextHopTable {
+ public:
+  // Another thread calls notify_updates when apply_updates() has work to do.
+  [[nodiscard]] static Expected<NextHopTable> open(std::function<void()> notify_updates);
+
+  // Call it before each batch of lookups. Returns whether a route or a link may have changed.
+  bool apply_updates(TimePoint current_time);
+
+  void prefetch_route(const IpAddress& source, const IpAddress& destination) const {
+    prefetch_table_entry(routes_, RouteKey{source, destination});
+  }
+  // The addresses are of one family. The result is valid until the next call of any method.
+  [[nodiscard]] CachedRoute& find_route(const IpAddress& source, const IpAddress& destination);
+
+ private:
+  struct RouteKey {
+    IpAddress source;
+    IpAddress destination;
+
+    bool operator==(const RouteKey&) const = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const RouteKey& key) {
+      return Hash::combine(std::move(hash), key.destination);  // A destination has few sources.
+    }
+  };
+
+  NextHopTable(RouteNetlink netlink, std::unique_ptr<NeighborResolver> resolver);
+
+  void query_route(const RouteKey& key, CachedRoute& route);
+
+  RouteNetlink netlink_;
+  std::unique_ptr<NeighborResolver> resolver_;
+  absl::flat_hash_map<RouteKey, CachedRoute> routes_;
+  absl::node_hash_map<NeighborKey, CachedNeighbor> next_hops_;
+  std::mt19937 packet_id_generator_;
+  TimePoint current_time_;
+  std::uint32_t generation_ = 1;  // A route of another generation may be outdated.
+  int query_budget_ = 0;
+};
+
+}  // namespace ipsecgw
