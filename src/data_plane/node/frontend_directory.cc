@@ -10,6 +10,11 @@ namespace {
 constexpr int idle_probes_per_interval = 2;
 constexpr std::uint64_t min_packets_per_probe = 8;  // Of a worker that is not idle.
 
+GroupEndpoints to_group_endpoints(const proto::FrontendGroupRecord& group) {
+  return {to_endpoint(group.ike_endpoint()), to_endpoint(group.nat_t_endpoint()),
+          to_endpoint(group.vxlan_endpoint()), group.accepts_raw_esp()};
+}
+
 }  // namespace
 
 void EgressSelector::update_selection() {
@@ -32,7 +37,8 @@ void FrontendDirectory::set_frontends(const proto::NodeDirective& directive) {
     const IncarnationId incarnation = to_incarnation_id(record.incarnation());
     const LinkMemberId member = make_link_member_id(incarnation);
     frontends_.insert(previous_frontends.extract(member));
-    frontends_.try_emplace(member, Frontend{incarnation, record.group().name()});
+    frontends_.try_emplace(
+        member, Frontend{incarnation, record.group().name(), to_group_endpoints(record.group())});
     link_.add_member(member, to_endpoint(record.link_endpoint()));
   }
   for (const auto& [member, frontend] : previous_frontends) link_.remove_member(member);
@@ -97,11 +103,13 @@ void FrontendDirectory::update_groups() {
     std::vector<IncarnationId> responsive_members;
     for (const auto& [member, frontend] : frontends_) {
       if (frontend.group_name != group_name) continue;
+      group.endpoints = frontend.group_endpoints;
       members.push_back(frontend.incarnation);
       if (frontend.is_responsive()) responsive_members.push_back(frontend.incarnation);
     }
     group = {.version = group.version + 1,
-             .incarnations = responsive_members.empty() ? members : responsive_members};
+             .incarnations = responsive_members.empty() ? members : responsive_members,
+             .endpoints = group.endpoints};
     for (const IncarnationId& incarnation : group.incarnations) {
       group.links.push_back(make_link_member_id(incarnation));
     }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "data_plane/node/packet_path/packet_output.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "shared/common/time.h"
 
@@ -19,10 +20,12 @@ struct UsableFrontends {
   std::uint32_t version = 0;  // Increases with each change.
   std::vector<IncarnationId> incarnations;
   std::vector<LinkMemberId> links;
+  GroupEndpoints endpoints;
 };
 
-// All packets of a tunnel leave by one front end, which keeps their order. Workers that agree on
-// which front ends are responsive select the same one, which keeps the order across a move.
+// On the relay, all packets of a tunnel leave by one front end, which keeps their order. Workers
+// that agree on which front ends are responsive select the same one, which keeps the order across a
+// move.
 class EgressSelector {
  public:
   // frontends must outlive this object.
@@ -34,12 +37,15 @@ class EgressSelector {
     if (version_ != frontends_->version) update_selection();
     return selection_;
   }
+  // Requires that the latest select_frontend() had a result.
+  [[nodiscard]] Egress get_egress() const { return {&frontends_->endpoints, *selection_}; }
   [[nodiscard]] std::span<const LinkMemberId> get_candidates() const { return frontends_->links; }
 
-  // Returns the front end that the selection has left although it is usable, and so may still hold
+  // Returns the egress that the selection has left although it is usable, and so may still hold
   // packets of the tunnel. Returns it only once.
-  [[nodiscard]] std::optional<LinkMemberId> take_previous_frontend() {
-    return previous_selection_ ? std::exchange(previous_selection_, std::nullopt) : std::nullopt;
+  [[nodiscard]] std::optional<Egress> take_previous_egress() {
+    if (!previous_selection_) return std::nullopt;
+    return Egress{&frontends_->endpoints, *std::exchange(previous_selection_, std::nullopt)};
   }
 
  private:
@@ -82,6 +88,7 @@ class FrontendDirectory {
   struct Frontend {
     IncarnationId incarnation;
     std::string group_name;
+    GroupEndpoints group_endpoints;
     int unanswered_probe_count = max_unanswered_probe_count;
 
     [[nodiscard]] bool is_responsive() const {

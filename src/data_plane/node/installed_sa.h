@@ -57,6 +57,7 @@ class InstalledSa {
   [[nodiscard]] std::size_t get_esp_size(std::size_t inner_size) const {
     return outbound_.get_packet_size(inner_size);
   }
+  [[nodiscard]] std::size_t get_payload_offset() const { return outbound_.get_payload_offset(); }
   [[nodiscard]] LedgerRound get_reservation_round() const { return reservation_round_; }
   [[nodiscard]] bool is_outbound_enabled() const { return is_outbound_enabled_; }
   [[nodiscard]] bool can_send(const IpPacketInfo& packet) {

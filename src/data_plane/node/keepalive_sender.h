@@ -1,7 +1,7 @@
 // Keeps a tunnel's flows open in the stateful firewalls between the gateway and its peer.
 #pragma once
 
-#include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/node/packet_path/packet_output.h"
 #include "shared/ledger/ledger_replicator.h"
 
 namespace ipsecgw {
@@ -27,16 +27,18 @@ struct KeepaliveState {
 class KeepaliveSender {
  public:
   // Both arguments must outlive this object.
-  KeepaliveSender(LedgerReplicator& ledger, LinkPort& link) : ledger_(ledger), link_(link) {}
+  KeepaliveSender(LedgerReplicator& ledger, PacketOutput& output)
+      : ledger_(ledger), output_(output) {}
 
-  // Call it in each status scan, before tunnel.has_sent is cleared.
+  // Call it in each status scan, before PeerMonitor::finish_scan().
   void scan_tunnel(HostedTunnel& tunnel);
 
  private:
-  void send_esp_keepalive(const HostedTunnel& tunnel, LinkMemberId egress);
+  void send_esp_keepalive(const HostedTunnel& tunnel);
+  void send_nat_keepalive(const OutputHeader& header);
 
   LedgerReplicator& ledger_;
-  LinkPort& link_;
+  PacketOutput& output_;
 };
 
 }  // namespace ipsecgw

@@ -25,11 +25,11 @@ void LoadMeter::scan_tunnels(TimePoint current_time) {
         const TrafficRate outbound =
             sample_rate(tunnel.meters.outbound.offered, tunnel.reported_outbound_count);
         const double utilization =
-            capacity_.get_measured_utilization(inbound, outbound, tunnel.cipher);
+            capacity_.get_measured_utilization(inbound, outbound, tunnel.sas.get_cipher());
         if (utilization > 0 && tunnel.is_forwarding()) {
           utilizations_.emplace_back(utilization, tunnel.index);
-          add_rate(totals_[tunnel.cipher].inbound, inbound);
-          add_rate(totals_[tunnel.cipher].outbound, outbound);
+          add_rate(totals_[tunnel.sas.get_cipher()].inbound, inbound);
+          add_rate(totals_[tunnel.sas.get_cipher()].outbound, outbound);
         }
       });
   if (!is_finished) return;

@@ -36,7 +36,7 @@ proto::RateLimit make_message(const HostedTunnel& tunnel, proto::TrafficClass tr
   proto::RateLimit message;
   message.set_tunnel_index(tunnel.index);
   message.set_traffic_class(traffic_class);
-  message.set_peer_address(to_proto(tunnel.get_peer_address()));
+  message.set_peer_address(to_proto(tunnel.sas.get_peer_address()));
   *message.mutable_rate() = to_proto(rate);
   return message;
 }

@@ -8,12 +8,12 @@ namespace ipsecgw {
 namespace {
 
 // Returns null if update.entries is malformed. base may be null if update has the whole table.
-std::shared_ptr<const RouteTable> build_table(const RouteTable* base,
-                                              const proto::RouteTableUpdate& update) {
+std::shared_ptr<const IndexedRouteTable> build_table(const RouteTable* base,
+                                                     const proto::RouteTableUpdate& update) {
   google::protobuf::Arena arena;
   auto* changes = google::protobuf::Arena::CreateMessage<proto::RouteEntries>(&arena);
   if (!changes->ParseFromString(update.entries())) return nullptr;
-  auto table = std::make_shared<RouteTable>(update.base_revision() != 0 ? *base : RouteTable());
+  RouteTable table = update.base_revision() != 0 ? *base : RouteTable();
   for (const proto::RouteEntry& entry : changes->entries()) {
     RouteTarget target;
     target.tunnel_indexes.assign(entry.tunnel_indexes().begin(), entry.tunnel_indexes().end());
@@ -21,16 +21,16 @@ std::shared_ptr<const RouteTable> build_table(const RouteTable* base,
       target.next_hop = {to_endpoint(entry.vtep()), to_mac_address(entry.router_mac())};
     }
     if (target.is_empty()) {
-      table->erase_prefix(to_ip_prefix(entry.prefix()));
+      table.erase_prefix(to_ip_prefix(entry.prefix()));
     } else {
-      table->insert_prefix(to_ip_prefix(entry.prefix()), std::move(target));
+      table.insert_prefix(to_ip_prefix(entry.prefix()), std::move(target));
     }
   }
-  return table;
+  return std::make_shared<IndexedRouteTable>(std::move(table));
 }
 
 // A worker gets a table only from the cache, so a result of false stays valid.
-bool is_held_by_worker(const std::shared_ptr<const RouteTable>& table) {
+bool is_held_by_worker(const std::shared_ptr<const IndexedRouteTable>& table) {
   return table.use_count() > 1;
 }
 
@@ -58,7 +58,7 @@ RouteCache::CommandsByController RouteCache::apply_update(const proto::RouteTabl
   if (update.base_revision() > table.revision || update.version().revision() <= table.revision) {
     return {};
   }
-  std::shared_ptr<const RouteTable> routes = build_table(table.routes.get(), update);
+  std::shared_ptr<const IndexedRouteTable> routes = build_table(table.routes.get(), update);
   if (!routes) return {};
   replaced_tables_.push_back(std::exchange(table.routes, std::move(routes)));
   free_replaced_tables();
@@ -76,9 +76,9 @@ RouteCache::TableKey RouteCache::get_key(const proto::RouteTableVersion& version
   return {version.vni(), version.network_create_revision(), version.kind()};
 }
 
-std::shared_ptr<const RouteTable> RouteCache::resolve_table(const proto::RouteTableVersion& version,
-                                                            const IncarnationId& controller,
-                                                            const proto::AcquireCommand& command) {
+std::shared_ptr<const IndexedRouteTable> RouteCache::resolve_table(
+    const proto::RouteTableVersion& version, const IncarnationId& controller,
+    const proto::AcquireCommand& command) {
   if (!expiry_timer_.is_pending()) {
     expiry_timer_.start_periodic(expiry_interval, [this] { free_unused_tables(); });
   }

@@ -39,7 +39,7 @@ class RouteCache {
     proto::AcquireCommand command;
   };
   struct CachedTable {
-    std::shared_ptr<const RouteTable> routes;
+    std::shared_ptr<const IndexedRouteTable> routes;
     Revision revision = 0;
     std::map<TunnelIndex, WaitingCommand> waiting_commands;
     TimePoint next_request_time = TimePoint::min();
@@ -48,7 +48,7 @@ class RouteCache {
 
   [[nodiscard]] static TableKey get_key(const proto::RouteTableVersion& version);
   // As resolve_routes(), for one table. Returns null if command must wait.
-  [[nodiscard]] std::shared_ptr<const RouteTable> resolve_table(
+  [[nodiscard]] std::shared_ptr<const IndexedRouteTable> resolve_table(
       const proto::RouteTableVersion& version, const IncarnationId& controller,
       const proto::AcquireCommand& command);
   void free_unused_tables();
@@ -57,7 +57,7 @@ class RouteCache {
   EventLoop& loop_;
   Transport& transport_;
   std::map<TableKey, CachedTable> tables_;
-  std::vector<std::shared_ptr<const RouteTable>> replaced_tables_;
+  std::vector<std::shared_ptr<const IndexedRouteTable>> replaced_tables_;
   Timer expiry_timer_;
 };
 

@@ -106,9 +106,9 @@ TEST_F(RouteCacheTest, DoesNotShareATableBetweenNetworksOfOneVni) {
 
 TEST_F(RouteCacheTest, IsTheLastOwnerOfEveryTable) {
   auto held_table = resolve_routes(make_version(5)).value().vtep_routes;
-  const std::weak_ptr<const RouteTable> replaced_table = held_table;
+  const std::weak_ptr<const IndexedRouteTable> replaced_table = held_table;
   apply_update(5, 7, {});
-  const std::weak_ptr<const RouteTable> unused_table =
+  const std::weak_ptr<const IndexedRouteTable> unused_table =
       resolve_routes(make_version(7)).value().vtep_routes;
   loop_.run_for(3 * RouteCache::expiry_interval);
   EXPECT_TRUE(unused_table.expired());

@@ -5,19 +5,27 @@
 
 namespace ipsecgw {
 
+IndexedRouteTable::IndexedRouteTable(RouteTable routes) : RouteTable(std::move(routes)) {
+  visit_values([this](const RouteTarget& target) {
+    if (target.next_hop != NextHop{}) vtep_addresses_.insert(target.next_hop.vtep.address);
+  });
+}
+
 TenantRoutes::TenantRoutes(const proto::NetworkRecord& network, SharedRoutes tables)
     : tables_(std::move(tables)) {
-  const auto table = network.routes_size() > 1 ? std::make_shared<RouteTable>() : nullptr;
+  RouteTable table;
   for (const proto::VxlanRoute& route : network.routes()) {
     const IpPrefix prefix = to_ip_prefix(route.prefix());
     const NextHop next_hop{to_endpoint(route.vtep()), to_mac_address(route.router_mac())};
-    if (table) {
-      table->insert_prefix(prefix, {next_hop});
+    if (network.routes_size() > 1) {
+      table.insert_prefix(prefix, {next_hop});
     } else {
       only_route_ = Route{prefix.address, prefix.get_last_address(), next_hop};
     }
   }
-  if (table) tables_.vtep_routes = table;
+  if (!table.is_empty()) {
+    tables_.vtep_routes = std::make_shared<IndexedRouteTable>(std::move(table));
+  }
 }
 
 const NextHop* TenantRoutes::find_next_hop_in_table(const IpAddress& destination) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <optional>
 
@@ -10,10 +12,23 @@ namespace proto {
 class NetworkRecord;
 }
 
+// A table with the addresses of its VTEPs.
+class IndexedRouteTable : public RouteTable {
+ public:
+  explicit IndexedRouteTable(RouteTable routes);
+
+  [[nodiscard]] bool has_vtep(const IpAddress& address) const {
+    return vtep_addresses_.contains(address);
+  }
+
+ private:
+  absl::flat_hash_set<IpAddress> vtep_addresses_;
+};
+
 // The tables that a TunnelSpec names. One that it does not name is null.
 struct SharedRoutes {
-  std::shared_ptr<const RouteTable> vtep_routes;
-  std::shared_ptr<const RouteTable> tunnel_routes;
+  std::shared_ptr<const IndexedRouteTable> vtep_routes;
+  std::shared_ptr<const IndexedRouteTable> tunnel_routes;
 };
 
 // The routes of a tenant network. A network with one route, the usual case, is looked up without
@@ -31,6 +46,12 @@ class TenantRoutes {
     const bool is_match =
         only_route_->first_address <= destination && destination <= only_route_->last_address;
     return is_match ? &only_route_->next_hop : nullptr;
+  }
+
+  // Returns whether any route leads to a VTEP at address.
+  [[nodiscard]] bool has_vtep(const IpAddress& address) const {
+    if (only_route_) return only_route_->next_hop.vtep.address == address;
+    return tables_.vtep_routes && tables_.vtep_routes->has_vtep(address);
   }
 
   // Returns false if the longest remote prefix that contains source is not one of tunnel_index.

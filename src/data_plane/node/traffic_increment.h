@@ -32,6 +32,12 @@ struct TunnelDropCounts {
   }
 };
 
+struct TunnelTraffic {
+  ForwardedCount inbound;
+  ForwardedCount outbound;
+  TunnelDropCounts drops;
+};
+
 struct TrafficIncrement {
   TunnelIndex tunnel_index = 0;
   std::uint64_t tunnel_uid = 0;

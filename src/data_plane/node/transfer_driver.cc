@@ -7,12 +7,8 @@
 namespace ipsecgw {
 namespace {
 
-// A release request is resent at the longer interval until packets wait, and from then on with an
-// exponential backoff that starts at the shorter one.
-constexpr Duration min_request_interval = 2ms;
-constexpr Duration max_request_interval = 50ms;
 // Longer than a source that can be reached takes to answer.
-constexpr Duration relay_delay = 2 * (end_marker_timeout + echo_timeout);
+constexpr Duration relay_delay = 2 * (end_marker_timeout + barrier_timeout);
 constexpr Duration backlog_poll_interval = 200us;
 
 // A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
@@ -23,7 +19,7 @@ void prefault_move_buffers(const proto::AcquireCommand& command) {
   if (command.predecessors().empty() || !command.predecessors(0).has_live()) return;
   const auto bytes_per_second =
       static_cast<std::uint64_t>(get_commitment(command.spec()).get_mean().bits_per_second / 8);
-  PacketBuffer::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
+  PacketBuffer<>::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
 }
 
 void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source) {
@@ -34,7 +30,7 @@ void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::Counte
                                                            to_endpoint(source.live().ledger())});
   } else if (source.has_sealed()) {
     for (const proto::LedgerEntry& entry : source.sealed().entries()) {
-      InstalledSa* sa = tunnel.find_sa(entry.sa_id());
+      InstalledSa* sa = tunnel.sas.find_sa(entry.sa_id());
       if (sa != nullptr) sa->get_counters().merge_sealed_entry(entry);
     }
     tunnel.ownership.record_collection(predecessor);
@@ -63,8 +59,8 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
 
   if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
-    tunnel->is_steered |= command.is_steered();
-    tunnel->unanswered_report_count = 0;
+    if (command.is_steered()) tunnel->release_requests.mark_steered();
+    tunnel->peer.record_command();
     tunnels_.apply_spec(*tunnel, command.spec(), routes);
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
     for (const proto::CounterSource& source : command.predecessors()) {
@@ -73,7 +69,7 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
     request_releases(*tunnel, current_time);
     advance_registration(*tunnel, current_time);
     // The packets of a pending SPI precede those that arrive after its keys.
-    if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(*tunnel);
+    if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(tunnel->index);
   }
   reporter_.report_tunnel(*tunnel);
 }
@@ -95,37 +91,33 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
   if (tunnel == nullptr) tunnel = &tunnels_.create_tunnel(index, command.spec());
   prefault_move_buffers(command);
   tunnel->drain = {};
-  tunnel->wait_start_time = current_time;
-  tunnel->is_steered = !tunnel->waiting_packets.is_empty();
-  tunnel->request_time = current_time;
-  tunnel->request_interval = max_request_interval;
+  tunnel->release_requests.start_acquire(packets_.get_queues().has_packets(index), current_time);
 }
 
 void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_time) {
   const std::span predecessors = tunnel.ownership.get_pending_predecessors();
-  if (predecessors.empty() || current_time < tunnel.request_time) return;
+  ReleaseRequests& requests = tunnel.release_requests;
+  if (predecessors.empty() || current_time < requests.get_request_time()) return;
   for (const PendingPredecessor& predecessor : predecessors) {
     if (!predecessor.address) continue;
     proto::ReleaseRequest request;
     request.set_tunnel_index(tunnel.index);
     request.set_epoch(tunnel.ownership.get_acquired_epoch());
     *request.mutable_source() = to_proto(predecessor.worker);
-    request.set_is_steered(tunnel.is_steered);
+    request.set_is_steered(requests.is_steered());
     outbox_.queue_request(*predecessor.address, std::move(request));
-    if (!tunnel.is_steered || current_time - tunnel.wait_start_time < relay_delay) continue;
+    if (!requests.is_steered() || current_time - requests.get_wait_start_time() < relay_delay) {
+      continue;
+    }
     for (const NodeAddress& relay : relays_) outbox_.add_relay(*predecessor.address, relay);
   }
-  tunnel.request_time = current_time + tunnel.request_interval;
-  tunnel.request_interval = std::min(2 * tunnel.request_interval, max_request_interval);
-  timers_.add_waiter(tunnel.request_time, tunnel.index);
+  requests.record_request(current_time);
+  timers_.add_waiter(requests.get_request_time(), tunnel.index);
 }
 
 void TransferDriver::handle_pause(TunnelIndex index, TimePoint current_time) {
   HostedTunnel& tunnel = *tunnels_.find_tunnel(index);
-  tunnel.wait_start_time = current_time;
-  tunnel.is_steered = true;
-  tunnel.request_time = current_time;
-  tunnel.request_interval = min_request_interval;
+  tunnel.release_requests.start_pause(current_time);
   request_releases(tunnel, current_time);
 }
 
@@ -167,7 +159,7 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
   if (tunnel == nullptr || !tunnel->ownership.is_pending(response.epoch(), source)) return;
   if (response.has_counters()) {
     // The source may hold an SA that a later set has removed.
-    InstalledSa* sa = tunnel->find_sa(response.counters().sa_id());
+    InstalledSa* sa = tunnel->sas.find_sa(response.counters().sa_id());
     if (sa != nullptr) sa->get_counters().merge_release(response.counters());
     tunnel->ownership.record_released_sa(source, response.counters().sa_id(), response.sa_count());
   } else {
@@ -183,10 +175,10 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
     return;
   }
   const bool is_activation = ownership.get_phase() == OwnershipPhase::registering;
-  if (!is_activation && tunnel.registered_sa_set_version == tunnel.sa_set_version) return;
+  if (!is_activation && tunnel.sas.is_registered()) return;
 
   LedgerRound round = 0;
-  for (const HostedTunnel::Child& child : tunnel.children) {
+  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
     round = std::max(round, child.sa->register_counters(ownership.get_acquired_epoch(), ledger_));
   }
   if (round > ledger_.get_committed_round()) {
@@ -194,18 +186,19 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
     ledger_.expedite_round();
     return;
   }
-  tunnel.registered_sa_set_version = tunnel.sa_set_version;
+  tunnel.sas.mark_registered();
   if (is_activation) activate_tunnel(tunnel, current_time);
-  packets_.resume_packets(tunnel);
+  packets_.resume_packets(tunnel.index);
   reporter_.report_tunnel(tunnel);
 }
 
 void TransferDriver::activate_tunnel(HostedTunnel& tunnel, TimePoint current_time) {
   tunnel.ownership.activate();
   counters_.activations.increment();
-  if (tunnel.waiting_packets.is_empty()) return;
+  if (!packets_.get_queues().has_packets(tunnel.index)) return;
   counters_.pauses.increment();
-  counters_.pause_nanoseconds.increment((current_time - tunnel.wait_start_time).count());
+  counters_.pause_nanoseconds.increment(
+      (current_time - tunnel.release_requests.get_wait_start_time()).count());
 }
 
 void TransferDriver::handle_commit(TimePoint current_time) {
@@ -224,22 +217,25 @@ void TransferDriver::handle_request(const proto::ReleaseRequest& request, const 
   }
   const ReleaseTarget target{request.epoch(), sender};
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
-  const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->children.empty() &&
+  const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->sas.is_empty() &&
                                           tunnel->ownership.get_phase() == OwnershipPhase::active;
   if (!may_have_packets_in_flight) return release_tunnel(index, target);
   tunnel->drain.handle_release_request(target, request.is_steered());
   advance_drain(*tunnel, current_time);
 }
 
-void TransferDriver::handle_marker(const ReceivedRecord& record, TimePoint current_time) {
-  HostedTunnel* tunnel = tunnels_.find_tunnel(record.tunnel_index);
-  if (tunnel == nullptr) return;
-  const Epoch epoch = tunnel->ownership.get_acquired_epoch();
-  if (record.type == LinkRecordType::end_marker && record.epoch > epoch) {
-    tunnel->drain.handle_end_marker(record.sender);
-  } else if (record.type == LinkRecordType::echo_response && record.epoch == epoch) {
-    tunnel->drain.handle_echo_response();
-  }
+void TransferDriver::handle_end_marker(TunnelIndex index, Epoch epoch, FrontendId frontend,
+                                       TimePoint current_time) {
+  HostedTunnel* tunnel = tunnels_.find_tunnel(index);
+  if (tunnel == nullptr || epoch <= tunnel->ownership.get_acquired_epoch()) return;
+  tunnel->drain.handle_end_marker(frontend);
+  advance_drain(*tunnel, current_time);
+}
+
+void TransferDriver::handle_barrier(const OutputBarrier& barrier, TimePoint current_time) {
+  HostedTunnel* tunnel = tunnels_.find_tunnel(barrier.tunnel_index);
+  if (tunnel == nullptr || barrier.epoch != tunnel->ownership.get_acquired_epoch()) return;
+  tunnel->drain.handle_barrier();
   advance_drain(*tunnel, current_time);
 }
 
@@ -247,14 +243,16 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
   const std::optional<ReleaseTarget>& target = tunnel.drain.get_target();
   if (!target || tunnel.ownership.get_phase() != OwnershipPhase::active) return;
   const TimePoint retry_time = current_time + backlog_poll_interval;
-  if (packets_.has_backlog(tunnel)) return timers_.add_waiter(retry_time, tunnel.index);
+  if (packets_.get_queues().has_backlog(tunnel.index)) {
+    return timers_.add_waiter(retry_time, tunnel.index);
+  }
   const DrainAction action = tunnel.drain.poll_action(
       tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
   if (action == DrainAction::release) {
     if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
     return release_tunnel(tunnel.index, *target);
   }
-  if (action == DrainAction::request_echo) packets_.send_echo_request(tunnel);
+  if (action == DrainAction::write_barrier) packets_.write_barrier(tunnel);
   const TimePoint deadline = tunnel.drain.get_deadline();
   if (deadline == TimePoint::max()) return;
   timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
@@ -267,7 +265,7 @@ void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& targ
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   if (tunnel != nullptr && !was_idle) {
     counters_.releases.increment();
-    packets_.resume_packets(*tunnel);
+    packets_.resume_packets(tunnel->index);
     tunnels_.collect_traffic(*tunnel, /*is_departure=*/true);
     reporter_.report_tunnel(*tunnel);
   }
@@ -276,11 +274,11 @@ void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& targ
   response.set_tunnel_index(index);
   response.set_epoch(target.epoch);
   *response.mutable_source() = to_proto(worker_);
-  if (tunnel == nullptr || tunnel->children.empty()) {
+  if (tunnel == nullptr || tunnel->sas.is_empty()) {
     return outbox_.queue_response(target.address, std::move(response));
   }
-  response.set_sa_count(static_cast<std::uint32_t>(tunnel->children.size()));
-  for (const HostedTunnel::Child& child : tunnel->children) {
+  response.set_sa_count(static_cast<std::uint32_t>(tunnel->sas.get_children().size()));
+  for (const InstalledSaSet::Child& child : tunnel->sas.get_children()) {
     *response.mutable_counters() = child.sa->get_counters().export_counters(child.sa->get_id());
     outbox_.queue_response(target.address, response);
   }

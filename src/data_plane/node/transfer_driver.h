@@ -2,7 +2,7 @@
 // transfer/; this class applies them to commands, messages, commits and timeouts.
 #pragma once
 
-#include "data_plane/node/packet_path.h"
+#include "data_plane/node/packet_path/packet_path.h"
 #include "data_plane/node/tunnel_reporter.h"
 #include "data_plane/transfer/transfer_outbox.h"
 
@@ -29,8 +29,11 @@ class TransferDriver {
   void set_relays(const proto::WitnessSet& witnesses);
   // Datagrams that arrived after time may still wait in the link. It holds until run_timers() ends.
   void set_link_read_time(TimePoint time) { link_read_time_ = time; }
-  // record is an end marker or an echo response.
-  void handle_marker(const ReceivedRecord& record, TimePoint current_time);
+  // frontend now steers the tunnel to the worker of epoch.
+  void handle_end_marker(TunnelIndex index, Epoch epoch, FrontendId frontend,
+                         TimePoint current_time);
+  // barrier has completed.
+  void handle_barrier(const OutputBarrier& barrier, TimePoint current_time);
   // The first packet of an acquiring tunnel has started to wait.
   void handle_pause(TunnelIndex index, TimePoint current_time);
   // Completes the registrations whose rounds have committed.

@@ -198,7 +198,7 @@ TEST_F(TransferTest, CompletesIfEndMarkersAndEchoAreLost) {
   drop_datagrams([&](const ReceivedDatagram& datagram) { return datagram.destination == link; });
   steer_tunnel();
   start_traffic();
-  wait_for_phase(active, end_marker_timeout + echo_timeout + 1ms);
+  wait_for_phase(active, end_marker_timeout + barrier_timeout + 1ms);
   expect_lossless_history();
   EXPECT_EQ(get_counters(source).drain_timeouts.get_value(), 1);
 }
@@ -473,7 +473,7 @@ TEST_F(TransferTest, BuffersHalfASecondOfTheCommitmentForPendingSpi) {
   loop.run_for(20ms);
   traffic_timer.cancel();
   loop.run_for(300ms);
-  EXPECT_GT(expected_ids.size() * packet.size(), max_worker_buffer_size);
+  EXPECT_GT(expected_ids.size() * packet.size(), TunnelQueues::shared_pool_size);
   EXPECT_EQ(collect_delivered_ids(), expected_ids);
 }
 
@@ -482,7 +482,7 @@ TEST_F(TransferTest, BoundsTheBufferOfOneTunnel) {
   start_acquire(target);
   steer_tunnel();
   const Bytes packet = make_udp_packet("10.2.0.1:1", "10.1.0.1:1", 16'000);
-  const std::size_t sent_count = max_tunnel_buffer_size / packet.size() + 10;
+  const std::size_t sent_count = TunnelQueues::shared_pool_size / 4 / packet.size() + 10;
   for (std::size_t count = 0; count < sent_count; ++count) {
     frontends[0].steer_packet(make_tenant_record(), packet);
   }

@@ -6,13 +6,6 @@
 
 namespace ipsecgw {
 
-// How often each tunnel is examined for a condition that its shard must act on.
-inline constexpr Duration status_scan_interval = 1s;
-// A liveness check costs store writes, and a one-way tunnel causes one per this interval.
-inline constexpr Duration peer_silence_timeout = 30s;
-// The same for a tunnel whose routes another tunnel can take.
-inline constexpr Duration redundant_peer_silence_timeout = 2s;
-
 struct StatusBatch {
   std::vector<proto::TunnelStatus> answers;  // For the sender of the shard's latest command.
   std::vector<proto::TunnelStatus> alerts;   // For every controller, as the shard may have moved.

@@ -64,8 +64,8 @@ class TunnelTable {
     Epoch epoch = 0;
   };
 
-  // Destroys the SAs that tunnel.children still owns.
-  void remove_children(HostedTunnel& tunnel);
+  // Deletes the ledger entry of an SA that tunnel no longer has.
+  void schedule_deletion(const HostedTunnel& tunnel, SaId sa_id);
 
   LedgerReplicator& ledger_;
   FrontendDirectory& frontends_;

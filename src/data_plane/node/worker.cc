@@ -1,15 +1,30 @@
 #include "data_plane/node/worker.h"
 
+#include "data_plane/node/adapters/direct_adapter.h"
+#include "data_plane/packet_io/direct/aggregate.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+namespace {
+
+// A transmit ring of 256 full-sized packets lasts 120 microseconds at 25 Gbit/s.
+constexpr Duration flush_retry_interval = 50us;
+
+std::unique_ptr<PacketOutput> create_output(EdgeOutput* edge_output, LinkPort& link) {
+  if (edge_output == nullptr) return std::make_unique<RelayAdapter>(link);
+  return std::make_unique<DirectAdapter>(*edge_output, link);
+}
+
+}  // namespace
 
 Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directive,
                TimePoint current_time)
     : id_{to_owner_id(directive.owner()), context.index},
       counters_(context.counters),
       link_(make_link_member_id(id_), context.options.mtu, context.link_output, counters_.drops),
+      steered_input_(link_, counters_.drops),
+      output_(create_output(context.edge_output, link_)),
       channel_(context.options.incarnation, as_byte_span(directive.ledger_key()),
                context.options.get_max_datagram_size(), context.random, context.ledger_output),
       ledger_(id_, context.options.ledger, channel_, counters_.ledger, current_time),
@@ -17,8 +32,8 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       tunnels_(ledger_, frontends_, context.options.measured_capacity),
       rate_limits_(tunnels_, link_),
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
-      packets_(tunnels_, ledger_, link_, enforcer_, counters_),
-      reporter_(id_, tunnels_, {ledger_, link_}),
+      packets_(tunnels_, ledger_, *output_, enforcer_, counters_),
+      reporter_(id_, tunnels_, {ledger_, *output_}),
       transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_) {
   handle_directive(directive, current_time);
 }
@@ -34,40 +49,70 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
 
 void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
                                    TimePoint current_time) {
-  // Packets go first, so an end marker takes effect after every packet that preceded it.
-  const std::span<const ReceivedRecord> records = link_.read_segments(datagrams);
-  if (!datagrams.empty()) {
-    enforcer_.start_batch(records.size(), datagrams.front().queue_delay,
-                          datagrams.back().queue_delay, current_time);
-    ledger_.set_input_delay(datagrams.back().queue_delay);
-    transfers_.set_link_read_time(current_time - datagrams.back().queue_delay);
+  while (!datagrams.empty()) {
+    const bool is_steered = has_steered_header(datagrams.front().payload);
+    const auto end = std::ranges::find(
+        datagrams, !is_steered,
+        [](const ReceivedDatagram& datagram) { return has_steered_header(datagram.payload); });
+    const std::span run(datagrams.begin(), end);
+    if (is_steered) {
+      process_packets(steered_input_.read_datagrams(run), run, current_time);
+    } else {
+      handle_segments(run, current_time);
+    }
+    datagrams = datagrams.subspan(run.size());
   }
-  packets_.process_packets(records, current_time);
+}
+
+void Worker::handle_segments(std::span<const ReceivedDatagram> datagrams, TimePoint current_time) {
+  const std::span<const ReceivedRecord> records = link_.read_segments(datagrams);
+  relayed_packets_.clear();
+  for (const ReceivedRecord& record : records) {
+    if (is_packet_record(record)) relayed_packets_.push_back(to_packet(record));
+  }
+  // Packets go first, so an end marker takes effect after every packet that preceded it.
+  process_packets(relayed_packets_, datagrams, current_time);
+  for (const ReceivedRecord& record : records) {
+    if (!is_packet_record(record)) handle_control_record(record, current_time);
+  }
+}
+
+void Worker::process_packets(std::span<Packet> packets, std::span<const ReceivedDatagram> datagrams,
+                             TimePoint current_time) {
+  enforcer_.start_batch(packets.size(), datagrams.front().queue_delay, datagrams.back().queue_delay,
+                        current_time);
+  ledger_.set_input_delay(datagrams.back().queue_delay);
+  transfers_.set_link_read_time(current_time - datagrams.back().queue_delay);
+  packets_.process_packets(packets, current_time);
   for (const auto& [index, traffic_class] : enforcer_.take_newly_shed_classes()) {
     rate_limits_.start_limit(index, traffic_class);
   }
   for (const TunnelIndex index : packets_.take_paused_tunnels()) {
     transfers_.handle_pause(index, current_time);
   }
-  for (const ReceivedRecord& record : records) handle_control_record(record, current_time);
+}
+
+void Worker::handle_barrier(const OutputBarrier& barrier, TimePoint current_time) {
+  if (barrier.epoch == egress_switch_epoch) {
+    packets_.finish_egress_switch(barrier.tunnel_index);
+  } else {
+    transfers_.handle_barrier(barrier, current_time);
+  }
 }
 
 void Worker::handle_control_record(const ReceivedRecord& record, TimePoint current_time) {
   switch (record.type) {
-    case LinkRecordType::esp_packet:
-    case LinkRecordType::tenant_packet:
-      return;
     case LinkRecordType::echo_response:
-      if (record.epoch == egress_switch_epoch)
-        return packets_.finish_egress_switch(record.tunnel_index);
-      [[fallthrough]];
+      return handle_barrier({record.tunnel_index, record.epoch}, current_time);
     case LinkRecordType::end_marker:
-      return transfers_.handle_marker(record, current_time);
+      return transfers_.handle_end_marker(record.tunnel_index, record.epoch, record.sender,
+                                          current_time);
     case LinkRecordType::probe_request:
       return handle_probe_request(record);
     case LinkRecordType::loss_probe:
       return link_.write_record(record.sender, {.type = record.type}, record.payload);
     case LinkRecordType::probe_response:
+      packets_.add_path_mtu_reports(record.payload);
       return frontends_.handle_probe_response(record.sender);
     default:
       counters_.drops.count_drop(DropReason::unexpected_record);
@@ -78,8 +123,7 @@ void Worker::handle_probe_request(const ReceivedRecord& record) {
   const auto feedback = parse_feedback(record);
   if (!feedback) return counters_.drops.count_drop(feedback.error());
   if (feedback->is_congested()) enforcer_.handle_frontend_congestion(record.sender);
-  // A worker without a quorum delivers nothing, so it lets the front ends report it.
-  if (ledger_.has_quorum()) frontends_.write_probe_response(record.sender);
+  if (can_deliver()) frontends_.write_probe_response(record.sender);
 }
 
 void Worker::handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams,
@@ -113,25 +157,27 @@ void Worker::handle_commit(TimePoint current_time) {
 }
 
 TimePoint Worker::run_iteration(TimePoint current_time) {
-  packets_.drain_backlogs(current_time);
+  packets_.run_timers(current_time);
   transfers_.run_timers(current_time);
-  const TimePoint switch_deadline = packets_.expire_egress_switches(current_time);
   ledger_.send_updates(current_time);
   handle_commit(current_time);
   frontends_.send_probes(
-      current_time, ledger_.has_quorum(),
+      current_time, can_deliver(),
       counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value());
   enforcer_.finish_iteration(current_time);
   rate_limits_.send_limits(current_time);
   reporter_.scan_tunnels(current_time);
-  link_.flush_segments();
+  const auto [barriers, has_unsent_output] = output_->flush_output();
+  for (const OutputBarrier& barrier : barriers) handle_barrier(barrier, current_time);
   load_meter_.scan_tunnels(current_time);
   demand_meter_.scan_tunnels(current_time);
   counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
   counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);
-  return std::min({switch_deadline, packets_.get_backlog_deadline(), transfers_.get_deadline(),
-                   ledger_.get_deadline(), frontends_.get_deadline(), reporter_.get_deadline(),
-                   load_meter_.get_deadline(), demand_meter_.get_deadline()});
+  if (!barriers.empty()) return current_time;  // What waited for them has yet to be sent.
+  return std::min({has_unsent_output ? current_time + flush_retry_interval : TimePoint::max(),
+                   packets_.get_deadline(), transfers_.get_deadline(), ledger_.get_deadline(),
+                   frontends_.get_deadline(), reporter_.get_deadline(), load_meter_.get_deadline(),
+                   demand_meter_.get_deadline()});
 }
 
 LedgerHealth Worker::get_ledger_health() const {

@@ -1,6 +1,7 @@
 // One worker of one owner: its tunnels, its packet path and its part of the ledger.
 #pragma once
 
+#include "data_plane/node/adapters/steered_input.h"
 #include "data_plane/node/demand_meter.h"
 #include "data_plane/node/load_meter.h"
 #include "data_plane/node/node_options.h"
@@ -50,6 +51,7 @@ class Worker {
   void handle_shares(const proto::WorkerShares& shares, TimePoint current_time) {
     tunnels_.get_tenants().set_shares(shares, current_time);
   }
+  // Takes link segments and steered datagrams. It writes to no payload.
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   void handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
 
@@ -64,6 +66,15 @@ class Worker {
   [[nodiscard]] LedgerHealth get_ledger_health() const;
 
  private:
+  void handle_segments(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
+  // packets came in datagrams, which is not empty.
+  void process_packets(std::span<Packet> packets, std::span<const ReceivedDatagram> datagrams,
+                       TimePoint current_time);
+  void handle_barrier(const OutputBarrier& barrier, TimePoint current_time);
+  // A worker that delivers nothing answers no probe, so that the front ends report it.
+  [[nodiscard]] bool can_deliver() const {
+    return ledger_.has_quorum() && output_->is_operational();
+  }
   void handle_control_record(const ReceivedRecord& record, TimePoint current_time);
   void handle_probe_request(const ReceivedRecord& record);
   [[nodiscard]] Expected<void, DropReason> handle_ledger_datagram(const ReceivedDatagram& datagram,
@@ -73,6 +84,9 @@ class Worker {
   WorkerId id_;
   WorkerCounters& counters_;
   LinkPort link_;
+  SteeredInput steered_input_;
+  std::vector<Packet> relayed_packets_;
+  std::unique_ptr<PacketOutput> output_;
   NodeChannel channel_;
   LedgerReplicator ledger_;
   FrontendDirectory frontends_;

@@ -26,12 +26,12 @@ void RateEnforcer::set_packet_path(ClassMeters& meters, LinkMemberId ingress,
 }
 
 bool RateEnforcer::charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                                std::size_t inner_size) const {
+                                std::size_t inner_size, TimePoint arrival_time) {
   meters.get_excess(traffic_class).offered.add_packet(inner_size);
   ShareMeters& share = meters.tenant->get_share(traffic_class);
-  share.peak.charge_packet(arrival_time_, inner_size);
-  if (!share.committed.has_credit(arrival_time_)) return false;
-  share.committed.charge_packet(arrival_time_, inner_size);
+  share.peak.charge_packet(arrival_time, inner_size);
+  if (!share.committed.has_credit(arrival_time)) return false;
+  share.committed.charge_packet(arrival_time, inner_size);
   return true;
 }
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "data_plane/packet_io/link/link_record.h"
+#include "data_plane/packet_io/link/link_member_id.h"
 #include "data_plane/rate_control/tunnel_meters.h"
 #include "shared/common/error.h"
 #include "shared/packet/drop_reason.h"
@@ -34,24 +34,35 @@ class RateEnforcer {
     work_ += meters.cost.get_cost(size);
     if (is_overloaded()) [[unlikely]]
       return admit_under_overload(meters, traffic_class, size);
+    return check_peak_rates(meters, traffic_class, size);
+  }
+  // ESP that has waited has not been charged, so it must pass this check again.
+  [[nodiscard]] Expected<void, DropReason> check_peak_rates(TunnelMeters& meters,
+                                                            proto::TrafficClass traffic_class,
+                                                            std::size_t size) const {
     if (is_within_peak_rates(meters, traffic_class, size)) return {};
     return make_unexpected(DropReason::above_peak_rate);
   }
+  // Of the packet that was admitted last.
+  [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
 
+  // A packet that has waited is charged as of its arrival_time, so a backlog is not a burst.
   void charge_packet(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                     std::size_t inner_size) {
+                     std::size_t inner_size, TimePoint arrival_time) {
     DirectionMeters& direction = meters.get_direction(traffic_class);
     direction.offered.add_packet(inner_size);
-    direction.peak.charge_packet(arrival_time_, inner_size);
+    direction.peak.charge_packet(arrival_time, inner_size);
     const double work = meters.cost.get_cost(inner_size);
     forwarded_work_ += work;
-    if (direction.committed.has_credit(arrival_time_)) {
-      direction.committed.charge_packet(arrival_time_, inner_size);
+    if (direction.committed.has_credit(arrival_time)) {
+      direction.committed.charge_packet(arrival_time, inner_size);
       return;
     }
-    if (meters.tenant->has_share && charge_share(meters, traffic_class, inner_size)) return;
+    if (meters.tenant->has_share && charge_share(meters, traffic_class, inner_size, arrival_time)) {
+      return;
+    }
     if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
-      fair_share_.charge_work(meters.tenant->usage, work, arrival_time_);
+      fair_share_.charge_work(meters.tenant->usage, work, arrival_time);
     }
   }
 
@@ -86,8 +97,8 @@ class RateEnforcer {
     return false;
   }
   // Returns whether the packet is within the tenant's share of its commitment.
-  [[nodiscard]] bool charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                                  std::size_t inner_size) const;
+  [[nodiscard]] static bool charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
+                                         std::size_t inner_size, TimePoint arrival_time);
   [[nodiscard]] Expected<void, DropReason> admit_under_overload(TunnelMeters& meters,
                                                                 proto::TrafficClass traffic_class,
                                                                 std::size_t size);

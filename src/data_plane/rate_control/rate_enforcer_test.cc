@@ -121,7 +121,8 @@ class RateEnforcerTest : public testing::Test {
       enforcer_.charge_failure(source.meters, source.traffic_class, packet_size);
       return forwarding_cost_ / 2;
     }
-    enforcer_.charge_packet(source.meters, source.traffic_class, packet_size);
+    enforcer_.charge_packet(source.meters, source.traffic_class, packet_size,
+                            enforcer_.get_arrival_time());
     ++source.forwarded_count;
     return forwarding_cost_;
   }

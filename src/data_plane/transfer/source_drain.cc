@@ -9,15 +9,15 @@ void SourceDrain::handle_release_request(const ReleaseTarget& target, bool is_st
   is_steered_ |= is_steered;
 }
 
-void SourceDrain::handle_end_marker(LinkMemberId frontend) {
+void SourceDrain::handle_end_marker(FrontendId frontend) {
   if (!has_switched(frontend)) switched_frontends_.push_back(frontend);
 }
 
-DrainAction SourceDrain::poll_action(std::span<const LinkMemberId> frontends,
+DrainAction SourceDrain::poll_action(std::span<const FrontendId> frontends,
                                      TimePoint link_read_time, TimePoint current_time) {
   if (has_stopped_) {
-    if (!is_echoed_ && link_read_time < deadline_) return DrainAction::wait;
-    has_timed_out_ |= !is_echoed_;
+    if (!is_barrier_complete_ && link_read_time < deadline_) return DrainAction::wait;
+    has_timed_out_ |= !is_barrier_complete_;
     return DrainAction::release;
   }
 
@@ -25,16 +25,16 @@ DrainAction SourceDrain::poll_action(std::span<const LinkMemberId> frontends,
     deadline_ = std::min(deadline_, current_time + end_marker_timeout);
   }
   const bool has_all_markers = std::ranges::all_of(
-      frontends, [this](LinkMemberId frontend) { return has_switched(frontend); });
+      frontends, [this](FrontendId frontend) { return has_switched(frontend); });
   if (!has_all_markers && link_read_time < deadline_) return DrainAction::wait;
 
   has_timed_out_ = !has_all_markers;
   has_stopped_ = true;
-  deadline_ = current_time + echo_timeout;
-  return DrainAction::request_echo;
+  deadline_ = current_time + barrier_timeout;
+  return DrainAction::write_barrier;
 }
 
-bool SourceDrain::has_switched(LinkMemberId frontend) const {
+bool SourceDrain::has_switched(FrontendId frontend) const {
   return std::ranges::find(switched_frontends_, frontend) != switched_frontends_.end();
 }
 

@@ -7,7 +7,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::array frontends{LinkMemberId{1}};
+constexpr std::array frontends{FrontendId{1}};
 constexpr TimePoint start_time{1h};
 
 TEST(SourceDrainTest, WaitsForMarkersInTheBacklogOfItsLink) {
@@ -21,11 +21,11 @@ TEST(SourceDrainTest, WaitsForMarkersInTheBacklogOfItsLink) {
   EXPECT_EQ(poll_action(0s), DrainAction::wait);
   EXPECT_EQ(poll_action(queue_delay), DrainAction::wait);
   drain.handle_end_marker(frontends[0]);
-  EXPECT_EQ(poll_action(queue_delay), DrainAction::request_echo);
+  EXPECT_EQ(poll_action(queue_delay), DrainAction::write_barrier);
   EXPECT_EQ(poll_action(2 * queue_delay), DrainAction::wait);
   EXPECT_FALSE(drain.has_timed_out());
 
-  EXPECT_EQ(poll_action(2 * queue_delay + echo_timeout), DrainAction::release);
+  EXPECT_EQ(poll_action(2 * queue_delay + barrier_timeout), DrainAction::release);
   EXPECT_TRUE(drain.has_timed_out());
 }
 

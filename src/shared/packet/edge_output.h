@@ -30,6 +30,8 @@ class EdgeOutput {
   // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
   // interface has left some queued, for which the caller must call it again soon.
   virtual bool flush_datagrams() = 0;
+  // Returns false while the machine has no outward link.
+  [[nodiscard]] virtual bool is_operational() const { return true; }
 };
 
 }  // namespace ipsecgw

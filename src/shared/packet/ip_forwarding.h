@@ -47,11 +47,15 @@ inline void decrement_hop_limit(MutableByteSpan packet) {
   }
 }
 
+[[nodiscard]] constexpr bool can_change_inner_ecn(unsigned outer_ecn) {
+  return outer_ecn != ecn_not_ect && outer_ecn != ecn_ect_0;
+}
+
 // Merges the ECN of a removed outer header into packet (RFC 6040, section 4.2).
 [[nodiscard]] inline Expected<void, DropReason> decapsulate_ecn(MutableByteSpan packet,
                                                                 std::uint8_t outer_ds_field) {
   const unsigned outer_ecn = outer_ds_field & ecn_mask;
-  if (outer_ecn == ecn_not_ect || outer_ecn == ecn_ect_0) [[likely]]
+  if (!can_change_inner_ecn(outer_ecn)) [[likely]]
     return {};
   const unsigned inner_ecn = get_ds_field(packet) & ecn_mask;
   if (inner_ecn == ecn_not_ect && outer_ecn == ecn_ce) {

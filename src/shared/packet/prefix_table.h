@@ -55,6 +55,14 @@ class PrefixTable {
 
   [[nodiscard]] bool is_empty() const { return inline_entries_.empty() && levels_.empty(); }
 
+  // Calls visit_value with each value, in no particular order.
+  void visit_values(auto visit_value) const {
+    for (const Entry& entry : inline_entries_) visit_value(entry.value);
+    for (const auto& [key, entries] : buckets_) {
+      for (const Entry& entry : entries) visit_value(entry.value);
+    }
+  }
+
  private:
   static constexpr std::size_t max_inline_count = 2;
   static constexpr std::uint8_t stride = 4;  // A bucket thus has at most 31 prefixes.

@@ -24,6 +24,19 @@ Expected<VxlanHeaders, DropReason> parse_vxlan_headers(ByteSpan datagram) {
       .ether_type = EtherType{read_big_endian<std::uint16_t>(&datagram[ether_type_offset])}};
 }
 
+Expected<IpPacketInfo, DropReason> parse_routed_packet(const VxlanHeaders& headers,
+                                                       ByteSpan frame_payload) {
+  auto info = parse_ip_packet(frame_payload);
+  if (headers.ether_type != EtherType::ipv4 && headers.ether_type != EtherType::ipv6) {
+    info = make_unexpected(DropReason::unsupported_ether_type);
+  } else if (!info || headers.ether_type != get_ether_type(info->destination.get_family())) {
+    info = make_unexpected(DropReason::malformed_ip_packet);
+  } else if (is_group_address(headers.destination_mac)) {
+    info = make_unexpected(DropReason::no_route);  // Not even by a default route.
+  }
+  return info;
+}
+
 void write_vxlan_headers(MutableByteSpan datagram, const VxlanHeaders& headers) {
   write_big_endian(datagram.data(), valid_vni_flag);
   write_big_endian(&datagram[vni_offset], headers.vni << 8U);

@@ -3,7 +3,7 @@
 
 #include "shared/common/address.h"
 #include "shared/common/identifiers.h"
-#include "shared/packet/drop_reason.h"
+#include "shared/packet/ip_packet.h"
 
 namespace ipsecgw {
 
@@ -40,6 +40,10 @@ struct VxlanHeaders {
 
 // The inner packet is datagram.subspan(vxlan_headers_size). The only error is malformed_vxlan.
 [[nodiscard]] Expected<VxlanHeaders, DropReason> parse_vxlan_headers(ByteSpan datagram);
+
+// Parses the payload of a frame that a router may forward: IP, to a unicast MAC address.
+[[nodiscard]] Expected<IpPacketInfo, DropReason> parse_routed_packet(const VxlanHeaders& headers,
+                                                                     ByteSpan frame_payload);
 
 // Writes the first vxlan_headers_size bytes of datagram.
 void write_vxlan_headers(MutableByteSpan datagram, const VxlanHeaders& headers);

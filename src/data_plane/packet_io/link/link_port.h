@@ -49,6 +49,10 @@ class LinkPort {
   // valid until the next call, and its payloads may alias those of datagrams.
   [[nodiscard]] std::span<const ReceivedRecord> read_segments(
       std::span<const ReceivedDatagram> datagrams);
+  // Accepts a datagram of a member's steering program on the same terms as a segment. The result
+  // aliases its payload.
+  [[nodiscard]] Expected<SteeredPacket, DropReason> read_steered_datagram(
+      const ReceivedDatagram& datagram);
 
  private:
   struct State;

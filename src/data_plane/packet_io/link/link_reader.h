@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "data_plane/packet_io/link/duplicate_filter.h"
 #include "data_plane/packet_io/link/link_format.h"
 #include "data_plane/packet_io/link/record_assembler.h"
 #include "shared/packet/datagram.h"
@@ -22,6 +23,8 @@ class LinkReader {
 
   [[nodiscard]] std::span<const ReceivedRecord> read_segments(
       std::span<const ReceivedDatagram> datagrams);
+  [[nodiscard]] Expected<SteeredPacket, DropReason> read_steered_datagram(
+      const ReceivedDatagram& datagram);
 
  private:
   struct Link {
@@ -29,8 +32,15 @@ class LinkReader {
     Endpoint endpoint;
     RecordAssembler assembler;
     ReplayWindow seen_counters;
+    DuplicateFilter steered_filter;
+  };
+  struct FinalCounters {
+    std::uint64_t segment_counter = 0;
+    std::optional<std::uint32_t> steered_counter;
   };
 
+  // Returns null unless link_id is that of a member whose endpoint is source.
+  [[nodiscard]] Link* find_link(std::uint64_t link_id, const Endpoint& source);
   Expected<void, DropReason> read_segment(const ReceivedDatagram& datagram);
   // Each returns false if the bytes are malformed.
   bool add_fragment(Link& link, const RecordAssembler::Extent& extent, ByteSpan bytes);
@@ -41,7 +51,7 @@ class LinkReader {
   DropCounters& drops_;
   absl::flat_hash_map<std::uint64_t, Link> links_;  // By link ID.
   // Of former members. An entry is never dropped, because its member may be added again.
-  absl::flat_hash_map<LinkMemberId, std::uint64_t> final_counters_;
+  absl::flat_hash_map<LinkMemberId, FinalCounters> final_counters_;
   std::vector<ReceivedRecord> records_;
   // Holds the elements of records_ that spanned segments. Buffers are exchanged with those of the
   // links and never freed, so reassembly stops allocating.

@@ -1,14 +1,11 @@
 // What front ends and node workers send each other.
 #pragma once
 
+#include "data_plane/packet_io/link/link_member_id.h"
 #include "shared/common/address.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
-
-// Names one LinkPort. A process creates at most one port under an ID, because a second one would
-// restart the segment counters. A node therefore creates new ports when it draws a new OwnerId.
-enum class LinkMemberId : std::uint64_t {};
 
 // Above a jumbo frame with its encapsulation.
 inline constexpr std::size_t max_link_payload_size = 16'384;
@@ -63,6 +60,15 @@ struct LinkRecord {
 struct ReceivedRecord : LinkRecord {
   LinkMemberId sender{};
   MutableByteSpan payload;  // The receiver may overwrite it, for example to decrypt in place.
+};
+
+// What a front end's steering program has sent. See direct/steered_header.h.
+struct SteeredPacket {
+  LinkMemberId sender{};
+  bool is_esp = false;  // Otherwise it is VXLAN.
+  TunnelIndex tunnel_index = 0;
+  ByteSpan ip_packet;
+  std::size_t segment_size = 0;  // As in ReceivedDatagram.
 };
 
 }  // namespace ipsecgw

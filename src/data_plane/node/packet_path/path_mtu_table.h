@@ -9,7 +9,7 @@
 namespace ipsecgw {
 
 // The path MTUs that front ends have reported to one worker, and the limits on inner packets that
-// follow from them. A tunnel caches its path MTU, which therefore outlasts a rekey.
+// follow from them.
 class PathMtuTable {
  public:
   // Removes the reports that have expired.
@@ -19,11 +19,11 @@ class PathMtuTable {
 
   // Returns the size of the largest inner packet that tunnel sends whole on sa.
   [[nodiscard]] std::size_t get_outbound_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
-    if (tunnel.mtu.table_version != version_) [[unlikely]]
+    if (tunnel.path_mtu.table_version != version_) [[unlikely]]
       refresh_tunnel(tunnel);
-    if (tunnel.mtu.path_mtu == TunnelMtu::unlimited) [[likely]]
-      return tunnel.mtu.configured_mtu;
-    return std::min<std::size_t>(tunnel.mtu.configured_mtu, get_inner_mtu(sa, tunnel.mtu.path_mtu));
+    if (tunnel.path_mtu.value == 0) [[likely]]
+      return tunnel.settings.mtu;
+    return std::min<std::size_t>(tunnel.settings.mtu, get_inner_mtu(sa, tunnel.path_mtu.value));
   }
   // Returns the packet size to which the MSS is clamped, in both directions.
   [[nodiscard]] std::size_t get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const;
@@ -32,7 +32,7 @@ class PathMtuTable {
   using Key = std::pair<IpAddress, Spi>;
 
   struct Entry {
-    std::uint16_t mtu = TunnelMtu::unlimited;
+    std::uint16_t mtu = UINT16_MAX;
     TimePoint expiry_time;
   };
 

@@ -1,4 +1,4 @@
-#include "data_plane/node/path_mtu_table.h"
+#include "data_plane/node/packet_path/path_mtu_table.h"
 
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/offload.h"
@@ -33,7 +33,7 @@ void PathMtuTable::add_reports(ByteSpan payload) {
 
 std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
   const std::size_t mtu = get_outbound_mtu(tunnel, sa);
-  if (tunnel.mtu.configured_mtu != TunnelMtu::unlimited) return mtu;
+  if (tunnel.settings.mtu != HostedTunnelSettings::unlimited_mtu) return mtu;
   return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, ethernet_mtu)});
 }
 
@@ -45,14 +45,15 @@ std::size_t PathMtuTable::get_inner_mtu(const InstalledSa& sa, std::size_t path_
 }
 
 void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {
-  tunnel.mtu.table_version = version_;
-  if (tunnel.icmp.path_mtu_expiry_time <= current_time_) tunnel.mtu.path_mtu = TunnelMtu::unlimited;
-  for (const HostedTunnel::Child& child : tunnel.children) {
+  CachedPathMtu& cached = tunnel.path_mtu;
+  cached.table_version = version_;
+  if (cached.expiry_time <= current_time_) cached.value = 0;
+  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
     const auto position =
         entries_.find(Key{child.sa->get_peer().address, child.sa->get_outbound_spi()});
-    if (position == entries_.end() || position->second.mtu > tunnel.mtu.path_mtu) continue;
-    tunnel.mtu.path_mtu = position->second.mtu;
-    tunnel.icmp.path_mtu_expiry_time = position->second.expiry_time;
+    if (position == entries_.end()) continue;
+    const auto [mtu, expiry_time] = position->second;
+    if (cached.value == 0 || mtu <= cached.value) cached = {mtu, version_, expiry_time};
   }
 }
 

@@ -1,4 +1,4 @@
-#include "data_plane/node/packet_buffer.h"
+#include "data_plane/node/packet_path/packet_buffer.h"
 
 #include <gtest/gtest.h>
 
@@ -12,15 +12,15 @@ TEST(PacketBufferTest, KeepsPayloadsAcrossChunksAndAfterReuse) {
     std::vector<Bytes> expected_payloads;
     for (std::uint8_t value = 0; value < 100; ++value) {
       std::ranges::copy(expected_payloads.emplace_back(payload_size, value),
-                        buffer.reserve_payload(payload_size + 100).begin());
-      buffer.commit_record({}, {}, payload_size);
+                        buffer.reserve_packet(payload_size + 100).begin());
+      buffer.commit_packet({}, payload_size);
     }
     std::vector<Bytes> payloads;
-    buffer.visit_records([&](LinkMemberId, const LinkRecord&, ByteSpan payload) {
+    for (const auto& [payload] : buffer.get_packets()) {
       payloads.emplace_back(payload.begin(), payload.end());
-    });
+    }
     EXPECT_EQ(payloads, expected_payloads);
-    buffer.clear_records();
+    buffer.clear_packets();
     EXPECT_EQ(buffer.get_byte_count(), 0);
   }
 }

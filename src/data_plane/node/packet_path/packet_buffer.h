@@ -5,35 +5,42 @@
 #include <memory>
 #include <vector>
 
-#include "data_plane/packet_io/link/link_port.h"
+#include "shared/common/bytes.h"
 
 namespace ipsecgw {
 
-// Link records with their payloads, in order. It allocates only to exceed an earlier size.
-// It grows by chunks and copies nothing, because page faults are most of the cost of a backlog.
+// The entry of a buffer that holds only bytes.
+struct BufferedBytes {
+  MutableByteSpan bytes;
+};
+
+// Packets in order. Entry::bytes is the span of a packet, and the buffer owns that memory. It
+// allocates only to exceed an earlier size. It grows by chunks and copies no packet, because page
+// faults are most of the cost of a backlog.
+template <typename Entry = BufferedBytes>
 class PacketBuffer {
  public:
-  // Returns space for the next payload, which is valid until the next call.
-  [[nodiscard]] MutableByteSpan reserve_payload(std::size_t max_size) {
+  // Returns space for the next packet, which is valid until the next call.
+  [[nodiscard]] MutableByteSpan reserve_packet(std::size_t max_size) {
     while (free_space_.size() < max_size) open_next_chunk(max_size);
     return free_space_.first(max_size);
   }
 
-  // Appends a record whose payload is the first payload_size bytes of the reserved space. member is
-  // its sender or its recipient.
-  void commit_record(LinkMemberId member, const LinkRecord& record, std::size_t payload_size) {
-    entries_.push_back({record, member, free_space_.first(payload_size)});
-    free_space_ = free_space_.subspan(payload_size);
-    used_size_ += payload_size;
+  // Appends entry, with the first size bytes of the reserved space as its bytes.
+  void commit_packet(const Entry& entry, std::size_t size) {
+    entries_.emplace_back(entry).bytes = free_space_.first(size);
+    free_space_ = free_space_.subspan(size);
+    used_size_ += size;
   }
 
-  // Calls visit(member, record, payload) for each record. visit must not change this buffer.
-  template <typename Visitor>
-  void visit_records(Visitor visit) {
-    for (const Entry& entry : entries_) visit(entry.member, entry.record, entry.payload);
+  // Does both, and returns the uninitialized bytes.
+  [[nodiscard]] MutableByteSpan append_packet(std::size_t size, const Entry& entry = {}) {
+    const MutableByteSpan bytes = reserve_packet(size);
+    commit_packet(entry, size);
+    return bytes;
   }
 
-  void clear_records() {
+  void clear_packets() {
     entries_.clear();
     used_size_ = 0;
     open_chunk_count_ = 0;
@@ -44,24 +51,19 @@ class PacketBuffer {
   static void prefault_memory(std::size_t byte_count) {
     PacketBuffer buffer;
     while (buffer.used_size_ + max_chunk_size <= byte_count) {
-      std::ranges::fill(buffer.reserve_payload(max_chunk_size), 0);
-      buffer.commit_record({}, {}, max_chunk_size);
+      std::ranges::fill(buffer.append_packet(max_chunk_size), 0);
     }
   }
 
+  // The result is valid until the next change.
+  [[nodiscard]] std::span<const Entry> get_packets() const { return entries_; }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  [[nodiscard]] std::size_t get_record_count() const { return entries_.size(); }
-  // Includes the overhead of each record, so that it also bounds a flood of small packets.
+  // Includes the overhead of each packet, so that it also bounds a flood of small packets.
   [[nodiscard]] std::size_t get_byte_count() const {
     return used_size_ + entries_.size() * sizeof(Entry);
   }
 
  private:
-  struct Entry {
-    LinkRecord record;
-    LinkMemberId member;
-    MutableByteSpan payload;
-  };
   struct Chunk {
     std::unique_ptr<std::uint8_t[]> bytes;
     std::size_t size = 0;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "data_plane/node/packet_path/packet.h"
+#include "data_plane/node/packet_path/packet_buffer.h"
+#include "data_plane/packet_io/link/link_port.h"
+#include "shared/packet/ip_packet.h"
+
+namespace ipsecgw {
+
+// Turns the datagrams of steering programs into packets. It removes the outer headers, splits
+// aggregates, and does what a relaying front end does to a tenant packet: it merges ECN, completes
+// checksums and segments TCP. Only a packet that must change is copied.
+class SteeredInput {
+ public:
+  // Both arguments must outlive this object.
+  SteeredInput(LinkPort& link, DropCounters& drops) : link_(link), drops_(drops) {}
+
+  // Counts what it drops, and never writes to the payloads. The result is valid until the next
+  // call, and may alias them.
+  [[nodiscard]] std::span<Packet> read_datagrams(std::span<const ReceivedDatagram> datagrams);
+
+ private:
+  using Verdict = Expected<void, DropReason>;
+
+  Verdict read_datagram(const ReceivedDatagram& datagram);
+  // Each takes what the outer headers say in packet.
+  void add_segment(const Packet& packet, ByteSpan segment, std::size_t tcp_mss);
+  Verdict add_vxlan_datagram(Packet packet, ByteSpan datagram, std::size_t tcp_mss);
+  Verdict add_rewritten_packet(Packet packet, const IpPacketInfo& info, std::size_t tcp_mss);
+
+  LinkPort& link_;
+  DropCounters& drops_;
+  std::vector<Packet> packets_;
+  PacketBuffer<> rewritten_packets_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,34 @@
+#include "data_plane/node/installed_sa_set.h"
+
+#include "proto/transfer.pb.h"
+
+namespace ipsecgw {
+
+std::vector<SaId> InstalledSaSet::replace_sas(const proto::SaSet& sa_set, HugePagePool& pool,
+                                              LedgerReplicator& ledger) {
+  version_ = sa_set.version();
+  pending_inbound_spis_.assign(sa_set.pending_inbound_spis().begin(),
+                               sa_set.pending_inbound_spis().end());
+  auto previous_children = std::exchange(children_, {});
+  for (const proto::ChildSa& child_sa : sa_set.child_sas()) {
+    cipher_ = child_sa.parameters().cipher();
+    auto* const installed = std::ranges::find_if(previous_children, [&](const Child& child) {
+      return child.sa != nullptr && child.sa->get_id() == child_sa.parameters().sa_id();
+    });
+    if (installed == previous_children.end()) {
+      children_.push_back(
+          {child_sa.parameters().inbound_spi(), pool.create_object<InstalledSa>(child_sa)});
+    } else {
+      installed->sa->update_settings(child_sa, ledger);
+      children_.push_back(std::move(*installed));
+    }
+  }
+  std::ranges::reverse(children_);
+  std::vector<SaId> removed_ids;
+  for (const Child& child : previous_children) {
+    if (child.sa != nullptr) removed_ids.push_back(child.sa->get_id());
+  }
+  return removed_ids;
+}
+
+}  // namespace ipsecgw

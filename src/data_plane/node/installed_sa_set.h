@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "data_plane/node/huge_page_pool.h"
+#include "data_plane/node/installed_sa.h"
+
+namespace ipsecgw {
+namespace proto {
+class SaSet;
+}
+
+// The latest version of one tunnel's SA set on a worker.
+class InstalledSaSet {
+ public:
+  struct Child {
+    Spi inbound_spi = 0;  // A copy, so that a lookup reads only the SA that it finds.
+    HugePagePool::Pointer<InstalledSa> sa;
+  };
+
+  // Keeps the counters of the SAs that remain, and returns the IDs of those that it destroys.
+  [[nodiscard]] std::vector<SaId> replace_sas(const proto::SaSet& sa_set, HugePagePool& pool,
+                                              LedgerReplicator& ledger);
+
+  // Each returns null if no SA matches.
+  [[nodiscard]] InstalledSa* find_sa(SaId sa_id) const {
+    return find_child([&](const Child& child) { return child.sa->get_id() == sa_id; });
+  }
+  [[nodiscard]] InstalledSa* find_inbound_sa(Spi spi) const {
+    return find_child([&](const Child& child) { return child.inbound_spi == spi; });
+  }
+  [[nodiscard]] InstalledSa* find_outbound_sa(const IpPacketInfo& packet) const {
+    return find_child([&](const Child& child) { return child.sa->can_send(packet); });
+  }
+  // Whether the keys of spi are announced and have not arrived.
+  [[nodiscard]] bool is_pending(Spi spi) const {
+    return std::ranges::count(pending_inbound_spis_, spi) != 0;
+  }
+
+  // Newest first.
+  [[nodiscard]] std::span<const Child> get_children() const { return children_; }
+  [[nodiscard]] bool is_empty() const { return children_.empty(); }
+  [[nodiscard]] IpAddress get_peer_address() const {
+    return is_empty() ? IpAddress() : children_.front().sa->get_peer().address;
+  }
+  // Of the newest SA.
+  [[nodiscard]] proto::EspCipher get_cipher() const { return cipher_; }
+
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  // Returns the latest version whose SAs can all carry packets.
+  [[nodiscard]] std::uint64_t get_registered_version() const { return registered_version_; }
+  [[nodiscard]] bool is_registered() const { return registered_version_ == version_; }
+  void mark_registered() { registered_version_ = version_; }
+
+ private:
+  [[nodiscard]] InstalledSa* find_child(auto matches_child) const {
+    for (const Child& child : children_) {
+      if (matches_child(child)) return child.sa.get();
+    }
+    return nullptr;
+  }
+
+  absl::InlinedVector<Child, 2> children_;
+  std::vector<Spi> pending_inbound_spis_;
+  std::uint64_t version_ = 0;
+  std::uint64_t registered_version_ = 0;
+  proto::EspCipher cipher_ = proto::ESP_CIPHER_UNSPECIFIED;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,104 @@
+#include "data_plane/node/packet_path/decryption_stage.h"
+
+#include "shared/packet/ipv4_fragmentation.h"
+#include "shared/packet/tcp_header.h"
+
+namespace ipsecgw {
+
+PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
+  const esp::Header header = *esp::parse_header(packet.bytes);
+  InstalledSa* sa = tunnel.sas.find_inbound_sa(header.spi);
+  if (sa == nullptr) {
+    return tunnel.sas.is_pending(header.spi) ? context_.hold_packet(tunnel, packet)
+                                             : make_unexpected(DropReason::unknown_spi);
+  }
+  if (delivery_.is_full()) return make_unexpected(DropReason::ledger_backlog_full);
+  if (sa->uses_cbc()) [[unlikely]] {
+    DeferredPacket& deferred = deferred_packets_.at(deferred_count_);
+    if (sa->queue_icv(header, packet.bytes, deferred.icv, context_.cbc_jobs)) {
+      deferred.packet = packet;
+      deferred.tunnel = &tunnel;
+      deferred.sa = sa;
+      ++deferred_count_;
+      return 0;
+    }
+  }
+  return open_packet(tunnel, *sa, packet, /*icv=*/nullptr);
+}
+
+void DecryptionStage::finish_deferred_packets(ResultHandler handle_result) {
+  for (const auto& [packet, tunnel, sa, icv] :
+       std::span(deferred_packets_).first(std::exchange(deferred_count_, 0))) {
+    handle_result(*tunnel, packet, open_packet(*tunnel, *sa, packet, &icv));
+  }
+}
+
+PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
+                                          const Packet& packet, const esp::ExpectedIcv* icv) {
+  ASSIGN_OR_RETURN(
+      const esp::InnerPacket& inner_packet,
+      sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
+                        delivery_.reserve_packet(packet.bytes.size()), icv, context_.ledger));
+  tunnel.peer.record_received_packet();
+  const auto& [bytes, info] = inner_packet;
+  if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index)) {
+    return make_unexpected(DropReason::selector_mismatch);
+  }
+  RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ecn));
+  if (is_tcp_syn(bytes, info)) [[unlikely]] {
+    clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa));
+  }
+  if (get_hop_limit(bytes) <= 1 || bytes.size() > tunnel.settings.mtu) [[unlikely]] {
+    if (const auto result = enforce_limits(tunnel, inner_packet)) return *result;
+  }
+  decrement_hop_limit(bytes);
+  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info));
+  count_packet(tunnel, bytes.size());
+  return bytes.size();
+}
+
+std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel,
+                                                            const esp::InnerPacket& packet) {
+  if (get_hop_limit(packet.bytes) <= 1) {
+    send_error_to_peer(tunnel, {IcmpErrorKind::hop_limit_exceeded}, packet);
+    return make_unexpected(DropReason::hop_limit_exceeded);
+  }
+  const std::size_t mtu = get_effective_mtu(packet.info, tunnel.settings.mtu);
+  if (packet.bytes.size() <= mtu) return std::nullopt;
+  if (!can_fragment_packet(packet.bytes, packet.info)) {
+    // A packet whose sender cannot be told is delivered rather than lost silently.
+    if (!send_error_to_peer(tunnel, {IcmpErrorKind::too_big, mtu}, packet)) return std::nullopt;
+    return make_unexpected(DropReason::above_tunnel_mtu);
+  }
+
+  // The packet lies in the space of the next delivery, so all fragments are made before the first.
+  decrement_hop_limit(packet.bytes);
+  fragments_.clear_packets();
+  fragment_ipv4_packet(packet.bytes, packet.info, mtu,
+                       [&](std::size_t size) { return fragments_.append_packet(size); });
+  for (const auto& [fragment] : fragments_.get_packets()) {
+    delivery_.deliver_generated_packet(tunnel, fragment);
+    count_packet(tunnel, fragment.size());
+  }
+  return packet.bytes.size();
+}
+
+bool DecryptionStage::send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
+                                         const esp::InnerPacket& cause) {
+  IcmpErrorBuffer buffer;
+  const ByteSpan reply = write_icmp_error(error, cause.bytes, cause.info, buffer);
+  if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) {
+    return false;
+  }
+  if (tunnel.icmp_error_limiter.take_tokens(context_.current_time)) {
+    encryption_.encrypt_generated_packet(tunnel, reply);
+  }
+  return true;
+}
+
+void DecryptionStage::count_packet(HostedTunnel& tunnel, std::size_t size) {
+  context_.counters.inbound.count_packet(size);
+  tunnel.traffic.inbound.count_packet(size);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,108 @@
+#include "data_plane/node/packet_path/encryption_stage.h"
+
+#include "shared/packet/copy_bytes.h"
+#include "shared/packet/ipv4_fragmentation.h"
+#include "shared/packet/offload.h"
+#include "shared/packet/tcp_header.h"
+
+namespace ipsecgw {
+
+PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
+  if (egress_switches_.is_switching(tunnel)) return context_.hold_packet(tunnel, packet);
+  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(packet.bytes));
+  InstalledSa* sa = tunnel.sas.find_outbound_sa(info);
+  if (sa == nullptr) [[unlikely]] {
+    const auto reply = parse_reversed_quote(packet.bytes, info);
+    if (reply) sa = tunnel.sas.find_outbound_sa(*reply);
+  }
+  if (sa == nullptr) {
+    return make_unexpected(tunnel.sas.is_empty() ? DropReason::tunnel_down
+                                                 : DropReason::selector_mismatch);
+  }
+  const ByteSpan bytes = packet.bytes.first(info.total_size);
+  if (get_hop_limit(bytes) <= 1 || bytes.size() > context_.path_mtus.get_outbound_mtu(tunnel, *sa))
+      [[unlikely]] {
+    if (const auto result = enforce_limits(tunnel, *sa, packet, info)) return *result;
+  }
+  const OutboundState state = sa->prepare_outbound(context_.ledger);
+  if (state == OutboundState::ready) return send_packet(tunnel, *sa, bytes, info);
+  if (state == OutboundState::exhausted) {
+    return make_unexpected(DropReason::sequence_range_exhausted);
+  }
+  reservation_waiters_.add_waiter(sa->get_reservation_round(), tunnel.index);
+  return context_.hold_packet(tunnel, packet);
+}
+
+PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa, ByteSpan packet,
+                                          const IpPacketInfo& info) {
+  const std::size_t esp_size = sa.get_esp_size(packet.size());
+  const OutputHeader header{.egress = tunnel.egress.get_egress(),
+                            .destination = tunnel.peer.can_verify_address()
+                                               ? sa.select_destination(esp_size)
+                                               : sa.get_peer(),
+                            .ds_field = get_ds_field(packet),
+                            .allows_fragmentation = allows_outer_fragmentation(packet),
+                            .path_mtu = tunnel.path_mtu.value};
+  ASSIGN_OR_RETURN(const MutableByteSpan output,
+                   context_.output.reserve_datagram(header, esp_size));
+  const MutableByteSpan plaintext = output.subspan(sa.get_payload_offset(), packet.size());
+  copy_bytes(packet, plaintext);
+  decrement_hop_limit(plaintext);
+  if (is_tcp_syn(packet, info)) [[unlikely]] {
+    clamp_tcp_mss(plaintext, info, context_.path_mtus.get_tcp_mtu(tunnel, sa));
+  }
+  sa.encrypt_packet(plaintext, output, context_.cbc_jobs);
+  tunnel.peer.record_sent_packet();
+  context_.counters.outbound.count_packet(packet.size());
+  tunnel.traffic.outbound.count_packet(packet.size());
+  return packet.size();
+}
+
+void EncryptionStage::encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan packet) {
+  const PacketResult result =
+      encrypt_packet(tunnel, {.bytes = packet,
+                              .ingress = tunnel.egress.get_egress().frontend,
+                              .tunnel_index = tunnel.index,
+                              .vni = tunnel.settings.vni});
+  if (!result) context_.count_drop(tunnel, result.error());
+}
+
+std::optional<PacketResult> EncryptionStage::enforce_limits(HostedTunnel& tunnel,
+                                                            const InstalledSa& sa,
+                                                            const Packet& packet,
+                                                            const IpPacketInfo& info) {
+  const ByteSpan bytes = packet.bytes.first(info.total_size);
+  const auto reject_packet = [&](const IcmpError& error, DropReason reason) -> PacketResult {
+    IcmpErrorBuffer buffer;
+    const ByteSpan reply = write_icmp_error(error, bytes, info, buffer);
+    if (!reply.empty() && tunnel.icmp_error_limiter.take_tokens(context_.current_time)) {
+      delivery_.deliver_generated_packet(tunnel, reply);
+    }
+    return make_unexpected(reason);
+  };
+  if (get_hop_limit(bytes) <= 1) {
+    return reject_packet({IcmpErrorKind::hop_limit_exceeded}, DropReason::hop_limit_exceeded);
+  }
+  const std::size_t mtu = get_effective_mtu(info, context_.path_mtus.get_outbound_mtu(tunnel, sa));
+  if (bytes.size() <= mtu) return std::nullopt;
+
+  // encrypt_packet() may call this function again, so the buffer is not used in place.
+  PacketBuffer<> fragments = std::exchange(spare_buffer_, {});
+  const auto reserve_fragment = [&](std::size_t size) { return fragments.append_packet(size); };
+  std::optional<PacketResult> result = bytes.size();
+  if (packet.is_from_aggregate && can_segment_tcp_packet(bytes, info, mtu)) {
+    segment_tcp_packet(bytes, info, reserve_fragment, mtu);
+  } else if (!can_fragment_packet(bytes, info)) {
+    result = reject_packet({IcmpErrorKind::too_big, mtu}, DropReason::above_tunnel_mtu);
+  } else if (sa.requires_ports(info)) {
+    result.reset();  // The peer may refuse fragments without ports, but not outer fragments.
+  } else {
+    fragment_ipv4_packet(bytes, info, mtu, reserve_fragment);
+  }
+  for (const auto& [fragment] : fragments.get_packets()) encrypt_generated_packet(tunnel, fragment);
+  fragments.clear_packets();
+  spare_buffer_ = std::move(fragments);
+  return result;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "data_plane/packet_io/link/link_member_id.h"
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw {
+
+// The largest ESP or tenant packet that a worker processes. It is above a jumbo frame.
+inline constexpr std::size_t max_worker_packet_size = 16'128;
+
+// A packet that has reached a worker, by either data path.
+struct Packet {
+  // From the SPI on if is_esp. Otherwise a tenant's IP packet with complete checksums.
+  ByteSpan bytes;
+  FrontendId ingress{};
+  TimePoint arrival_time;        // Set by its admission.
+  TunnelIndex tunnel_index = 0;  // For ESP, the classification takes it from the SPI.
+  Vni vni = 0;                   // Of a tenant packet.
+  Endpoint source;               // The peer, or the VTEP if has_vtep_source.
+  bool is_esp = false;
+  bool has_vtep_source = false;    // The relay checks the VTEP and does not pass it on.
+  bool is_from_aggregate = false;  // Cut from a TCP aggregate, so it may be cut again.
+  bool is_forwarded = false;       // The tunnel's previous worker has returned it.
+  std::uint8_t outer_ecn = 0;      // Of ESP. That of a tenant packet is already merged.
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,64 @@
+// Where a worker's packets leave. adapters/ has one implementation for each data path.
+#pragma once
+
+#include "data_plane/node/packet_path/packet.h"
+#include "shared/packet/drop_reason.h"
+
+namespace ipsecgw {
+
+// Where peers and VTEPs reach a group of front ends.
+struct GroupEndpoints {
+  Endpoint ike;
+  Endpoint nat_t;
+  Endpoint vxlan;
+  bool accepts_raw_esp = false;
+};
+
+// How a tunnel's packets leave. It stays valid after the tunnel is erased.
+struct Egress {
+  const GroupEndpoints* group = nullptr;
+  FrontendId frontend{};  // Sends them, on the relay.
+};
+
+enum class GatewayPort : std::uint8_t { ike, nat_t, vxlan };
+
+struct OutputHeader {
+  Egress egress;
+  Endpoint destination;  // With raw_esp_port, source_port is nat_t and no UDP header is sent.
+  GatewayPort source_port = GatewayPort::nat_t;
+  std::uint8_t ds_field = 0;          // DSCP and ECN.
+  bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
+  std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
+  std::uint16_t flow_hash = 0;        // Of the inner packet of VXLAN.
+};
+
+// A position in a tunnel's output. It completes once everything before it has left the gateway.
+struct OutputBarrier {
+  TunnelIndex tunnel_index = 0;
+  Epoch epoch = 0;
+};
+
+// Whatever is written for one egress leaves in order. Only flush_output() sends.
+class PacketOutput {
+ public:
+  struct FlushResult {
+    std::vector<OutputBarrier> completed_barriers;
+    bool has_unsent_output = false;  // flush_output() must be called again soon.
+  };
+
+  virtual ~PacketOutput() = default;
+
+  // Returns the uninitialized UDP payload, which the caller may write until flush_output().
+  [[nodiscard]] virtual Expected<MutableByteSpan, DropReason> reserve_datagram(
+      const OutputHeader& header, std::size_t payload_size) = 0;
+  // Returns false if egress is gone, in which case barrier will not complete.
+  virtual bool write_barrier(const Egress& egress, const OutputBarrier& barrier) = 0;
+  // Has frontend steer packet again.
+  [[nodiscard]] virtual Expected<void, DropReason> return_packet(FrontendId frontend,
+                                                                 const Packet& packet) = 0;
+  [[nodiscard]] virtual FlushResult flush_output() = 0;
+  // Returns false while nothing can leave.
+  [[nodiscard]] virtual bool is_operational() const = 0;
+};
+
+}  // namespace ipsecgw

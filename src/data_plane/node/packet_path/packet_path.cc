@@ -1,0 +1,227 @@
+#include "data_plane/node/packet_path/packet_path.h"
+
+#include "shared/packet/prefetch.h"
+
+namespace ipsecgw {
+namespace {
+
+// A packet takes about as long as a load from memory, and the keys of more packets than this would
+// exceed the number of cache misses that a core keeps in flight.
+constexpr std::size_t prefetch_distance = 2;
+
+void prefetch_sa(const HostedTunnel& tunnel, const Packet& packet) {
+  if (tunnel.sas.is_empty()) return;
+  __builtin_prefetch(tunnel.meters.tenant.get());
+  if (!packet.is_esp) {
+    tunnel.sas.get_children().front().sa->prefetch_outbound();
+  } else if (const InstalledSa* sa =
+                 tunnel.sas.find_inbound_sa(esp::parse_header(packet.bytes)->spi)) {
+    sa->prefetch_inbound();
+  }
+}
+
+proto::TrafficClass get_traffic_class(const HostedTunnel& tunnel, const Packet& packet) {
+  if (!packet.is_esp) return proto::TRAFFIC_CLASS_OUTBOUND;
+  return packet.source.address == tunnel.sas.get_peer_address()
+             ? proto::TRAFFIC_CLASS_FROM_PEER
+             : proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS;
+}
+
+// A front end with a stale table may name the index of another tenant's tunnel. Such a packet must
+// not appear in that tunnel's totals or budgets.
+Expected<void, DropReason> check_tenant_network(const HostedTunnel& tunnel, const Packet& packet) {
+  if (packet.vni != tunnel.settings.vni) return make_unexpected(DropReason::vni_mismatch);
+  if (packet.has_vtep_source && !tunnel.settings.routes.has_vtep(packet.source.address)) {
+    return make_unexpected(DropReason::unknown_vtep);
+  }
+  return {};
+}
+
+// Returns whether an inbound packet that is dropped for reason could be sent without the keys.
+bool is_unauthenticated(DropReason reason) {
+  return reason == DropReason::authentication_failed || reason == DropReason::replayed ||
+         reason == DropReason::unknown_spi || reason == DropReason::malformed_esp;
+}
+
+// Returns whether an inbound packet that is dropped for reason has proved to be the peer's.
+bool is_authenticated(DropReason reason) {
+  return reason == DropReason::selector_mismatch || reason == DropReason::no_route ||
+         reason == DropReason::dummy_packet || reason == DropReason::malformed_ip_packet ||
+         reason == DropReason::above_tunnel_mtu || reason == DropReason::hop_limit_exceeded ||
+         reason == DropReason::congestion_without_ecn;
+}
+
+}  // namespace
+
+PacketPath::~PacketPath() {
+  context_.counters.drops.count_drop(
+      DropReason::owner_failed, context_.queues.get_packet_count() + delivery_.get_packet_count());
+}
+
+void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_time) {
+  context_.current_time = current_time;
+  context_.path_mtus.advance_time(current_time);
+  classify_packets(packets);
+  for (std::size_t index = 0; index < batch_.size() + prefetch_distance; ++index) {
+    if (index < batch_.size()) prefetch_sa(*batch_[index].tunnel, *batch_[index].packet);
+    if (index < prefetch_distance) continue;
+    const auto [packet, tunnel] = batch_[index - prefetch_distance];
+    admit_packet(*tunnel, *packet);
+    if (decryption_.is_full()) finish_cbc_packets();
+  }
+  finish_cbc_packets();
+  delivery_.close_batch();
+}
+
+void PacketPath::classify_packets(std::span<Packet> packets) {
+  for (Packet& packet : packets) {
+    const std::optional<esp::Header> header = esp::parse_header(packet.bytes);
+    if (packet.is_esp && header) packet.tunnel_index = get_tunnel_index(header->spi);
+    tunnels_.prefetch_lookup(packet.tunnel_index);
+  }
+  batch_.clear();
+  for (Packet& packet : packets) {
+    if (packet.is_esp && packet.bytes.size() < esp::Header::size) {
+      context_.counters.drops.count_drop(DropReason::malformed_esp);
+    } else if (HostedTunnel* tunnel = tunnels_.find_tunnel(packet.tunnel_index)) {
+      tunnel->prefetch_state();
+      batch_.push_back({&packet, tunnel});
+    } else {
+      context_.counters.drops.count_drop(DropReason::unknown_tunnel);
+    }
+  }
+}
+
+void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
+  if (!packet.is_esp) {
+    const auto check = check_tenant_network(tunnel, packet);
+    if (!check) return context_.counters.drops.count_drop(check.error());
+  }
+  const proto::TrafficClass traffic_class = get_traffic_class(tunnel, packet);
+  if (enforcer_.is_overloaded()) [[unlikely]] {
+    enforcer_.set_packet_path(tunnel.meters.classes[traffic_class], packet.ingress,
+                              tunnel.egress.select_frontend().value_or(packet.ingress));
+  }
+  const auto admission = enforcer_.admit_packet(tunnel.meters, traffic_class, packet.bytes.size());
+  if (!admission) return context_.count_drop(tunnel, admission.error());
+  packet.arrival_time = enforcer_.get_arrival_time();
+  if (context_.queues.has_backlog(tunnel.index)) [[unlikely]] {
+    context_.queues.append_to_backlog(tunnel.index, packet);
+    return charge_result(tunnel, packet, StageContext::get_waiting_result(packet));
+  }
+  charge_result(tunnel, packet, dispatch_packet(tunnel, packet));
+}
+
+// A tenant packet was charged when it arrived. ESP is charged now that it can be authenticated.
+void PacketPath::readmit_packets(TunnelIndex index, std::span<const Packet> packets) {
+  HostedTunnel& tunnel = *tunnels_.find_tunnel(index);
+  for (const Packet& packet : packets) {
+    if (!packet.is_esp) {
+      const PacketResult result = dispatch_packet(tunnel, packet);
+      if (!result) context_.count_drop(tunnel, result.error());
+    } else if (const auto admission = enforcer_.check_peak_rates(
+                   tunnel.meters, get_traffic_class(tunnel, packet), packet.bytes.size())) {
+      charge_result(tunnel, packet, dispatch_packet(tunnel, packet));
+      if (decryption_.is_full()) finish_cbc_packets();
+    } else {
+      context_.count_drop(tunnel, admission.error());
+    }
+  }
+  finish_cbc_packets();
+  delivery_.close_batch();
+}
+
+PacketResult PacketPath::dispatch_packet(HostedTunnel& tunnel, const Packet& packet) {
+  if (packet.bytes.size() > max_worker_packet_size) {
+    return make_unexpected(DropReason::packet_too_large);
+  }
+  if (!tunnel.is_forwarding()) [[unlikely]] {
+    return tunnel.is_acquiring() ? pause_packet(tunnel, packet)
+                                 : return_late_packet(tunnel, packet);
+  }
+  if (!tunnel.egress.select_frontend()) return make_unexpected(DropReason::no_frontend);
+  return packet.is_esp ? decryption_.decrypt_packet(tunnel, packet)
+                       : encryption_.encrypt_packet(tunnel, packet);
+}
+
+PacketResult PacketPath::pause_packet(HostedTunnel& tunnel, const Packet& packet) {
+  const bool is_first = !context_.queues.has_packets(tunnel.index);
+  const PacketResult result = context_.hold_packet(tunnel, packet);
+  if (result && is_first) paused_tunnels_.push_back(tunnel.index);
+  return result;
+}
+
+PacketResult PacketPath::return_late_packet(const HostedTunnel& tunnel, const Packet& packet) {
+  if (packet.is_forwarded) return make_unexpected(DropReason::tunnel_released);
+  // If every end marker was lost, the ingress has probably switched since it sent this packet.
+  const std::span<const FrontendId> switched_frontends = tunnel.drain.get_switched_frontends();
+  RETURN_IF_ERROR(context_.output.return_packet(
+      switched_frontends.empty() ? packet.ingress : switched_frontends[0], packet));
+  context_.counters.forwarded_packets.increment();
+  return 0;
+}
+
+void PacketPath::charge_result(HostedTunnel& tunnel, const Packet& packet,
+                               const PacketResult& result) {
+  const proto::TrafficClass traffic_class = get_traffic_class(tunnel, packet);
+  if (!result) [[unlikely]] {
+    context_.count_drop(tunnel, result.error());
+    if (is_unauthenticated(result.error())) {
+      return enforcer_.charge_failure(tunnel.meters, traffic_class, packet.bytes.size());
+    }
+    // A flood that the tunnel's own ends cause is charged although it is not delivered. ESP that
+    // was dropped before its decryption is not known to be theirs.
+    if (packet.is_esp && !is_authenticated(result.error())) return;
+  }
+  const std::size_t size = result.value_or(packet.bytes.size());
+  if (size != 0) enforcer_.charge_packet(tunnel.meters, traffic_class, size, packet.arrival_time);
+}
+
+// An ICMP error about a deferred packet adds a further job.
+void PacketPath::finish_cbc_packets() {
+  while (!context_.cbc_jobs.empty()) {
+    CbcHmacKey::run_jobs(context_.cbc_jobs);
+    context_.cbc_jobs.clear();
+    decryption_.finish_deferred_packets(std::bind_front(&PacketPath::charge_result, this));
+  }
+}
+
+void PacketPath::resume_packets(TunnelIndex index) {
+  context_.queues.resume_queue(index, std::bind_front(&PacketPath::readmit_packets, this));
+}
+
+void PacketPath::resume_unless_acquiring(TunnelIndex index) {
+  const HostedTunnel* tunnel = tunnels_.find_tunnel(index);
+  if (tunnel != nullptr && !tunnel->is_acquiring()) resume_packets(index);
+}
+
+void PacketPath::handle_commit() {
+  while (const auto index = encryption_.pop_unblocked_tunnel()) resume_unless_acquiring(*index);
+  delivery_.send_committed_batches();
+}
+
+void PacketPath::finish_egress_switch(TunnelIndex index) {
+  if (egress_switches_.finish_switch(index)) resume_unless_acquiring(index);
+}
+
+void PacketPath::run_timers(TimePoint current_time) {
+  context_.queues.drain_backlogs(current_time, std::bind_front(&PacketPath::readmit_packets, this));
+  for (const TunnelIndex index : egress_switches_.take_expired_switches(current_time)) {
+    resume_unless_acquiring(index);
+  }
+}
+
+void PacketPath::drop_waiting_packets(HostedTunnel& tunnel) {
+  context_.count_drop(tunnel, DropReason::tunnel_released,
+                      context_.queues.erase_queue(tunnel.index));
+  std::erase(paused_tunnels_, tunnel.index);
+}
+
+void PacketPath::write_barrier(HostedTunnel& tunnel) {
+  if (!tunnel.egress.select_frontend()) return;
+  delivery_.add_barrier(tunnel.egress.get_egress(),
+                        {tunnel.index, tunnel.ownership.get_acquired_epoch()});
+  context_.ledger.expedite_round();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,90 @@
+// The packet path of one worker. It takes no lock, allocates nothing per packet, and knows neither
+// data path. A batch passes these stages:
+//
+//                                          +-> DecryptionStage -> DeliveryStage -+
+//   classify -> admit -> dispatch ---------+                                     +-> PacketOutput
+//                         |    ^           +-> EncryptionStage ------------------+
+//                         v    |
+//                      TunnelQueues
+//
+// Classification finds the tunnel, the RateEnforcer admits the packet and later charges it, and the
+// dispatch follows the tunnel's phase: a packet that arrives before the activation waits, and one
+// that arrives after the release returns to a front end.
+//
+// In each direction the worker is one router hop: it decrements the hop limit, clamps the MSS, and
+// fragments or rejects what exceeds the tunnel's MTU.
+#pragma once
+
+#include "data_plane/node/packet_path/decryption_stage.h"
+#include "data_plane/node/tunnel_table.h"
+#include "data_plane/rate_control/rate_enforcer.h"
+
+namespace ipsecgw {
+
+class PacketPath {
+ public:
+  // Every argument must outlive this object.
+  PacketPath(TunnelTable& tunnels, LedgerReplicator& ledger, PacketOutput& output,
+             RateEnforcer& enforcer, WorkerCounters& counters)
+      : tunnels_(tunnels), enforcer_(enforcer), context_{ledger, output, counters} {}
+  PacketPath(const PacketPath&) = delete;
+  PacketPath& operator=(const PacketPath&) = delete;
+  // Counts the packets that still wait as dropped.
+  ~PacketPath();
+
+  // Keeps no reference to packets or their bytes.
+  void process_packets(std::span<Packet> packets, TimePoint current_time);
+  // Returns the acquiring tunnels whose first packet has arrived since the last call.
+  [[nodiscard]] std::vector<TunnelIndex> take_paused_tunnels() {
+    return std::exchange(paused_tunnels_, {});
+  }
+  // reports is a list of PathMtuReport.
+  void add_path_mtu_reports(ByteSpan reports) { context_.path_mtus.add_reports(reports); }
+
+  // Sends what waited for the rounds that have committed. Call it before any further packet is
+  // processed, or that packet could overtake them.
+  void handle_commit();
+  // A barrier with egress_switch_epoch has completed.
+  void finish_egress_switch(TunnelIndex index);
+  // Call it in each iteration, and by get_deadline(), which may be in the past.
+  void run_timers(TimePoint current_time);
+  [[nodiscard]] TimePoint get_deadline() const {
+    return std::min(context_.queues.get_deadline(), egress_switches_.get_deadline());
+  }
+
+  // Processes the waiting packets of a tunnel again, after a change of its phase or SA set.
+  void resume_packets(TunnelIndex index);
+  [[nodiscard]] const TunnelQueues& get_queues() const { return context_.queues; }
+  // Call it before erasing tunnel.
+  void drop_waiting_packets(HostedTunnel& tunnel);
+  // Writes a barrier with the tunnel's epoch behind every packet processed so far.
+  void write_barrier(HostedTunnel& tunnel);
+
+ private:
+  struct ClassifiedPacket {
+    Packet* packet;
+    HostedTunnel* tunnel;
+  };
+
+  void classify_packets(std::span<Packet> packets);
+  void admit_packet(HostedTunnel& tunnel, Packet& packet);
+  void readmit_packets(TunnelIndex index, std::span<const Packet> packets);
+  [[nodiscard]] PacketResult dispatch_packet(HostedTunnel& tunnel, const Packet& packet);
+  [[nodiscard]] PacketResult pause_packet(HostedTunnel& tunnel, const Packet& packet);
+  [[nodiscard]] PacketResult return_late_packet(const HostedTunnel& tunnel, const Packet& packet);
+  void charge_result(HostedTunnel& tunnel, const Packet& packet, const PacketResult& result);
+  void finish_cbc_packets();
+  void resume_unless_acquiring(TunnelIndex index);
+
+  TunnelTable& tunnels_;
+  RateEnforcer& enforcer_;
+  StageContext context_;
+  EgressSwitches egress_switches_{context_.output};
+  DeliveryStage delivery_{context_};
+  EncryptionStage encryption_{context_, delivery_, egress_switches_};
+  DecryptionStage decryption_{context_, delivery_, encryption_};
+  std::vector<ClassifiedPacket> batch_;
+  std::vector<TunnelIndex> paused_tunnels_;
+};
+
+}  // namespace ipsecgw
