@@ -30,6 +30,11 @@ Expected<Output> describe_cluster(const LocalCluster& cluster) {
                                  {"failure_domain", process.failure_domain},
                                  {"metrics_endpoint", process.metrics_endpoint.to_string()},
                                  {"log_file", process.log_path.string()}});
+    if (const auto& machine = process.machine) {
+      running_processes.back().update({{"network_namespace", machine->network_namespace.string()},
+                                       {"internal_link", machine->internal_link},
+                                       {"edge_link", machine->edge_link}});
+    }
   }
   std::string text = format_table(running_processes, {"name", "role", "pid", "metrics_endpoint"}) +
                      "\n" + format_fields(status, {"state_directory"});
@@ -126,6 +131,8 @@ std::vector<Parameter> make_start_parameters() {
       {"--node-start-delay", "DURATION", "Emulated boot time of an added node (default: 0)"},
       {"--gateway-address", "ADDRESS", "Address for UDP 500 and 4500 (default: loopback)"},
       {"--vxlan-address", "ADDRESS", "Address for UDP 4789 (default: loopback)"},
+      {"--frontend-placement", "separate|nodes",
+       "With nodes, front ends on the direct path share the nodes' machines (default: separate)"},
       {"--edge", "NAME", "Edge back end: sockets (default), or as root xdp or xdp-generic"}};
   const SettingValues defaults = LocalClusterOptions().settings;
   for (const RoleSetting& setting : get_role_settings()) {

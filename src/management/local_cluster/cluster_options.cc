@@ -10,6 +10,7 @@ namespace {
 using CountParser = IntegerParser<std::uint32_t>;
 
 const EnumParser<LocalEdge> parse_edge{{"sockets", "xdp", "xdp-generic"}};
+const EnumParser<FrontendPlacement> parse_frontend_placement{{"separate", "nodes"}};
 
 void read_option(FieldReader& reader, std::string_view name, const auto& parser, auto& option) {
   if (const auto value = reader.read_optional(name, parser)) option = *value;
@@ -27,6 +28,15 @@ Expected<PoolOptions> parse_pool_options(const SettingValues& settings) {
 
 PoolOptions LocalClusterOptions::get_pool_options() const {
   return parse_pool_options(settings).value();
+}
+
+bool LocalClusterOptions::uses_direct_path() const {
+  return settings.get_text("data_path") == "direct";
+}
+
+std::uint32_t LocalClusterOptions::get_machine_number(std::uint32_t node_number) const {
+  const std::uint32_t index = node_number - 1;
+  return (machine_count ? index % *machine_count : index / nodes_per_failure_domain) + 1;
 }
 
 void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
@@ -56,6 +66,19 @@ void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   if (options.edge != LocalEdge::sockets && !(options.gateway_address && options.vxlan_address)) {
     reader.reject_field("edge", "needs --gateway-address and --vxlan-address");
   }
+  if (options.uses_direct_path() && !(options.gateway_address && options.vxlan_address)) {
+    reader.reject_field("data_path", "direct needs --gateway-address and --vxlan-address");
+  }
+  read_option(reader, "frontend_placement", parse_frontend_placement, options.frontend_placement);
+  if (options.frontend_placement == FrontendPlacement::separate) return;
+  const std::uint32_t machine_count =
+      options.machine_count.value_or(options.get_machine_number(options.node_count));
+  if (!options.uses_direct_path()) {
+    reader.reject_field("frontend_placement", "nodes needs --data-path direct");
+  } else if (options.frontend_count > machine_count) {
+    reader.reject_field("frontends", fmt::format("{} exceeds the {} machines of the nodes",
+                                                 options.frontend_count, machine_count));
+  }
 }
 
 nlohmann::json encode_stored_options(const LocalClusterOptions& options) {
@@ -69,6 +92,8 @@ nlohmann::json encode_stored_options(const LocalClusterOptions& options) {
   if (options.machine_count) object["machines"] = *options.machine_count;
   if (options.gateway_address) object["gateway_address"] = options.gateway_address->to_string();
   if (options.vxlan_address) object["vxlan_address"] = options.vxlan_address->to_string();
+  if (options.frontend_placement == FrontendPlacement::nodes)
+    object["frontend_placement"] = "nodes";
   if (options.wrapper) object["wrapper"] = *options.wrapper;
   return object;
 }

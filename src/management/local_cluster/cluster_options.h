@@ -10,6 +10,9 @@ namespace ipsecgw {
 
 enum class LocalEdge : std::uint8_t { sockets, xdp, xdp_generic };
 
+// With nodes, front end N runs on the Nth machine of nodes. That requires the direct path.
+enum class FrontendPlacement : std::uint8_t { separate, nodes };
+
 struct LocalClusterOptions {
   std::uint32_t node_count = 4;
   std::uint32_t controller_count = 3;
@@ -25,6 +28,7 @@ struct LocalClusterOptions {
   // Each uses the standard ports if it is set, and otherwise a loopback address and free ports.
   std::optional<IpAddress> gateway_address;
   std::optional<IpAddress> vxlan_address;
+  FrontendPlacement frontend_placement = FrontendPlacement::separate;
   LocalEdge edge = LocalEdge::sockets;  // The others need both addresses.
 
   // If set, each process starts as `wrapper NAME COMMAND...`, and the wrapper must exec COMMAND.
@@ -33,6 +37,9 @@ struct LocalClusterOptions {
   bool operator==(const LocalClusterOptions&) const = default;
 
   [[nodiscard]] PoolOptions get_pool_options() const;
+  [[nodiscard]] bool uses_direct_path() const;
+  // Returns the number, from 1, of the machine or failure domain of a node.
+  [[nodiscard]] std::uint32_t get_machine_number(std::uint32_t node_number) const;
 };
 
 // Each replaces the options that reader has: those up to settings, or the addresses and the edge.

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <cerrno>
+#include <csignal>
 
 #include "shared/common/file.h"
 #include "shared/common/process.h"
@@ -59,6 +60,20 @@ bool ProcessHandle::wait_for_exit(Duration timeout) const {
   siginfo_t status;
   waitid(P_PIDFD, pidfd_.get_value(), &status, WEXITED | WNOHANG);
   return true;
+}
+
+bool is_running(const ProcessIdentity& identity) {
+  // open() fails only for a process that exists.
+  const Expected<ProcessHandle> handle = ProcessHandle::open(identity);
+  return !handle || handle->is_running();
+}
+
+Expected<void> kill_process(const ProcessIdentity& identity, Duration grace_period) {
+  constexpr Duration kill_timeout = 30s;
+  ASSIGN_OR_RETURN(const ProcessHandle handle, ProcessHandle::open(identity));
+  if (handle.wait_for_exit(grace_period)) return {};
+  if (handle.wait_for_exit(handle.send_signal(SIGKILL) ? kill_timeout : 0s)) return {};
+  return make_error(ErrorCode::internal, "cannot kill the process with PID {}", identity.pid);
 }
 
 }  // namespace ipsecgw

@@ -43,4 +43,9 @@ class ProcessHandle {
   FileDescriptor pidfd_;
 };
 
+[[nodiscard]] bool is_running(const ProcessIdentity& identity);
+
+// Kills the process unless it exits within grace_period, and waits for its exit.
+[[nodiscard]] Expected<void> kill_process(const ProcessIdentity& identity, Duration grace_period);
+
 }  // namespace ipsecgw

@@ -8,6 +8,7 @@
 
 #include "management/cluster_layout/credentials.h"
 #include "management/local_cluster/core_partition.h"
+#include "management/local_cluster/machine_network.h"
 #include "management/local_cluster/process_launcher.h"
 #include "management/local_cluster/readiness.h"
 #include "shared/common/file.h"
@@ -18,7 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration termination_timeout = 2s;
-constexpr Duration kill_timeout = 30s;
 constexpr Duration lock_poll_interval = 10ms;
 
 // Defers the signals by which a terminal or a supervisor ends the calling thread's process.
@@ -73,6 +73,7 @@ Expected<ProcessRecord*> find_node(Manifest& manifest, std::string_view name) {
 LocalProcess describe_process(const fs::path& directory, const Manifest& manifest,
                               const ProcessRecord& process) {
   const ProcessLayout layout = manifest.get_layout(process);
+  const std::optional<std::uint32_t> machine_number = manifest.get_machine_number(process);
   return {.name = layout.name,
           .role = process.role,
           .failure_domain = layout.failure_domain,
@@ -81,16 +82,9 @@ LocalProcess describe_process(const fs::path& directory, const Manifest& manifes
           .log_path = get_log_path(directory, process),
           .data_address = layout.data_address,
           .server_ports = {layout.get_endpoint(ProcessPort::rpc).port,
-                           layout.get_endpoint(ProcessPort::store_peer).port}};
-}
-
-// Kills process unless it exits within grace_period.
-Expected<void> kill_process(const ProcessRecord& process, Duration grace_period) {
-  ASSIGN_OR_RETURN(const ProcessHandle handle, ProcessHandle::open(process.identity));
-  if (handle.wait_for_exit(grace_period)) return {};
-  if (handle.wait_for_exit(handle.send_signal(SIGKILL) ? kill_timeout : 0s)) return {};
-  return make_error(ErrorCode::internal, "cannot kill {} (PID {})", process.get_name(),
-                    process.identity.pid);
+                           layout.get_endpoint(ProcessPort::store_peer).port},
+          .machine =
+              machine_number ? std::optional(manifest.get_machine(*machine_number)) : std::nullopt};
 }
 
 // Controllers stop first, so that they do not fail tunnels over between nodes that are stopping.
@@ -107,13 +101,19 @@ Expected<void> stop_processes(const std::vector<ProcessRecord>& processes) {
     }
     const TimePoint deadline = Clock::now() + termination_timeout;
     for (const ProcessRecord& process : processes) {
-      if (process.role == role) RETURN_IF_ERROR(kill_process(process, deadline - Clock::now()));
+      if (process.role == role)
+        RETURN_IF_ERROR(kill_process(process.identity, deadline - Clock::now()));
     }
   }
   return {};
 }
 
-// Returns the manifest for options, or an error if they cannot be applied. Writes nothing.
+Expected<void> remove_unused_machines(const Manifest& manifest) {
+  if (std::ranges::any_of(manifest.processes, &ProcessRecord::is_running)) return {};
+  return remove_machines(manifest);
+}
+
+// Returns the manifest for options, or an error if they cannot be applied. Writes no file.
 Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOptions& options) {
   Expected<Manifest> stored = Manifest::load(directory);
   const bool is_new = !stored && stored.error().code == ErrorCode::not_found;
@@ -129,13 +129,17 @@ Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOpt
     }
     has_running_frontend |= process.role == ProcessRole::frontend;
   }
+  // After a crash, machines may remain that were made for other options.
+  RETURN_IF_ERROR(remove_unused_machines(manifest));
   RETURN_IF_ERROR(manifest.apply_options(options));
+  if (options.uses_direct_path()) RETURN_IF_ERROR(plan_machine_network(manifest));
   if (!has_running_frontend) RETURN_IF_ERROR(manifest.check_edge_endpoints());
   return manifest;
 }
 
-Expected<void> launch_member(const fs::path& directory, const Manifest& manifest,
+Expected<void> launch_member(const fs::path& directory, Manifest& manifest,
                              ProcessRecord& process) {
+  RETURN_IF_ERROR(prepare_machine(manifest, process));
   const ScopedCoreAffinity affinity(partition_cores(manifest.options).get_role_cores(process.role));
   return launch_process(directory, manifest, process);
 }
@@ -160,11 +164,12 @@ Expected<void> launch_missing_processes(const fs::path& directory, Manifest& man
 Expected<LocalProcess> launch_and_record(const fs::path& directory, Manifest& manifest,
                                          ProcessRecord& process) {
   const TerminationSignalBlocker blocker;
-  RETURN_IF_ERROR(launch_member(directory, manifest, process));
+  const Expected<void> launch_status = launch_member(directory, manifest, process);
   if (Expected<void> status = manifest.save(directory); !status) {
-    RETURN_IF_ERROR(kill_process(process, 0s));
+    RETURN_IF_ERROR(kill_process(process.identity, 0s));
     return make_unexpected(std::move(status.error()));
   }
+  RETURN_IF_ERROR(launch_status);  // Only now, because it may have created a machine.
   return describe_process(directory, manifest, process);
 }
 
@@ -185,9 +190,12 @@ Expected<LocalCluster> LocalCluster::start(const fs::path& state_directory,
   LocalCluster cluster(directory);
   std::vector<ProcessRecord> started_processes;
   Expected<void> status = launch_missing_processes(directory, manifest, started_processes);
+  if (status) status = route_to_frontend_machines(manifest);
   if (status) status = wait_until_ready(cluster, manifest);
   if (status) return cluster;
   RETURN_IF_ERROR(stop_processes(started_processes));
+  RETURN_IF_ERROR(remove_unused_machines(manifest));
+  RETURN_IF_ERROR(manifest.save(directory));  // A new machine may remain.
   return make_unexpected(std::move(status.error()));
 }
 
@@ -243,7 +251,7 @@ Expected<LocalProcess> LocalCluster::restart_process(std::string_view name) cons
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory_));
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory_));
   ASSIGN_OR_RETURN(ProcessRecord* const process, manifest.find_process(name));
-  RETURN_IF_ERROR(kill_process(*process, 0s));
+  RETURN_IF_ERROR(kill_process(process->identity, 0s));
   return launch_and_record(directory_, manifest, *process);
 }
 
@@ -282,7 +290,8 @@ Expected<void> LocalCluster::stop_node(std::string_view name) const {
 Expected<void> LocalCluster::stop() const {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory_));
   ASSIGN_OR_RETURN(const Manifest manifest, Manifest::load(directory_));
-  return stop_processes(manifest.processes);
+  RETURN_IF_ERROR(stop_processes(manifest.processes));
+  return remove_machines(manifest);
 }
 
 }  // namespace ipsecgw

@@ -13,6 +13,14 @@
 
 namespace ipsecgw {
 
+// A network namespace that stands for a machine on the direct path. See machine_network.h.
+struct LocalMachine {
+  std::filesystem::path network_namespace;
+  // The router's ends of its links.
+  std::string internal_link;
+  std::string edge_link;
+};
+
 struct LocalProcess {
   std::string name;  // The role and a number from 1: "node-3".
   ProcessRole role = ProcessRole::node;
@@ -22,6 +30,7 @@ struct LocalProcess {
   std::filesystem::path log_path;
   IpAddress data_address;                   // Of its links and ledger, if its role has them.
   std::vector<std::uint16_t> server_ports;  // The TCP ports reserved for it, besides metrics.
+  std::optional<LocalMachine> machine;      // Unset if it runs in the namespace of start().
 };
 
 // A handle to a state directory. Destroying it leaves the cluster running. Every method reads the

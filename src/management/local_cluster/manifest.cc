@@ -50,11 +50,20 @@ IpAddress generate_internal_address() {
   return IpAddress::read_ipv4(bytes.data());
 }
 
-IpAddress offset_address(const IpAddress& address, std::int32_t offset) {
+IpAddress offset_address(const IpAddress& address, std::uint32_t offset) {
   std::array<std::uint8_t, IpAddress::ipv4_size> bytes{};
   write_big_endian(bytes.data(),
                    read_big_endian<std::uint32_t>(address.get_bytes().data()) + offset);
   return IpAddress::read_ipv4(bytes.data());
+}
+
+// Clusters can share these loopback addresses, because the kernel chooses the ports on them.
+IpPrefix get_shared_data_prefix() { return IpPrefix::parse("127.16.0.0/14").value(); }
+
+IpPrefix get_machine_prefix(const MachineNetwork& network) {
+  constexpr std::uint8_t length = 21;
+  return {offset_address(IpAddress::parse("127.128.0.0").value(), network.index << (32U - length)),
+          length};
 }
 
 }  // namespace
@@ -63,16 +72,7 @@ std::string ProcessRecord::get_name() const {
   return fmt::format("{}-{}", get_process_role_name(role), number);
 }
 
-bool ProcessRecord::is_running() const {
-  // open() fails only for a process that exists.
-  const Expected<ProcessHandle> handle = ProcessHandle::open(identity);
-  return !handle || handle->is_running();
-}
-
-IpAddress ProcessRecord::get_data_address() const {
-  const auto offset = static_cast<std::int32_t>((static_cast<std::uint32_t>(role) << 16U) + number);
-  return offset_address(IpAddress::parse("127.16.0.0").value(), offset);
-}
+bool ProcessRecord::is_running() const { return ipsecgw::is_running(identity); }
 
 Expected<Manifest> Manifest::create() {
   Manifest manifest{.internal_address = generate_internal_address()};
@@ -115,21 +115,50 @@ Expected<ProcessRecord*> Manifest::find_process(std::string_view name) {
 }
 
 std::string Manifest::get_failure_domain(const ProcessRecord& process) const {
-  if (options.machine_count) {
-    return fmt::format("machine-{}", (process.number - 1) % *options.machine_count + 1);
+  const std::optional<std::uint32_t> machine_number = get_machine_number(process);
+  const std::uint32_t number = machine_number.value_or(options.get_machine_number(process.number));
+  if (options.machine_count) return fmt::format("machine-{}", number);
+  if (process.role != ProcessRole::node && !machine_number) return process.get_name();
+  return fmt::format("{}-{}", options.nodes_per_failure_domain > 1 ? "domain" : "node", number);
+}
+
+std::optional<std::uint32_t> Manifest::get_machine_number(const ProcessRecord& process) const {
+  if (process.role == ProcessRole::node && options.uses_direct_path()) {
+    return options.get_machine_number(process.number);
   }
-  if (process.role != ProcessRole::node || options.nodes_per_failure_domain <= 1) {
-    return process.get_name();
+  if (process.role == ProcessRole::frontend &&
+      options.frontend_placement == FrontendPlacement::nodes) {
+    return process.number;
   }
-  return fmt::format("domain-{}", (process.number - 1) / options.nodes_per_failure_domain + 1);
+  return std::nullopt;
+}
+
+LocalMachine Manifest::get_machine(std::uint32_t number) const {
+  const auto holder = network.holders.find(number);
+  return {.network_namespace = fmt::format(
+              "/proc/{}/ns/net", holder == network.holders.end() ? 0 : holder->second.pid),
+          .internal_link = fmt::format("igw{:03x}-int{}", network.index, number),
+          .edge_link = fmt::format("igw{:03x}-edge{}", network.index, number)};
+}
+
+std::vector<IpPrefix> Manifest::list_internal_prefixes() const {
+  return {{internal_address, 32}, get_shared_data_prefix(), get_machine_prefix(network)};
 }
 
 ProcessLayout Manifest::get_layout(const ProcessRecord& process) const {
+  constexpr std::uint32_t frontend_offset = 1024;  // Above the number of any node.
+  const bool has_machine = get_machine_number(process).has_value();
+  const IpAddress first_address =
+      has_machine ? offset_address(get_machine_prefix(network).address,
+                                   process.role == ProcessRole::node ? 0 : frontend_offset)
+                  : offset_address(get_shared_data_prefix().address,
+                                   static_cast<std::uint32_t>(process.role) << 16U);
+  const IpAddress data_address = offset_address(first_address, process.number);
   return {.role = process.role,
           .name = process.get_name(),
           .failure_domain = get_failure_domain(process),
-          .data_address = process.get_data_address(),
-          .first_endpoint = {internal_address, process.first_port}};
+          .data_address = data_address,
+          .first_endpoint = {has_machine ? data_address : internal_address, process.first_port}};
 }
 
 ClusterLayout Manifest::get_cluster_layout() const {
@@ -157,7 +186,15 @@ Expected<void> Manifest::check_edge_endpoints() const {
   for (const auto& [field, endpoint] : {std::pair{"gateway_address", edge.ike},
                                         {"gateway_address", edge.nat_t},
                                         {"vxlan_address", edge.vxlan}}) {
-    if (const auto error = probe_endpoint<ip::udp>(endpoint)) {
+    const auto error = probe_endpoint<ip::udp>(endpoint);
+    if (options.frontend_placement == FrontendPlacement::nodes) {
+      if (error == boost::system::errc::address_not_available) continue;
+      return make_field_error(ErrorCode::failed_precondition, field,
+                              "with --frontend-placement nodes, {} belongs to the nodes' machines "
+                              "and must not be a local address",
+                              endpoint.address.to_string());
+    }
+    if (error) {
       return make_field_error(ErrorCode::failed_precondition, field, "cannot bind UDP {}: {}",
                               endpoint.to_string(), error.message());
     }

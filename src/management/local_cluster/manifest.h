@@ -15,8 +15,16 @@ struct ProcessRecord {
 
   [[nodiscard]] std::string get_name() const;
   [[nodiscard]] bool is_running() const;
-  // Clusters can share these loopback addresses, because the kernel chooses the ports on them.
-  [[nodiscard]] IpAddress get_data_address() const;
+};
+
+// The machines of a cluster on the direct path. See machine_network.h.
+struct MachineNetwork {
+  static constexpr std::uint32_t index_count = 2048;
+
+  std::uint32_t index = 0;  // Selects the names of its links, and a /21 in 127.128.0.0/10.
+  std::uint32_t edge_mtu = 0;
+  // The process that holds the namespace of each machine, by the machine's number.
+  std::map<std::uint32_t, ProcessIdentity> holders;
 };
 
 // Each cluster has its own random /29 of loopback addresses, and ports below the ephemeral range.
@@ -33,6 +41,11 @@ struct Manifest {
 
   [[nodiscard]] Expected<ProcessRecord*> find_process(std::string_view name);
   [[nodiscard]] std::string get_failure_domain(const ProcessRecord& process) const;
+  // Returns nullopt unless process runs in the network namespace of a machine.
+  [[nodiscard]] std::optional<std::uint32_t> get_machine_number(const ProcessRecord& process) const;
+  [[nodiscard]] LocalMachine get_machine(std::uint32_t number) const;
+  // Together they contain the address of every process.
+  [[nodiscard]] std::vector<IpPrefix> list_internal_prefixes() const;
   [[nodiscard]] ProcessLayout get_layout(const ProcessRecord& process) const;
   [[nodiscard]] ClusterLayout get_cluster_layout() const;
   [[nodiscard]] EdgeEndpoints get_edge_endpoints() const;
@@ -45,6 +58,7 @@ struct Manifest {
   IpAddress internal_address;  // The default gateway and VXLAN addresses follow it.
   std::uint16_t first_edge_port = 0;
   std::vector<ProcessRecord> processes;  // Ordered by role and number.
+  MachineNetwork network;
 };
 
 }  // namespace ipsecgw

@@ -23,12 +23,36 @@ Json encode_process(const ProcessRecord& process) {
           {"start_time", process.identity.start_time}};
 }
 
+ProcessIdentity read_identity(FieldReader& reader) {
+  return {.pid = reader.read_required("pid", IntegerParser<pid_t>{}),
+          .start_time = reader.read_required("start_time", parse_string)};
+}
+
+Json encode_network(const MachineNetwork& network) {
+  Json object{{"index", network.index}, {"edge_mtu", network.edge_mtu}};
+  for (const auto& [number, holder] : network.holders) {
+    object["machines"].push_back(
+        {{"number", number}, {"pid", holder.pid}, {"start_time", holder.start_time}});
+  }
+  return object;
+}
+
+MachineNetwork read_network(FieldReader& reader) {
+  const auto holders = reader.read_optional_list("machines", [](FieldReader& machine) {
+    return std::pair{machine.read_required("number", parse_positive_integer),
+                     read_identity(machine)};
+  });
+  return {.index = reader.read_required(
+              "index", IntegerParser<std::uint32_t>{0, MachineNetwork::index_count - 1}),
+          .edge_mtu = reader.read_required("edge_mtu", parse_positive_integer),
+          .holders = {holders.begin(), holders.end()}};
+}
+
 ProcessRecord read_process(FieldReader& reader) {
   return {.role = reader.read_required("role", parse_process_role),
           .number = reader.read_required("number", parse_positive_integer),
           .first_port = reader.read_required("first_port", parse_port),
-          .identity = {.pid = reader.read_required("pid", IntegerParser<pid_t>{}),
-                       .start_time = reader.read_required("start_time", parse_string)}};
+          .identity = read_identity(reader)};
 }
 
 }  // namespace
@@ -42,11 +66,13 @@ Expected<Manifest> Manifest::load(const std::filesystem::path& directory) {
   }
   ASSIGN_OR_RETURN(FieldReader reader, FieldReader::load_yaml_file(path));
   reader.read_required("version", IntegerParser<int>{1, manifest_version});
-  Manifest manifest{.executable = reader.read_required("executable", parse_string),
-                    .options = reader.read_required("options", read_stored_options),
-                    .internal_address = reader.read_required("internal_address", IpAddress::parse),
-                    .first_edge_port = reader.read_required("first_edge_port", parse_port),
-                    .processes = reader.read_list("processes", read_process)};
+  Manifest manifest{
+      .executable = reader.read_required("executable", parse_string),
+      .options = reader.read_required("options", read_stored_options),
+      .internal_address = reader.read_required("internal_address", IpAddress::parse),
+      .first_edge_port = reader.read_required("first_edge_port", parse_port),
+      .processes = reader.read_list("processes", read_process),
+      .network = reader.read_optional("network", read_network).value_or(MachineNetwork{})};
   if (const Expected<void> status = reader.finish_reading(); !status) {
     return make_error(ErrorCode::invalid_argument, "{}: {}", path.string(),
                       status.error().to_string());
@@ -63,6 +89,7 @@ Expected<void> Manifest::save(const std::filesystem::path& directory) const {
   for (const ProcessRecord& process : processes) {
     object["processes"].push_back(encode_process(process));
   }
+  if (options.uses_direct_path()) object["network"] = encode_network(network);
   // A manifest that load() refuses would leave processes that nothing can stop.
   FieldReader options_reader(object["options"]);
   std::ignore = read_stored_options(options_reader);

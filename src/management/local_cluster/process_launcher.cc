@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "management/local_cluster/network_namespace.h"
 #include "shared/common/document.h"
 #include "shared/common/file.h"
 
@@ -73,9 +74,15 @@ Expected<void> launch_process(const std::filesystem::path& directory, const Mani
   }
   const std::filesystem::path log_path = get_log_path(directory, process);
   RETURN_IF_ERROR(create_private_directory(log_path.parent_path()));
-  ASSIGN_OR_RETURN(process.identity,
-                   spawn_detached_process(std::move(command), get_environment(), log_path));
-  return {};
+  const auto spawn_process = [&]() -> Expected<void> {
+    ASSIGN_OR_RETURN(process.identity,
+                     spawn_detached_process(command, get_environment(), log_path));
+    return {};
+  };
+  const std::optional<std::uint32_t> machine_number = manifest.get_machine_number(process);
+  if (!machine_number) return spawn_process();
+  return run_in_network_namespace(manifest.get_machine(*machine_number).network_namespace,
+                                  spawn_process);
 }
 
 }  // namespace ipsecgw

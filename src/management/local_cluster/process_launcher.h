@@ -10,7 +10,8 @@ namespace ipsecgw {
 [[nodiscard]] std::filesystem::path get_log_path(const std::filesystem::path& directory,
                                                  const ProcessRecord& process);
 
-// Writes the role file of process, starts it, and sets process.identity.
+// Writes the role file of process, starts it, and sets process.identity. Its machine must be
+// prepared.
 [[nodiscard]] Expected<void> launch_process(const std::filesystem::path& directory,
                                             const Manifest& manifest, ProcessRecord& process);
 
