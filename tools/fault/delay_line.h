@@ -9,7 +9,7 @@
 
 namespace ipsecgw::fault {
 
-// Holds the IPv4 packets that are diverted to its TUN device for a fixed time, on a thread of its
+// Holds the IPv4 packets that are diverted to its TAP device for a fixed time, on a thread of its
 // own, and then sends them to their destinations.
 class DelayLine {
  public:
@@ -26,14 +26,14 @@ class DelayLine {
     Bytes bytes;
   };
 
-  DelayLine(Duration delay, TunDevice device, FileDescriptor output);
+  DelayLine(Duration delay, TapDevice device, FileDescriptor output);
 
   // Returns after a stop request, once it holds no packet.
   void forward_packets(const std::stop_token& stop_token);
   void send_packet(ByteSpan packet) const;
 
   Duration delay_;
-  TunDevice device_;
+  TapDevice device_;
   FileDescriptor output_;
   std::deque<DelayedPacket> delayed_packets_;
   std::jthread thread_;

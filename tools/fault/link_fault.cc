@@ -8,9 +8,16 @@
 
 #include "fault/delay_line.h"
 #include "fault/process_wrapper.h"
+#include "management/local_cluster/network_namespace.h"
 
 namespace ipsecgw::fault {
 namespace {
+
+using Processes = std::span<const LocalProcess>;
+
+// Forwards to a device that does not exist. A drop on output would be reported to the sender.
+constexpr std::string_view discard_statement = "fwd to 2147483647";
+constexpr int discard_mark = DelayLine::output_mark + 1;
 
 // Marks each TCP connection with the group of its client. Its server is known by the port.
 std::string make_marking_table() {
@@ -23,7 +30,15 @@ std::string make_marking_table() {
     }}
     chain connections {{
       type filter hook output priority filter
-      tcp flags & (syn | ack) == syn ct mark set meta skgid map {{{}}}
+      tcp flags & (syn | ack) == syn ct mark set meta skgid map {{{0}}}
+    }}
+    chain machine_datagrams {{
+      type filter hook prerouting priority raw
+      meta l4proto udp notrack
+    }}
+    chain machine_connections {{
+      type filter hook prerouting priority filter
+      iif != lo tcp flags & (syn | ack) == syn ct mark set ip id map {{{0}}}
     }}
   }})",
                      marks);
@@ -46,7 +61,7 @@ struct ProcessSets {
   std::string group_ids;
 };
 
-ProcessSets make_process_sets(std::span<const LocalProcess> processes) {
+ProcessSets make_process_sets(Processes processes) {
   const auto format_set = [&](auto format_element) {
     std::string elements;
     for (const LocalProcess& process : processes) elements += format_element(process) + ',';
@@ -67,61 +82,156 @@ std::string make_rule(std::string_view match, double ratio, std::string_view sta
   return fmt::format("{} numgen random mod {} <= {} {}\n", match, resolution, count - 1, statement);
 }
 
-// delay_line may be null if fault neither duplicates nor reorders.
-std::string make_rules(const LinkFault& fault, const ProcessSets& senders,
-                       const ProcessSets& receivers, const DelayLine* delay_line) {
-  const Impairment& impairment = fault.impairment;
-  std::string rules;
-  if (fault.traffic != LinkTraffic::data) {
-    rules += make_rule(fmt::format("ct direction original ct mark {} tcp dport {}",
-                                   senders.group_ids, receivers.server_ports),
-                       impairment.loss_ratio, "drop");
-    rules += make_rule(fmt::format("ct direction reply ct mark {} tcp sport {}",
-                                   receivers.group_ids, senders.server_ports),
-                       impairment.loss_ratio, "drop");
+// One direction of a fault.
+struct LinkSet {
+  Processes senders;
+  Processes receivers;
+};
+
+bool contains_process(Processes processes, const LocalProcess& process) {
+  return std::ranges::count(processes, process.name, &LocalProcess::name) > 0;
+}
+
+std::vector<LinkSet> list_link_sets(LinkDirection direction, Processes processes, Processes peers) {
+  if (direction == LinkDirection::receive) return {{peers, processes}};
+  // Among one set of processes, one direction covers every link.
+  if (direction == LinkDirection::send ||
+      std::ranges::equal(processes, peers, {}, &LocalProcess::name, &LocalProcess::name)) {
+    return {{processes, peers}};
   }
-  if (fault.traffic == LinkTraffic::control) return rules;
+  return {{processes, peers}, {peers, processes}};
+}
+
+std::string make_control_rules(const LinkFault& fault, const LinkSet& links,
+                               std::string_view statement) {
+  if (fault.traffic == LinkTraffic::data) return "";
+  const ProcessSets senders = make_process_sets(links.senders);
+  const ProcessSets receivers = make_process_sets(links.receivers);
+  return make_rule(fmt::format("ct direction original ct mark {} tcp dport {}", senders.group_ids,
+                               receivers.server_ports),
+                   fault.impairment.loss_ratio, statement) +
+         make_rule(fmt::format("ct direction reply ct mark {} tcp sport {}", receivers.group_ids,
+                               senders.server_ports),
+                   fault.impairment.loss_ratio, statement);
+}
+
+// delay_line may be null if fault neither duplicates nor reorders.
+std::string make_data_rules(const LinkFault& fault, const LinkSet& links,
+                            const DelayLine* delay_line) {
+  if (fault.traffic == LinkTraffic::control) return "";
+  const Impairment& impairment = fault.impairment;
   const std::string match =
-      fmt::format("meta l4proto udp ip saddr {} ip daddr {} meta mark != {}",
-                  senders.data_addresses, receivers.data_addresses, DelayLine::output_mark);
-  rules += make_rule(match, impairment.loss_ratio, "drop");
+      fmt::format("ip protocol udp ip saddr {} ip daddr {} meta mark != {}",
+                  make_process_sets(links.senders).data_addresses,
+                  make_process_sets(links.receivers).data_addresses, DelayLine::output_mark);
+  std::string rules = make_rule(match, impairment.loss_ratio, discard_statement);
   if (delay_line == nullptr) return rules;
-  // The device has no neighbors, so the address of the next hop is never used.
-  const std::string copy = fmt::format("dup to 192.0.2.1 device {}", delay_line->get_device_name());
-  return rules + make_rule(match, impairment.duplication_ratio, copy) +
-         make_rule(match, impairment.reordering_ratio, copy + " drop");
+  const std::string& device = delay_line->get_device_name();
+  return rules + make_rule(match, impairment.duplication_ratio, "dup to " + device) +
+         make_rule(match, impairment.reordering_ratio, "fwd to " + device);
 }
 
-}  // namespace
-
-Expected<void> prepare_link_faults() {
-  RETURN_IF_ERROR(enter_network_namespace());
-  return run_nftables(make_marking_table());
+std::string make_edge_rules(const LinkFault& fault, const LinkSet& links, Processes all_processes) {
+  std::set<std::string> edge_links;
+  for (const LocalProcess& process : links.senders) {
+    if (process.machine) edge_links.insert(process.machine->edge_link);
+  }
+  for (const LocalProcess& process : all_processes) {
+    if (process.role == ProcessRole::frontend && !contains_process(links.receivers, process)) {
+      return "";
+    }
+    if (process.machine && !contains_process(links.senders, process)) {
+      edge_links.erase(process.machine->edge_link);
+    }
+  }
+  if (fault.traffic == LinkTraffic::control || edge_links.empty()) return "";
+  return make_rule(fmt::format("iif {{{}}}", fmt::join(edge_links, ",")),
+                   fault.impairment.loss_ratio, "drop");
 }
 
-Expected<Repair> inject_link_fault(const LinkFault& fault, std::span<const LocalProcess> processes,
-                                   std::span<const LocalProcess> peers) {
+// Applies fault to the datagrams that leave through devices of the calling thread's namespace. No
+// other netfilter hook sees a packet that one BPF program sends and another receives.
+Expected<Repair> impair_devices(const LinkFault& fault, std::span<const LinkSet> link_sets,
+                                const std::set<std::string>& devices, const std::string& table) {
   std::shared_ptr<DelayLine> delay_line;
   if (fault.impairment.duplication_ratio > 0 || fault.impairment.reordering_ratio > 0) {
     ASSIGN_OR_RETURN(delay_line, DelayLine::start(fault.impairment.reordering_delay));
   }
-  const ProcessSets local = make_process_sets(processes);
-  const ProcessSets remote = make_process_sets(peers);
-  std::string rules;
-  if (fault.direction != LinkDirection::receive)
-    rules += make_rules(fault, local, remote, delay_line.get());
-  // Among one set of processes, the rules of one direction cover every link.
-  if (fault.direction != LinkDirection::send &&
-      (rules.empty() || local.group_ids != remote.group_ids)) {
-    rules += make_rules(fault, remote, local, delay_line.get());
+  std::string chains =
+      fmt::format("chain links {{\nmeta mark {} {}\n", discard_mark, discard_statement);
+  for (const LinkSet& links : link_sets) chains += make_data_rules(fault, links, delay_line.get());
+  chains += "}\n";
+  for (const std::string& device : devices) {
+    chains += fmt::format(
+        "chain {0} {{ type filter hook egress device {0} priority filter; jump links; }}\n",
+        device);
   }
+  RETURN_IF_ERROR(run_nftables(fmt::format("table netdev {} {{\n{}}}", table, chains)));
+  return Repair([table, delay_line] { return run_nftables("delete table netdev " + table); });
+}
 
-  // A drop in the output hook would be reported to the sender.
+// Applies fault to TCP connections, whose servers are all in this namespace, and to edge links.
+Expected<Repair> impair_router(const LinkFault& fault, std::span<const LinkSet> link_sets,
+                               Processes all_processes, const std::string& table) {
+  std::string input_rules;
+  std::string output_rules;
+  std::string edge_rules;
+  for (const LinkSet& links : link_sets) {
+    input_rules += make_control_rules(fault, links, "drop");
+    output_rules += make_control_rules(fault, links, fmt::format("meta mark set {}", discard_mark));
+    edge_rules += make_edge_rules(fault, links, all_processes);
+  }
+  RETURN_IF_ERROR(run_nftables(fmt::format(R"(table ip {} {{
+    chain to_router {{ type filter hook input priority filter; {} }}
+    chain to_machines {{ type filter hook output priority filter; oif lo accept; {} }}
+    chain to_outside {{ type filter hook prerouting priority filter; {} }}
+  }})",
+                                           table, input_rules, output_rules, edge_rules)));
+  return Repair([table] { return run_nftables("delete table ip " + table); });
+}
+
+// Applies fault to the datagrams between the processes of one machine, which never leave it.
+Expected<Repair> impair_machine(const LinkFault& fault, std::span<const LinkSet> link_sets,
+                                const std::filesystem::path& network_namespace,
+                                const std::string& table) {
+  Repair repair;
+  RETURN_IF_ERROR(run_in_network_namespace(network_namespace, [&]() -> Expected<void> {
+    ASSIGN_OR_RETURN(repair, impair_devices(fault, link_sets, {"lo"}, table));
+    return {};
+  }));
+  return Repair([=] { return run_in_network_namespace(network_namespace, repair); });
+}
+
+}  // namespace
+
+Expected<void> prepare_link_faults() { return run_nftables(make_marking_table()); }
+
+Expected<Repair> inject_link_fault(const LocalCluster& cluster, const LinkFault& fault,
+                                   Processes processes, Processes peers) {
   static std::atomic<unsigned> table_count = 0;
-  const std::string table = fmt::format("table ip fault{}", ++table_count);
-  RETURN_IF_ERROR(run_nftables(fmt::format(
-      "{} {{\nchain links {{\ntype filter hook input priority filter\n{}}}\n}}", table, rules)));
-  return Repair([table, delay_line] { return run_nftables("delete " + table); });
+  const std::string table = fmt::format("fault{}_{}", getpid(), ++table_count);
+  const std::vector<LinkSet> link_sets = list_link_sets(fault.direction, processes, peers);
+  ASSIGN_OR_RETURN(const std::vector<LocalProcess> all_processes, cluster.list_processes());
+
+  std::set<std::string> devices{"lo"};
+  std::set<std::filesystem::path> shared_namespaces;
+  for (const LocalProcess& process : all_processes) {
+    if (process.machine &&
+        (contains_process(processes, process) || contains_process(peers, process)) &&
+        !devices.insert(process.machine->internal_link).second) {
+      shared_namespaces.insert(process.machine->network_namespace);
+    }
+  }
+  std::vector<Repair> repairs;
+  ASSIGN_OR_RETURN(repairs.emplace_back(), impair_devices(fault, link_sets, devices, table));
+  ASSIGN_OR_RETURN(repairs.emplace_back(), impair_router(fault, link_sets, all_processes, table));
+  for (const std::filesystem::path& path : shared_namespaces) {
+    ASSIGN_OR_RETURN(repairs.emplace_back(), impair_machine(fault, link_sets, path, table));
+  }
+  return Repair([repairs]() -> Expected<void> {
+    for (const Repair& repair : repairs) RETURN_IF_ERROR(repair());
+    return {};
+  });
 }
 
 }  // namespace ipsecgw::fault

@@ -31,12 +31,16 @@ struct LinkFault {
   Impairment impairment;
 };
 
-// Enters a network namespace (see enter_network_namespace()) in which links can fail.
+// Lets links fail in the calling thread's network namespace, which must serve only one cluster.
 [[nodiscard]] Expected<void> prepare_link_faults();
 
 // Applies fault between each of processes and each of peers, also after either restarts. Senders
 // get no error. The cluster was started after prepare_link_faults(), through the process wrapper.
-[[nodiscard]] Expected<Repair> inject_link_fault(const LinkFault& fault,
+//
+// On the direct path, a node sends to peers and VTEPs what it would otherwise send to a front end.
+// So a machine loses that share of it which all its nodes lose on the links to all front ends.
+[[nodiscard]] Expected<Repair> inject_link_fault(const LocalCluster& cluster,
+                                                 const LinkFault& fault,
                                                  std::span<const LocalProcess> processes,
                                                  std::span<const LocalProcess> peers);
 

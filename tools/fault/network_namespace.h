@@ -10,11 +10,11 @@ namespace ipsecgw::fault {
 [[nodiscard]] Expected<void> enter_network_namespace();
 
 // The device exists until descriptor is closed.
-struct TunDevice {
-  FileDescriptor descriptor;  // Nonblocking. Each read returns one IP packet.
+struct TapDevice {
+  FileDescriptor descriptor;  // Nonblocking. Each read returns one Ethernet frame.
   std::string name;
 };
 
-[[nodiscard]] Expected<TunDevice> create_tun_device();
+[[nodiscard]] Expected<TapDevice> create_tap_device();
 
 }  // namespace ipsecgw::fault

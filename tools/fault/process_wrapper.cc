@@ -26,7 +26,17 @@ if [ "${name%-*}" = controller ]; then
   truncate --size=8 "$IPSECGW_CLOCK_OFFSET_FILE"
   export LD_PRELOAD="${0%/*}/clock-offset.so"
 fi
-exec setpriv --regid=$((first_group + ${name##*-})) --keep-groups "$@"
+group=$((first_group + ${name##*-}))
+# The router cannot see the group of a socket on a machine, so each SYN carries it.
+if [ -d /proc/sys/net/ipv4/conf/internal0 ]; then
+  nft "table ip clients {
+    chain connections {
+      type filter hook output priority filter
+      tcp flags & (syn | ack) == syn meta skgid $group ip id set $group
+    }
+  }"
+fi
+exec setpriv --regid=$group --keep-groups "$@"
 )script";
 
 Expected<void> set_clock_offsets(const fs::path& state_directory,

@@ -96,8 +96,8 @@ class ActionExecutor {
   // fault outlives the result of each.
   Expected<fault::Repair> apply_effect(const scenario::Kill& effect, const ResolvedFault& fault);
   Expected<fault::Repair> apply_effect(const scenario::Pause& effect, const ResolvedFault& fault);
-  static Expected<fault::Repair> apply_effect(const scenario::FailLinks& effect,
-                                              const ResolvedFault& fault);
+  Expected<fault::Repair> apply_effect(const scenario::FailLinks& effect,
+                                       const ResolvedFault& fault);
   Expected<fault::Repair> apply_effect(const scenario::JumpClock& effect,
                                        const ResolvedFault& fault);
   static Expected<fault::Repair> apply_effect(const scenario::Starve& effect,

@@ -67,7 +67,8 @@ Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::Pause& /*ef
 
 Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::FailLinks& effect,
                                                      const ResolvedFault& fault) {
-  return fault::inject_link_fault(effect.fault, fault.targets.processes, fault.peers);
+  return fault::inject_link_fault(context_.cluster.get_local(), effect.fault,
+                                  fault.targets.processes, fault.peers);
 }
 
 Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::JumpClock& effect,

@@ -18,7 +18,7 @@ class Generator {
   [[nodiscard]] static Expected<std::unique_ptr<Generator>> start(
       const scenario::Scenario& scenario, const scenario::Plan& plan,
       const peer::GatewayEndpoints& gateway, std::uint64_t seed, const CoreIndexes& cores,
-      const HostTransportFactory& create_transport = create_socket_transport);
+      const HostTransportFactory& create_transport);
 
   [[nodiscard]] std::size_t get_thread_index(std::size_t network_index) const {
     return thread_indices_[network_index];

@@ -36,8 +36,10 @@ class HostTransport {
 // Called once for each generator thread, in the order of their indices.
 using HostTransportFactory = std::function<Expected<std::unique_ptr<HostTransport>>()>;
 
-// Its few sockets are bound to the wildcard address of the loopback interface. They set the source
-// address of each datagram, and so play any number of peers and VTEPs without privilege.
-[[nodiscard]] Expected<std::unique_ptr<HostTransport>> create_socket_transport();
+// Its few sockets are bound to the wildcard address. They set the source
+// address of each datagram, and so play any number of peers and VTEPs without privilege. With
+// is_loopback_only, they receive from no other interface, which excludes nodes on the direct path.
+[[nodiscard]] Expected<std::unique_ptr<HostTransport>> create_socket_transport(
+    bool is_loopback_only);
 
 }  // namespace ipsecgw::load

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "load/concurrency.h"
@@ -31,6 +32,7 @@ struct Arguments {
   std::optional<std::string> seed;
   std::optional<std::string> state_directory;
   std::optional<std::string> log_directory;
+  std::optional<std::string> data_path;
   bool is_dry_run = false;
   checker::TimeLimits time_limits = checker::TimeLimits::enforced;
   DeploymentArguments deployment;
@@ -144,10 +146,15 @@ void define_commands(CLI::App& app, Arguments& arguments) {
         ->type_name("N");
     command->add_option("--log-dir", arguments.log_directory, "Keep the cluster's logs here")
         ->type_name("DIR");
+    command
+        ->add_option("--data-path", arguments.data_path,
+                     "Data path of the cluster (default: the scenario's). direct requires root")
+        ->type_name("relay|direct");
     command->add_flag("--dry-run", arguments.is_dry_run,
                       "Validate the scenario and print its planned load, and start nothing");
   }
   define_deployment_options(*run, arguments);
+  run->get_option("--data-path")->excludes("--state-dir")->excludes("--endpoint");
   define_merge_command(app, arguments);
 }
 
@@ -168,11 +175,19 @@ std::stop_token watch_termination_signals() {
   return stop_source.get_token();
 }
 
-Expected<scenario::Scenario> load_scenario(const std::optional<std::string>& path) {
+Expected<scenario::Scenario> load_scenario(const Arguments& arguments) {
+  const std::optional<std::string>& path = arguments.scenario_path;
   ASSIGN_OR_RETURN(FieldReader reader,
                    path ? FieldReader::load_yaml_file(*path)
                         : FieldReader::parse_yaml(make_demo_scenario(count_available_cores())));
-  return scenario::read_scenario(reader, get_figure_names());
+  ASSIGN_OR_RETURN(scenario::Scenario scenario,
+                   scenario::read_scenario(reader, get_figure_names()));
+  if (arguments.data_path) {
+    FieldReader option(nlohmann::json{{"--data-path", *arguments.data_path}});
+    scenario.cluster.settings.read_field(option, "data_path", "--data-path");
+    RETURN_IF_ERROR(option.finish_reading());
+  }
+  return scenario;
 }
 
 Expected<RunOptions> make_run_options(const Arguments& arguments,
@@ -207,7 +222,7 @@ Expected<bool> merge_records(const Arguments& arguments, const scenario::Scenari
 
 // Returns whether the run passed.
 Expected<bool> run_command(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const scenario::Scenario scenario, load_scenario(arguments.scenario_path));
+  ASSIGN_OR_RETURN(const scenario::Scenario scenario, load_scenario(arguments));
   if (!arguments.merged_record_paths.empty()) return merge_records(arguments, scenario);
   ASSIGN_OR_RETURN(const RunOptions options, make_run_options(arguments, scenario));
   const scenario::Part part = options.deployment ? options.deployment->part : scenario::Part{};

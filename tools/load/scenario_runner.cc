@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "fault/network_namespace.h"
 #include "fault/process_wrapper.h"
 #include "load/event_runner.h"
 #include "load/move_observer.h"
@@ -200,8 +201,11 @@ Expected<void> run_on_cluster(const LocalCluster& cluster, const scenario::Scena
   RETURN_IF_ERROR(require_loopback(gateway));
   ASSIGN_OR_RETURN(const LocalClusterOptions cluster_options, cluster.get_options());
   const CorePartition cores = partition_cores(cluster_options);
-  ASSIGN_OR_RETURN(const auto generator,
-                   Generator::start(scenario, plan, gateway, options.seed, cores.edge));
+  const auto create_transport = [&] {
+    return create_socket_transport(/*is_loopback_only=*/!cluster_options.uses_direct_path());
+  };
+  ASSIGN_OR_RETURN(const auto generator, Generator::start(scenario, plan, gateway, options.seed,
+                                                          cores.edge, create_transport));
   // Requests and samples would delay the packets on any other core.
   const ScopedCoreAffinity affinity(cores.control_plane);
 
@@ -298,7 +302,14 @@ Expected<LocalCluster> start_cluster(const std::filesystem::path& state_director
                                      const std::filesystem::path& executable,
                                      const scenario::Scenario& scenario) {
   LocalClusterOptions options = scenario.cluster;
-  if (std::ranges::any_of(scenario.events, scenario::requires_fault_environment)) {
+  const bool has_faults =
+      std::ranges::any_of(scenario.events, scenario::requires_fault_environment);
+  if (has_faults || options.uses_direct_path()) RETURN_IF_ERROR(fault::enter_network_namespace());
+  if (options.uses_direct_path()) {
+    options.gateway_address = IpAddress::parse("127.1.0.1").value();
+    options.vxlan_address = IpAddress::parse("127.1.0.2").value();
+  }
+  if (has_faults) {
     RETURN_IF_ERROR(fault::prepare_link_faults());
     ASSIGN_OR_RETURN(options.wrapper,
                      fault::write_process_wrapper(state_directory, executable.parent_path()));

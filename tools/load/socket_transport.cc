@@ -21,9 +21,11 @@ std::uint32_t read_receive_drop_count(const UdpSocket& socket) {
 
 class SocketTransport final : public HostTransport {
  public:
+  explicit SocketTransport(std::string device_name) : device_name_(std::move(device_name)) {}
+
   Expected<Port> open_port(PortKind kind, bool uses_gso) override {
     const UdpSocketOptions options{
-        .device_name = "lo", .uses_gso = uses_gso, .has_receive_timestamps = true};
+        .device_name = device_name_, .uses_gso = uses_gso, .has_receive_timestamps = true};
     ASSIGN_OR_RETURN(std::unique_ptr<UdpSocket> socket, UdpSocket::open(options, drops_));
     const Port port{socket->get_local_endpoint().port, socket.get()};
     sockets_.push_back({kind, std::move(socket)});
@@ -50,14 +52,15 @@ class SocketTransport final : public HostTransport {
     std::unique_ptr<UdpSocket> socket;
   };
 
+  const std::string device_name_;
   DropCounters drops_;
   std::vector<PortSocket> sockets_;
 };
 
 }  // namespace
 
-Expected<std::unique_ptr<HostTransport>> create_socket_transport() {
-  return std::make_unique<SocketTransport>();
+Expected<std::unique_ptr<HostTransport>> create_socket_transport(bool is_loopback_only) {
+  return std::make_unique<SocketTransport>(is_loopback_only ? "lo" : "");
 }
 
 }  // namespace ipsecgw::load
