@@ -202,7 +202,9 @@ void NodeAgent::send_node_status() {
   for (const OwnerId& id : witness_report_.witnessed_owners) {
     *status.add_witnessed_owners() = to_proto(id);
   }
-  transport_.send_to_controllers(message);
+  if (can_join_ || owner_.state != proto::OWNER_STATE_UNSPECIFIED) {
+    transport_.send_to_controllers(message);
+  }
   send_load();
 
   const bool is_urgent =

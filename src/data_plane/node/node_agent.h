@@ -32,6 +32,8 @@ class NodeAgent {
 
   [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
   [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
+  // While can_join is false, an owner that has not been admitted does not ask to be.
+  void set_can_join(bool can_join) { can_join_ = can_join; }
 
  private:
   // What starts afresh when the node rejoins.
@@ -89,6 +91,7 @@ class NodeAgent {
   std::array<ShardHolder, shard_count> shard_holders_;
   RouteCache route_cache_{loop_, transport_};
   std::uint64_t status_count_ = 0;
+  bool can_join_ = true;
   Timer status_timer_;
   Timer departure_timer_{loop_};
   Timer demand_timer_{loop_};

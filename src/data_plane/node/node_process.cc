@@ -3,6 +3,7 @@
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/node/worker_calibration.h"
+#include "data_plane/packet_io/direct/egress_monitor.h"
 #include "data_plane/packet_io/direct/ethernet_output.h"
 #include "data_plane/packet_io/direct/receive_rings.h"
 #include "data_plane/packet_io/packet_settings.h"
@@ -123,6 +124,10 @@ class DataPlane {
     return {};
   }
 
+  void set_egress_operational(bool is_operational) {
+    for (WorkerThread& worker : workers_) worker.edge_output->set_operational(is_operational);
+  }
+
   void add_endpoints(proto::NodeDescriptor& descriptor) const {
     for (const WorkerThread& worker : workers_) {
       proto::WorkerEndpoints& endpoints = *descriptor.add_workers();
@@ -219,6 +224,8 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
                                     config.worker_count, config.worker_cores.size()));
   }
   config.data_path = settings::data_path.read_value(reader);
+  config.egress_check_addresses =
+      reader.read_optional_list("egress_check_addresses", IpAddress::parse);
   config.mtu = settings::node_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
   config.batch_interval = settings::batch_interval.read_value(reader);
@@ -249,12 +256,24 @@ Expected<void> run_node(const NodeConfig& config) {
   NodeAgent agent(
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
+  std::unique_ptr<EgressMonitor> egress_monitor;
+  std::string egress_problem;
+  if (config.data_path == DataPath::direct) {
+    const auto handle_change = [&](const std::string& problem) {
+      egress_problem = problem;
+      data_plane.set_egress_operational(problem.empty());
+      agent.set_can_join(problem.empty());
+    };
+    ASSIGN_OR_RETURN(egress_monitor,
+                     EgressMonitor::start(loop, config.egress_check_addresses, handle_change));
+  }
   data_plane.start_threads(config.batch_interval);
   RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));
   log_info("node {node} started as incarnation {incarnation} with {} workers", config.member.name,
            incarnation.to_string(), config.worker_count);
   ProcessProbes probes{[&] { return data_plane.collect_metrics(); },
                        [&](const CheckCallback& callback) {
+                         if (!egress_problem.empty()) return callback(egress_problem);
                          callback(agent.is_active() ? "" : "the node has not joined the cluster");
                        }};
   for (const auto& worker : data_plane.bind_workers()) probes.threads.push_back(worker.post_task);

@@ -22,6 +22,7 @@ struct NodeConfig {
   double cpu_limit = 1;            // The share of a core that each worker may use.
   std::vector<int> worker_cores;   // Empty, or the only core of each worker.
   DataPath data_path = DataPath::relay;
+  std::vector<IpAddress> egress_check_addresses;  // See EgressMonitor.
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
   Duration batch_interval = default_batch_interval;

@@ -27,6 +27,9 @@ class EthernetOutput final : public EdgeOutput {
 
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override;
   bool flush_datagrams() override;
+  bool is_operational() const override { return is_operational_; }
+  // Thread-safe. It affects only is_operational().
+  void set_operational(bool is_operational) { is_operational_ = is_operational; }
 
  private:
   struct UnresolvedRun {
@@ -45,6 +48,7 @@ class EthernetOutput final : public EdgeOutput {
 
   NextHopTable next_hops_;
   DropCounters& drops_;
+  std::atomic<bool> is_operational_ = true;
   FrameWriter writer_;
   std::map<int, FrameSocket> sockets_;                                // By interface index.
   std::map<NeighborKey, std::deque<UnresolvedRun>> unresolved_runs_;  // No value is empty.
