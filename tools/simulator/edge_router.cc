@@ -8,9 +8,9 @@ namespace {
 constexpr Duration load_balancer_check_interval = 300ms;
 constexpr Duration keepalived_check_interval = 1s;
 
-class EdgeOutput final : public DatagramOutput {
+class RouterOutput final : public DatagramOutput {
  public:
-  EdgeOutput(EdgeRouter& router, const IpAddress& host, const Endpoint& source)
+  RouterOutput(EdgeRouter& router, const IpAddress& host, const Endpoint& source)
       : router_(router), host_(host), source_(source) {}
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {
@@ -87,7 +87,7 @@ std::shared_ptr<void> EdgeRouter::announce_frontend(Process& frontend, const Hea
 
 std::unique_ptr<DatagramOutput> EdgeRouter::open_output(const IpAddress& host,
                                                         const Endpoint& source) {
-  return std::make_unique<EdgeOutput>(*this, host, source);
+  return std::make_unique<RouterOutput>(*this, host, source);
 }
 
 void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> datagrams) {

@@ -28,8 +28,11 @@ void EgressSelector::update_selection() {
   }
 }
 
-FrontendDirectory::FrontendDirectory(LinkPort& link, Duration failure_timeout)
-    : link_(link), probe_interval_(failure_timeout / max_unanswered_probe_count) {}
+FrontendDirectory::FrontendDirectory(LinkPort& link, Duration failure_timeout,
+                                     ProbeResponseKind response_kind)
+    : link_(link),
+      response_kind_(response_kind),
+      probe_interval_(failure_timeout / max_unanswered_probe_count) {}
 
 void FrontendDirectory::set_frontends(const proto::NodeDirective& directive) {
   std::map<LinkMemberId, Frontend> previous_frontends = std::exchange(frontends_, {});
@@ -58,8 +61,8 @@ const UsableFrontends& FrontendDirectory::monitor_group(const std::string& group
 }
 
 void FrontendDirectory::write_probe_response(LinkMemberId frontend) {
-  constexpr std::array<std::uint8_t, 1> echoes_loss_probes{1};
-  link_.write_record(frontend, {.type = LinkRecordType::probe_response}, echoes_loss_probes);
+  const std::array payload{static_cast<std::uint8_t>(response_kind_)};
+  link_.write_record(frontend, {.type = LinkRecordType::probe_response}, payload);
 }
 
 void FrontendDirectory::handle_probe_response(LinkMemberId sender) {

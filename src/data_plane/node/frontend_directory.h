@@ -61,7 +61,8 @@ class EgressSelector {
 class FrontendDirectory {
  public:
   // link must outlive this object, which manages its members.
-  FrontendDirectory(LinkPort& link, Duration failure_timeout);
+  FrontendDirectory(LinkPort& link, Duration failure_timeout,
+                    ProbeResponseKind response_kind = ProbeResponseKind::reads_socket);
 
   void set_frontends(const proto::NodeDirective& directive);
   // The result is valid and current for the lifetime of this object. Only the groups that were ever
@@ -99,6 +100,7 @@ class FrontendDirectory {
   void update_groups();
 
   LinkPort& link_;
+  ProbeResponseKind response_kind_;
   Duration probe_interval_;
   TimePoint probe_time_ = TimePoint::max();
   TimePoint idle_probe_time_ = TimePoint::max();

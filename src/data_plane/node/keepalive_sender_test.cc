@@ -11,7 +11,9 @@ namespace {
 
 constexpr Duration max_gap = 16s;
 
-struct KeepaliveSenderTest : testing::Test, NodeCluster {
+struct KeepaliveSenderTest : testing::TestWithParam<DataPaths>, NodeCluster {
+  KeepaliveSenderTest() : NodeCluster(GetParam()) {}
+
   bool wait_for_keepalive() {
     edge.keepalives.clear();
     return loop.run_until([&] { return !edge.keepalives.empty(); }, max_gap);
@@ -20,7 +22,10 @@ struct KeepaliveSenderTest : testing::Test, NodeCluster {
   const Endpoint peer = Endpoint::parse(test_peer).value();
 };
 
-TEST_F(KeepaliveSenderTest, OnlyAnIdleEncapsulatedTunnelGetsKeepalives) {
+INSTANTIATE_TEST_SUITE_P(DataPaths, KeepaliveSenderTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct));
+
+TEST_P(KeepaliveSenderTest, OnlyAnIdleEncapsulatedTunnelGetsKeepalives) {
   place_tunnel(get_worker(0));
   for (PacketId id = 1; id <= 12; ++id) {
     send_outbound(id);
@@ -33,7 +38,7 @@ TEST_F(KeepaliveSenderTest, OnlyAnIdleEncapsulatedTunnelGetsKeepalives) {
                                    .type = LinkRecordType::peer_datagram, .endpoint = peer}));
 }
 
-TEST_F(KeepaliveSenderTest, RepeatedMovesDoNotPostponeKeepalives) {
+TEST_P(KeepaliveSenderTest, RepeatedMovesDoNotPostponeKeepalives) {
   place_tunnel(get_worker(0));
   for (std::size_t move_count = 1; move_count <= 4; ++move_count) {
     edge.keepalives.clear();
@@ -43,7 +48,7 @@ TEST_F(KeepaliveSenderTest, RepeatedMovesDoNotPostponeKeepalives) {
   }
 }
 
-TEST_F(KeepaliveSenderTest, RawEspGetsDummyPacketsAndItsIkeFlowGetsKeepalives) {
+TEST_P(KeepaliveSenderTest, RawEspGetsDummyPacketsAndItsIkeFlowGetsKeepalives) {
   proto::ChildSa& child_sa = *command.mutable_sa_set()->mutable_child_sas(0);
   child_sa.mutable_peer()->set_port(raw_esp_port);
   *command.mutable_sa_set()->mutable_separate_ike_peer() = to_proto(peer);

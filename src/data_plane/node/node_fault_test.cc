@@ -11,7 +11,7 @@ namespace {
 
 class NodeFaultTest : public testing::TestWithParam<std::uint64_t>, public NodeCluster {
  public:
-  NodeFaultTest() : NodeCluster(GetParam()) {}
+  NodeFaultTest() : NodeCluster(static_cast<DataPaths>(GetParam() % 3), GetParam()) {}
 
   std::size_t draw_index(std::size_t count) {
     return random.generate_integer<std::uint32_t>() % count;

@@ -1,15 +1,19 @@
 #include "data_plane/node/synthetic_frontend.h"
 
+#include "data_plane/packet_io/link/link_format.h"
+#include "data_plane/packet_io/link/steered_format.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
 namespace {
 
 constexpr Vni vni = 1;
+constexpr TunnelIndex tunnels_per_tenant = 2;
 constexpr Epoch epoch = 1;
 constexpr std::size_t ledger_key_size = 32;
 
-// Serves as every peer, VTEP and host. It appears only inside link records.
+// Serves as every peer, VTEP and host. No packet may be sent to it on a real network.
 Endpoint get_remote_endpoint() {
   constexpr std::array<std::uint8_t, IpAddress::ipv4_size> address{192, 0, 2, 1};
   return {IpAddress::read_ipv4(address.data()), 4500};
@@ -21,10 +25,11 @@ std::string generate_key(RandomSource& random, std::size_t size) {
   return copy_to_string(key);
 }
 
-proto::TunnelSpec make_spec() {
+proto::TunnelSpec make_spec(TunnelIndex index) {
   proto::TunnelSpec spec;
   proto::NetworkRecord& network = *spec.mutable_network();
   network.set_vni(vni);
+  network.set_tenant(std::to_string(index / tunnels_per_tenant));
   proto::VxlanRoute& route = *network.add_routes();
   *route.mutable_prefix() = to_proto(IpPrefix{get_remote_endpoint().address, 32});
   *route.mutable_vtep() = to_proto(get_remote_endpoint());
@@ -53,17 +58,13 @@ proto::ChildSa make_child_sa(TunnelIndex index, proto::EspCipher cipher, RandomS
   return sa;
 }
 
-void write_inner_packet(MutableByteSpan packet) {
-  const IpAddress address = get_remote_endpoint().address;
-  std::ranges::fill(packet, 0);
-  write_ip_header(packet, {address, address, ip_protocol_udp});
-}
-
 }  // namespace
 
 SyntheticFrontend::SyntheticFrontend(const Config& config, DatagramOutput& output,
                                      RandomSource& random)
-    : random_(random),
+    : config_(config),
+      output_(output),
+      random_(random),
       incarnation_(IncarnationId::generate(random)),
       worker_{OwnerId::generate(random), 0},
       link_(make_link_member_id(incarnation_), config.mtu, output, drops_) {
@@ -86,28 +87,56 @@ proto::AcquireCommand SyntheticFrontend::add_tunnel(proto::EspCipher cipher) {
   command.set_tunnel_index(index);
   command.set_epoch(epoch);
   *command.mutable_worker() = to_proto(worker_);
-  *command.mutable_spec() = make_spec();
+  *command.mutable_spec() = make_spec(index);
   command.mutable_sa_set()->set_version(1);
   *command.mutable_sa_set()->add_child_sas() = sa;
   return command;
 }
 
-void SyntheticFrontend::write_inbound_packet(TunnelIndex index, std::size_t inner_size) {
-  auto& [transform, number] = peers_[index - 1];
-  const MutableByteSpan packet =
-      link_.reserve_record(make_link_member_id(worker_),
-                           {.type = LinkRecordType::esp_packet, .endpoint = get_remote_endpoint()},
-                           transform.get_packet_size(inner_size));
-  const MutableByteSpan inner_packet = packet.subspan(transform.get_payload_offset(), inner_size);
-  write_inner_packet(inner_packet);
-  ++number;
-  transform.encrypt_packet(number, /*iv=*/number, inner_packet, packet);
+std::size_t SyntheticFrontend::write_packets(TunnelIndex index, bool is_inbound,
+                                             std::size_t inner_size, std::size_t packet_count) {
+  const LinkMemberId worker = make_link_member_id(worker_);
+  Bytes aggregate;
+  for (std::size_t count = 0; count < packet_count; ++count) {
+    const Bytes payload = make_edge_payload(index, is_inbound, inner_size);
+    if (config_.data_path == DataPath::direct) {
+      aggregate.insert(aggregate.end(), payload.begin(), payload.end());
+    } else if (is_inbound) {
+      link_.write_record(
+          worker, {.type = LinkRecordType::esp_packet, .endpoint = get_remote_endpoint()}, payload);
+    } else {
+      link_.write_record(worker,
+                         {.type = LinkRecordType::tenant_packet, .tunnel_index = index, .vni = vni},
+                         ByteSpan(payload).subspan(vxlan_headers_size));
+    }
+  }
+  if (!aggregate.empty()) {
+    const SteeredKind tenant_kind =
+        packet_count > 1 ? steered_kind_tenant_aggregate : steered_kind_tenant;
+    const SteeredFields fields{is_inbound ? steered_kind_esp : tenant_kind, index, ++steered_count_,
+                               make_link_id(make_link_member_id(incarnation_), worker),
+                               get_remote_endpoint()};
+    output_.send_datagram(config_.worker_endpoint, make_steered_datagram(fields, aggregate));
+  }
+  return aggregate.size() / packet_count;
 }
 
-void SyntheticFrontend::write_outbound_packet(TunnelIndex index, std::size_t inner_size) {
-  write_inner_packet(link_.reserve_record(
-      make_link_member_id(worker_),
-      {.type = LinkRecordType::tenant_packet, .tunnel_index = index, .vni = vni}, inner_size));
+Bytes SyntheticFrontend::make_edge_payload(TunnelIndex index, bool is_inbound,
+                                           std::size_t inner_size) {
+  auto& [transform, number] = peers_[index - 1];
+  Bytes payload(is_inbound ? transform.get_packet_size(inner_size)
+                           : vxlan_headers_size + inner_size);
+  const MutableByteSpan packet = MutableByteSpan(payload).subspan(
+      is_inbound ? transform.get_payload_offset() : vxlan_headers_size, inner_size);
+  const IpAddress address = get_remote_endpoint().address;
+  write_ip_header(packet, {address, address, ip_protocol_udp});
+  if (is_inbound) {
+    ++number;
+    transform.encrypt_packet(number, /*iv=*/number, packet, payload);
+  } else {
+    write_vxlan_headers(payload, {.vni = vni});
+  }
+  return payload;
 }
 
 }  // namespace ipsecgw

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "data_plane/esp/transform.h"
+#include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "proto/transfer.pb.h"
 #include "shared/common/random.h"
@@ -17,6 +18,7 @@ class SyntheticFrontend {
     Endpoint endpoint;
     Endpoint worker_endpoint;
     std::size_t mtu = default_link_mtu;
+    DataPath data_path = DataPath::relay;
   };
 
   // output and random must outlive this object.
@@ -29,8 +31,15 @@ class SyntheticFrontend {
   [[nodiscard]] proto::AcquireCommand add_tunnel(proto::EspCipher cipher);
 
   // inner_size is at least that of the IPv4 and UDP headers.
-  void write_inbound_packet(TunnelIndex index, std::size_t inner_size);
-  void write_outbound_packet(TunnelIndex index, std::size_t inner_size);
+  void write_inbound_packet(TunnelIndex index, std::size_t inner_size) {
+    write_packets(index, /*is_inbound=*/true, inner_size, 1);
+  }
+  void write_outbound_packet(TunnelIndex index, std::size_t inner_size) {
+    write_packets(index, /*is_inbound=*/false, inner_size, 1);
+  }
+  // On the direct path they leave at once, as one aggregate. Returns the size of its segments.
+  std::size_t write_packets(TunnelIndex index, bool is_inbound, std::size_t inner_size,
+                            std::size_t packet_count);
   void flush_packets() { link_.flush_segments(); }
 
  private:
@@ -39,6 +48,11 @@ class SyntheticFrontend {
     esp::SequenceNumber last_number = 0;
   };
 
+  // Returns the UDP payload that a peer or VTEP sends.
+  [[nodiscard]] Bytes make_edge_payload(TunnelIndex index, bool is_inbound, std::size_t inner_size);
+
+  Config config_;
+  DatagramOutput& output_;
   RandomSource& random_;
   IncarnationId incarnation_;
   WorkerId worker_;
@@ -46,6 +60,7 @@ class SyntheticFrontend {
   DropCounters drops_;
   LinkPort link_;
   std::deque<Peer> peers_;
+  std::uint32_t steered_count_ = 0;
 };
 
 }  // namespace ipsecgw

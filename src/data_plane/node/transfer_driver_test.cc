@@ -17,9 +17,9 @@ using testing::SizeIs;
 constexpr proto::TunnelPhase acquiring = proto::TUNNEL_PHASE_ACQUIRING;
 constexpr proto::TunnelPhase active = proto::TUNNEL_PHASE_ACTIVE;
 
-class TransferTest : public testing::Test, public NodeCluster {
+class TransferTest : public testing::TestWithParam<DataPaths>, public NodeCluster {
  public:
-  TransferTest() {
+  TransferTest() : NodeCluster(GetParam()) {
     place_tunnel(source);
     send_next_packets();
     loop.run_for(settle_time);
@@ -76,7 +76,10 @@ class TransferTest : public testing::Test, public NodeCluster {
   Timer traffic_timer{loop};
 };
 
-TEST_F(TransferTest, MovesBetweenNodesAndWorkersWithoutLossOrReordering) {
+INSTANTIATE_TEST_SUITE_P(DataPaths, TransferTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct, DataPaths::mixed));
+
+TEST_P(TransferTest, MovesBetweenNodesAndWorkersWithoutLossOrReordering) {
   start_traffic();
   for (const WorkerId& worker : {target, get_worker(1, 1), source, target, get_worker(2)}) {
     move_tunnel(worker);
@@ -91,7 +94,7 @@ TEST_F(TransferTest, MovesBetweenNodesAndWorkersWithoutLossOrReordering) {
   EXPECT_EQ(get_counters(source).ledger_entry_count, 0);
 }
 
-TEST_F(TransferTest, DeliversBufferedCbcPackets) {
+TEST_P(TransferTest, DeliversBufferedCbcPackets) {
   add_sa(2);
   proto::ChildSa& sa = *command.mutable_sa_set()->mutable_child_sas(1);
   sa.mutable_parameters()->set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
@@ -114,7 +117,7 @@ TEST_F(TransferTest, DeliversBufferedCbcPackets) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1, 2, 3));
 }
 
-TEST_F(TransferTest, ChargesWaitingOutboundPacketsToThePeakRate) {
+TEST_P(TransferTest, ChargesWaitingOutboundPacketsToThePeakRate) {
   command.mutable_spec()->set_peak_bits_per_second(make_outbound_packet(0).size() * 8 * 40);
   edge = {};
   drop_datagrams(is_transfer_datagram);
@@ -127,7 +130,38 @@ TEST_F(TransferTest, ChargesWaitingOutboundPacketsToThePeakRate) {
   EXPECT_NEAR(static_cast<double>(get_drop_count(target, DropReason::above_peak_rate)), 90, 1);
 }
 
-TEST_F(TransferTest, KeepsOrderIfTheOldPathIsSlower) {
+TEST_P(TransferTest, ChargesWaitingEspToThePeakRateOnceItIsAuthenticated) {
+  command.mutable_spec()->set_peak_bits_per_second(make_inbound_packet(0).size() * 8 * 40);
+  edge = {};
+  drop_datagrams(is_transfer_datagram);
+  start_acquire(target);
+  steer_tunnel();
+  for (PacketId id = 2; id <= 101; ++id) {
+    send_inbound(1);  // A replay uses no credit.
+    send_inbound(id);
+  }
+  loop.run_for(1ms);
+  heal_network();
+  wait_for_phase(active);
+  EXPECT_NEAR(static_cast<double>(collect_delivered_ids().size()), 10, 1);
+}
+
+TEST_P(TransferTest, BacklogOfEspWithinThePeakRateIsNotABurst) {
+  command.mutable_spec()->set_peak_bits_per_second(make_inbound_packet(0).size() * 8 * 100);
+  isolate_from_nodes(0);
+  start_acquire(target);
+  steer_tunnel();
+  for (int count = 0; count < 24; ++count) send_next_packets();
+  for (int count = 0; count < 20; ++count) {
+    loop.run_for(10ms);
+    send_next_packets();
+  }
+  heal_network();
+  wait_for_phase(active);
+  EXPECT_THAT(collect_delivered_ids(), SizeIs(packet_count));
+}
+
+TEST_P(TransferTest, KeepsOrderIfTheOldPathIsSlower) {
   network.set_delivery_policy([](const ReceivedDatagram& datagram) {
     const bool is_old_path =
         !is_transfer_datagram(datagram) && (datagram.source.address == get_node_address(0) ||
@@ -139,7 +173,7 @@ TEST_F(TransferTest, KeepsOrderIfTheOldPathIsSlower) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, CompletesThroughAWitnessIfSourceAndTargetCannotReachEachOther) {
+TEST_P(TransferTest, CompletesThroughAWitnessIfSourceAndTargetCannotReachEachOther) {
   drop_datagrams([](const ReceivedDatagram& datagram) {
     return std::set{datagram.source.address, datagram.destination.address} ==
            std::set{get_node_address(0), get_node_address(1)};
@@ -149,7 +183,7 @@ TEST_F(TransferTest, CompletesThroughAWitnessIfSourceAndTargetCannotReachEachOth
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, KeepsOutboundOrderWhenAFasterFrontendJoins) {
+TEST_P(TransferTest, KeepsOutboundOrderWhenAFasterFrontendJoins) {
   for (int joining_index = 0; joining_index < 2; ++joining_index) {
     const auto send_packet = [&] {
       frontends[1 - joining_index].steer_packet(make_tenant_record(),
@@ -174,14 +208,14 @@ TEST_F(TransferTest, KeepsOutboundOrderWhenAFasterFrontendJoins) {
   EXPECT_TRUE(std::ranges::is_sorted(packets, {}, &DecryptedPacket::number));
 }
 
-TEST_F(TransferTest, SourceKeepsForwardingUntilSteeringSwitches) {
+TEST_P(TransferTest, SourceKeepsForwardingUntilSteeringSwitches) {
   start_acquire(target);
   loop.run_for(10s);
   expect_lossless_history();
   EXPECT_TRUE(has_phase(acquiring));
 }
 
-TEST_F(TransferTest, CompletesIfEndMarkersArriveBeforeTheRequest) {
+TEST_P(TransferTest, CompletesIfEndMarkersArriveBeforeTheRequest) {
   drop_datagrams(is_transfer_datagram);
   start_traffic();
   start_acquire(target);
@@ -192,7 +226,7 @@ TEST_F(TransferTest, CompletesIfEndMarkersArriveBeforeTheRequest) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, CompletesIfEndMarkersAndEchoAreLost) {
+TEST_P(TransferTest, CompletesIfEndMarkersAndEchoAreLost) {
   start_acquire(target);
   const Endpoint link = to_endpoint(nodes[0].get_descriptor().workers(0).link());
   drop_datagrams([&](const ReceivedDatagram& datagram) { return datagram.destination == link; });
@@ -203,7 +237,7 @@ TEST_F(TransferTest, CompletesIfEndMarkersAndEchoAreLost) {
   EXPECT_EQ(get_counters(source).drain_timeouts.get_value(), 1);
 }
 
-TEST_F(TransferTest, IdleTunnelMovesWithoutEndMarkersOnceTheShardReportsSteering) {
+TEST_P(TransferTest, IdleTunnelMovesWithoutEndMarkersOnceTheShardReportsSteering) {
   start_acquire(target);
   command.set_is_steered(true);
   send_command();
@@ -211,7 +245,7 @@ TEST_F(TransferTest, IdleTunnelMovesWithoutEndMarkersOnceTheShardReportsSteering
   EXPECT_TRUE(has_phase(active));
 }
 
-TEST_F(TransferTest, ForwardsLatePacketsOfFrontendThatHasNotSwitched) {
+TEST_P(TransferTest, ForwardsLatePacketsOfFrontendThatHasNotSwitched) {
   start_traffic();
   start_acquire(target);
   frontends[0].steer_tunnel(test_tunnel_index, command.epoch(), target);
@@ -220,7 +254,7 @@ TEST_F(TransferTest, ForwardsLatePacketsOfFrontendThatHasNotSwitched) {
   EXPECT_GT(get_counters(source).forwarded_packets.get_value(), 0);
 }
 
-TEST_F(TransferTest, RepeatsReleaseWhoseResponseIsLost) {
+TEST_P(TransferTest, RepeatsReleaseWhoseResponseIsLost) {
   drop_datagrams([](const ReceivedDatagram& datagram) {
     return is_transfer_datagram(datagram) && datagram.source.address == get_node_address(0);
   });
@@ -235,7 +269,7 @@ TEST_F(TransferTest, RepeatsReleaseWhoseResponseIsLost) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, KeepsOrderOfLargeBacklogThroughTheNextMove) {
+TEST_P(TransferTest, KeepsOrderOfLargeBacklogThroughTheNextMove) {
   drop_datagrams(is_transfer_datagram);
   start_acquire(target);
   steer_tunnel();
@@ -255,7 +289,7 @@ TEST_F(TransferTest, KeepsOrderOfLargeBacklogThroughTheNextMove) {
   EXPECT_EQ(get_counters(target).forwarded_packets.get_value(), 0);
 }
 
-TEST_F(TransferTest, ReleasesManySparseWindowsWithinTheMtu) {
+TEST_P(TransferTest, ReleasesManySparseWindowsWithinTheMtu) {
   constexpr SaId sa_count = 16;
   for (SaId sa_id = 2; sa_id <= sa_count; ++sa_id) add_sa(sa_id);
   send_command();
@@ -281,7 +315,7 @@ TEST_F(TransferTest, ReleasesManySparseWindowsWithinTheMtu) {
   EXPECT_EQ(collect_delivered_ids(), std::vector<PacketId>(sa_count, 2));
 }
 
-TEST_F(TransferTest, ReturnsToPredecessorThatHasNotDiscarded) {
+TEST_P(TransferTest, ReturnsToPredecessorThatHasNotDiscarded) {
   start_traffic();
   start_acquire(target);
   steer_tunnel();
@@ -293,7 +327,7 @@ TEST_F(TransferTest, ReturnsToPredecessorThatHasNotDiscarded) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, FencesPredecessorThatNeverSawItsCommand) {
+TEST_P(TransferTest, FencesPredecessorThatNeverSawItsCommand) {
   commit_acquire(target);
   proto::AcquireCommand late_command = command;
   late_command.mutable_predecessors(0)->mutable_sealed();
@@ -308,7 +342,7 @@ TEST_F(TransferTest, FencesPredecessorThatNeverSawItsCommand) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, RefusesReleaseToSupersededTarget) {
+TEST_P(TransferTest, RefusesReleaseToSupersededTarget) {
   drop_datagrams([](const ReceivedDatagram& datagram) {
     return is_transfer_datagram(datagram) && datagram.source.address == get_node_address(1);
   });
@@ -323,7 +357,7 @@ TEST_F(TransferTest, RefusesReleaseToSupersededTarget) {
   EXPECT_EQ(get_counters(target).activations.get_value(), 0);
 }
 
-TEST_F(TransferTest, IgnoresResponseThatWasDelayedFromEarlierAcquire) {
+TEST_P(TransferTest, IgnoresResponseThatWasDelayedFromEarlierAcquire) {
   network.set_delivery_policy([](const ReceivedDatagram& datagram) {
     return is_transfer_datagram(datagram) ? std::vector<Duration>{network_delay, 20ms}
                                           : std::vector{network_delay};
@@ -339,7 +373,7 @@ TEST_F(TransferTest, IgnoresResponseThatWasDelayedFromEarlierAcquire) {
   expect_lossless_history();
 }
 
-TEST_F(TransferTest, InstallsSaSetThatArrivesDuringTheMove) {
+TEST_P(TransferTest, InstallsSaSetThatArrivesDuringTheMove) {
   start_acquire(target);
   add_sa(2);
   send_command();
@@ -351,7 +385,7 @@ TEST_F(TransferTest, InstallsSaSetThatArrivesDuringTheMove) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1, 7));
 }
 
-TEST_F(TransferTest, UsesSealedLedgerOfLivePredecessorThatFails) {
+TEST_P(TransferTest, UsesSealedLedgerOfLivePredecessorThatFails) {
   isolate_address(get_node_address(0));
   start_acquire(target);
   steer_tunnel();
@@ -363,7 +397,7 @@ TEST_F(TransferTest, UsesSealedLedgerOfLivePredecessorThatFails) {
   expect_counters_recovered();
 }
 
-TEST_F(TransferTest, BuffersWhilePredecessorIsBeingSealed) {
+TEST_P(TransferTest, BuffersWhilePredecessorIsBeingSealed) {
   isolate_address(get_node_address(0));
   commit_acquire(target);
   send_command(command);
@@ -378,7 +412,7 @@ TEST_F(TransferTest, BuffersWhilePredecessorIsBeingSealed) {
   EXPECT_THAT(collect_sent_packets(), SizeIs(2));
 }
 
-TEST_F(TransferTest, RegistersCountersOfIdleTunnelBeforeActivation) {
+TEST_P(TransferTest, RegistersCountersOfIdleTunnelBeforeActivation) {
   move_tunnel(target);
   isolate_address(get_node_address(1));
   seal_owner(target.owner);
@@ -386,7 +420,7 @@ TEST_F(TransferTest, RegistersCountersOfIdleTunnelBeforeActivation) {
   expect_counters_recovered();
 }
 
-TEST_F(TransferTest, SealedOwnerThatStillRunsDeliversNothing) {
+TEST_P(TransferTest, SealedOwnerThatStillRunsDeliversNothing) {
   seal_owner(source.owner);
   isolate_from_nodes(0);
   send_inbound(2);
@@ -399,7 +433,7 @@ TEST_F(TransferTest, SealedOwnerThatStillRunsDeliversNothing) {
   expect_counters_recovered();
 }
 
-TEST_F(TransferTest, NewOwnerDoesNotAnswerForTheOldOne) {
+TEST_P(TransferTest, NewOwnerDoesNotAnswerForTheOldOne) {
   proto::NodeDirective directive = make_directive(0);
   directive.mutable_record()->set_state(proto::OWNER_STATE_FAILED);
   send_directive(0, directive);
@@ -412,7 +446,7 @@ TEST_F(TransferTest, NewOwnerDoesNotAnswerForTheOldOne) {
   EXPECT_EQ(get_counters(source).tunnel_count, 0);
 }
 
-TEST_F(TransferTest, AbbreviatedCommandIsAnsweredAndStartsNothing) {
+TEST_P(TransferTest, AbbreviatedCommandIsAnsweredAndStartsNothing) {
   proto::AcquireCommand query = command;
   query.clear_sa_set();
   query.clear_spec();
@@ -426,7 +460,7 @@ TEST_F(TransferTest, AbbreviatedCommandIsAnsweredAndStartsNothing) {
   EXPECT_EQ(get_counters(target).tunnel_count, 0);
 }
 
-TEST_F(TransferTest, DiscardKeepsTheFence) {
+TEST_P(TransferTest, DiscardKeepsTheFence) {
   send_discard(source, command.epoch() + 1);
   loop.run_for(settle_time);
   EXPECT_EQ(tunnel_statuses[source][test_tunnel_index].phase(), proto::TUNNEL_PHASE_DISCARDED);
@@ -437,7 +471,7 @@ TEST_F(TransferTest, DiscardKeepsTheFence) {
   EXPECT_EQ(get_drop_count(source, DropReason::unknown_tunnel), 1);
 }
 
-TEST_F(TransferTest, ReusedIndexInheritsNothing) {
+TEST_P(TransferTest, ReusedIndexInheritsNothing) {
   edge = {};
   command.mutable_spec()->set_tunnel_uid(2);
   command.mutable_spec()->mutable_network()->set_vni(test_vni + 1);
@@ -451,7 +485,7 @@ TEST_F(TransferTest, ReusedIndexInheritsNothing) {
   EXPECT_THAT(collect_sent_packets(), IsEmpty());
 }
 
-TEST_F(TransferTest, BuffersHalfASecondOfTheCommitmentForPendingSpi) {
+TEST_P(TransferTest, BuffersHalfASecondOfTheCommitmentForPendingSpi) {
   command.mutable_spec()->set_revision(command.spec().revision() + 1);
   *command.mutable_spec()->mutable_committed_rate() = to_proto(TrafficRate{1.2e9, 10'000});
   const proto::ChildSa new_sa = make_test_sa(2);
@@ -477,7 +511,7 @@ TEST_F(TransferTest, BuffersHalfASecondOfTheCommitmentForPendingSpi) {
   EXPECT_EQ(collect_delivered_ids(), expected_ids);
 }
 
-TEST_F(TransferTest, BoundsTheBufferOfOneTunnel) {
+TEST_P(TransferTest, BoundsTheBufferOfOneTunnel) {
   drop_datagrams(is_transfer_datagram);
   start_acquire(target);
   steer_tunnel();

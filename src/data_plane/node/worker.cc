@@ -28,7 +28,9 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       channel_(context.options.incarnation, as_byte_span(directive.ledger_key()),
                context.options.get_max_datagram_size(), context.random, context.ledger_output),
       ledger_(id_, context.options.ledger, channel_, counters_.ledger, current_time),
-      frontends_(link_, context.options.ledger.failure_timeout),
+      frontends_(link_, context.options.ledger.failure_timeout,
+                 context.edge_output != nullptr ? ProbeResponseKind::reads_ring
+                                                : ProbeResponseKind::reads_socket),
       tunnels_(ledger_, frontends_, context.options.measured_capacity),
       rate_limits_(tunnels_, link_),
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),

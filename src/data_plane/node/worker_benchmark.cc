@@ -1,81 +1,210 @@
-// The cost of one worker without its system calls: link parsing, ESP, and its side of the ledger.
+// The time per packet of one worker and its three witnesses, without system calls. The packets are
+// made in advance, and there are too many of them to stay in a core's cache.
 #include <benchmark/benchmark.h>
 
 #include <random>
 
 #include "data_plane/node/synthetic_frontend.h"
+#include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
-#include "shared/packet/testing/recording_output.h"
+#include "shared/packet/copy_bytes.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t packets_per_batch = 64;
-constexpr std::array packet_sizes{64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1400};
-constexpr Endpoint frontend_endpoint{.port = 1};
+constexpr std::size_t batches_per_pass = 512;
+constexpr std::size_t witness_count = 3;
+constexpr Duration arrival_interval = 800ns;  // Sets the number of packets in a ledger round.
+constexpr std::size_t full_packet_size = 1400;
+constexpr Endpoint frontend_endpoint{.port = 1000};
 
-class DiscardingOutput final : public DatagramOutput {
+// Keeps what is sent, in contiguous memory as a receive ring does.
+class MemoryQueue final : public DatagramOutput {
  public:
-  void send_batch(std::span<const OutgoingDatagram> /*datagrams*/) override {}
-};
-
-// IMIX packets in both directions, spread uniformly, which is the caches' worst case.
-void send_mixed_batch(SyntheticFrontend& frontend, std::size_t tunnel_count,
-                      std::mt19937_64& engine) {
-  for (std::size_t count = 0; count < packets_per_batch; ++count) {
-    const int size = packet_sizes[engine() % packet_sizes.size()];
-    const auto index = static_cast<TunnelIndex>(1 + engine() % tunnel_count);
-    if (engine() % 2 == 0) {
-      frontend.write_outbound_packet(index, size);
-    } else {
-      frontend.write_inbound_packet(index, size);
+  void send_batch(std::span<const OutgoingDatagram> batch) override {
+    for (const OutgoingDatagram& datagram : batch) {
+      const MutableByteSpan payload = payloads_.append_packet(datagram.get_size());
+      copy_bytes(datagram.header, payload);
+      copy_bytes(datagram.payload, payload.subspan(datagram.header.size()));
+      datagrams.push_back({frontend_endpoint, datagram.destination, payload});
     }
   }
-  frontend.flush_packets();
-}
-
-void process_mixed_packets(benchmark::State& state) {
-  DiscardingOutput output;
-  SeededRandom random(1);
-  WorkerCounters counters;
-  TimePoint current_time{1h};
-  RecordingOutput frontend_output;
-  SyntheticFrontend frontend({frontend_endpoint}, frontend_output, random);
-  Worker worker({0, {}, output, output, random, counters}, frontend.get_directive(), current_time);
-  const auto cipher = static_cast<proto::EspCipher>(state.range(1));
-  for (std::int64_t count = 0; count < state.range(0); ++count) {
-    worker.handle_acquire(frontend.add_tunnel(cipher), current_time);
-    benchmark::DoNotOptimize(worker.run_iteration(current_time));
+  void clear_datagrams() {
+    datagrams.clear();
+    payloads_.clear_packets();
   }
 
+  std::vector<ReceivedDatagram> datagrams;
+
+ private:
+  PacketBuffer<> payloads_;
+};
+
+class DiscardingOutput final : public DatagramOutput, public EdgeOutput {
+ public:
+  void send_batch(std::span<const OutgoingDatagram> /*datagrams*/) override {}
+  MutableByteSpan reserve_datagram(const EdgeHeader& /*header*/, std::size_t size) override {
+    return payloads_.append_packet(size);
+  }
+  bool flush_datagrams() override {
+    payloads_.clear_packets();
+    return true;
+  }
+
+ private:
+  PacketBuffer<> payloads_;
+};
+
+class WorkerBenchmark {
+ public:
+  // The arguments of state are the tunnel count and the cipher.
+  WorkerBenchmark(benchmark::State& state, DataPath data_path)
+      : state_(state),
+        frontend_({.endpoint = frontend_endpoint, .data_path = data_path}, input_, random_) {
+    proto::NodeDirective directive = frontend_.get_directive();
+    while (witnesses_.size() < witness_count) add_witness(directive);
+    worker_.emplace(WorkerContext{0,
+                                  {},
+                                  output_,
+                                  updates_,
+                                  random_,
+                                  counters_,
+                                  data_path == DataPath::direct ? &output_ : nullptr},
+                    directive, time_);
+    for (std::int64_t count = 0; count < state.range(0); ++count) {
+      worker_->handle_acquire(frontend_.add_tunnel(static_cast<proto::EspCipher>(state.range(1))),
+                              time_);
+      run_iteration();
+    }
+  }
+
+  // write_batch sends batch_size packets from the front end to the queue.
+  void run_passes(std::size_t batch_size,
+                  absl::FunctionRef<void(SyntheticFrontend&, MemoryQueue&)> write_batch) {
+    while (state_.KeepRunningBatch(static_cast<std::int64_t>(batches_per_pass * batch_size))) {
+      input_.clear_datagrams();
+      std::array<std::size_t, batches_per_pass> batch_ends{};
+      for (std::size_t& batch_end : batch_ends) {
+        write_batch(frontend_, input_);
+        frontend_.flush_packets();
+        batch_end = input_.datagrams.size();
+      }
+      const TimePoint start_time = Clock::now();
+      run_pass(batch_ends, batch_size);
+      state_.SetIterationTime(to_seconds(Clock::now() - start_time));
+    }
+    const std::uint64_t processed_count =
+        counters_.inbound.packets.get_value() + counters_.outbound.packets.get_value();
+    IPSECGW_CHECK(std::cmp_equal(processed_count, state_.iterations()) &&
+                      counters_.drops.get_total_count() == 0,
+                  "processed_count={}, expected {} without drops", processed_count,
+                  state_.iterations());
+  }
+
+ private:
+  void add_witness(proto::NodeDirective& directive) {
+    const NodeOptions options{IncarnationId::generate(random_)};
+    proto::Witness& member = *directive.mutable_record()->mutable_witness_set()->add_witnesses();
+    *member.mutable_incarnation() = to_proto(options.incarnation);
+    *member.mutable_endpoint() =
+        to_proto(Endpoint{.port = static_cast<std::uint16_t>(witnesses_.size())});
+    witnesses_.emplace_back(options, acknowledgements_, random_, counters_.drops, time_)
+        .handle_directive(directive);
+  }
+
+  // Not inlined, so that a profile can select it.
+  [[gnu::noinline]] void run_pass(std::span<const std::size_t> batch_ends, std::size_t batch_size) {
+    std::size_t batch_start = 0;
+    for (const std::size_t batch_end : batch_ends) {
+      time_ += batch_size * arrival_interval;
+      worker_->handle_link_datagrams(std::span(input_.datagrams)
+                                         .first(batch_end)
+                                         .subspan(std::exchange(batch_start, batch_end)),
+                                     time_);
+      run_iteration();
+    }
+  }
+
+  void run_iteration() {
+    std::ignore = worker_->run_iteration(time_);
+    for (const ReceivedDatagram& update : updates_.datagrams) {
+      witnesses_[update.destination.port].handle_datagrams({&update, 1}, time_);
+    }
+    updates_.clear_datagrams();
+    worker_->handle_ledger_datagrams(acknowledgements_.datagrams, time_);
+    acknowledgements_.clear_datagrams();
+  }
+
+  benchmark::State& state_;
+  SeededRandom random_{1};
+  TimePoint time_{1h};
+  WorkerCounters counters_;
+  MemoryQueue input_;
+  MemoryQueue updates_;
+  MemoryQueue acknowledgements_;
+  DiscardingOutput output_;
+  SyntheticFrontend frontend_;
+  std::deque<WitnessHost> witnesses_;
+  std::optional<Worker> worker_;
+};
+
+// Both directions. Half of the tunnels are idle, and the others have Zipf weights. The sizes are 7
+// parts 40-100 bytes, 4 parts 101-1,399 bytes and 1 part 1,400 bytes.
+void process_mixed_packets(benchmark::State& state, DataPath data_path) {
+  constexpr std::size_t batch_size = 64;
+  std::vector<double> weights((state.range(0) + 1) / 2);
+  for (double rank = 0; double& weight : weights) weight = 1 / ++rank;
+  std::discrete_distribution<TunnelIndex> ranks(weights.begin(), weights.end());
+  constexpr std::array size_bounds{40.0, 101.0, 1400.0, 1401.0};
+  constexpr std::array size_weights{7.0, 4.0, 1.0};
+  std::piecewise_constant_distribution<> sizes(size_bounds.begin(), size_bounds.end(),
+                                               size_weights.begin());
   std::mt19937_64 engine;
-  while (state.KeepRunningBatch(packets_per_batch)) {
-    send_mixed_batch(frontend, state.range(0), engine);
-    std::vector<RecordedDatagram> segments = frontend_output.take_datagrams();
-    std::vector<ReceivedDatagram> datagrams;
-    datagrams.reserve(segments.size());
-    for (auto& segment : segments) datagrams.push_back({frontend_endpoint, {}, segment.payload});
-    current_time += 200us;
-    const TimePoint start_time = Clock::now();
-    worker.handle_link_datagrams(datagrams, current_time);
-    benchmark::DoNotOptimize(worker.run_iteration(current_time));
-    state.SetIterationTime(to_seconds(Clock::now() - start_time));
-  }
-  const std::uint64_t processed_count =
-      counters.inbound.packets.get_value() + counters.outbound.packets.get_value();
-  IPSECGW_CHECK(std::cmp_equal(processed_count, state.iterations()),
-                "processed_count={}, expected {}", processed_count, state.iterations());
+  WorkerBenchmark(state, data_path).run_passes(batch_size, [&](SyntheticFrontend& frontend, auto&) {
+    for (std::size_t count = 0; count < batch_size; ++count) {
+      const auto size = static_cast<std::size_t>(sizes(engine));
+      const TunnelIndex index = 1 + 2 * ranks(engine);
+      if (engine() % 2 == 0) {
+        frontend.write_outbound_packet(index, size);
+      } else {
+        frontend.write_inbound_packet(index, size);
+      }
+    }
+  });
 }
-BENCHMARK(process_mixed_packets)
+BENCHMARK_CAPTURE(process_mixed_packets, direct, DataPath::direct)
+    ->Name("process_mixed_packets")
     ->ArgNames({"tunnels", "cipher"})
-    ->ArgsProduct({{1, 20'000}, {proto::ESP_CIPHER_AES_128_GCM}})
+    ->ArgsProduct({{1, 20'000}, {proto::ESP_CIPHER_AES_256_GCM}})
     ->ArgsProduct({{2000}, benchmark::CreateDenseRange(1, proto::EspCipher_MAX, 1)})
     ->UseManualTime();
-BENCHMARK(process_mixed_packets)
+BENCHMARK_CAPTURE(process_mixed_packets, relay, DataPath::relay)
+    ->Name("process_relayed_packets")
+    ->Args({2000, proto::ESP_CIPHER_AES_256_GCM})
+    ->UseManualTime();
+BENCHMARK_CAPTURE(process_mixed_packets, direct, DataPath::direct)
     ->Name("run_workers")
     ->Args({2000, proto::ESP_CIPHER_AES_256_GCM})
     ->ThreadRange(1, 8)
+    ->UseManualTime();
+
+// One tunnel's full-sized packets in one direction, as GSO aggregates.
+void process_aggregates(benchmark::State& state, bool is_inbound) {
+  constexpr std::size_t run_length = 44;
+  WorkerBenchmark(state, DataPath::direct)
+      .run_passes(run_length, [&](SyntheticFrontend& frontend, MemoryQueue& input) {
+        const std::size_t segment_size =
+            frontend.write_packets(/*index=*/1, is_inbound, full_packet_size, run_length);
+        input.datagrams.back().segment_size = static_cast<std::uint16_t>(segment_size);
+      });
+}
+BENCHMARK_CAPTURE(process_aggregates, inbound, true)
+    ->Args({1, proto::ESP_CIPHER_AES_256_GCM})
+    ->UseManualTime();
+BENCHMARK_CAPTURE(process_aggregates, outbound, false)
+    ->Args({1, proto::ESP_CIPHER_AES_256_GCM})
     ->UseManualTime();
 
 }  // namespace

@@ -27,9 +27,9 @@ std::vector<Bytes> make_fragments(const Bytes& packet) {
   return fragments;
 }
 
-class PacketPathLimitsTest : public testing::Test, public NodeCluster {
+class PacketPathLimitsTest : public testing::TestWithParam<DataPaths>, public NodeCluster {
  public:
-  PacketPathLimitsTest() { command.mutable_spec()->set_mtu(test_mtu); }
+  PacketPathLimitsTest() : NodeCluster(GetParam()) { command.mutable_spec()->set_mtu(test_mtu); }
 
   void restrict_selectors_to_dns() {
     proto::TrafficSelector& selector = *sa.mutable_parameters()->mutable_local_selectors(0);
@@ -49,7 +49,10 @@ class PacketPathLimitsTest : public testing::Test, public NodeCluster {
   esp::SequenceNumber sequence_number = 0;
 };
 
-TEST_F(PacketPathLimitsTest, LaterFragmentsPassPortSelectorsOnlyAfterMatchingFirstFragment) {
+INSTANTIATE_TEST_SUITE_P(DataPaths, PacketPathLimitsTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct));
+
+TEST_P(PacketPathLimitsTest, LaterFragmentsPassPortSelectorsOnlyAfterMatchingFirstFragment) {
   restrict_selectors_to_dns();
   place_tunnel(worker);
   for (const std::uint16_t port : std::array<std::uint16_t, 2>{53, 54}) {
@@ -69,7 +72,7 @@ TEST_F(PacketPathLimitsTest, LaterFragmentsPassPortSelectorsOnlyAfterMatchingFir
   EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 6);
 }
 
-TEST_F(PacketPathLimitsTest, SaWithPortSelectorsCarriesLargePacketsWhole) {
+TEST_P(PacketPathLimitsTest, SaWithPortSelectorsCarriesLargePacketsWhole) {
   restrict_selectors_to_dns();
   place_tunnel(worker);
   send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 3000));
@@ -78,7 +81,7 @@ TEST_F(PacketPathLimitsTest, SaWithPortSelectorsCarriesLargePacketsWhole) {
   EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
 }
 
-TEST_F(PacketPathLimitsTest, LimitsTheRateOfIcmpErrors) {
+TEST_P(PacketPathLimitsTest, LimitsTheRateOfIcmpErrors) {
   place_tunnel(worker);
   for (int count = 0; count < 150; ++count) {
     send_from_tenant(make_udp_packet("10.2.0.1:1", "10.1.0.1:2", test_mtu));
@@ -88,7 +91,7 @@ TEST_F(PacketPathLimitsTest, LimitsTheRateOfIcmpErrors) {
   EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 150);
 }
 
-TEST_F(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
+TEST_P(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
   place_tunnel(worker);
   const IpHeader header{make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_icmp,
                         /*hop_limit=*/1};
@@ -98,7 +101,7 @@ TEST_F(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
   EXPECT_THAT(collect_delivered_ids(), SizeIs(1));
 }
 
-TEST_F(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
+TEST_P(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
   proto::ChildSaParameters& parameters = *sa.mutable_parameters();
   parameters.set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
   parameters.set_inbound_key(std::string(64, 'i'));
@@ -114,7 +117,7 @@ TEST_F(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
             get_icmp_type_and_code(IcmpErrorKind::too_big, AddressFamily::ipv4));
 }
 
-TEST_F(PacketPathLimitsTest, SegmentsTcpAggregateAgainInsteadOfRejectingIt) {
+TEST_P(PacketPathLimitsTest, SegmentsTcpAggregateAgainInsteadOfRejectingIt) {
   place_tunnel(worker);
   Bytes segment = decode_hex("0001 0002 00000001 00000001 5018 ffff 0000 0000");
   segment.resize(1380);
@@ -141,7 +144,7 @@ Bytes make_router_error(std::string_view recipient, std::string_view source,
                         message);
 }
 
-TEST_F(PacketPathLimitsTest, IcmpErrorFromOutsideTheSelectorsPassesIfItsQuoteMatchesThem) {
+TEST_P(PacketPathLimitsTest, IcmpErrorFromOutsideTheSelectorsPassesIfItsQuoteMatchesThem) {
   restrict_selectors_to_dns();
   place_tunnel(worker);
   send_from_peer(make_router_error("10.2.0.1", "10.2.0.1:54", "10.1.0.1:9"));

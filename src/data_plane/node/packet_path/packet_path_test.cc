@@ -14,8 +14,10 @@ using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-class PacketPathTest : public testing::Test, public NodeCluster {
+class PacketPathTest : public testing::TestWithParam<DataPaths>, public NodeCluster {
  public:
+  PacketPathTest() : NodeCluster(GetParam()) {}
+
   // Places the tunnel as if a failed owner had left these counters for SA 1.
   void place_with_counters(std::uint64_t inbound_mark, std::uint64_t outbound_limit) {
     *command.mutable_worker() = to_proto(worker);
@@ -48,7 +50,10 @@ class PacketPathTest : public testing::Test, public NodeCluster {
   const WorkerId worker = get_worker(0);
 };
 
-TEST_F(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
+INSTANTIATE_TEST_SUITE_P(DataPaths, PacketPathTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct));
+
+TEST_P(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
   place_tunnel(worker);
   send_inbound(1);
   loop.run_for(settle_time);
@@ -63,7 +68,7 @@ TEST_F(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
               ElementsAre(RecordedDatagram{make_endpoint(test_vtep), expected_payload}));
 }
 
-TEST_F(PacketPathTest, IvHoldsEpochOffsetAndSequenceNumber) {
+TEST_P(PacketPathTest, IvHoldsEpochOffsetAndSequenceNumber) {
   command.set_epoch(test_first_epoch + 3);
   place_tunnel(worker);
   send_outbound(41);
@@ -73,7 +78,7 @@ TEST_F(PacketPathTest, IvHoldsEpochOffsetAndSequenceNumber) {
   EXPECT_EQ(edge.peer_datagrams[0].destination, make_endpoint(test_peer));
 }
 
-TEST_F(PacketPathTest, CbcBatchesKeepOrderAndRejectReplaysAndForgeries) {
+TEST_P(PacketPathTest, CbcBatchesKeepOrderAndRejectReplaysAndForgeries) {
   proto::ChildSaParameters& parameters = *get_first_sa().mutable_parameters();
   parameters.set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);
   parameters.set_uses_esn(true);
@@ -94,14 +99,14 @@ TEST_F(PacketPathTest, CbcBatchesKeepOrderAndRejectReplaysAndForgeries) {
   EXPECT_THAT(collect_delivered_ids(), testing::ElementsAreArray(expected_ids));
 }
 
-TEST_F(PacketPathTest, AcceptsReorderedPacketsAndRejectsReplays) {
+TEST_P(PacketPathTest, AcceptsReorderedPacketsAndRejectsReplays) {
   place_tunnel(worker);
   for (const int number : {5, 3, 5, 3, 4}) send_inbound(number);
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(5, 3, 4));
   EXPECT_EQ(get_drop_count(worker, DropReason::replayed), 2);
 }
 
-TEST_F(PacketPathTest, ForgedPacketDoesNotAdvanceTheWindow) {
+TEST_P(PacketPathTest, ForgedPacketDoesNotAdvanceTheWindow) {
   place_tunnel(worker);
   Bytes forged_packet = make_esp_packet(get_first_sa(), 100'000, make_inbound_packet(0));
   forged_packet.back() ^= 1U;
@@ -112,7 +117,7 @@ TEST_F(PacketPathTest, ForgedPacketDoesNotAdvanceTheWindow) {
   EXPECT_EQ(get_drop_count(worker, DropReason::authentication_failed), 1);
 }
 
-TEST_F(PacketPathTest, CountsEachRefusedPacketUnderItsReason) {
+TEST_P(PacketPathTest, CountsEachRefusedPacketUnderItsReason) {
   place_tunnel(worker);
   send_esp(1, make_inner_packet(0, "10.9.0.1", "10.2.0.1"));
   send_esp(2, make_inner_packet(0, "10.1.0.1", "10.9.0.1"));
@@ -139,7 +144,7 @@ TEST_F(PacketPathTest, CountsEachRefusedPacketUnderItsReason) {
   }
 }
 
-TEST_F(PacketPathTest, HoldsInboundPacketsUntilTheirMarkCommits) {
+TEST_P(PacketPathTest, HoldsInboundPacketsUntilTheirMarkCommits) {
   place_tunnel(worker);
   isolate_from_nodes(0);
   send_inbound(2);
@@ -152,14 +157,14 @@ TEST_F(PacketPathTest, HoldsInboundPacketsUntilTheirMarkCommits) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(2, 1));
 }
 
-TEST_F(PacketPathTest, DeliversWithOneWitnessUnreachable) {
+TEST_P(PacketPathTest, DeliversWithOneWitnessUnreachable) {
   place_tunnel(worker);
   isolate_from_nodes(1);
   send_inbound(1);
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
 }
 
-TEST_F(PacketPathTest, SendsOnlyBelowTheCommittedLimit) {
+TEST_P(PacketPathTest, SendsOnlyBelowTheCommittedLimit) {
   place_tunnel(worker);
   isolate_from_nodes(0);
   const Bytes packet = make_outbound_packet(0);
@@ -178,7 +183,7 @@ TEST_F(PacketPathTest, SendsOnlyBelowTheCommittedLimit) {
                                                   FieldsAre(1, number + 1, number + 1, 2)));
 }
 
-TEST_F(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
+TEST_P(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
   place_with_counters(/*inbound_mark=*/0, /*outbound_limit=*/0xffff'ffff);
   send_outbound(1);
   send_outbound(2);
@@ -189,7 +194,7 @@ TEST_F(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
 }
 
-TEST_F(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
+TEST_P(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
   command.set_epoch(test_first_epoch + esp::max_epoch_offset + 1);
   place_tunnel(worker);
   send_outbound(1);
@@ -197,7 +202,7 @@ TEST_F(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
 }
 
-TEST_F(PacketPathTest, ByteLifetimeCountsEachDirectionAcrossAMove) {
+TEST_P(PacketPathTest, ByteLifetimeCountsEachDirectionAcrossAMove) {
   const std::size_t esp_size = make_esp_packet(get_first_sa(), 1, make_inbound_packet(1)).size();
   command.mutable_spec()->set_child_lifetime_bytes(10 * esp_size);
   place_tunnel(get_worker(1));
@@ -218,14 +223,14 @@ TEST_F(PacketPathTest, ByteLifetimeCountsEachDirectionAcrossAMove) {
   EXPECT_THAT(get_status().expired_sa_ids(), ElementsAre(1));
 }
 
-TEST_F(PacketPathTest, FailoverRequestsTheRekeyOfAnSaWithAByteLifetime) {
+TEST_P(PacketPathTest, FailoverRequestsTheRekeyOfAnSaWithAByteLifetime) {
   command.mutable_spec()->set_child_lifetime_bytes(1'000'000'000);
   place_with_counters(/*inbound_mark=*/1, /*outbound_limit=*/1);
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
   EXPECT_THAT(get_status().expired_sa_ids(), IsEmpty());
 }
 
-TEST_F(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
+TEST_P(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
   get_first_sa().mutable_parameters()->set_uses_esn(true);
   place_with_counters(/*inbound_mark=*/0xffff'fffe, /*outbound_limit=*/0x1'0000'0000);
   for (const std::uint64_t number : {0x1'0000'0001UL, 0xffff'ffffUL, 0xffff'fffeUL}) {
@@ -238,7 +243,7 @@ TEST_F(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
   EXPECT_THAT(get_status().expiring_sa_ids(), IsEmpty());
 }
 
-TEST_F(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
+TEST_P(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
   place_tunnel(worker);
   send_esp(5, make_inbound_packet(5), "203.0.113.1:1000");
   send_esp(4, make_inbound_packet(4), "203.0.113.2:1000");
@@ -249,7 +254,7 @@ TEST_F(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
   EXPECT_EQ(to_endpoint(get_status().observed_peer()), expected_peer);
 }
 
-TEST_F(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
+TEST_P(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
   place_tunnel(worker);
   const std::string_view source = "198.51.100.77:1000";
   send_esp(1, make_inbound_packet(1), source);
@@ -265,7 +270,7 @@ TEST_F(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
   EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
 }
 
-TEST_F(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
+TEST_P(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
   place_tunnel(worker);
   const std::string_view source = "198.51.100.77:1000";
   send_esp(1, make_inbound_packet(1), source);
@@ -284,7 +289,7 @@ TEST_F(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
   EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
 }
 
-TEST_F(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
+TEST_P(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
   place_tunnel(worker);
   send_esp(1, make_inbound_packet(1), "203.0.113.1:1000");
   move_tunnel(get_worker(1));
@@ -299,7 +304,7 @@ TEST_F(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
   EXPECT_EQ(probe_peer_endpoint(), make_endpoint("203.0.113.2:2000"));
 }
 
-TEST_F(PacketPathTest, BuffersPendingSpiUntilItsKeysArrive) {
+TEST_P(PacketPathTest, BuffersPendingSpiUntilItsKeysArrive) {
   command.mutable_sa_set()->add_pending_inbound_spis(make_test_sa(2).parameters().inbound_spi());
   place_tunnel(worker);
   for (const int number : {1, 2, 1}) send_inbound(number, /*sa_id=*/2);
@@ -314,7 +319,7 @@ TEST_F(PacketPathTest, BuffersPendingSpiUntilItsKeysArrive) {
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(9, 1, 2, 3));
 }
 
-TEST_F(PacketPathTest, DropsPacketsOfAbandonedPendingSpi) {
+TEST_P(PacketPathTest, DropsPacketsOfAbandonedPendingSpi) {
   command.mutable_sa_set()->add_pending_inbound_spis(make_test_sa(2).parameters().inbound_spi());
   place_tunnel(worker);
   send_inbound(1, /*sa_id=*/2);
@@ -325,7 +330,7 @@ TEST_F(PacketPathTest, DropsPacketsOfAbandonedPendingSpi) {
   EXPECT_EQ(get_drop_count(worker, DropReason::unknown_spi), 1);
 }
 
-TEST_F(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
+TEST_P(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
   place_tunnel(worker);
   send_outbound(1);
   isolate_from_nodes(0);
@@ -342,7 +347,7 @@ TEST_F(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
   EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 1, 1, 1), FieldsAre(2, 1, 1, 2)));
 }
 
-TEST_F(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
+TEST_P(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
   place_tunnel(worker);
   const proto::AcquireCommand first_command = command;
   send_inbound(1);
@@ -365,7 +370,7 @@ TEST_F(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
   EXPECT_EQ(get_counters(worker).ledger_entry_count, 1);
 }
 
-TEST_F(PacketPathTest, UsesTheLongestPrefixOfTheLatestRoutes) {
+TEST_P(PacketPathTest, UsesTheLongestPrefixOfTheLatestRoutes) {
   place_tunnel(worker);
   const proto::AcquireCommand first_command = command;
   const Endpoint expected_vtep = make_endpoint("198.51.100.3:4789");
@@ -381,7 +386,7 @@ TEST_F(PacketPathTest, UsesTheLongestPrefixOfTheLatestRoutes) {
   EXPECT_EQ(edge.vtep_datagrams[0].destination, expected_vtep);
 }
 
-TEST_F(PacketPathTest, ReportsOnlyPeerThatDoesNotAnswer) {
+TEST_P(PacketPathTest, ReportsOnlyPeerThatDoesNotAnswer) {
   place_tunnel(worker);
   const auto is_peer_silent = [&] { return get_status().is_peer_silent(); };
   send_outbound(1);
@@ -391,7 +396,7 @@ TEST_F(PacketPathTest, ReportsOnlyPeerThatDoesNotAnswer) {
   EXPECT_TRUE(loop.run_until(is_peer_silent, peer_silence_timeout + status_scan_interval));
 }
 
-TEST_F(PacketPathTest, ReportsRedundantPeerSoonerUnderTraffic) {
+TEST_P(PacketPathTest, ReportsRedundantPeerSoonerUnderTraffic) {
   command.mutable_spec()->set_has_route_priority(true);
   command.mutable_spec()->set_dpd_delay_seconds(10);
   place_tunnel(worker);
@@ -401,8 +406,10 @@ TEST_F(PacketPathTest, ReportsRedundantPeerSoonerUnderTraffic) {
   EXPECT_TRUE(loop.run_until(is_peer_silent, redundant_peer_silence_timeout));
 }
 
-TEST_F(PacketPathTest, SwitchesEgressWhileItsFrontendIsSilent) {
-  place_tunnel(worker);
+struct RelayEgressTest : testing::Test, NodeCluster {};
+
+TEST_F(RelayEgressTest, SwitchesEgressWhileItsFrontendIsSilent) {
+  place_tunnel(get_worker(0));
   send_outbound(1);
   loop.run_for(settle_time);
   const std::size_t egress_index = frontends[0].get_egress_count() == 1 ? 0 : 1;

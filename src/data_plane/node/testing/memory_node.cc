@@ -15,7 +15,7 @@ MemoryNode::MemoryNode(EventLoop& loop, MemoryNetwork& control_network,
 
   std::vector<HostBinding<WorkerHost>> workers;
   while (threads_.size() < config.worker_count) {
-    add_thread(network, random, address);
+    add_thread(network, random, config);
     workers.push_back({threads_.back().host.get(), bind_thread(threads_.back())});
   }
   witness_socket_ = network.open_socket(loop_, {address, witness_port}, [this](auto datagrams) {
@@ -31,7 +31,8 @@ MemoryNode::MemoryNode(EventLoop& loop, MemoryNetwork& control_network,
 }
 
 void MemoryNode::add_thread(MemoryDatagramNetwork& network, RandomSource& random,
-                            const IpAddress& address) {
+                            const MemoryNodeConfig& config) {
+  const IpAddress& address = config.address;
   const auto index = static_cast<WorkerIndex>(threads_.size());
   const Endpoint link_endpoint{address, static_cast<std::uint16_t>(first_link_port + index)};
   const Endpoint ledger_endpoint{address, static_cast<std::uint16_t>(first_ledger_port + index)};
@@ -41,16 +42,25 @@ void MemoryNode::add_thread(MemoryDatagramNetwork& network, RandomSource& random
 
   Thread& thread = threads_.emplace_back(loop_);
   thread.link_socket = network.open_socket(loop_, link_endpoint, [this, &thread](auto datagrams) {
-    thread.host->handle_link_datagrams(datagrams, loop_.get_time());
-    run_iteration(thread);
+    handle_link_datagrams(thread, datagrams);
   });
   thread.ledger_socket =
       network.open_socket(loop_, ledger_endpoint, [this, &thread](auto datagrams) {
         thread.host->handle_ledger_datagrams(datagrams, loop_.get_time());
         run_iteration(thread);
       });
-  thread.host = std::make_unique<WorkerHost>(WorkerContext{
-      index, options_, *thread.link_socket, *thread.ledger_socket, random, thread.counters});
+  if (config.edge_interface) {
+    thread.edge_output = std::make_unique<MemoryEdgeOutput>(config.edge_interface);
+  }
+  thread.host = std::make_unique<WorkerHost>(
+      WorkerContext{index, options_, *thread.link_socket, *thread.ledger_socket, random,
+                    thread.counters, thread.edge_output.get()});
+}
+
+void MemoryNode::handle_link_datagrams(Thread& thread,
+                                       std::span<const ReceivedDatagram> datagrams) {
+  thread.host->handle_link_datagrams(datagrams, loop_.get_time());
+  run_iteration(thread);
 }
 
 std::function<void(Task)> MemoryNode::bind_thread(Thread& thread) {

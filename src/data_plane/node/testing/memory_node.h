@@ -1,6 +1,7 @@
 #pragma once
 
 #include "data_plane/node/node_agent.h"
+#include "data_plane/node/testing/memory_edge_output.h"
 #include "shared/packet/testing/memory_datagram_network.h"
 #include "shared/rpc/testing/memory_network.h"
 
@@ -12,6 +13,7 @@ struct MemoryNodeConfig {
   // The node sets the incarnation of both, and the endpoints of the descriptor.
   proto::NodeDescriptor descriptor;
   NodeOptions options;
+  std::shared_ptr<MemoryEdgeInterface> edge_interface;  // Null on the relay.
 };
 
 // The production cores of one data node process, on one event loop and on simulated networks.
@@ -33,6 +35,10 @@ class MemoryNode {
     return threads_[index].counters;
   }
   [[nodiscard]] const WitnessHost& get_witness() const { return *witness_; }
+  // Passes datagram to the first worker. Unlike the network, it can carry an aggregate.
+  void receive_link_datagram(const ReceivedDatagram& datagram) {
+    handle_link_datagrams(threads_.front(), {&datagram, 1});
+  }
 
  private:
   struct Thread {
@@ -41,13 +47,16 @@ class MemoryNode {
     WorkerCounters counters;
     std::unique_ptr<DatagramOutput> link_socket;
     std::unique_ptr<DatagramOutput> ledger_socket;
+    std::unique_ptr<EdgeOutput> edge_output;
     std::unique_ptr<WorkerHost> host;
     Timer timer;
     TimePoint deadline;
   };
 
-  void add_thread(MemoryDatagramNetwork& network, RandomSource& random, const IpAddress& address);
+  void add_thread(MemoryDatagramNetwork& network, RandomSource& random,
+                  const MemoryNodeConfig& config);
   [[nodiscard]] std::function<void(Task)> bind_thread(Thread& thread);
+  void handle_link_datagrams(Thread& thread, std::span<const ReceivedDatagram> datagrams);
   void run_iteration(Thread& thread);
 
   EventLoop& loop_;

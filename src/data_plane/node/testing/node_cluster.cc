@@ -20,19 +20,29 @@ bool is_transfer_datagram(const ReceivedDatagram& datagram) {
          NodeMessageKind{datagram.payload[1]} == NodeMessageKind::transfer;
 }
 
-NodeCluster::NodeCluster(std::uint64_t seed)
+NodeCluster::NodeCluster(DataPaths data_paths, std::uint64_t seed)
     : random(seed),
       transport_(control_network.create_transport(
           loop, {IncarnationId::generate(random), Role::controller, "controller"})) {
   set_log_level(LogLevel::error);
   transport_->set_message_handler(std::bind_front(&NodeCluster::handle_message, this));
+  const auto is_direct = [data_paths](std::size_t index) {
+    return data_paths == DataPaths::direct || (data_paths == DataPaths::mixed && index % 2 == 0);
+  };
   for (std::size_t index = 0; index < frontend_count; ++index) {
     frontends.emplace_back(network, IncarnationId::generate(random),
-                           Endpoint{get_frontend_address(index), 2000}, edge);
+                           Endpoint{get_frontend_address(index), 2000}, edge,
+                           is_direct(index) ? DataPath::direct : DataPath::relay);
   }
   for (std::size_t index = 0; index < node_count; ++index) {
+    if (is_direct(index)) {
+      edge_interfaces[index] = std::make_shared<MemoryEdgeInterface>(
+          MemoryEdgeInterface{std::bind_front(&NodeCluster::send_to_edge, this)});
+    }
     nodes.emplace_back(loop, control_network, network, random,
-                       MemoryNodeConfig{.address = get_node_address(index), .worker_count = 2});
+                       MemoryNodeConfig{.address = get_node_address(index),
+                                        .worker_count = 2,
+                                        .edge_interface = edge_interfaces[index]});
   }
   for (std::size_t index = 0; index < node_count; ++index) admit_owner(index);
   loop.run_for(settle_time);
@@ -41,6 +51,12 @@ NodeCluster::NodeCluster(std::uint64_t seed)
 void NodeCluster::wait_until(const std::function<bool()>& predicate, Duration timeout) {
   IPSECGW_CHECK(loop.run_until(predicate, timeout), "predicate is false after timeout={} ms",
                 to_milliseconds(timeout));
+}
+
+void NodeCluster::send_to_edge(std::vector<SentEdgeDatagram> datagrams) {
+  loop.post_delayed_task(network_delay, [this, datagrams = std::move(datagrams)] {
+    for (const auto& [header, payload] : datagrams) edge.add_direct_datagram(header, payload);
+  });
 }
 
 void NodeCluster::handle_message(const Member& sender, const proto::ControlMessage& message) {

@@ -9,6 +9,9 @@
 
 namespace ipsecgw {
 
+// With `mixed`, the nodes and front ends of even index use the direct path.
+enum class DataPaths : std::uint8_t { relay, direct, mixed };
+
 // A base class for test fixtures. Each node has two workers and the other nodes as its witnesses.
 // A method that waits aborts if its condition does not hold in time.
 class NodeCluster {
@@ -22,7 +25,7 @@ class NodeCluster {
   using DatagramFilter = std::function<bool(const ReceivedDatagram&)>;
 
   // Returns with every node active.
-  explicit NodeCluster(std::uint64_t seed = 1);
+  explicit NodeCluster(DataPaths data_paths = DataPaths::relay, std::uint64_t seed = 1);
 
   void wait_until(const std::function<bool()>& predicate, Duration timeout = 100ms);
 
@@ -78,6 +81,7 @@ class NodeCluster {
   MemoryDatagramNetwork network{loop};
   EdgeLog edge;
   std::deque<FakeLinkFrontend> frontends;
+  std::array<std::shared_ptr<MemoryEdgeInterface>, node_count> edge_interfaces;
   std::deque<MemoryNode> nodes;
   proto::AcquireCommand command = make_test_command();
   // The latest of each that the controller has received.
@@ -85,6 +89,7 @@ class NodeCluster {
   std::map<WorkerId, std::map<TunnelIndex, proto::TunnelStatus>> tunnel_statuses;
 
  private:
+  void send_to_edge(std::vector<SentEdgeDatagram> datagrams);
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
   std::unique_ptr<Transport> transport_;

@@ -15,6 +15,9 @@ inline constexpr Vni test_vni = 100;
 inline constexpr Epoch test_first_epoch = 10;
 inline constexpr std::string_view test_peer = "192.0.2.9:4500";
 inline constexpr std::string_view test_vtep = "198.51.100.2:4789";
+inline constexpr std::string_view test_ike_endpoint = "192.0.2.1:500";
+inline constexpr std::string_view test_nat_t_endpoint = "192.0.2.1:4500";
+inline constexpr std::string_view test_vxlan_endpoint = "198.51.100.1:4789";
 
 // The keys and both SPIs derive from sa_id, and the outbound SPI equals it.
 [[nodiscard]] proto::ChildSa make_test_sa(SaId sa_id, Epoch first_epoch = test_first_epoch,

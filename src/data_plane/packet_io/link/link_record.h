@@ -34,10 +34,13 @@ enum class LinkRecordType : std::uint8_t {
   probe_request = 8,
   probe_response = 9,
 
-  // payload. A worker returns it unchanged. Only a worker whose probe_response has a payload, one
-  // byte of any value, knows this type.
+  // payload. A worker returns it unchanged. Only a worker whose probe_response has a payload, which
+  // is a ProbeResponseKind, knows this type.
   loss_probe = 16,
 };
+
+// How a worker receives steered datagrams. One of version 0.2.0 sends neither value.
+enum class ProbeResponseKind : std::uint8_t { reads_socket = 1, reads_ring = 2 };
 
 struct LinkRecord {
   LinkRecordType type = LinkRecordType::probe_request;

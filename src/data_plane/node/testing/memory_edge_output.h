@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "shared/packet/edge_output.h"
+
+namespace ipsecgw {
+
+struct SentEdgeDatagram {
+  EdgeHeader header;
+  Bytes payload;
+};
+
+// The outward interface of a simulated machine.
+struct MemoryEdgeInterface {
+  std::function<void(std::vector<SentEdgeDatagram>)> send_datagrams;
+  bool is_busy = false;
+  bool is_operational = true;
+};
+
+class MemoryEdgeOutput final : public EdgeOutput {
+ public:
+  explicit MemoryEdgeOutput(std::shared_ptr<const MemoryEdgeInterface> interface)
+      : interface_(std::move(interface)) {}
+
+  MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override {
+    return datagrams_.emplace_back(SentEdgeDatagram{header, Bytes(payload_size)}).payload;
+  }
+  bool flush_datagrams() override {
+    if (!datagrams_.empty() && !interface_->is_busy) {
+      interface_->send_datagrams(std::exchange(datagrams_, {}));
+    }
+    return datagrams_.empty();
+  }
+  [[nodiscard]] bool is_operational() const override { return interface_->is_operational; }
+
+ private:
+  std::shared_ptr<const MemoryEdgeInterface> interface_;
+  std::vector<SentEdgeDatagram> datagrams_;
+};
+
+}  // namespace ipsecgw
