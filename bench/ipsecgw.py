@@ -20,7 +20,7 @@ class Ipsecgw(Gateway):
         if case.data_path != "relay":  # Earlier releases lack the option.
             options["data-path"] = case.data_path
         if case.one_hop:
-            options["frontend-location"] = "nodes"
+            options["frontend-placement"] = "nodes"
         status = self.cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,
                                        frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
                                        vxlan_address=VXLAN_ADDRESS, **options)

@@ -22,7 +22,7 @@ from harness.namespace import NetworkNamespace
 from harness.process import run_command
 
 GATEWAY_ADDRESS, VXLAN_ADDRESS = "192.0.2.1", "198.51.100.1"
-GATEWAY_MAC = "02:00:00:00:01:01"
+GATEWAY_MAC = "02:69:67:00:00:02"  # As a local cluster gives it to the links of its machines.
 # No interface has these addresses, so the IP stack ignores the frames that the generator reads.
 ROUTER_ADDRESS, ROUTER_MAC = "203.0.113.1", "02:00:00:00:01:02"
 # As in tools/bench/address_plan.cc.
@@ -94,7 +94,8 @@ class Testbed:
 
     def _create_link(self, name: str, remote_prefixes: list[str]) -> Link:
         queues = f"numtxqueues {self.case.queues} numrxqueues {self.case.queues}"
-        self.namespace.run_commands(f"ip link add {name} {queues} type veth peer name far {queues}")
+        self.namespace.run_commands(
+            f"ip link add {name} address {GATEWAY_MAC} {queues} type veth peer name far {queues}")
         return self.connect_link(Interface(self.namespace.path, name), "far", remote_prefixes)
 
     def connect_link(self, gateway_end: Interface, peer_name: str,
@@ -103,7 +104,6 @@ class Testbed:
         generator_end = Interface(self.generator_namespace.path, f"gen{len(self.links)}")
         self.namespace.run_commands(f"ip link set {peer_name} netns {generator_end.namespace_path} "
                                     f"name {generator_end.name}")
-        gateway_end.run_command(f"ip link set {gateway_end.name} address {GATEWAY_MAC}")
         for end in (gateway_end, generator_end):
             # veth uses NAPI only if the receiver has GRO and the sender has no TSO.
             end.run_command(
