@@ -13,6 +13,7 @@
 #include "bench/frame_socket.h"
 #include "checker/test_packet.h"
 #include "data_plane/packet_io/udp_sender.h"
+#include "load/polling_transport.h"
 #include "shared/packet/checksum.h"
 
 namespace ipsecgw::bench {
@@ -205,23 +206,22 @@ class FrameInput final : public DatagramInput {
   std::vector<ReceivedDatagram> datagrams_;
 };
 
-class FrameTransport final : public load::HostTransport {
+class FrameTransport final : public load::PollingTransport {
  public:
   FrameTransport(const Wiring& wiring, std::unique_ptr<FrameSocket> peer_socket,
                  std::unique_ptr<FrameSocket> tenant_socket)
       : wiring_(wiring),
         peer_input_(std::move(peer_socket), wiring, PortKind::peer),
-        tenant_input_(std::move(tenant_socket), wiring, PortKind::vtep) {}
+        tenant_input_(std::move(tenant_socket), wiring, PortKind::vtep) {
+    add_input(PortKind::peer, peer_input_);
+    add_input(PortKind::vtep, tenant_input_);
+  }
 
   // No peer changes its port in a benchmark, so all ports of a kind have the standard number.
   Expected<Port> open_port(PortKind kind, bool uses_gso) override {
     const std::uint16_t number = kind == PortKind::peer ? nat_t_port : vxlan_port;
     return Port{number, &outputs_.emplace_back(get_input(kind).get_socket(), wiring_, kind, number,
                                                uses_gso)};
-  }
-
-  std::vector<Input> list_inputs() override {
-    return {{PortKind::peer, &peer_input_}, {PortKind::vtep, &tenant_input_}};
   }
 
   std::uint64_t count_dropped_packets() override {

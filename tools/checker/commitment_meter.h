@@ -1,7 +1,7 @@
 #pragma once
 
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "checker/packet_record.h"
 
@@ -45,7 +45,7 @@ class CommitmentMeter {
   Commitment commitment_;
   PerDirection<Charges> charges_;
   std::uint64_t committed_count_ = 0;
-  std::vector<std::uint64_t> loss_positions_;  // Values of committed_count_, within the last run.
+  std::deque<std::uint64_t> loss_positions_;  // Values of committed_count_, within the last run.
   std::size_t max_run_loss_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "load/concurrency.h"
+#include "load/pipelined_transport.h"
 #include "shared/capacity/cpu_quota.h"
 
 namespace ipsecgw::load {
@@ -20,21 +21,27 @@ double estimate_utilization(const scenario::PlannedTunnel& tunnel) {
   return (tunnel.get_packet_rate() + background_packets_per_second) * to_seconds(packet_cost);
 }
 
-std::size_t choose_thread_count(const scenario::Scenario& scenario, const scenario::Plan& plan,
-                                const CoreIndexes& cores) {
-  if (scenario.generator_thread_count) return *scenario.generator_thread_count;
+// Returns the utilization of each network at the scenario's highest load.
+std::vector<double> estimate_network_loads(const scenario::Scenario& scenario,
+                                           const scenario::Plan& plan) {
   double max_load_factor = 1;
   for (const scenario::Event& event : scenario.events) {
     if (const auto* const set_load = std::get_if<scenario::SetLoad>(&event.action)) {
       max_load_factor = std::max(max_load_factor, set_load->factor);
     }
   }
-  double utilization = 0;
-  for (const auto& tunnel : plan.tunnels) utilization += estimate_utilization(tunnel);
-  const double required_count =
-      std::ceil(max_load_factor * utilization / target_thread_utilization);
-  const std::size_t core_count = cores.empty() ? count_available_cores() : cores.size();
-  return std::min<std::size_t>(std::lround(required_count), (core_count + 1) / 2);
+  std::vector<double> loads(plan.networks.size());
+  for (const scenario::PlannedTunnel& tunnel : plan.tunnels) {
+    loads[tunnel.network_index] += max_load_factor * estimate_utilization(tunnel);
+  }
+  return loads;
+}
+
+std::size_t choose_thread_count(const std::vector<double>& network_loads, std::size_t core_count) {
+  const double utilization = std::reduce(network_loads.begin(), network_loads.end());
+  const std::size_t required_count =
+      std::lround(std::ceil(utilization / target_thread_utilization));
+  return std::min({required_count, (core_count + 1) / 2, network_loads.size()});
 }
 
 }  // namespace
@@ -46,10 +53,21 @@ Expected<std::unique_ptr<Generator>> Generator::start(
   std::unique_ptr<Generator> generator(new Generator(plan));
   peer::RandomEngine engine(seed);
   const std::uint64_t salt = engine();
-  const std::size_t thread_count = choose_thread_count(scenario, plan, cores);
+  const std::vector<double> network_loads = estimate_network_loads(scenario, plan);
+  const std::size_t thread_count = scenario.generator_thread_count.value_or(
+      choose_thread_count(network_loads, cores.empty() ? count_available_cores() : cores.size()));
+  generator->assign_networks_to_threads(network_loads, thread_count);
+  std::vector<bool> needs_pipeline(thread_count);
+  for (std::size_t index = 0; index < network_loads.size(); ++index) {
+    if (network_loads[index] > 1 && !scenario.generator_thread_count) {
+      needs_pipeline[generator->get_thread_index(index)] = true;
+    }
+  }
   for (std::size_t index = 0; index < thread_count; ++index) {
     const ScopedCoreAffinity affinity(cores);
-    ASSIGN_OR_RETURN(std::unique_ptr<HostTransport> transport, create_transport());
+    ASSIGN_OR_RETURN(
+        std::unique_ptr<HostTransport> transport,
+        needs_pipeline[index] ? create_pipelined_transport(create_transport) : create_transport());
     generator->threads_.push_back(
         std::make_unique<GeneratorThread>(std::move(transport), gateway, salt, engine()));
     RETURN_IF_ERROR(generator->threads_.back()->start(index));
@@ -60,7 +78,6 @@ Expected<std::unique_ptr<Generator>> Generator::start(
     };
     generator->threads_.back()->post_task(configure_checks).get();
   }
-  generator->assign_networks_to_threads();
   // A run without moves or faults has no use for the monitor, whose wake-ups could alter its speed.
   const auto is_rekey = [](const scenario::Event& event) {
     return std::holds_alternative<scenario::RekeyTunnels>(event.action);
@@ -72,18 +89,15 @@ Expected<std::unique_ptr<Generator>> Generator::start(
 }
 
 // Gives the most expensive remaining network to the least loaded thread.
-void Generator::assign_networks_to_threads() {
-  std::vector<double> network_loads(plan_.networks.size());
-  for (const scenario::PlannedTunnel& tunnel : plan_.tunnels) {
-    network_loads[tunnel.network_index] += estimate_utilization(tunnel);
-  }
+void Generator::assign_networks_to_threads(const std::vector<double>& network_loads,
+                                           std::size_t thread_count) {
   std::vector<std::size_t> network_indices(plan_.networks.size());
   std::iota(network_indices.begin(), network_indices.end(), 0);
   std::ranges::stable_sort(network_indices, std::greater(),
                            [&](std::size_t index) { return network_loads[index]; });
 
   thread_indices_.resize(plan_.networks.size());
-  std::vector<double> thread_loads(threads_.size());
+  std::vector<double> thread_loads(thread_count);
   for (const std::size_t network_index : network_indices) {
     const auto lowest_load = std::ranges::min_element(thread_loads);
     *lowest_load += network_loads[network_index];

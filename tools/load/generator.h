@@ -42,7 +42,8 @@ class Generator {
  private:
   explicit Generator(const scenario::Plan& plan) : plan_(plan) {}
 
-  void assign_networks_to_threads();
+  void assign_networks_to_threads(const std::vector<double>& network_loads,
+                                  std::size_t thread_count);
   // Calls visit with each index of ids, on the thread of that tunnel.
   void visit_tunnels(std::span<const TunnelId> ids,
                      const std::function<void(peer::TunnelSet&, std::size_t index)>& visit);

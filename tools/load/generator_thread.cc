@@ -39,10 +39,6 @@ Expected<void> GeneratorThread::start(std::size_t thread_index) {
   ASSIGN_OR_RETURN(thread_, PacketThread::create(batch_interval));
   ASSIGN_OR_RETURN(plain_ports_, open_tunnel_ports(/*uses_gso=*/false));
   ASSIGN_OR_RETURN(segmenting_ports_, open_tunnel_ports(/*uses_gso=*/true));
-  inputs_ = transport_->list_inputs();
-  for (const HostTransport::Input& input : inputs_) {
-    descriptors_.push_back({.fd = input.source->get_descriptor(), .events = POLLIN});
-  }
   thread_->start(fmt::format("generator-{}", thread_index),
                  std::bind_front(&GeneratorThread::run_iteration, this));
   return {};
@@ -87,18 +83,11 @@ Expected<peer::SharedPort> GeneratorThread::open_port(PortKind kind, bool uses_g
 }
 
 TimePoint GeneratorThread::run_iteration(TimePoint start_time) {
-  const TimePoint next_read_time = start_time + (read_inputs() ? 0s : idle_read_interval);
+  const bool has_received = transport_->receive_batches(
+      [this](PortKind kind, auto datagrams) { handle_batch(kind, datagrams); });
+  const TimePoint next_read_time = start_time + (has_received ? 0s : idle_read_interval);
   for (int index = 0; index < max_batches_per_iteration; ++index) send_batch();
   return std::min(next_read_time, tunnels_.get_next_deadline());
-}
-
-bool GeneratorThread::read_inputs() {
-  if (poll(descriptors_.data(), descriptors_.size(), /*timeout=*/0) <= 0) return false;
-  for (std::size_t index = 0; index < inputs_.size(); ++index) {
-    if (descriptors_[index].revents == 0) continue;
-    handle_batch(inputs_[index].kind, inputs_[index].source->receive_batch().datagrams);
-  }
-  return true;
 }
 
 void GeneratorThread::handle_batch(PortKind kind, std::span<const ReceivedDatagram> datagrams) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <poll.h>
-
 #include <future>
 #include <list>
 
@@ -42,8 +40,6 @@ class GeneratorThread {
   [[nodiscard]] Expected<peer::TunnelPorts> open_tunnel_ports(bool uses_gso);
   [[nodiscard]] Expected<peer::SharedPort> open_port(PortKind kind, bool uses_gso);
   TimePoint run_iteration(TimePoint start_time);
-  // Returns whether any input had a datagram.
-  bool read_inputs();
   void handle_batch(PortKind kind, std::span<const ReceivedDatagram> datagrams);
   void send_batch();
   [[nodiscard]] std::size_t count_queued_datagrams() const;
@@ -53,8 +49,6 @@ class GeneratorThread {
   peer::TunnelSet tunnels_{environment_};
   std::unique_ptr<HostTransport> transport_;
   std::uint64_t dropped_count_at_reset_ = 0;
-  std::vector<HostTransport::Input> inputs_;
-  std::vector<pollfd> descriptors_;  // One for each input.
   std::list<DatagramQueue> queues_;  // One for each port.
   peer::TunnelPorts plain_ports_;
   peer::TunnelPorts segmenting_ports_;

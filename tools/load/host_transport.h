@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <vector>
 
 #include "shared/common/error.h"
 #include "shared/packet/datagram.h"
@@ -19,16 +18,15 @@ class HostTransport {
     std::uint16_t number = 0;
     DatagramOutput* output = nullptr;
   };
-  struct Input {
-    PortKind kind;
-    DatagramInput* source;  // Each of its datagrams has a receive_time.
-  };
+  // Each datagram has its receive_time, and is valid until the next receive_batches().
+  using BatchHandler = std::function<void(PortKind, std::span<const ReceivedDatagram> datagrams)>;
 
   virtual ~HostTransport() = default;
 
   [[nodiscard]] virtual Expected<Port> open_port(PortKind kind, bool uses_gso) = 0;
-  // Returns the inputs of the open ports.
-  [[nodiscard]] virtual std::vector<Input> list_inputs() = 0;
+  // Passes one batch of each readable port to handler, and returns whether there was one. It never
+  // blocks.
+  virtual bool receive_batches(const BatchHandler& handler) = 0;
   // Returns the number of packets that the transport itself lost, in either direction.
   [[nodiscard]] virtual std::uint64_t count_dropped_packets() = 0;
 };

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "data_plane/packet_io/udp_socket.h"
+#include "load/polling_transport.h"
 #include "load/progress.h"
 #include "shared/common/file_descriptor.h"
 #include "shared/packet/vxlan.h"
@@ -14,7 +15,7 @@ namespace {
 constexpr std::size_t max_ready_socket_count = 128;
 constexpr std::size_t peer_receive_message_count = 4;  // There are thousands of such sockets.
 
-class RouterTransport final : public HostTransport {
+class RouterTransport final : public PollingTransport {
  public:
   RouterTransport(const IpAddress& local_address, const peer::GatewayEndpoints& gateway,
                   const EcmpGroup& next_hops)
@@ -26,13 +27,8 @@ class RouterTransport final : public HostTransport {
     // The mapping of the machine's own address translates nothing, and reserves the port number.
     ASSIGN_OR_RETURN(const UdpSocket* const socket, port.get_or_open_socket(local_address_));
     port.number = socket->get_local_endpoint().port;
+    add_input(kind, port);
     return Port{port.number, &port};
-  }
-
-  std::vector<Input> list_inputs() override {
-    std::vector<Input> inputs;
-    for (TranslatedPort& port : ports_) inputs.push_back({port.kind, &port});
-    return inputs;
   }
 
   std::uint64_t count_dropped_packets() override { return drops_.get_total_count(); }

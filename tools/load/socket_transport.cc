@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "data_plane/packet_io/udp_socket.h"
-#include "load/host_transport.h"
+#include "load/polling_transport.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -19,7 +19,7 @@ std::uint32_t read_receive_drop_count(const UdpSocket& socket) {
   return values[SK_MEMINFO_DROPS];
 }
 
-class SocketTransport final : public HostTransport {
+class SocketTransport final : public PollingTransport {
  public:
   explicit SocketTransport(std::string device_name) : device_name_(std::move(device_name)) {}
 
@@ -28,33 +28,22 @@ class SocketTransport final : public HostTransport {
         .device_name = device_name_, .uses_gso = uses_gso, .has_receive_timestamps = true};
     ASSIGN_OR_RETURN(std::unique_ptr<UdpSocket> socket, UdpSocket::open(options, drops_));
     const Port port{socket->get_local_endpoint().port, socket.get()};
-    sockets_.push_back({kind, std::move(socket)});
+    add_input(kind, *socket);
+    sockets_.push_back(std::move(socket));
     return port;
-  }
-
-  std::vector<Input> list_inputs() override {
-    std::vector<Input> inputs;
-    inputs.reserve(sockets_.size());
-    for (const PortSocket& port : sockets_) inputs.push_back({port.kind, port.socket.get()});
-    return inputs;
   }
 
   std::uint64_t count_dropped_packets() override {
     std::uint64_t count =
         drops_.get_total_count() - drops_.get_count(DropReason::receive_buffer_full);
-    for (const PortSocket& port : sockets_) count += read_receive_drop_count(*port.socket);
+    for (const auto& socket : sockets_) count += read_receive_drop_count(*socket);
     return count;
   }
 
  private:
-  struct PortSocket {
-    PortKind kind;
-    std::unique_ptr<UdpSocket> socket;
-  };
-
   const std::string device_name_;
   DropCounters drops_;
-  std::vector<PortSocket> sockets_;
+  std::vector<std::unique_ptr<UdpSocket>> sockets_;
 };
 
 }  // namespace
