@@ -73,8 +73,9 @@ class DataPlane {
       if (config.data_path == DataPath::direct) {
         // Every iteration ends with a flush.
         const auto start_iteration = [&worker] { worker.thread->post_task([] {}); };
-        ASSIGN_OR_RETURN(worker.edge_output,
-                         EthernetOutput::open(start_iteration, worker.counters.drops));
+        ASSIGN_OR_RETURN(
+            worker.edge_output,
+            EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
       }
       worker.host = std::make_unique<WorkerHost>(
           WorkerContext{index, options_, *worker.link_socket, *worker.ledger_socket, random_,
@@ -226,6 +227,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
   config.data_path = settings::data_path.read_value(reader);
   config.egress_check_addresses =
       reader.read_optional_list("egress_check_addresses", IpAddress::parse);
+  config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
   config.batch_interval = settings::batch_interval.read_value(reader);

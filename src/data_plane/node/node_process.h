@@ -23,6 +23,7 @@ struct NodeConfig {
   std::vector<int> worker_cores;   // Empty, or the only core of each worker.
   DataPath data_path = DataPath::relay;
   std::vector<IpAddress> egress_check_addresses;  // See EgressMonitor.
+  bool uses_af_xdp = true;
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
   Duration batch_interval = default_batch_interval;

@@ -24,6 +24,12 @@ inline constexpr Setting<std::uint32_t> node_mtu{.path = "mtu",
                                                  .default_value = default_link_mtu,
                                                  .range = {{min_node_mtu, max_link_mtu}}};
 
+inline constexpr Setting<bool> af_xdp{
+    .path = "af_xdp",
+    .type = setting_types::boolean,
+    .description = "Save CPU on the direct path. Single packets then bypass tc and tcpdump",
+    .default_value = true};
+
 inline constexpr Setting<Duration> ledger_interval{
     .path = "ledger_interval",
     .type = setting_types::duration,

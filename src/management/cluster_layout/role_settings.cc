@@ -51,6 +51,7 @@ const std::vector<RoleSetting>& get_role_settings() {
       bind_setting(settings::batch_interval, {frontend, node}),
       bind_setting(settings::batch_interval, {node}, "node_"),
       bind_setting(settings::workers, {node}),
+      bind_setting(settings::af_xdp, {node}),
       bind_setting(settings::ledger_interval, {node}),
       bind_setting(settings::cpu_limit, {node}, "node_"),
       bind_setting(settings::capacity_rate, {node}, "node_"),

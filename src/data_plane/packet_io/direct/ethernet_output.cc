@@ -6,15 +6,18 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration expiry_check_interval = 200ms;
+// The mechanism changes within about this many datagrams after the traffic has changed.
+constexpr std::ptrdiff_t max_advantage = 128;
 
 }  // namespace
 
-Expected<std::unique_ptr<EthernetOutput>> EthernetOutput::open(std::function<void()> request_flush,
+Expected<std::unique_ptr<EthernetOutput>> EthernetOutput::open(bool allows_xdp,
+                                                               std::function<void()> request_flush,
                                                                DropCounters& drops) {
   // Sockets are opened when a route first needs them. This one reports a missing privilege now.
-  RETURN_IF_ERROR(FrameSocket::open(/*interface_index=*/0, drops));
+  RETURN_IF_ERROR(PacketSocket::open(/*interface_index=*/0));
   ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open(std::move(request_flush)));
-  return std::make_unique<EthernetOutput>(std::move(next_hops), drops);
+  return std::make_unique<EthernetOutput>(allows_xdp, std::move(next_hops), drops);
 }
 
 MutableByteSpan EthernetOutput::reserve_datagram(const EdgeHeader& header,
@@ -28,6 +31,7 @@ MutableByteSpan EthernetOutput::reserve_datagram(const EdgeHeader& header,
 
 bool EthernetOutput::flush_datagrams() {
   const TimePoint current_time = Clock::now();
+  select_mechanisms(current_time);
   if (next_hops_.apply_updates(current_time) || current_time >= retry_time_) {
     retry_time_ = current_time + expiry_check_interval;
     retry_unresolved_runs(current_time);
@@ -38,10 +42,23 @@ bool EthernetOutput::flush_datagrams() {
     }
   }
   bool is_complete = true;
-  for (auto& [interface_index, socket] : sockets_) is_complete &= socket.flush_frames();
+  for (auto& [interface_index, sender] : senders_) is_complete &= sender.flush_frames();
   writer_.clear_runs();
   resolved_storage_.clear();
   return is_complete;
+}
+
+// In units of what AF_XDP saves on a single datagram. GSO is as cheap for a run of two, and gains
+// about one unit with each further datagram.
+void EthernetOutput::select_mechanisms(TimePoint current_time) {
+  if (!allows_xdp_) return;
+  for (const DatagramRun& run : writer_.get_runs()) {
+    xdp_advantage_ += 2 - static_cast<std::ptrdiff_t>(run.datagram_count);
+  }
+  xdp_advantage_ = std::clamp(xdp_advantage_, -max_advantage, max_advantage);
+  for (auto& [interface_index, sender] : senders_) {
+    sender.select_mechanism(/*prefers_xdp=*/xdp_advantage_ > 0, current_time);
+  }
 }
 
 const CachedNeighbor* EthernetOutput::route_run(const DatagramRun& run) {
@@ -57,23 +74,24 @@ const CachedNeighbor* EthernetOutput::route_run(const DatagramRun& run) {
   CachedRoute& route = next_hops_.find_route(header.source.address, header.destination.address);
   if (route.next_hop == nullptr) return drop_run(DropReason::no_next_hop);
   if (!route.next_hop->link) return route.next_hop;
-  FrameSocket* socket = find_socket(route.next_hop->key.first);
-  if (socket == nullptr) return drop_run(DropReason::send_failed);
+  InterfaceSender* sender = find_sender(route.next_hop->key.first);
+  if (sender == nullptr) return drop_run(DropReason::send_failed);
 
   EthernetLink link = *route.next_hop->link;
   link.mtu = std::min<std::uint32_t>(link.mtu, route.mtu);
   if (header.path_mtu != 0) link.mtu = std::min<std::uint32_t>(link.mtu, header.path_mtu);
-  writer_.write_frames(run, link, route.packet_id,
-                       [socket](const Frame& frame) { socket->queue_frame(frame); });
+  writer_.write_frames(run, link, sender->accepts_gso(), route.packet_id,
+                       [sender](const OutgoingFrame& frame) { sender->queue_frame(frame); });
   return nullptr;
 }
 
-FrameSocket* EthernetOutput::find_socket(int interface_index) {
-  if (const auto entry = sockets_.find(interface_index); entry != sockets_.end()) {
+InterfaceSender* EthernetOutput::find_sender(int interface_index) {
+  if (const auto entry = senders_.find(interface_index); entry != senders_.end()) {
     return &entry->second;
   }
-  Expected<FrameSocket> socket = FrameSocket::open(interface_index, drops_);
-  return socket ? &sockets_.emplace(interface_index, std::move(*socket)).first->second : nullptr;
+  Expected<PacketSocket> socket = PacketSocket::open(interface_index);
+  if (!socket) return nullptr;
+  return &senders_.try_emplace(interface_index, std::move(*socket), drops_).first->second;
 }
 
 void EthernetOutput::hold_run(const NeighborKey& neighbor, const DatagramRun& run,

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "data_plane/packet_io/direct/frame_writer.h"
+#include "data_plane/packet_io/direct/interface_sender.h"
 #include "data_plane/packet_io/direct/next_hop_table.h"
 
 namespace ipsecgw {
@@ -20,10 +21,10 @@ class EthernetOutput final : public EdgeOutput {
   // Needs CAP_NET_RAW and CAP_NET_ADMIN. Another thread calls request_flush when flush_datagrams()
   // may be able to send datagrams that wait for a next hop. drops must outlive the result.
   [[nodiscard]] static Expected<std::unique_ptr<EthernetOutput>> open(
-      std::function<void()> request_flush, DropCounters& drops);
+      bool allows_xdp, std::function<void()> request_flush, DropCounters& drops);
 
-  EthernetOutput(NextHopTable next_hops, DropCounters& drops)
-      : next_hops_(std::move(next_hops)), drops_(drops) {}
+  EthernetOutput(bool allows_xdp, NextHopTable next_hops, DropCounters& drops)
+      : allows_xdp_(allows_xdp), next_hops_(std::move(next_hops)), drops_(drops) {}
 
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override;
   bool flush_datagrams() override;
@@ -40,17 +41,20 @@ class EthernetOutput final : public EdgeOutput {
     [[nodiscard]] std::size_t get_memory_size() const { return sizeof(*this) + storage.size(); }
   };
 
+  void select_mechanisms(TimePoint current_time);
   // Queues or drops run, or else returns its unresolved next hop.
   const CachedNeighbor* route_run(const DatagramRun& run);
-  FrameSocket* find_socket(int interface_index);
+  InterfaceSender* find_sender(int interface_index);
   void hold_run(const NeighborKey& neighbor, const DatagramRun& run, TimePoint expiry_time);
   void retry_unresolved_runs(TimePoint current_time);
 
+  const bool allows_xdp_;
+  std::ptrdiff_t xdp_advantage_ = 0;  // Over recent batches.
   NextHopTable next_hops_;
   DropCounters& drops_;
   std::atomic<bool> is_operational_ = true;
   FrameWriter writer_;
-  std::map<int, FrameSocket> sockets_;                                // By interface index.
+  std::map<int, InterfaceSender> senders_;                            // By interface index.
   std::map<NeighborKey, std::deque<UnresolvedRun>> unresolved_runs_;  // No value is empty.
   std::size_t unresolved_size_ = 0;
   TimePoint retry_time_;

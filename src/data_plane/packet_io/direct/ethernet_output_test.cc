@@ -24,6 +24,8 @@ using testing::Field;
 using testing::Le;
 using testing::SizeIs;
 
+constexpr int queue_count = 2;
+
 struct CapturedPacket {
   IpPacketInfo info;
   bool has_dont_fragment_flag = false;
@@ -60,15 +62,30 @@ class EthernetOutputTest : public testing::TestWithParam<AddressFamily> {
   }
 
   void add_link(int index) const {
-    run_on_node(
-        fmt::format("ip link add out{0} index 2{0} mtu 9000 type veth "
-                    "peer name in{0} index 1{0} mtu 9000 netns {1}",
-                    index, router_path_));
+    run_on_node(fmt::format(
+        "ip link add out{0} index 2{0} {2} type veth "
+        "peer name in{0} index 1{0} {2} netns {1}",
+        index, router_path_, fmt::format("mtu 9000 numtxqueues {0} numrxqueues {0}", queue_count)));
     constexpr auto script =
         "sysctl -qw net.ipv6.conf.{0}.accept_dad=0 net.ipv4.conf.{0}.rp_filter=0 "
         "net.ipv4.conf.all.rp_filter=0; ip link set {0} up; ip address add {1} dev {0}";
     run_on_router(fmt::format(script, fmt::format("in{}", index), get_prefix(index, 2)));
     run_on_node(fmt::format(script, fmt::format("out{}", index), get_prefix(index, 1)));
+  }
+
+  std::unique_ptr<EthernetOutput> open_output(bool allows_xdp) {
+    return EthernetOutput::open(
+               allows_xdp, [this] { flush_requests_.release(); }, drops_)
+        .value();
+  }
+
+  // Sends single datagrams until one passes a queueing discipline that drops everything.
+  bool wait_for_xdp() {
+    if (!wait_for_link(header_, 1)) return false;  // It would drop ARP too.
+    run_on_node("tc qdisc replace dev out1 root pfifo limit 0");
+    const bool has_arrived = wait_for_link(header_, 1);
+    run_on_node("tc qdisc delete dev out1 root");
+    return has_arrived;
   }
 
   // Returns the payloads, which all differ.
@@ -160,8 +177,7 @@ class EthernetOutputTest : public testing::TestWithParam<AddressFamily> {
   PrivateNetwork node_network_;
   DropCounters drops_;
   std::counting_semaphore<> flush_requests_{0};
-  std::unique_ptr<EthernetOutput> output_ =
-      EthernetOutput::open([this] { flush_requests_.release(); }, drops_).value();
+  std::unique_ptr<EthernetOutput> output_ = open_output(/*allows_xdp=*/false);
   // The node does not hold the source address.
   EdgeHeader header_{.source = {get_address(8, 1), 50'000},
                      .destination = {get_address(9, 1), 4500}};
@@ -291,7 +307,7 @@ TEST_P(EthernetOutputTest, ABusyInterfaceKeepsABoundedBacklogAndDelaysNoOther) {
   const std::size_t drop_count = drops_.get_count(DropReason::send_buffer_full);
   EXPECT_GT(drop_count, 0);
   expected.resize(expected.size() - drop_count);
-  EXPECT_GT(expected.size() * 8000, FrameSocket::max_backlog_size);
+  EXPECT_GT(expected.size() * 8000, InterfaceSender::max_backlog_size);
   // The shaper applies its new rate when it gets another packet.
   run_on_node(fmt::format(shaper, "5gbit"));
   UdpSocket::open({.local_endpoint = {get_address(1, 1)}}, router_drops_)
@@ -299,6 +315,45 @@ TEST_P(EthernetOutputTest, ABusyInterfaceKeepsABoundedBacklogAndDelaysNoOther) {
       ->send_datagram({get_address(1, 2), 9}, {});
   EXPECT_TRUE(receive_payloads(*udp_socket_, expected.size()) == expected);
   EXPECT_TRUE(output_->flush_datagrams());
+}
+
+TEST_P(EthernetOutputTest, AfXdpSendsEverySizeAndReturnsAfterTheInterfaceIsReplaced) {
+  output_ = open_output(/*allows_xdp=*/true);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(wait_for_xdp());
+    run_on_node("tc qdisc replace dev out1 root pfifo limit 0");
+    std::vector<std::size_t> sizes{0, 500, 500, 400, 20'001};
+    for (std::size_t size = 1; size < 9000; size += 7) sizes.push_back(size);
+    transfer_payloads(header_, sizes);
+
+    run_on_node("ip link delete out1");
+    add_link(1);
+    run_on_node("ip route add default via " + get_address(1, 2).to_string());
+  }
+}
+
+TEST_P(EthernetOutputTest, SingleDatagramsDoNotOvertakeQueuedRuns) {
+  output_ = open_output(/*allows_xdp=*/true);
+  ASSERT_TRUE(wait_for_xdp());
+  run_on_node("tc qdisc replace dev out1 root tbf rate 20mbit burst 70k limit 64m");
+  std::vector<Bytes> expected = reserve_payloads(header_, std::vector<std::size_t>(200, 1400));
+  for (int index = 0; index < 500; ++index) {
+    output_->flush_datagrams();
+    expected.push_back(reserve_payloads(header_, {100}).front());
+  }
+  EXPECT_TRUE(receive_payloads(*udp_socket_, expected.size()) == expected);
+}
+
+TEST_P(EthernetOutputTest, MoreOutputsThanQueuesShareAnInterface) {
+  std::vector<std::unique_ptr<EthernetOutput>> others;
+  for (int index = 0; index < queue_count; ++index) {
+    others.push_back(std::exchange(output_, open_output(/*allows_xdp=*/true)));
+    ASSERT_TRUE(wait_for_xdp());
+  }
+  others.push_back(std::exchange(output_, open_output(/*allows_xdp=*/true)));
+  for (const TimePoint deadline = Clock::now() + 100ms; Clock::now() < deadline;) {
+    transfer_payloads(header_, {100});
+  }
 }
 
 using EthernetOutputIpv4Test = EthernetOutputTest;

@@ -125,8 +125,8 @@ std::size_t get_largest_packet_size(const DatagramRun& run) {
          (is_udp(run.header) ? udp_header_size : 0) + run.segment_size;
 }
 
-Frame write_unfragmented_frame(const DatagramRun& run, const EthernetLink& link,
-                               std::uint32_t& packet_id) {
+OutgoingFrame write_unfragmented_frame(const DatagramRun& run, const EthernetLink& link,
+                                       std::uint32_t& packet_id) {
   const MutableByteSpan packet = prepend_ip_header(prepend_udp_header(run, /*is_fragmented=*/false),
                                                    run.header, get_protocol(run.header));
   if (run.header.allows_fragmentation && run.header.source.address.is_ipv4()) {
@@ -170,9 +170,10 @@ void FrameWriter::clear_runs() {
   free_space_ = {};
 }
 
-void FrameWriter::write_frames(const DatagramRun& run, const EthernetLink& link,
+void FrameWriter::write_frames(const DatagramRun& run, const EthernetLink& link, bool uses_gso,
                                std::uint32_t& packet_id, FrameHandler handle_frame) {
-  if (get_largest_packet_size(run) <= link.mtu) [[likely]] {
+  if ((uses_gso || run.datagram_count == 1) && get_largest_packet_size(run) <= link.mtu)
+      [[likely]] {
     return handle_frame(write_unfragmented_frame(run, link, packet_id));
   }
   for (ByteSpan remainder = run.payloads; !remainder.empty();) {

@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "data_plane/packet_io/direct/frame_socket.h"
 #include "data_plane/packet_io/direct/neighbor_resolver.h"
+#include "data_plane/packet_io/direct/packet_socket.h"
 #include "shared/packet/edge_output.h"
 
 namespace ipsecgw {
@@ -23,7 +23,7 @@ struct DatagramRun {
 // All memory that it returns is valid until clear_runs().
 class FrameWriter {
  public:
-  using FrameHandler = absl::FunctionRef<void(const Frame&)>;
+  using FrameHandler = absl::FunctionRef<void(const OutgoingFrame&)>;
 
   // Extends the last run or starts one, and returns the uninitialized payload.
   [[nodiscard]] MutableByteSpan reserve_datagram(const EdgeHeader& header,
@@ -31,10 +31,10 @@ class FrameWriter {
   [[nodiscard]] std::span<const DatagramRun> get_runs() const { return runs_; }
   void clear_runs();
 
-  // Writes one frame into the headroom of run, or fragments if a datagram exceeds link.mtu. The
+  // Writes the frames of run, with fragments if a datagram exceeds link.mtu. The
   // payloads have at most max_udp_payload_size bytes. Advances packet_id by the IDs that it uses.
-  void write_frames(const DatagramRun& run, const EthernetLink& link, std::uint32_t& packet_id,
-                    FrameHandler handle_frame);
+  void write_frames(const DatagramRun& run, const EthernetLink& link, bool uses_gso,
+                    std::uint32_t& packet_id, FrameHandler handle_frame);
 
  private:
   // Returns size bytes that follow DatagramRun::headroom_size others.

@@ -1,6 +1,8 @@
-#include "data_plane/packet_io/direct/frame_socket.h"
+#include "data_plane/packet_io/direct/packet_socket.h"
 
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 
@@ -13,7 +15,7 @@ constexpr int kernel_buffer_size = 4 << 20;
 
 }  // namespace
 
-Expected<FrameSocket> FrameSocket::open(int interface_index, DropCounters& drops) {
+Expected<PacketSocket> PacketSocket::open(int interface_index) {
   // With protocol 0, the kernel passes it no frame.
   FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open()) {
@@ -26,18 +28,16 @@ Expected<FrameSocket> FrameSocket::open(int interface_index, DropCounters& drops
       !set_option(SOL_SOCKET, SO_SNDBUFFORCE, kernel_buffer_size)) {
     return make_system_error("configure a packet socket, which needs CAP_NET_ADMIN");
   }
-  FrameSocket result(std::move(descriptor), interface_index, drops);
+  PacketSocket result(std::move(descriptor), interface_index);
   if (!result.bind_interface()) {
     return make_system_error(fmt::format("bind to interface_index={}", interface_index));
   }
   return result;
 }
 
-FrameSocket::FrameSocket(FileDescriptor descriptor, int interface_index, DropCounters& drops)
+PacketSocket::PacketSocket(FileDescriptor descriptor, int interface_index)
     : descriptor_(std::move(descriptor)),
       interface_index_(interface_index),
-      drops_(drops),
-      queue_(messages_per_call),
       messages_(messages_per_call),
       io_vectors_(messages_per_call) {
   for (std::size_t index = 0; index < messages_per_call; ++index) {
@@ -45,36 +45,16 @@ FrameSocket::FrameSocket(FileDescriptor descriptor, int interface_index, DropCou
   }
 }
 
-bool FrameSocket::bind_interface() const {
+bool PacketSocket::bind_interface() const {
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = interface_index_};
   return bind(descriptor_.get_value(), reinterpret_cast<const sockaddr*>(&address),
               sizeof(address)) == 0;
 }
 
-void FrameSocket::queue_frame(const Frame& frame) {
-  if (queue_.full()) queue_.set_capacity(2 * queue_.capacity());
-  queue_.push_back({frame});
-}
-
-bool FrameSocket::flush_frames() {
-  while (!queue_.empty()) {
-    std::size_t frame_count = send_leading_frames();
-    if (frame_count == 0) {
-      copy_new_frames();
-      return false;
-    }
-    for (; frame_count > 0; --frame_count) {
-      backlog_size_ -= queue_.front().copy.size();
-      queue_.pop_front();
-    }
-  }
-  return true;
-}
-
-std::size_t FrameSocket::send_leading_frames() {
-  const auto frame_count = static_cast<unsigned>(std::min(queue_.size(), messages_per_call));
+std::size_t PacketSocket::send_frames(std::span<const OutgoingFrame> frames, DropCounters& drops) {
+  const auto frame_count = static_cast<unsigned>(std::min(frames.size(), messages_per_call));
   for (std::size_t index = 0; index < frame_count; ++index) {
-    const ByteSpan bytes = queue_[index].frame.bytes;
+    const ByteSpan bytes = frames[index].bytes;
     io_vectors_[index] = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
   }
   const int sent_count = sendmmsg(descriptor_.get_value(), messages_.data(), frame_count, 0);
@@ -83,24 +63,15 @@ std::size_t FrameSocket::send_leading_frames() {
   // The kernel unbinds the socket when its interface is removed, and the index can be used again.
   if (error_number == EAGAIN || (error_number == ENXIO && bind_interface())) return 0;
   // ENOBUFS reports that the queueing discipline or the driver has dropped the frame.
-  drops_.count_drop(
-      error_number == ENOBUFS ? DropReason::send_buffer_full : DropReason::send_failed,
-      queue_.front().frame.datagram_count);
+  drops.count_drop(error_number == ENOBUFS ? DropReason::send_buffer_full : DropReason::send_failed,
+                   frames.front().datagram_count);
   return 1;
 }
 
-void FrameSocket::copy_new_frames() {
-  auto position = std::partition_point(
-      queue_.begin(), queue_.end(), [](const QueuedFrame& entry) { return !entry.copy.empty(); });
-  for (; position != queue_.end() && backlog_size_ < max_backlog_size; ++position) {
-    position->copy.assign(position->frame.bytes.begin(), position->frame.bytes.end());
-    position->frame.bytes = position->copy;
-    backlog_size_ += position->copy.size();
-  }
-  for (auto excess_count = queue_.end() - position; excess_count > 0; --excess_count) {
-    drops_.count_drop(DropReason::send_buffer_full, queue_.back().frame.datagram_count);
-    queue_.pop_back();
-  }
+bool PacketSocket::is_idle() const {
+  int pending_size = 0;
+  ioctl(descriptor_.get_value(), SIOCOUTQ, &pending_size);
+  return pending_size == 0;
 }
 
 }  // namespace ipsecgw

@@ -3,8 +3,6 @@
 
 #include <sys/socket.h>
 
-#include <boost/circular_buffer.hpp>
-
 #include "shared/common/bytes.h"
 #include "shared/common/error.h"
 #include "shared/common/file_descriptor.h"
@@ -25,43 +23,31 @@ struct OffloadHeader {
   std::uint16_t checksum_offset = 0;
 };
 
-struct Frame {
+struct OutgoingFrame {
   ByteSpan bytes;                  // An OffloadHeader, and then the frame.
   std::size_t datagram_count = 1;  // What its loss counts as.
 };
 
 // Any number of them can share an interface. Frames pass its queueing discipline. Not thread-safe.
-class FrameSocket {
+class PacketSocket {
  public:
-  static constexpr std::size_t max_backlog_size = 16 << 20;
+  // Needs CAP_NET_RAW and CAP_NET_ADMIN.
+  [[nodiscard]] static Expected<PacketSocket> open(int interface_index);
 
-  // Needs CAP_NET_RAW and CAP_NET_ADMIN. drops must outlive the socket.
-  [[nodiscard]] static Expected<FrameSocket> open(int interface_index, DropCounters& drops);
-
-  // frame.bytes must be valid until flush_frames() returns.
-  void queue_frame(const Frame& frame);
-  // Sends the queued frames in order, and never blocks. Returns false if the interface is busy. It
-  // then keeps a copy of the remaining frames, up to max_backlog_size, for the next call.
-  bool flush_frames();
+  // Returns the number of leading frames that it has sent or dropped, which is zero if the
+  // interface is busy. Never blocks. frames is not empty.
+  [[nodiscard]] std::size_t send_frames(std::span<const OutgoingFrame> frames, DropCounters& drops);
+  // Returns whether every frame has left the interface. It is a system call.
+  [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] int get_interface_index() const { return interface_index_; }
 
  private:
-  struct QueuedFrame {
-    Frame frame;
-    Bytes copy;  // Unless it is empty, frame.bytes aliases it.
-  };
-
-  FrameSocket(FileDescriptor descriptor, int interface_index, DropCounters& drops);
+  PacketSocket(FileDescriptor descriptor, int interface_index);
 
   [[nodiscard]] bool bind_interface() const;
-  // Returns the number of leading frames that it has sent or dropped.
-  std::size_t send_leading_frames();
-  void copy_new_frames();
 
   FileDescriptor descriptor_;
   int interface_index_;
-  DropCounters& drops_;
-  boost::circular_buffer<QueuedFrame> queue_;
-  std::size_t backlog_size_ = 0;  // Of all copies in queue_.
   std::vector<mmsghdr> messages_;
   std::vector<iovec> io_vectors_;
 };
