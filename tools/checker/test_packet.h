@@ -14,7 +14,7 @@
 namespace ipsecgw::checker {
 
 inline constexpr std::size_t min_test_packet_size = 40;
-inline constexpr std::size_t max_test_packet_size = 1400;
+inline constexpr std::size_t max_test_packet_size = 9000;
 
 // What all test packets of one tunnel have in common.
 struct TunnelIdentity {

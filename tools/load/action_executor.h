@@ -38,6 +38,7 @@ class ActionExecutor {
   Expected<Targets> execute_action(const scenario::RekeyTunnels& action);
   Expected<Targets> execute_action(const scenario::RestartPeers& action);
   Expected<Targets> execute_action(const scenario::RebindNats& action);
+  Expected<Targets> execute_action(const scenario::JumpSequenceNumbers& action);
   Expected<Targets> execute_action(const scenario::ProbeTunnels& action);
   Expected<Targets> execute_action(const scenario::ReplayPackets& action);
   [[nodiscard]] Expected<Targets> execute_action(const scenario::ForgePackets& action);

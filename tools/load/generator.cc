@@ -63,6 +63,9 @@ Expected<std::unique_ptr<Generator>> Generator::start(
       needs_pipeline[generator->get_thread_index(index)] = true;
     }
   }
+  const std::size_t nat_size =
+      std::ranges::max_element(scenario.groups, {}, &scenario::TunnelGroup::peers_per_address)
+          ->peers_per_address;
   for (std::size_t index = 0; index < thread_count; ++index) {
     const ScopedCoreAffinity affinity(cores);
     ASSIGN_OR_RETURN(
@@ -70,7 +73,7 @@ Expected<std::unique_ptr<Generator>> Generator::start(
         needs_pipeline[index] ? create_pipelined_transport(create_transport) : create_transport());
     generator->threads_.push_back(
         std::make_unique<GeneratorThread>(std::move(transport), gateway, salt, engine()));
-    RETURN_IF_ERROR(generator->threads_.back()->start(index));
+    RETURN_IF_ERROR(generator->threads_.back()->start(index, nat_size));
     const auto configure_checks = [&](peer::TunnelSet& /*tunnels*/,
                                       peer::Environment& environment) {
       environment.findings.is_overload_expected = scenario.is_overload_expected;
@@ -107,9 +110,9 @@ void Generator::assign_networks_to_threads(const std::vector<double>& network_lo
 
 Endpoint Generator::get_vtep_endpoint(std::size_t network_index) const {
   const scenario::PlannedNetwork& network = plan_.networks[network_index];
-  const peer::TrafficShape& shape = plan_.tunnels[network.tunnel_ids.front()].config.shape;
+  const peer::TunnelConfig& config = plan_.tunnels[network.tunnel_ids.front()].config;
   return {network.network.vtep_address,
-          threads_[thread_indices_[network_index]]->get_ports(shape).vtep.number};
+          threads_[thread_indices_[network_index]]->get_ports(config).vtep.number};
 }
 
 void Generator::add_network(std::size_t network_index, const MacAddress& gateway_mac) {
@@ -118,7 +121,7 @@ void Generator::add_network(std::size_t network_index, const MacAddress& gateway
     for (const TunnelId id : plan_.networks[network_index].tunnel_ids) {
       peer::TunnelConfig config = plan_.tunnels[id].config;
       config.network.gateway_mac = gateway_mac;
-      tunnels.add_tunnel(config, thread.get_ports(config.shape));
+      tunnels.add_tunnel(config, thread.get_ports(config));
     }
   };
   thread.post_task(add_tunnels).get();

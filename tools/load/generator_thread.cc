@@ -35,10 +35,10 @@ GeneratorThread::GeneratorThread(std::unique_ptr<HostTransport> transport,
                    .engine = peer::RandomEngine(seed)},
       transport_(std::move(transport)) {}
 
-Expected<void> GeneratorThread::start(std::size_t thread_index) {
+Expected<void> GeneratorThread::start(std::size_t thread_index, std::size_t nat_size) {
   ASSIGN_OR_RETURN(thread_, PacketThread::create(batch_interval));
-  ASSIGN_OR_RETURN(plain_ports_, open_tunnel_ports(/*uses_gso=*/false));
-  ASSIGN_OR_RETURN(segmenting_ports_, open_tunnel_ports(/*uses_gso=*/true));
+  ASSIGN_OR_RETURN(plain_ports_, open_tunnel_ports(nat_size, /*uses_gso=*/false));
+  ASSIGN_OR_RETURN(segmenting_ports_, open_tunnel_ports(nat_size, /*uses_gso=*/true));
   thread_->start(fmt::format("generator-{}", thread_index),
                  std::bind_front(&GeneratorThread::run_iteration, this));
   return {};
@@ -68,13 +68,16 @@ std::future<void> GeneratorThread::reset_results() {
   });
 }
 
-Expected<peer::TunnelPorts> GeneratorThread::open_tunnel_ports(bool uses_gso) {
-  peer::TunnelPorts ports;
-  for (peer::SharedPort& port : ports.peer) {
-    ASSIGN_OR_RETURN(port, open_port(PortKind::peer, uses_gso));
+Expected<std::vector<peer::TunnelPorts>> GeneratorThread::open_tunnel_ports(std::size_t nat_size,
+                                                                            bool uses_gso) {
+  ASSIGN_OR_RETURN(const peer::SharedPort vtep_port, open_port(PortKind::vtep, uses_gso));
+  std::vector<peer::TunnelPorts> port_sets(nat_size, {.vtep = vtep_port});
+  for (peer::TunnelPorts& ports : port_sets) {
+    for (peer::SharedPort& port : ports.peer) {
+      ASSIGN_OR_RETURN(port, open_port(PortKind::peer, uses_gso));
+    }
   }
-  ASSIGN_OR_RETURN(ports.vtep, open_port(PortKind::vtep, uses_gso));
-  return ports;
+  return port_sets;
 }
 
 Expected<peer::SharedPort> GeneratorThread::open_port(PortKind kind, bool uses_gso) {

@@ -20,12 +20,13 @@ class GeneratorThread {
   GeneratorThread(std::unique_ptr<HostTransport> transport, const peer::GatewayEndpoints& gateway,
                   std::uint64_t salt, std::uint64_t seed);
 
-  [[nodiscard]] Expected<void> start(std::size_t thread_index);
+  // nat_size exceeds the nat_index of every tunnel.
+  [[nodiscard]] Expected<void> start(std::size_t thread_index, std::size_t nat_size);
 
   // Tunnels that send runs of packets use ports with segmentation offload. The others use ports
   // that send each packet as its own datagram.
-  [[nodiscard]] const peer::TunnelPorts& get_ports(const peer::TrafficShape& shape) const {
-    return shape.max_run_length > 1 ? segmenting_ports_ : plain_ports_;
+  [[nodiscard]] const peer::TunnelPorts& get_ports(const peer::TunnelConfig& config) const {
+    return (config.shape.max_run_length > 1 ? segmenting_ports_ : plain_ports_)[config.nat_index];
   }
 
   // Each runs on the thread. The caller waits for the result before it destroys what task refers
@@ -37,7 +38,8 @@ class GeneratorThread {
   [[nodiscard]] std::future<void> reset_results();
 
  private:
-  [[nodiscard]] Expected<peer::TunnelPorts> open_tunnel_ports(bool uses_gso);
+  [[nodiscard]] Expected<std::vector<peer::TunnelPorts>> open_tunnel_ports(std::size_t nat_size,
+                                                                           bool uses_gso);
   [[nodiscard]] Expected<peer::SharedPort> open_port(PortKind kind, bool uses_gso);
   TimePoint run_iteration(TimePoint start_time);
   void handle_batch(PortKind kind, std::span<const ReceivedDatagram> datagrams);
@@ -49,9 +51,9 @@ class GeneratorThread {
   peer::TunnelSet tunnels_{environment_};
   std::unique_ptr<HostTransport> transport_;
   std::uint64_t dropped_count_at_reset_ = 0;
-  std::list<DatagramQueue> queues_;  // One for each port.
-  peer::TunnelPorts plain_ports_;
-  peer::TunnelPorts segmenting_ports_;
+  std::list<DatagramQueue> queues_;             // One for each port.
+  std::vector<peer::TunnelPorts> plain_ports_;  // Each is indexed by nat_index.
+  std::vector<peer::TunnelPorts> segmenting_ports_;
   std::unique_ptr<PacketThread> thread_;  // Last, so that it stops first.
 };
 

@@ -58,6 +58,12 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::RebindNats& act
   return targets;
 }
 
+Expected<Targets> ActionExecutor::execute_action(const scenario::JumpSequenceNumbers& action) {
+  return command_open_tunnels(action.tunnels, [&](SimulatedTunnel& tunnel, TimePoint /*time*/) {
+    tunnel.skip_sequence_numbers(action.next_number);
+  });
+}
+
 Expected<Targets> ActionExecutor::execute_action(const scenario::ProbeTunnels& action) {
   return command_open_tunnels(action.tunnels, [&](SimulatedTunnel& tunnel, TimePoint time) {
     tunnel.schedule_probes(time, time + action.duration);

@@ -15,6 +15,10 @@ IpAddress get_host_address(const IpPrefix& prefix) {
   return prefix.address.fill_host_bits(prefix.address.get_bit_count() - 1, true);
 }
 
+std::uint64_t get_rekey_sequence_number(const esp::Transform& transform) {
+  return esp::get_max_sequence_number(transform.uses_esn()) / 8 * 7;
+}
+
 bool is_flood_packet(ByteSpan packet) {
   const auto info = parse_ip_packet(packet);
   return info && info->destination_port == flood_port;
@@ -67,6 +71,13 @@ void SimulatedTunnel::rebind_nat(TimePoint time) {
   wan_.rebind_port();
   record_fault(time);
   probe_after_fault(time, 0s);
+}
+
+void SimulatedTunnel::skip_sequence_numbers(std::uint64_t next_number) {
+  EspEndpoint::ChildSa* const child = esp_.get_sending_child();
+  if (child == nullptr) return;
+  next_number = std::min(next_number, get_rekey_sequence_number(child->send_transform));
+  child->sent_count = std::max(child->sent_count, next_number - 1);
 }
 
 void SimulatedTunnel::set_load_factor(TimePoint time, double factor) {
@@ -239,9 +250,7 @@ void SimulatedTunnel::send_esp_packet(TimePoint time, std::size_t size) {
   transform.encrypt_packet(sequence_number, /*iv=*/sequence_number, packet, payload);
   if (outcome.is_lost) checker_.exempt_packet(index);
   if (capture_) capture_->record_sent_packet(index, payload);
-  if (sequence_number == esp::get_max_sequence_number(transform.uses_esn()) / 8 * 7) {
-    rekey_child_sa(time);
-  }
+  if (sequence_number == get_rekey_sequence_number(transform)) rekey_child_sa(time);
 }
 
 void SimulatedTunnel::send_forged_packet() {

@@ -43,6 +43,8 @@ class SimulatedTunnel {
   void rekey_ike_sa(TimePoint time);
   // Changes the port that the gateway sees. The tunnel must resume as after a fault.
   void rebind_nat(TimePoint time);
+  // Skips the sending child's numbers below next_number, but none at which it must rekey.
+  void skip_sequence_numbers(std::uint64_t next_number);
 
   // Multiplies the configured packet rates. The initial factor is zero.
   void set_load_factor(TimePoint time, double factor);

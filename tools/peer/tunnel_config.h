@@ -30,7 +30,8 @@ struct TenantNetwork {
 struct TunnelConfig {
   TunnelId id = 0;  // Below 2^20 - 1.
   std::string peer_id;
-  IpAddress peer_address;  // As the gateway sees it. No two tunnels have the same.
+  IpAddress peer_address;     // As the gateway sees it.
+  std::size_t nat_index = 0;  // Numbers the peers that have the same address.
   IpPrefix peer_prefix;
   TenantNetwork network;
   checker::Commitment commitment;

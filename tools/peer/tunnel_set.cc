@@ -5,7 +5,9 @@ namespace ipsecgw::peer {
 void TunnelSet::add_tunnel(const TunnelConfig& config, const TunnelPorts& ports) {
   Entry& entry = entries_.emplace_back(config, ports, environment_);
   entries_by_id_.emplace(config.id, &entry);
-  entries_by_peer_address_.emplace(config.peer_address, &entry);
+  for (const SharedPort& port : ports.peer) {
+    entries_by_peer_endpoint_.emplace(Endpoint{config.peer_address, port.number}, &entry);
+  }
 }
 
 void TunnelSet::apply_command(TimePoint time, TunnelId id, const TunnelCommand& command) {
@@ -19,8 +21,8 @@ void TunnelSet::handle_peer_datagram(TimePoint time, TimePoint arrival_time,
   const GatewayEndpoints& gateway = environment_.gateway;
   // Another program may still be sending to a previous user of the port.
   if (datagram.source != gateway.nat_t && datagram.source != gateway.ike) return;
-  const auto found = entries_by_peer_address_.find(datagram.destination.address);
-  if (found == entries_by_peer_address_.end()) {
+  const auto found = entries_by_peer_endpoint_.find(datagram.destination);
+  if (found == entries_by_peer_endpoint_.end()) {
     // IKE may be meant for a peer of an earlier run. ESP carries a packet of this run.
     const std::optional<esp::Header> header = esp::parse_header(datagram.payload);
     if (datagram.source == gateway.nat_t && header && header->spi != 0) {

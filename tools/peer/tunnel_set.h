@@ -57,7 +57,7 @@ class TunnelSet {
   Environment& environment_;
   std::deque<Entry> entries_;
   absl::flat_hash_map<TunnelId, Entry*> entries_by_id_;
-  absl::flat_hash_map<IpAddress, Entry*> entries_by_peer_address_;
+  absl::flat_hash_map<Endpoint, Entry*> entries_by_peer_endpoint_;
   std::priority_queue<TimerEntry, std::vector<TimerEntry>, std::greater<>> timers_;
 };
 

@@ -169,6 +169,37 @@ TEST_F(TunnelSetTest, DoesNotAttributeWanImpairmentsToGateway) {
               0.926, 0.012);
 }
 
+TEST_F(TunnelSetTest, WanLosesPacketsInBursts) {
+  // A burst starts after 100 packets, or 500 ms, on average.
+  config_.wan = {.loss_ratio = 0.01, .loss_duration = 100ms};
+  start_traffic();
+  run_for(60s);
+  EXPECT_EQ(find_violations(), "");
+  EXPECT_NEAR(checker::compute_ratio(findings_.delivered.packet_count,
+                                     environment_.statistics.planned_packet_count),
+              5.0 / 6, 0.04);
+}
+
+TEST_F(TunnelSetTest, WanDelaysDuplicates) {
+  config_.wan = {.duplication_ratio = 0.1, .duplication_delay = 3s};
+  start_traffic();
+  gateway_->get_defects().accepts_replays = true;
+  run_for(1900ms);
+  EXPECT_EQ(findings_.duplicate_deliveries.count, 0);
+  run_for(1s);
+  EXPECT_EQ(find_violations(), "P2");
+}
+
+TEST_F(TunnelSetTest, JumpToEndOfSequenceSpaceCausesRekey) {
+  start_traffic();
+  apply_command([](SimulatedTunnel& tunnel, TimePoint /*time*/) {
+    tunnel.skip_sequence_numbers(1ULL << 32);
+  });
+  run_for(1s);
+  EXPECT_EQ(find_violations(), "");
+  EXPECT_EQ(findings_.rekey_count, 1);
+}
+
 TEST_F(TunnelSetTest, ScriptedActionsAreNoViolation) {
   start_traffic();
   for (const auto command : {&SimulatedTunnel::rekey_child_sa, &SimulatedTunnel::rekey_ike_sa,

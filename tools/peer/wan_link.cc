@@ -53,9 +53,13 @@ void WanLink::release_datagram(TimePoint time, QueuedDatagram& datagram) {
     handler_(time, {datagram.entry_time, datagram.gateway_endpoint, datagram.payload,
                     datagram.outcome, datagram.port.number == get_mapped_port()});
   } else if (!datagram.outcome.is_lost) {
-    for (int copy_count = datagram.outcome.is_duplicated ? 2 : 1; copy_count > 0; --copy_count) {
-      datagram.port.output->add_datagram(datagram.gateway_endpoint, datagram.payload,
-                                         config_.peer_address);
+    datagram.port.output->add_datagram(datagram.gateway_endpoint, datagram.payload,
+                                       config_.peer_address);
+    if (std::exchange(datagram.outcome.is_duplicated, false)) {
+      const TimePoint exit_time = datagram.entry_time + datagram.outcome.delay;
+      // Without a delay, the hint keeps the copy right behind the original.
+      in_transit_.emplace_hint(in_transit_.begin(), exit_time + config_.wan->duplication_delay,
+                               std::move(datagram));
     }
   }
 }

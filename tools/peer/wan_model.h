@@ -10,9 +10,11 @@ struct WanConditions {
   Duration delay{};
   Duration jitter{};  // Up to this much further delay. It keeps the order, as a queue does.
   double loss_ratio = 0;
+  Duration loss_duration{};     // After each such loss, every datagram is lost for this long.
   double reordering_ratio = 0;  // These datagrams are held for reordering_delay while others pass.
   Duration reordering_delay = 5ms;
   double duplication_ratio = 0;
+  Duration duplication_delay{};  // By which a copy on its way to the gateway follows the original.
 
   [[nodiscard]] Duration get_max_delay() const { return delay + jitter + reordering_delay; }
 };
@@ -33,15 +35,21 @@ class WanModel {
     last_exit_time_ = std::max(last_exit_time_, entry_time + conditions.delay +
                                                     sample_duration(engine, conditions.jitter));
     const bool is_reordered = sample_fraction(engine) < conditions.reordering_ratio;
+    const bool starts_loss = sample_fraction(engine) < conditions.loss_ratio;
+    const bool is_in_burst = entry_time < loss_end_time_;
+    if (starts_loss && !is_in_burst && conditions.loss_duration > 0s) {
+      loss_end_time_ = entry_time + conditions.loss_duration;
+    }
     return {
         .delay = last_exit_time_ - entry_time + (is_reordered ? conditions.reordering_delay : 0s),
-        .is_lost = sample_fraction(engine) < conditions.loss_ratio,
+        .is_lost = starts_loss || is_in_burst,
         .is_reordered = is_reordered,
         .is_duplicated = sample_fraction(engine) < conditions.duplication_ratio};
   }
 
  private:
   TimePoint last_exit_time_ = TimePoint::min();
+  TimePoint loss_end_time_ = TimePoint::min();
 };
 
 }  // namespace ipsecgw::peer

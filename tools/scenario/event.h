@@ -57,6 +57,10 @@ struct RestartPeers {
 struct RebindNats {
   TunnelSelector tunnels;
 };
+struct JumpSequenceNumbers {
+  TunnelSelector tunnels;
+  std::uint64_t next_number = 1;
+};
 struct ProbeTunnels {
   TunnelSelector tunnels;
   Duration duration{};
@@ -148,9 +152,9 @@ struct RunChaos {
 
 using Action =
     std::variant<SetLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels, RestartPeers,
-                 RebindNats, ProbeTunnels, ReplayPackets, ForgePackets, FloodTunnel, AddNodes,
-                 DrainNodes, UndrainNodes, RestartProcesses, ResumeProcesses, ElectLeader,
-                 InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
+                 RebindNats, JumpSequenceNumbers, ProbeTunnels, ReplayPackets, ForgePackets,
+                 FloodTunnel, AddNodes, DrainNodes, UndrainNodes, RestartProcesses, ResumeProcesses,
+                 ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
 
 // A bound on one numeric field of the report.
 struct FigureBound {

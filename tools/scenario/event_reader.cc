@@ -120,6 +120,11 @@ Action read_probe(const ActionFields& fields) {
                       fields.reader.read_optional("duration", DurationParser{}).value_or(0s)};
 }
 
+Action read_sequence_jump(const ActionFields& fields) {
+  return JumpSequenceNumbers{fields.read_tunnels(),
+                             fields.reader.read_required("to", IntegerParser<std::uint64_t>{1})};
+}
+
 Action read_forge(const ActionFields& fields) {
   return ForgePackets{fields.read_tunnels(),
                       fields.reader.read_required("factor", NumberParser{1000}),
@@ -223,6 +228,7 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"rekey", read_rekey},
     {"restart_peer", read_tunnel_action<RestartPeers>},
     {"rebind_nat", read_tunnel_action<RebindNats>},
+    {"jump_sequence", read_sequence_jump},
     {"probe", read_probe},
     {"replay", read_tunnel_action<ReplayPackets>},
     {"forge", read_forge},

@@ -73,13 +73,17 @@ void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
     const auto* const replay = std::get_if<ReplayPackets>(&event.action);
     return replay != nullptr && replay->tunnels.group_index.value_or(group_index) == group_index;
   };
+  const bool continues_group = id > 0 && plan.tunnels.back().group_index == group_index;
+  const std::size_t nat_index =
+      continues_group ? (plan.tunnels.back().config.nat_index + 1) % group.peers_per_address : 0;
   plan.tunnels.push_back(
       {.group_index = group_index,
        .network_index = plan.networks.size() - 1,
        .config = {
            .id = id,
            .peer_id = fmt::format("tunnel-{}.load.example", id),
-           .peer_address = make_address(first_peer_address, id),
+           .peer_address = make_address(first_peer_address, id - nat_index),
+           .nat_index = nat_index,
            .peer_prefix = {make_address(first_peer_prefix, network.tunnel_ids.size() << 8), 24},
            .network = network.network,
            .commitment = group.commitment,
@@ -88,6 +92,7 @@ void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
            .shape = group.traffic.shape,
            .packets_per_second = rates,
            .captures_packets = std::ranges::any_of(scenario.events, replays_group)}});
+  plan.tunnels.back().config.profile.is_behind_nat |= group.peers_per_address > 1;
   network.tunnel_ids.push_back(id);
 }
 

@@ -55,9 +55,11 @@ peer::WanConditions read_wan(FieldReader& reader) {
   read_override(reader, "delay", parse_delay, wan.delay);
   read_override(reader, "jitter", parse_delay, wan.jitter);
   read_override(reader, "loss", parse_ratio, wan.loss_ratio);
+  read_override(reader, "loss_duration", parse_delay, wan.loss_duration);
   read_override(reader, "reordering", parse_ratio, wan.reordering_ratio);
   read_override(reader, "reordering_delay", parse_delay, wan.reordering_delay);
   read_override(reader, "duplication", parse_ratio, wan.duplication_ratio);
+  read_override(reader, "duplication_delay", DurationParser{0s, 1min}, wan.duplication_delay);
   return wan;
 }
 
@@ -161,6 +163,7 @@ TunnelGroup read_group(FieldReader& reader, const std::vector<NamedProfile>& pro
   if (const auto index = reader.read_optional("peer", make_reference_parser(profiles, "peer"))) {
     group.profile = profiles[*index].profile;
   }
+  read_override(reader, "peers_per_address", CountParser{1, 32}, group.peers_per_address);
   read_override(reader, "wan", read_wan, group.wan);
   read_override(reader, "traffic", read_traffic, group.traffic);
   return group;

@@ -33,6 +33,7 @@ struct TunnelGroup {
   std::optional<std::string> initial_node;  // Default: wherever the scheduler places each tunnel.
   checker::Commitment commitment;
   peer::PeerProfile profile;
+  std::uint32_t peers_per_address = 1;  // Those that share one are behind a NAT.
   std::optional<peer::WanConditions> wan;
   GroupTraffic traffic;
 };
