@@ -34,10 +34,22 @@ tenths, so 14 mostly idle threads each sleep between packets.
 | Factor 2.9 | 69 to 86 | 0.25 to 6.1 s | 2 to 9 ms | 1. Another admitted under the minimum of 80 |
 | Factor 2.4, a copy with `generator_threads: 2` | 95 to 99 | 0.24 to 0.30 s | 0.7 ms | 3, with the survivor at 0.9 of a core |
 
-I guessed that the factor was merely too small, but a larger one still saturated at 42 kpps, so it stays 2.4. The last row is a diagnosis, and the
-scenario is unchanged. Either the front end must stop paying for local wake-ups, or a review must agree that the generator, which stands for remote
-devices, should not be woken by arrivals. That would also raise every loopback efficiency figure, of old releases too. The scenario lacks a bound
-on delay: one further run had an outage of 0.38 s, but a median delay of 352 ms.
+I guessed that the factor was merely too small, but a larger one still saturated at 42 kpps. No remote device makes the gateway pay for its
+wake-ups, so the generator now reads on a timer and takes arrival times from the kernel. `sock_def_readable` fell to 5% of the survivor's time.
+That raises every loopback efficiency figure, of old releases too.
+
+The scenario then failed for a second reason, on 18 cores of a Xeon (Ice Lake) VM. The fastest batch took 2.4 µs a packet there and the saturated
+survivor 7.2 µs, with no single large item: a factor of 3.
+
+| Factor, three runs each | Tunnels | Survivor's cores | Median delay | p99 delay | Passed |
+|---|---|---|---|---|---|
+| 2.4 | 287 to 288 | 1.01 | 45 to 88 ms | 195 to 369 ms | 0 |
+| 2.8 | 239 to 246 | 0.93 to 0.98 | 1.2 to 1.4 ms | 14 to 77 ms | 3, before the bounds on delay |
+| 3 (chosen) | 221 to 232 | 0.93 to 0.94 | 0.8 to 0.9 ms | 4 to 10 ms | 3 |
+| 3, earlier, just before a run in which the host stole 2 cores | 222 to 239 | 0.96 | 0.9 to 14 ms | 4 to 508 ms | 1 |
+
+The scenario now bounds the delay, because one run had an outage of only 0.38 s but a median delay of 352 ms. The EPYC VM was not available
+again. By calculation it would admit 79 to 89 tunnels, which is at the scenario's minimum.
 
 ## How many front ends count
 

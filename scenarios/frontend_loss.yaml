@@ -20,4 +20,9 @@ minimums:
   refused_tunnel_count: 1
   tunnel_count: 80  # Admission must not pass by refusing what fits.
   min_committed_delivery_ratio: 0.999
-maximums: {loss_ratio: 0.001, max_outage_ms: 1000}
+maximums:
+  loss_ratio: 0.001
+  max_outage_ms: 1000
+  # A saturated survivor builds a standing queue long before it loses a packet.
+  p50_delay_us: 5000
+  p99_delay_us: 50000

@@ -16,7 +16,7 @@ constexpr TimePoint virtual_time{1h};
 // The fastest batch depends least on the other load of the machine. Under real traffic, sending
 // also wakes threads on other cores, packets are in those cores' caches, and the core's other
 // hardware thread is busy. See journal/frontend-admission.md.
-constexpr CalibrationPlan plan{.round_count = 64, .quantile = 0, .load_factor = 2.4};
+constexpr CalibrationPlan plan{.round_count = 64, .quantile = 0, .load_factor = 3};
 
 // A forwarder between sockets that play its workers, and one that plays the peers and VTEPs.
 class Calibration {
