@@ -1,1 +1,3 @@
-ipsecgw_add_module(frontend DEPENDS ipsecgw_steering TEST_DEPENDS ipsecgw_steering_testing)
+ipsecgw_add_module(frontend SUBDIRECTORIES direct DEPENDS ipsecgw_steering
+                   TEST_DEPENDS ipsecgw_packet_io_testing ipsecgw_steering_testing)
+ipsecgw_embed_bpf_object(ipsecgw_frontend direct/steering_program.bpf.c)

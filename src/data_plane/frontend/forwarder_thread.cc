@@ -1,5 +1,6 @@
 #include "data_plane/frontend/forwarder_thread.h"
 
+#include <netinet/in.h>
 #include <sys/prctl.h>
 
 #include "data_plane/frontend/socket_edge.h"
@@ -14,6 +15,7 @@ constexpr Duration edge_maintenance_interval = 200ms;
 constexpr Duration output_retry_interval = 100us;
 // By then, other front ends have delivered later packets of the same flows.
 constexpr Duration stall_timeout = 2s;
+constexpr double drained_occupancy = 0.001;
 
 Expected<std::unique_ptr<Edge>> create_edge(const EdgeConfig& config,
                                             const XdpInterfaces& xdp_interfaces,
@@ -61,9 +63,10 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   const auto read_busy_time = [cpu_share] {
     return std::chrono::duration_cast<Duration>(read_thread_cpu_time() / cpu_share);
   };
-  forwarder_.emplace(
-      ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout, read_busy_time},
-      *link_socket_, counters_, Clock::now());
+  if (config.data_path == DataPath::direct) RETURN_IF_ERROR(start_steering(config, incarnation));
+  forwarder_.emplace(ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout,
+                                     read_busy_time, steering_.get()},
+                     *link_socket_, counters_, Clock::now());
   thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
     forwarder_->get_packet_router().handle_link_segments(datagrams);
   });
@@ -71,6 +74,23 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   thread_->start("forwarder",
                  [this](TimePoint current_time) { return finish_iteration(current_time); });
   if (config.forwarder_core) return thread_->pin_to_core(*config.forwarder_core, "forwarder_core");
+  return {};
+}
+
+Expected<void> ForwarderThread::start_steering(const FrontendConfig& config,
+                                               const IncarnationId& incarnation) {
+  // Steered packets have no flow label, and end markers must take the same path.
+  constexpr int automatic_flow_label_option = 70;  // IPV6_AUTOFLOWLABEL, which the C library lacks.
+  constexpr int is_enabled = 0;
+  if (!config.address.is_ipv4() &&
+      setsockopt(link_socket_->get_descriptor(), IPPROTO_IPV6, automatic_flow_label_option,
+                 &is_enabled, sizeof(is_enabled)) != 0) {
+    return make_system_error("set socket option IPV6_AUTOFLOWLABEL=0");
+  }
+  lease_duration_ = config.member.failure_timeout;
+  ASSIGN_OR_RETURN(steering_, KernelSteering::attach(config, make_link_member_id(incarnation),
+                                                     get_link_endpoint(),
+                                                     [this] { thread_->post_task([] {}); }));
   return {};
 }
 
@@ -96,6 +116,7 @@ void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
   thread_->post_task([this, is_withdrawn] {
     if (is_withdrawn && edge_) {
       log_warning("closing the edge, and leaving its traffic to other front ends");
+      if (steering_) steering_->set_lease({});
       thread_->remove_inputs_after(*link_socket_);
       forwarder_->get_packet_router().close_edge();
       edge_closer_ = std::jthread(
@@ -115,6 +136,9 @@ std::vector<Metric> ForwarderThread::collect_metrics() const {
   return {make_packet_metric("ipsecgw_frontend_received_packets_total",
                              "Datagrams received at the edge.", counters_.received_from_peers,
                              counters_.received_from_tenants),
+          make_packet_metric("ipsecgw_frontend_steered_packets_total",
+                             "Received datagrams that the kernel sent to workers.",
+                             counters_.steered_from_peers, counters_.steered_from_tenants),
           make_packet_metric("ipsecgw_frontend_sent_packets_total", "Datagrams passed to the edge.",
                              counters_.sent_to_peers, counters_.sent_to_tenants),
           make_gauge("ipsecgw_frontend_edge_open", "1 once the front end accepts traffic.",
@@ -124,6 +148,7 @@ std::vector<Metric> ForwarderThread::collect_metrics() const {
 
 TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
   if (edge_) limit_floods(current_time);
+  if (steering_) steering_->update_paths(current_time);
   const bool was_ready = forwarder_->is_ready();
   const TimePoint deadline = forwarder_->finish_iteration(current_time);
   if (!was_ready && forwarder_->is_ready()) thread_->post_task([this] { open_edge(); });
@@ -155,6 +180,8 @@ void ForwarderThread::maintain_edge() {
 }
 
 void ForwarderThread::open_edge() {
+  // First, so that no packet waits in a socket while the program steers later ones.
+  if (steering_) steering_->set_lease(Clock::now() + lease_duration_);
   const Expected<void> result =
       create_edge(edge_config_, xdp_interfaces_, counters_.drops)
           .map([this](std::unique_ptr<Edge>&& edge) {
@@ -177,10 +204,29 @@ void ForwarderThread::post_events() {
   ForwarderEvents events = forwarder_->take_events();
   if (events.is_empty()) return;
   are_events_in_flight_ = true;
-  loop_.post_task([this, events = std::move(events)]() mutable {
+  const auto status_time = events.silent_owners ? std::optional(Clock::now()) : std::nullopt;
+  loop_.post_task([this, status_time, events = std::move(events)]() mutable {
     handlers_.handle_events(std::move(events));
-    thread_->post_task([this] { are_events_in_flight_ = false; });
+    thread_->post_task([this, status_time] {
+      are_events_in_flight_ = false;
+      if (steering_ && status_time) maintain_steering(*status_time);
+    });
   });
+}
+
+// The status of status_time has passed through both threads. The lease ends before the front end
+// can be evicted for a silence that follows it.
+void ForwarderThread::maintain_steering(TimePoint status_time) {
+  const PerEdgeSide<bool> has_traffic = steering_->collect_counts(counters_);
+  for (std::size_t index = 0; index < edge_side_count; ++index) {
+    if (has_traffic[index]) forwarder_->record_edge_traffic(index);
+  }
+  if (!edge_ || !forwarder_->is_member()) return steering_->set_lease({});
+  // What the sockets have queued since a lease expired goes first.
+  if (Clock::now() < steering_->get_lease_expiry_time() ||
+      edge_->get_queue_occupancy() < drained_occupancy) {
+    steering_->set_lease(status_time + lease_duration_);
+  }
 }
 
 }  // namespace ipsecgw

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "data_plane/frontend/direct/kernel_steering.h"
 #include "data_plane/frontend/edge.h"
 #include "data_plane/frontend/xdp_interfaces.h"
 #include "data_plane/packet_io/udp_socket.h"
@@ -45,6 +46,7 @@ class ForwarderThread {
 
   Expected<void> start_thread(const FrontendConfig& config, const IncarnationId& incarnation,
                               double cpu_share);
+  Expected<void> start_steering(const FrontendConfig& config, const IncarnationId& incarnation);
 
   // These run on the packet thread.
   TimePoint finish_iteration(TimePoint current_time);
@@ -52,6 +54,7 @@ class ForwarderThread {
   void open_edge();
   void maintain_edge();
   void post_events();
+  void maintain_steering(TimePoint status_time);
 
   EventLoop& loop_;
   const EdgeConfig edge_config_;
@@ -64,6 +67,8 @@ class ForwarderThread {
   std::unique_ptr<PacketThread> thread_;
 
   // Used only by the packet thread.
+  std::unique_ptr<KernelSteering> steering_;  // Null on the relay.
+  Duration lease_duration_{};
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<Edge> edge_;
   std::optional<FloodLimiter> flood_limiter_;  // Replaced with edge_.

@@ -1,7 +1,9 @@
 #include "data_plane/frontend/frontend_config.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
+#include "data_plane/frontend/direct/steering_program_maps.h"
 #include "data_plane/frontend/frontend_settings.h"
 #include "data_plane/packet_io/packet_settings.h"
 #include "shared/common/field_reader.h"
@@ -56,6 +58,21 @@ std::optional<XdpConfig> read_xdp_config(FieldReader& reader, bool has_virtual_a
   return xdp;
 }
 
+std::vector<std::string> read_interface_names(FieldReader& reader, std::string_view field_name) {
+  std::vector<std::string> names;
+  for (const std::string& element : reader.read_optional_list(field_name, parse_string)) {
+    for (const auto name : absl::StrSplit(element, absl::ByAnyChar(", "), absl::SkipEmpty())) {
+      names.emplace_back(name);
+    }
+  }
+  // The loopback interface takes one more.
+  if (names.size() >= max_steering_interface_count) {
+    reader.reject_field(field_name, fmt::format("expected at most {} interfaces, got {}",
+                                                max_steering_interface_count - 1, names.size()));
+  }
+  return names;
+}
+
 EdgeConfig read_edge_config(FieldReader& reader) {
   EdgeConfig edge{.ike_endpoint = read_edge_endpoint(reader, "ike_endpoint"),
                   .nat_t_endpoint = read_edge_endpoint(reader, "nat_t_endpoint"),
@@ -64,6 +81,9 @@ EdgeConfig read_edge_config(FieldReader& reader) {
                   .has_virtual_addresses =
                       reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
                   .accepts_raw_esp = settings::raw_esp.read_value(reader)};
+  for (std::size_t index = 0; index < edge_side_count; ++index) {
+    edge.interface_names[index] = read_interface_names(reader, interface_field_names[index]);
+  }
   edge.xdp = read_xdp_config(reader, edge.has_virtual_addresses);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
   if (edge.nat_t_endpoint == edge.ike_endpoint) {
@@ -85,6 +105,8 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .group =
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
       .data_path = settings::data_path.read_value(reader),
+      .uses_xdp_steering = settings::xdp_steering.read_value(reader),
+      .max_worker_packet_rate = settings::max_worker_packet_rate.read_value(reader),
       .batch_interval = settings::batch_interval.read_value(reader),
       .forwarder_core =
           reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),

@@ -5,6 +5,7 @@
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/packet_io/xdp/xdp_filter.h"
+#include "data_plane/steering/edge_probes.h"
 #include "shared/capacity/capacity_override.h"
 #include "shared/rpc/member_config.h"
 
@@ -26,6 +27,9 @@ struct XdpConfig {
   std::uint32_t queue_stride = 1;
 };
 
+inline constexpr PerEdgeSide<std::string_view> interface_field_names{"peer_interfaces",
+                                                                     "tenant_interfaces"};
+
 // The front ends of one group have the same endpoints.
 struct EdgeConfig {
   Endpoint ike_endpoint;
@@ -42,6 +46,8 @@ struct EdgeConfig {
   bool has_virtual_addresses = false;
   // raw_esp: lets a peer that is not behind a NAT send ESP without UDP. It needs CAP_NET_RAW.
   bool accepts_raw_esp = false;
+  // Where each side's packets arrive. If empty, on the interface that has the side's address.
+  PerEdgeSide<std::vector<std::string>> interface_names;
   // Set by `edge: xdp`, which carries about four times the sockets' packets. It is off because it
   // needs privileges and Ethernet interfaces, and bypasses the machine's firewall. Turn it on for
   // any front end that has a machine to itself. See journal/af-xdp-edge.md.
@@ -53,6 +59,11 @@ struct FrontendConfig {
   IpAddress address;  // On the internal network. The port is ephemeral.
   std::string group;  // In lower case.
   DataPath data_path = DataPath::relay;
+  // xdp_steering: steers single packets before the kernel allocates a socket buffer. It is off
+  // because XDP precedes GRO, so bulk traffic costs more, and an interface takes only one front
+  // end. Turn it on for small packets on a card with native XDP. See journal/kernel-steering.md.
+  bool uses_xdp_steering = false;
+  std::uint64_t max_worker_packet_rate = 0;  // Zero is unlimited.
   Duration batch_interval = default_batch_interval;
   std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
   std::size_t mtu = default_link_mtu;  // Of the internal network.

@@ -1,29 +1,18 @@
 #include "data_plane/frontend/standby_sockets.h"
 
-#include "data_plane/packet_io/socket_address.h"
-#include "shared/common/file_descriptor.h"
+#include "data_plane/frontend/local_address.h"
 
 namespace ipsecgw {
 namespace {
 
 constexpr std::size_t kernel_buffer_size = std::size_t{64} << 10U;
 
-FileDescriptor open_descriptor(const SocketAddress& address) {
-  return FileDescriptor(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-}
-
-// Unlike a netlink query, binding does not wait while another process reconfigures interfaces.
-bool is_local_address(const IpAddress& address) {
-  const SocketAddress local = SocketAddress::from_endpoint({address});
-  return bind(open_descriptor(local).get_value(), &local.generic, local.get_size()) == 0;
-}
-
 // The socket has the source address of the route to virtual_endpoint. Returns null if there is
 // none.
 std::unique_ptr<UdpSocket> open_standby_socket(const Endpoint& virtual_endpoint,
                                                DropCounters& drops) {
   SocketAddress address = SocketAddress::from_endpoint(virtual_endpoint);
-  const FileDescriptor descriptor = open_descriptor(address);
+  const FileDescriptor descriptor(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   socklen_t size = address.get_size();
   if (connect(descriptor.get_value(), &address.generic, size) != 0 ||
       getsockname(descriptor.get_value(), &address.generic, &size) != 0) {

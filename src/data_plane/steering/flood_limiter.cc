@@ -2,7 +2,7 @@
 
 #include "data_plane/rate_control/congestion_detector.h"
 #include "data_plane/rate_control/rate_meter.h"
-#include "shared/packet/vxlan.h"
+#include "data_plane/steering/packet_steering.h"
 
 namespace ipsecgw {
 namespace {
@@ -18,8 +18,6 @@ constexpr Duration max_iteration_time = 2ms;
 // A burst above a committed rate is tolerated less as the queue fills, and least at this occupancy.
 constexpr double critical_occupancy = 0.6;
 constexpr Duration min_burst_duration = 20ms;
-// Charged at exactly its committed rate, a tunnel that sends that rate would never repay a burst.
-constexpr double committed_rate_factor = 1.25;
 
 // Below the delay at which workers start to shed.
 constexpr Duration target_delay = 2ms;
@@ -82,25 +80,29 @@ std::optional<TunnelIndex> FloodLimiter::classify_peer_datagram(const ReceivedDa
 std::optional<TunnelIndex> FloodLimiter::classify_tenant_datagram(const ReceivedDatagram& datagram,
                                                                   const FlowIds& flows,
                                                                   FlowSample& sample) const {
-  const auto headers = parse_vxlan_headers(datagram.payload);
-  const TenantNetwork* network = headers ? table_.find_network(headers->vni) : nullptr;
-  if (network == nullptr || network->find_vtep(datagram.source.address) == nullptr) {
+  SteeringPacket packet =
+      make_steering_packet(datagram.source.address, datagram.payload, /*is_from_tenant=*/true);
+  const SteeringVerdict verdict = select_tunnel(table_, datagram.payload, packet);
+  if (verdict == verdict_malformed_vxlan || verdict == verdict_unknown_vni ||
+      verdict == verdict_unknown_vtep) {
     sample.flow = flows.ids[flow_kind_vtep_and_vni];
     sample.aggregate = flows.ids[flow_kind_vtep];
     return std::nullopt;
   }
   sample.flow = flows.ids[flow_kind_vni_and_destination];
   sample.aggregate = flows.ids[flow_kind_vni];
-  sample.network = headers->vni;
-  const auto info = parse_ip_packet(datagram.payload.subspan(vxlan_headers_size));
-  return info ? network->find_tunnel(*info) : std::nullopt;
+  sample.network = packet.vni;
+  return verdict == verdict_accepted ? std::optional(packet.tunnel_index) : std::nullopt;
 }
 
 void FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
                                      TimePoint arrival_time, FlowSample& sample) {
   const auto commitment = table_.find_commitment(tunnel_index);
   if (!commitment) return;
-  const double rate = committed_rate_factor * static_cast<double>(commitment->packets_per_second);
+  const std::uint64_t own_rate =
+      side == ingress_side_peer ? commitment->inbound_rate : commitment->outbound_rate;
+  const double rate =
+      committed_rate_factor * static_cast<double>(own_rate + commitment->shared_rate);
   sample.committed_rate = rate;
   if (rate == 0 || !sample.is_accepted) return;
   const Duration burst_duration = std::chrono::duration_cast<Duration>(

@@ -1,13 +1,15 @@
 #include "data_plane/steering/forwarder.h"
 
+#include "shared/common/proto_conversion.h"
+
 namespace ipsecgw {
 
 Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
                      PacketCounters& counters, TimePoint start_time)
     : timings_(config.failure_timeout),
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
-      node_links_(port_, config.mtu, config.failure_timeout, start_time),
-      table_(node_links_),
+      node_links_(port_, config.mirror, config.mtu, config.failure_timeout, start_time),
+      table_(node_links_, config.mirror),
       edge_inputs_(config.incarnation),
       packet_router_(table_, port_, node_links_, ike_queue_, edge_inputs_, config.read_busy_time,
                      counters) {}
@@ -19,6 +21,9 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
     apply_update(body.steering_update(), std::move(message.networks), current_time);
   }
   if (body.has_ike_datagram()) packet_router_.send_ike_datagram(body.ike_datagram());
+  for (const proto::Id128& owner : body.steer_command().failed_owners()) {
+    table_.remove_node(to_owner_id(owner));
+  }
   for (const proto::TunnelTarget& target : body.steer_command().targets()) {
     if (!acknowledge_target(controller, target)) {
       deferred_targets_[target.tunnel_index()] = {controller, target,
@@ -35,6 +40,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
       is_ready_ = node_links_.is_every_node_responsive_or_silent();
     }
   }
+  const TimePoint marker_deadline = node_links_.release_end_markers(current_time);
   packet_router_.finish_iteration(current_time);
   port_.flush_segments();
 
@@ -49,8 +55,8 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
   }
   const TimePoint relay_time = ike_queue_.get_relay_time();
   is_ike_relay_deferred_ = relay_time != TimePoint::max() && relay_time > current_time;
-  return std::min(
-      {probe_deadline, next_status_time_, is_ike_relay_deferred_ ? relay_time : TimePoint::max()});
+  return std::min({probe_deadline, marker_deadline, next_status_time_,
+                   is_ike_relay_deferred_ ? relay_time : TimePoint::max()});
 }
 
 ForwarderEvents Forwarder::take_events() {

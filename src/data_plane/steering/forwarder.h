@@ -15,6 +15,7 @@ struct ForwarderConfig {
   Duration failure_timeout{};
   // With the default, a front end never finds itself congested.
   BusyTimeReader read_busy_time = [] { return Duration(); };
+  SteeringMirror* mirror = nullptr;  // It must outlive the Forwarder.
 };
 
 // Everything that runs on a front end's packet thread. Sans-I/O, and not thread-safe. The caller
@@ -35,12 +36,16 @@ class Forwarder {
   // Runs timers and sends the records for the nodes. Returns when to call it again at the latest.
   [[nodiscard]] TimePoint finish_iteration(TimePoint current_time);
 
+  // Notes traffic that has bypassed the PacketRouter.
+  void record_edge_traffic(std::size_t side_index) { edge_inputs_.record_datagram(side_index, {}); }
+
   // Events accumulate in bounded memory until they are taken.
   [[nodiscard]] ForwarderEvents take_events();
 
   // Whether the edge may be opened: the table is complete, this front end is a member, and every
   // node has accepted it or is reported as silent. Once true, it stays true.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_member() const { return is_member_; }
 
  private:
   // The target of a SteerCommand that overtook the steering update on which it depends.

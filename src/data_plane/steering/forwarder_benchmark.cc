@@ -79,18 +79,26 @@ BENCHMARK_CAPTURE(steer_packets, vxlan, false)->Arg(8000)->Arg(60'000);
 // The argument is the number of prefixes in the network. Their lengths range from 16 to 32.
 void find_tunnel_in_large_network(benchmark::State& state) {
   std::mt19937 random(1);
-  TenantNetwork network;
-  std::vector<IpAddress> destinations;
-  for (TunnelIndex index = 0; index < state.range(0); ++index) {
-    std::array<std::uint8_t, IpAddress::ipv4_size> bytes{};
-    write_big_endian(bytes.data(), static_cast<std::uint32_t>(random()));
-    const IpAddress& address = destinations.emplace_back(IpAddress::read_ipv4(bytes.data()));
+  proto::ControlMessage table = make_table(static_cast<TunnelIndex>(state.range(0)));
+  std::vector<Bytes> payloads;
+  for (proto::SteeringTunnel& tunnel : *table.mutable_steering_update()->mutable_tunnels()) {
+    const IpAddress address = IpAddress::read_ipv4(make_payload(4, random()).data());
     const auto length = static_cast<std::uint8_t>(16 + random() % 17);
-    network.add_route({address.fill_host_bits(length, false), length}, index);
+    tunnel.set_vni(0);
+    *tunnel.mutable_remote_prefixes(0) =
+        to_proto(IpPrefix{address.fill_host_bits(length, false), length});
+    payloads.push_back(make_vxlan_datagram({}, make_ip_packet({.destination = address}, {})));
   }
+  DiscardingOutput output;
+  PacketCounters counters;
+  Forwarder forwarder({.failure_timeout = 1s}, output, counters, {});
+  forwarder.handle_message({}, table, {});
+  const IpAddress vtep = make_address("198.51.100.2");
   while (state.KeepRunningBatch(state.range(0))) {
-    for (const IpAddress& address : destinations)
-      benchmark::DoNotOptimize(network.find_tunnel({.destination = address}));
+    for (const Bytes& payload : payloads) {
+      SteeringPacket packet = make_steering_packet(vtep, payload, /*is_from_tenant=*/true);
+      benchmark::DoNotOptimize(select_tunnel(forwarder.get_table(), payload, packet));
+    }
   }
 }
 BENCHMARK(find_tunnel_in_large_network)->Arg(10'000)->Arg(100'000);

@@ -14,8 +14,13 @@ class ForwarderTest : public ForwarderFixture {
            make_link_member_id(workers_[worker_index].id);
   }
   std::optional<TunnelIndex> find_tunnel(Vni vni, std::string_view address) const {
-    return forwarder_.get_table().find_network(vni)->find_tunnel(
-        {.destination = make_address(address)});
+    const SteeringTable& table = forwarder_.get_table();
+    const Bytes payload = make_vxlan_datagram(
+        {.vni = vni}, make_ip_packet({.destination = make_address(address)}, {}));
+    SteeringPacket packet = make_steering_packet(
+        table.find_network(vni)->get_configuration().get_vteps()[0].address, payload, true);
+    if (select_tunnel(table, payload, packet) != verdict_accepted) return std::nullopt;
+    return packet.tunnel_index;
   }
   int take_acknowledgement_count() {
     return forwarder_.take_events().acknowledgements[controller_id].targets_size();

@@ -150,7 +150,7 @@ TEST_F(FrontendControlTest, LearnsCommitmentAndEachAddressOfThePeer) {
     const auto is_learned = [&] {
       const auto commitment = forwarder_.get_table().find_commitment(1);
       return commitment && commitment->peer_address == peer.address &&
-             commitment->packets_per_second == 250;
+             commitment->inbound_rate == 250;
     };
     EXPECT_TRUE(loop_.run_until(is_learned, 1s)) << "peer=" << peer.to_string();
   }

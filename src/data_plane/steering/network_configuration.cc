@@ -1,6 +1,7 @@
 #include "data_plane/steering/network_configuration.h"
 
 #include "shared/common/nested_prefixes.h"
+#include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -37,18 +38,23 @@ const Endpoint* NetworkConfiguration::find_vtep(const IpAddress& address) const 
   return vtep != vteps_.end() && vtep->address == address ? vtep : nullptr;
 }
 
-bool NetworkConfiguration::has_router(const MacAddress& address) const {
-  return std::ranges::binary_search(router_macs_, address);
+bool NetworkConfiguration::is_next_hop(const MacAddress& requester, const IpAddress& target,
+                                       bool has_tunnel_to_target) const {
+  static const std::array link_local_prefixes = {IpPrefix::parse("169.254.0.0/16").value(),
+                                                 IpPrefix::parse("fe80::/64").value()};
+  static const std::array link_local_next_hops = {IpAddress::parse("169.254.0.1").value(),
+                                                  IpAddress::parse("fe80::1").value()};
+  return std::ranges::binary_search(router_macs_, requester) &&
+         (std::ranges::binary_search(first_hosts_, target) ||
+          std::ranges::count(link_local_next_hops, target) != 0 ||
+          (has_tunnel_to_target && !has_route_to(target) &&
+           !contains_address(link_local_prefixes, target)));
 }
 
 bool NetworkConfiguration::has_route_to(const IpAddress& address) const {
   const auto successor =
       std::ranges::upper_bound(outermost_prefixes_, address, {}, &IpPrefix::address);
   return successor != outermost_prefixes_.begin() && std::prev(successor)->contains(address);
-}
-
-bool NetworkConfiguration::is_first_host(const IpAddress& address) const {
-  return std::ranges::binary_search(first_hosts_, address);
 }
 
 }  // namespace ipsecgw

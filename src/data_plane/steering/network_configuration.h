@@ -20,12 +20,18 @@ class NetworkConfiguration {
   [[nodiscard]] const MacAddress& get_gateway_mac() const { return gateway_mac_; }
   // Returns null unless address is that of one of the network's VTEPs.
   [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const;
-  [[nodiscard]] bool has_router(const MacAddress& address) const;
-  [[nodiscard]] bool has_route_to(const IpAddress& address) const;
-  // Whether address is number 1 of the prefix of a route.
-  [[nodiscard]] bool is_first_host(const IpAddress& address) const;
+  // In ascending order.
+  [[nodiscard]] std::span<const Endpoint> get_vteps() const { return vteps_; }
+
+  // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
+  // It answers only the network's routers, and only for addresses that no tenant host should have:
+  // those behind a tunnel, 169.254.0.1, fe80::1, and address 1 of each of the network's prefixes.
+  [[nodiscard]] bool is_next_hop(const MacAddress& requester, const IpAddress& target,
+                                 bool has_tunnel_to_target) const;
 
  private:
+  [[nodiscard]] bool has_route_to(const IpAddress& address) const;
+
   absl::InlinedVector<Endpoint, 1> vteps_;
   MacAddress gateway_mac_;
   std::vector<MacAddress> router_macs_;

@@ -11,12 +11,13 @@ constexpr int hosting_nodes_per_passive_round = 24;
 // Each probe is a datagram of its own, so hundreds at once would delay packets by milliseconds.
 constexpr int max_burst_size = 16;
 constexpr Duration burst_interval = 1ms;
+constexpr Duration fence_poll_interval = 250us;
 
 }  // namespace
 
-NodeLinks::NodeLinks(LinkPort& port, std::size_t mtu, Duration failure_timeout,
-                     TimePoint start_time)
-    : port_(port), mtu_(mtu), liveness_(failure_timeout, start_time) {}
+NodeLinks::NodeLinks(LinkPort& port, SteeringMirror* mirror, std::size_t mtu,
+                     Duration failure_timeout, TimePoint start_time)
+    : port_(port), mirror_(mirror), mtu_(mtu), liveness_(failure_timeout, start_time) {}
 
 void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) {
   IPSECGW_CHECK(!workers.empty(), "owner {} has no workers", owner.to_string());
@@ -48,10 +49,27 @@ void NodeLinks::handle_node_removed(const OwnerId& owner) {
 
 void NodeLinks::handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
                                        LinkMemberId previous_worker) {
-  if (!port_.has_member(previous_worker)) return;
-  port_.write_record(
+  const EndMarker marker{
       previous_worker,
-      {.type = LinkRecordType::end_marker, .tunnel_index = tunnel_index, .epoch = epoch});
+      {.type = LinkRecordType::end_marker, .tunnel_index = tunnel_index, .epoch = epoch}};
+  if (mirror_ == nullptr) return write_end_marker(marker);
+  unfenced_markers_.push_back(marker);
+}
+
+void NodeLinks::write_end_marker(const EndMarker& marker) {
+  if (port_.has_member(marker.worker)) port_.write_record(marker.worker, marker.record);
+}
+
+TimePoint NodeLinks::release_end_markers(TimePoint current_time) {
+  while (!fenced_markers_.empty() || !unfenced_markers_.empty()) {
+    if (fenced_markers_.empty()) {
+      fenced_markers_.swap(unfenced_markers_);
+      mirror_->start_fence();
+    }
+    if (!mirror_->poll_fence(current_time)) return current_time + fence_poll_interval;
+    for (const EndMarker& marker : std::exchange(fenced_markers_, {})) write_end_marker(marker);
+  }
+  return TimePoint::max();
 }
 
 TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_time) {
@@ -109,7 +127,11 @@ void NodeLinks::handle_probe_response(const ReceivedRecord& record) {
   const OwnerId& owner = owners_by_worker_.at(record.sender);
   Node& node = nodes_.at(owner);
   ProbeState& probe = node.probe;
-  node.echoes_loss_probes = !record.payload.empty();
+  std::optional<ProbeResponseKind> kind;
+  if (!record.payload.empty()) kind = ProbeResponseKind{record.payload[0]};
+  if (std::exchange(node.kind, kind) != kind && mirror_ != nullptr) {
+    for (const LinkMemberId worker : node.workers) mirror_->set_worker_kind(worker, kind);
+  }
   if (record.sender != node.workers[probe.worker_index]) return;
   probe.worker_index = (probe.worker_index + 1) % node.workers.size();
   probe.has_responded = true;
@@ -126,8 +148,7 @@ void NodeLinks::probe_for_loss(Node& node, TimePoint current_time) {
   const LivenessTimings& timings = liveness_.get_timings();
   const bool is_due =
       ++node.loss_round_count % (timings.loss_probe_interval / timings.heartbeat_interval) == 1;
-  if (!node.echoes_loss_probes || node.probe.is_silent || !(is_due || node.loss.is_measuring()))
-    return;
+  if (!node.kind || node.probe.is_silent || !(is_due || node.loss.is_measuring())) return;
   const std::size_t payload_size =
       get_udp_payload_capacity(node.endpoint.address.get_family(), mtu_) - segment_header_size -
       get_record_header_size({.type = LinkRecordType::loss_probe});

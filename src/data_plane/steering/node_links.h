@@ -21,13 +21,18 @@ namespace ipsecgw {
 // rarely, so the more nodes have tunnels, the longer the front end waits for the next one.
 class NodeLinks final : public SteeringTable::Listener {
  public:
-  NodeLinks(LinkPort& port, std::size_t mtu, Duration failure_timeout, TimePoint start_time);
+  // mirror may be null.
+  NodeLinks(LinkPort& port, SteeringMirror* mirror, std::size_t mtu, Duration failure_timeout,
+            TimePoint start_time);
 
   void handle_node_added(const OwnerId& owner, std::span<const Endpoint> workers) override;
   void handle_node_removed(const OwnerId& owner) override;
   // Writes the end marker, behind every packet for previous_worker.
   void handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
                               LinkMemberId previous_worker) override;
+
+  // Writes the end markers that have waited for the mirror, and returns when to call it again.
+  [[nodiscard]] TimePoint release_end_markers(TimePoint current_time);
 
   // Writes the probes that are due, and returns when to call it again.
   [[nodiscard]] TimePoint probe_nodes(const SteeringTable& table, TimePoint current_time);
@@ -58,7 +63,7 @@ class NodeLinks final : public SteeringTable::Listener {
     std::vector<LinkMemberId> workers;
     ProbeState probe;
     bool has_tunnels = false;
-    bool echoes_loss_probes = false;
+    std::optional<ProbeResponseKind> kind;
     Endpoint endpoint;  // Of the first worker, which gets the loss probes.
     LossDetector loss;
     unsigned loss_round_count = 0;
@@ -67,12 +72,20 @@ class NodeLinks final : public SteeringTable::Listener {
     OwnerId owner;
     TimePoint due_time;
   };
+  struct EndMarker {
+    LinkMemberId worker;
+    LinkRecord record;
+  };
 
+  void write_end_marker(const EndMarker& marker);
   void probe_node(const OwnerId& owner, bool has_tunnels);
   void probe_for_loss(Node& node, TimePoint current_time);
   void update_reachability(const OwnerId& owner, const Node& node);
 
   LinkPort& port_;
+  SteeringMirror* mirror_;
+  std::vector<EndMarker> fenced_markers_;    // They wait for the running fence.
+  std::vector<EndMarker> unfenced_markers_;  // They wait for the next one.
   std::size_t mtu_;
   LivenessMonitor liveness_;
   absl::flat_hash_map<OwnerId, Node> nodes_;

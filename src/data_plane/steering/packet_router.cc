@@ -23,7 +23,8 @@ Vni peek_vni(const ReceivedDatagram& datagram) {
 void prefetch_workers(const SteeringTable& table, std::span<const ReceivedDatagram> datagrams) {
   for (const ReceivedDatagram& datagram : datagrams) {
     if (datagram.payload.size() < esp_header_size) continue;
-    table.prefetch_worker(get_tunnel_index(read_big_endian<Spi>(datagram.payload.data())));
+    table.get_workers().prefetch_target(
+        get_tunnel_index(read_big_endian<Spi>(datagram.payload.data())));
   }
 }
 
@@ -31,7 +32,7 @@ void prefetch_networks(const SteeringTable& table, std::span<const ReceivedDatag
   for (const ReceivedDatagram& datagram : datagrams) table.prefetch_network(peek_vni(datagram));
   for (const ReceivedDatagram& datagram : datagrams) {
     if (const TenantNetwork* network = table.find_network(peek_vni(datagram))) {
-      network->prefetch_routes();
+      network->prefetch_entry();
     }
   }
 }
@@ -41,6 +42,11 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
   output.send_batch(datagrams);
   counter.increment(datagrams.size());
   datagrams.clear();
+}
+
+Expected<void, DropReason> check_verdict(SteeringVerdict verdict) {
+  if (verdict == verdict_accepted) return {};
+  return make_unexpected(to_drop_reason(verdict));
 }
 
 }  // namespace
@@ -54,6 +60,7 @@ PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks
       ike_queue_(ike_queue),
       edge_inputs_(edge_inputs),
       counters_(counters),
+      policers_(table),
       congestion_(port, std::move(read_busy_time)) {}
 
 template <typename Handler>
@@ -167,32 +174,15 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
 
 PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram& datagram) {
   if (edge_inputs_.record_datagram(tenant_side_index, datagram.payload)) return {};
-  ASSIGN_OR_RETURN(const VxlanHeaders headers, parse_vxlan_headers(datagram.payload));
-  const TenantNetwork* network = table_.find_network(headers.vni);
-  if (network == nullptr) return make_unexpected(DropReason::unknown_vni);
-  const Endpoint* vtep = network->find_vtep(datagram.source.address);
-  if (vtep == nullptr) return make_unexpected(DropReason::unknown_vtep);
-
-  const MutableByteSpan packet = datagram.payload.subspan(vxlan_headers_size);
-  if (const auto request = parse_neighbor_request(headers, packet)) {
-    return answer_neighbor_request(*network, *vtep, *request);
+  SteeringPacket packet =
+      make_steering_packet(datagram.source.address, datagram.payload, /*is_from_tenant=*/true);
+  const SteeringVerdict verdict = select_tunnel(table_, datagram.payload, packet);
+  if (packet.may_be_neighbor_request) {
+    if (const std::optional<Verdict> result = answer_neighbor_request(datagram)) return *result;
   }
-  if (headers.ether_type != EtherType::ipv4 && headers.ether_type != EtherType::ipv6) {
-    return make_unexpected(DropReason::unsupported_ether_type);
-  }
-  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(packet));
-  if (headers.ether_type != get_ether_type(info.destination.get_family())) {
-    return make_unexpected(DropReason::malformed_ip_packet);
-  }
-  const std::optional<TunnelIndex> tunnel_index = network->find_tunnel(info);
-  // A router does not forward link-layer broadcasts or multicasts, even by a default route.
-  if (!tunnel_index || is_group_address(headers.destination_mac)) {
-    return make_unexpected(DropReason::no_route);
-  }
-  RETURN_IF_ERROR(decapsulate_ecn(packet, datagram.ds_field));
+  RETURN_IF_ERROR(check_verdict(verdict));
   return steer_tenant_packet(
-      {.type = LinkRecordType::tenant_packet, .tunnel_index = *tunnel_index, .vni = headers.vni},
-      packet.first(info.total_size), info);
+      packet, datagram.payload.subspan(vxlan_headers_size, packet.payload_size), datagram.ds_field);
 }
 
 PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& record) {
@@ -203,9 +193,13 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
     case LinkRecordType::esp_packet:
       if (!record.is_forwarded) break;
       return steer_esp_packet(record);
-    case LinkRecordType::tenant_packet:
+    case LinkRecordType::tenant_packet: {
       if (!record.is_forwarded) break;
-      return steer_record(record.tunnel_index, record);
+      SteeringPacket packet{.is_from_tenant = true,
+                            .tunnel_index = record.tunnel_index,
+                            .payload_size = static_cast<std::uint32_t>(record.payload.size())};
+      return steer_record(packet, record);
+    }
     case LinkRecordType::echo_request:
       // The response waits in port_ until after the datagrams of this batch have been sent.
       port_.write_record(record.sender, {.type = LinkRecordType::echo_response,
@@ -254,59 +248,66 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
 }
 
 PacketRouter::Verdict PacketRouter::steer_esp_packet(const ReceivedRecord& record) {
-  if (record.payload.size() < esp_header_size) return make_unexpected(DropReason::malformed_esp);
-  return steer_record(get_tunnel_index(read_big_endian<Spi>(record.payload.data())), record);
+  SteeringPacket packet =
+      make_steering_packet(record.endpoint.address, record.payload, /*is_from_tenant=*/false);
+  RETURN_IF_ERROR(check_verdict(select_tunnel(table_, record.payload, packet)));
+  return steer_record(packet, record);
 }
 
-PacketRouter::Verdict PacketRouter::steer_tenant_packet(LinkRecord record, MutableByteSpan packet,
-                                                        const IpPacketInfo& info) {
-  const PendingOffload offload = detect_offload(packet, info);
-  // A small aggregate looks like a single packet.
-  record.is_from_aggregate = offload != PendingOffload::none && info.protocol == ip_protocol_tcp;
+PacketRouter::Verdict PacketRouter::steer_tenant_packet(SteeringPacket& packet,
+                                                        MutableByteSpan bytes,
+                                                        std::uint8_t ds_field) {
+  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_ip_packet(bytes));
+  RETURN_IF_ERROR(decapsulate_ecn(bytes, ds_field));
+  const PendingOffload offload = detect_offload(bytes, info);
+  const LinkRecord record{
+      .type = LinkRecordType::tenant_packet,
+      .tunnel_index = packet.tunnel_index,
+      .vni = packet.vni,
+      // A small aggregate looks like a single packet.
+      .is_from_aggregate = offload != PendingOffload::none && info.protocol == ip_protocol_tcp};
   if (offload != PendingOffload::tcp_segmentation) {
-    if (offload == PendingOffload::checksum) complete_checksum(packet, info);
-    return steer_record(record.tunnel_index, {record, /*sender=*/{}, packet});
+    if (offload == PendingOffload::checksum) complete_checksum(bytes, info);
+    return steer_record(packet, {record, /*sender=*/{}, bytes});
   }
-  ASSIGN_OR_RETURN(const LinkMemberId worker,
-                   admit_packet(record.tunnel_index, record, packet.size()));
-  segment_tcp_packet(packet, info,
+  ASSIGN_OR_RETURN(const LinkMemberId worker, admit_packet(packet));
+  segment_tcp_packet(bytes, info,
                      [&](std::size_t size) { return port_.reserve_record(worker, record, size); });
   return {};
 }
 
-PacketRouter::Verdict PacketRouter::steer_record(TunnelIndex tunnel_index,
+PacketRouter::Verdict PacketRouter::steer_record(SteeringPacket& packet,
                                                  const ReceivedRecord& record) {
   if (record.payload.size() > max_steered_packet_size) {
     return make_unexpected(DropReason::packet_too_large);
   }
-  ASSIGN_OR_RETURN(const LinkMemberId worker,
-                   admit_packet(tunnel_index, record, record.payload.size()));
+  ASSIGN_OR_RETURN(const LinkMemberId worker, admit_packet(packet));
   if (worker == record.sender) return make_unexpected(DropReason::no_worker);
   port_.write_record(worker, record, record.payload);
   return {};
 }
 
-Expected<LinkMemberId, DropReason> PacketRouter::admit_packet(TunnelIndex tunnel_index,
-                                                              const LinkRecord& record,
-                                                              std::size_t size) {
-  const std::optional<LinkMemberId> worker = table_.find_worker(tunnel_index);
-  if (!worker) return make_unexpected(DropReason::unknown_tunnel);
-  if (!port_.has_member(*worker)) return make_unexpected(DropReason::no_worker);
-  if (!policers_.admit_packet(tunnel_index, *worker, record, size)) {
-    return make_unexpected(DropReason::worker_rate_limit);
-  }
-  return *worker;
+Expected<LinkMemberId, DropReason> PacketRouter::admit_packet(SteeringPacket& packet) {
+  RETURN_IF_ERROR(check_verdict(select_worker(table_, packet)));
+  RETURN_IF_ERROR(check_verdict(policers_.admit_packet(packet)));
+  return table_.get_workers().get_worker(packet.worker_slot);
 }
 
-PacketRouter::Verdict PacketRouter::answer_neighbor_request(const TenantNetwork& network,
-                                                            const Endpoint& vtep,
-                                                            const NeighborRequest& request) {
-  if (!network.is_next_hop(request.requester_mac, request.target)) {
+std::optional<PacketRouter::Verdict> PacketRouter::answer_neighbor_request(
+    const ReceivedDatagram& datagram) {
+  const auto request = parse_neighbor_request(parse_vxlan_headers(datagram.payload).value(),
+                                              datagram.payload.subspan(vxlan_headers_size));
+  if (!request) return std::nullopt;
+  const NetworkConfiguration& network = table_.find_network(request->vni)->get_configuration();
+  const Endpoint* vtep = network.find_vtep(datagram.source.address);
+  if (vtep == nullptr) return make_unexpected(DropReason::unknown_vtep);
+  if (!network.is_next_hop(request->requester_mac, request->target,
+                           has_tunnel_to(table_, request->vni, request->target))) {
     return make_unexpected(DropReason::no_route);
   }
-  edge_->vxlan.send_datagram(vtep, build_neighbor_reply(request, network.get_gateway_mac()));
+  edge_->vxlan.send_datagram(*vtep, build_neighbor_reply(*request, network.get_gateway_mac()));
   counters_.sent_to_tenants.increment();
-  return {};
+  return Verdict();
 }
 
 }  // namespace ipsecgw

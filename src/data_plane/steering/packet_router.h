@@ -17,6 +17,9 @@ namespace ipsecgw {
 struct PacketCounters {
   Counter received_from_peers;
   Counter received_from_tenants;
+  // The part of those received that the kernel has sent to workers.
+  Counter steered_from_peers;
+  Counter steered_from_tenants;
   Counter sent_to_peers;
   Counter sent_to_tenants;
   DropCounters drops;
@@ -74,15 +77,13 @@ class PacketRouter {
 
   Verdict queue_edge_datagram(const ReceivedRecord& record);
   Verdict steer_esp_packet(const ReceivedRecord& record);
-  Verdict steer_tenant_packet(LinkRecord record, MutableByteSpan packet, const IpPacketInfo& info);
-  Verdict steer_record(TunnelIndex tunnel_index, const ReceivedRecord& record);
-  // Returns the live worker of the tunnel, unless it has asked to be spared this packet.
-  [[nodiscard]] Expected<LinkMemberId, DropReason> admit_packet(TunnelIndex tunnel_index,
-                                                                const LinkRecord& record,
-                                                                std::size_t size);
+  Verdict steer_tenant_packet(SteeringPacket& packet, MutableByteSpan bytes, std::uint8_t ds_field);
+  Verdict steer_record(SteeringPacket& packet, const ReceivedRecord& record);
+  // Returns the live worker of the packet's tunnel, unless it has asked to be spared this packet.
+  [[nodiscard]] Expected<LinkMemberId, DropReason> admit_packet(SteeringPacket& packet);
 
-  Verdict answer_neighbor_request(const TenantNetwork& network, const Endpoint& vtep,
-                                  const NeighborRequest& request);
+  // Returns nullopt unless datagram, which is from a VTEP of its network, is a request.
+  std::optional<Verdict> answer_neighbor_request(const ReceivedDatagram& datagram);
 
   const SteeringTable& table_;
   LinkPort& port_;

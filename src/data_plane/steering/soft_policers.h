@@ -3,11 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "data_plane/packet_io/link/link_record.h"
-#include "data_plane/rate_control/rate_meter.h"
+#include "data_plane/steering/packet_steering.h"
 #include "proto/capacity.pb.h"
-#include "shared/common/error.h"
-#include "shared/packet/drop_reason.h"
 
 namespace ipsecgw {
 
@@ -16,33 +13,32 @@ namespace ipsecgw {
 // none.
 class SoftPolicers {
  public:
-  // Takes the limits that a probe request carries. Ignores one whose class or address is invalid.
+  // table must outlive this object.
+  explicit SoftPolicers(const SteeringTable& table) : table_(table) {}
+
+  // Takes the limits that a probe request carries. Ignores one whose class or address is invalid,
+  // or whose tunnel is steered to another worker.
   [[nodiscard]] Expected<void, DropReason> apply_feedback(const ReceivedRecord& probe);
 
-  // Returns whether a packet of record's type and source may go to worker, and if so charges it.
-  [[nodiscard]] bool admit_packet(TunnelIndex index, LinkMemberId worker, const LinkRecord& record,
-                                  std::size_t size) {
-    return tunnels_.empty() || apply_limit(index, worker, record, size);
+  // Charges the packet if it may go to its worker.
+  [[nodiscard]] SteeringVerdict admit_packet(const SteeringPacket& packet) {
+    return tunnels_.empty() ? verdict_accepted : apply_limit(packet);
   }
 
   // Sets the time of the other methods, and frees expired limits.
   void advance_time(TimePoint current_time);
 
  private:
-  struct Policer {
-    RateMeter meter;
-    TimePoint expiry_time;
-  };
   struct TunnelPolicers {
-    IpAddress peer_address;
-    std::array<Policer, proto::TrafficClass_ARRAYSIZE> by_class;
+    TunnelLimits limits{};
+    std::array<MeterState, steering_class_count> meters{};
   };
 
   void set_limit(LinkMemberId worker, const proto::RateLimit& limit);
-  bool apply_limit(TunnelIndex index, LinkMemberId worker, const LinkRecord& record,
-                   std::size_t size);
+  SteeringVerdict apply_limit(const SteeringPacket& packet);
 
-  absl::flat_hash_map<std::pair<TunnelIndex, LinkMemberId>, TunnelPolicers> tunnels_;
+  const SteeringTable& table_;
+  absl::flat_hash_map<TunnelIndex, TunnelPolicers> tunnels_;
   TimePoint time_;
   TimePoint next_sweep_time_;
 };

@@ -16,6 +16,18 @@ std::vector<typename Map::key_type> find_stale_keys(const Map& entries,
   return keys;
 }
 
+TunnelCommitment read_commitment(const proto::SteeringTunnel& message) {
+  TunnelCommitment commitment{.vni = message.vni(),
+                              .inbound_rate = message.committed_packets_per_second(),
+                              .outbound_rate = message.outbound_committed_packets_per_second(),
+                              .shared_rate = message.shared_packets_per_second()};
+  if (commitment.outbound_rate == 0) commitment.outbound_rate = commitment.inbound_rate;
+  if (!message.peer_address().empty()) {
+    commitment.peer_address = to_ip_address(message.peer_address());
+  }
+  return commitment;
+}
+
 }  // namespace
 
 void SteeringTable::apply_update(const proto::SteeringUpdate& update,
@@ -37,7 +49,8 @@ bool SteeringTable::apply_target(const proto::TunnelTarget& target) {
   const auto iterator = tunnels_.find(target.tunnel_index());
   if (iterator == tunnels_.end()) return false;
   Tunnel& tunnel = iterator->second;
-  if (tunnel.uid != target.tunnel_uid() || find_network(tunnel.vni) == nullptr) return false;
+  if (tunnel.uid != target.tunnel_uid() || find_network(tunnel.commitment.vni) == nullptr)
+    return false;
   if (target.epoch() >= tunnel.epoch && !nodes_.contains(to_owner_id(target.worker().owner()))) {
     return false;
   }
@@ -54,20 +67,28 @@ const TenantNetwork* SteeringTable::find_network(Vni vni) const {
 std::optional<TunnelCommitment> SteeringTable::find_commitment(TunnelIndex tunnel_index) const {
   const auto iterator = tunnels_.find(tunnel_index);
   if (iterator == tunnels_.end()) return std::nullopt;
-  const Tunnel& tunnel = iterator->second;
-  return TunnelCommitment{tunnel.vni, tunnel.peer_address, tunnel.committed_packets_per_second};
+  return iterator->second.commitment;
+}
+
+SteeringTable::Network& SteeringTable::get_or_add_network(Vni vni) {
+  return networks_.try_emplace(vni, vni, mirror_).first->second;
 }
 
 void SteeringTable::set_node(const proto::SteeringNode& node) {
   const OwnerId owner = to_owner_id(node.owner());
-  if (!nodes_.insert_or_assign(owner, Node{stream_number_}).second) return;
-  std::vector<Endpoint> workers;
-  std::ranges::transform(node.link_endpoints(), std::back_inserter(workers), to_endpoint);
-  listener_.handle_node_added(owner, workers);
+  const auto [entry, is_new] = nodes_.try_emplace(owner);
+  entry->second.stream_number = stream_number_;
+  if (!is_new) return;
+  std::vector<Endpoint> endpoints;
+  std::ranges::transform(node.link_endpoints(), std::back_inserter(endpoints), to_endpoint);
+  for (const Endpoint& endpoint : endpoints) {
+    workers_.add_worker(make_link_member_id({owner, entry->second.worker_count++}), endpoint);
+  }
+  listener_.handle_node_added(owner, endpoints);
 }
 
 void SteeringTable::set_network(Vni vni, NetworkConfiguration configuration) {
-  Network& entry = networks_[vni];
+  Network& entry = get_or_add_network(vni);
   entry.network.set_configuration(std::move(configuration));
   entry.stream_number = stream_number_;
 }
@@ -83,66 +104,87 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
   Tunnel& tunnel = tunnels_[index];
   remove_routes(index, tunnel);
   tunnel.uid = target.tunnel_uid();
-  tunnel.vni = message.vni();
-  tunnel.peer_address.reset();
-  if (!message.peer_address().empty()) tunnel.peer_address = to_ip_address(message.peer_address());
-  tunnel.committed_packets_per_second = message.committed_packets_per_second();
   tunnel.stream_number = stream_number_;
-  for (const proto::IpPrefix& prefix : message.remote_prefixes()) {
-    tunnel.remote_prefixes.push_back(to_ip_prefix(prefix));
-    networks_[tunnel.vni].network.add_route(tunnel.remote_prefixes.back(), index,
-                                            {message.is_withdrawn(), message.route_priority()});
+  const TunnelCommitment previous_commitment =
+      std::exchange(tunnel.commitment, read_commitment(message));
+  if (mirror_ != nullptr && tunnel.commitment != previous_commitment) {
+    mirror_->set_commitment(index, &tunnel.commitment);
   }
   // The target of a planned move may not be ready for packets before the shard's SteerCommand.
   if (message.is_target_active() || !nodes_.contains(tunnel.owner)) set_target(tunnel, target);
+  if (tunnel.epoch != 0 && target.epoch() >= tunnel.epoch) {
+    std::optional<LinkMemberId> standby;
+    if (message.has_standby()) standby = make_link_member_id(to_worker_id(message.standby()));
+    workers_.set_target(index, find_worker(index), standby);
+  }
+
+  TenantNetwork& network = get_or_add_network(message.vni()).network;
+  for (const proto::IpPrefix& prefix : message.remote_prefixes()) {
+    network.add_route(tunnel.remote_prefixes.emplace_back(to_ip_prefix(prefix)), index,
+                      {message.is_withdrawn(), message.route_priority()});
+  }
+  commit_network(message.vni());
+  if (previous_commitment.vni != message.vni()) commit_network(previous_commitment.vni);
 }
 
 void SteeringTable::set_target(Tunnel& tunnel, const proto::TunnelTarget& target) {
   if (target.epoch() <= tunnel.epoch) return;
   const TunnelIndex index = target.tunnel_index();
   const std::optional<LinkMemberId> previous_worker = find_worker(index);
-  remove_target(index, tunnel);
+  remove_from_owner(tunnel);
 
   const WorkerId worker = to_worker_id(target.worker());
   tunnel.epoch = target.epoch();
   tunnel.owner = worker.owner;
   ++tunnel_counts_[worker.owner];
-  if (index >= workers_.size()) workers_.resize(index + 1);
-  workers_[index] = make_link_member_id(worker);
-  if (previous_worker && previous_worker != workers_[index]) {
+  workers_.set_target(index, make_link_member_id(worker));
+  if (previous_worker && previous_worker != find_worker(index)) {
     listener_.handle_tunnel_switched(index, tunnel.epoch, *previous_worker);
   }
 }
 
 void SteeringTable::remove_node(const OwnerId& owner) {
-  if (nodes_.erase(owner) != 0) listener_.handle_node_removed(owner);
+  const auto node = nodes_.extract(owner);
+  if (!node) return;
+  for (WorkerIndex index = 0; index < node.mapped().worker_count; ++index) {
+    workers_.remove_worker(make_link_member_id({owner, index}));
+  }
+  listener_.handle_node_removed(owner);
 }
 
 void SteeringTable::remove_network(Vni vni) {
-  TenantNetwork& network = networks_[vni].network;
-  network.set_configuration({});
-  if (!network.has_routes()) networks_.erase(vni);
+  get_or_add_network(vni).network.set_configuration({});
+  commit_network(vni);
 }
 
 void SteeringTable::remove_tunnel(TunnelIndex tunnel_index) {
   const auto iterator = tunnels_.find(tunnel_index);
   if (iterator == tunnels_.end()) return;
   remove_routes(tunnel_index, iterator->second);
-  remove_target(tunnel_index, iterator->second);
+  commit_network(iterator->second.commitment.vni);
+  remove_from_owner(iterator->second);
+  workers_.set_target(tunnel_index, std::nullopt);
+  if (mirror_ != nullptr) mirror_->set_commitment(tunnel_index, nullptr);
   tunnels_.erase(iterator);
 }
 
 void SteeringTable::remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel) {
-  if (tunnel.remote_prefixes.empty()) return;
-  TenantNetwork& network = networks_.at(tunnel.vni).network;
-  for (const IpPrefix& prefix : tunnel.remote_prefixes) network.remove_route(prefix, tunnel_index);
+  for (const IpPrefix& prefix : tunnel.remote_prefixes) {
+    networks_.at(tunnel.commitment.vni).network.remove_route(prefix, tunnel_index);
+  }
   tunnel.remote_prefixes.clear();
-  if (!network.is_configured()) remove_network(tunnel.vni);
 }
 
-void SteeringTable::remove_target(TunnelIndex tunnel_index, const Tunnel& tunnel) {
+void SteeringTable::commit_network(Vni vni) {
+  const auto entry = networks_.find(vni);
+  if (entry == networks_.end()) return;
+  TenantNetwork& network = entry->second.network;
+  network.commit_routes();
+  if (!network.is_configured() && !network.has_routes()) networks_.erase(entry);
+}
+
+void SteeringTable::remove_from_owner(const Tunnel& tunnel) {
   if (tunnel.epoch == 0) return;
-  workers_[tunnel_index].reset();
   if (--tunnel_counts_[tunnel.owner] == 0) tunnel_counts_.erase(tunnel.owner);
 }
 

@@ -9,15 +9,10 @@
 #include "data_plane/packet_io/link/link_record.h"
 #include "data_plane/steering/forwarder_message.h"
 #include "data_plane/steering/tenant_network.h"
+#include "data_plane/steering/worker_table.h"
 #include "proto/steering.pb.h"
 
 namespace ipsecgw {
-
-struct TunnelCommitment {
-  Vni vni = 0;
-  std::optional<IpAddress> peer_address;
-  std::uint64_t packets_per_second = 0;  // In each direction.
-};
 
 // A front end's copy of the nodes, and of the networks and tunnels of its group. Not thread-safe.
 class SteeringTable {
@@ -33,7 +28,9 @@ class SteeringTable {
                                         LinkMemberId previous_worker) = 0;
   };
 
-  explicit SteeringTable(Listener& listener) : listener_(listener) {}
+  // mirror may be null.
+  SteeringTable(Listener& listener, SteeringMirror* mirror)
+      : listener_(listener), mirror_(mirror), workers_(mirror) {}
 
   // update is the first of a stream, or follows the last one applied. The entries of an earlier
   // stream stay in use until the new one is complete. networks replaces update.networks().
@@ -43,6 +40,9 @@ class SteeringTable {
   // steered at its epoch or a later one, and false, with no change, if the table lacks the tunnel,
   // its network or the target's node.
   [[nodiscard]] bool apply_target(const proto::TunnelTarget& target);
+
+  // Diverts the owner's tunnels to their standbys. Does nothing if the table lacks the owner.
+  void remove_node(const OwnerId& owner);
 
   // Whether any stream has been complete.
   [[nodiscard]] bool is_complete() const { return complete_stream_number_ != 0; }
@@ -56,60 +56,60 @@ class SteeringTable {
 
   // Returns nullopt if the tunnel has no target. The worker's node may have been removed.
   [[nodiscard]] std::optional<LinkMemberId> find_worker(TunnelIndex tunnel_index) const {
-    return tunnel_index < workers_.size() ? workers_[tunnel_index] : std::nullopt;
+    return workers_.find_worker(tunnel_index);
   }
+  [[nodiscard]] const WorkerTable& get_workers() const { return workers_; }
+  [[nodiscard]] SteeringMirror* get_mirror() const { return mirror_; }
 
   // Returns nullopt if the tunnel is unknown.
   [[nodiscard]] std::optional<TunnelCommitment> find_commitment(TunnelIndex tunnel_index) const;
 
-  // Each starts loading what its find method reads.
+  // Starts loading what find_network() reads.
   void prefetch_network(Vni vni) const { prefetch_table_entry(networks_, vni); }
-  void prefetch_worker(TunnelIndex tunnel_index) const {
-    if (tunnel_index >= workers_.size()) return;
-    prefetch_range(&workers_[tunnel_index], &workers_[tunnel_index]);
-  }
 
  private:
   // Each stream_number is that of the last stream that named the entry.
   struct Node {
+    WorkerIndex worker_count = 0;
     std::uint64_t stream_number = 0;
   };
   struct Network {
+    Network(Vni vni, SteeringMirror* mirror) : network(vni, mirror) {}
+
     TenantNetwork network;
     std::uint64_t stream_number = 0;
   };
   struct Tunnel {
     std::uint64_t uid = 0;
-    Vni vni = 0;
+    TunnelCommitment commitment;
     std::vector<IpPrefix> remote_prefixes;
-    std::optional<IpAddress> peer_address;
-    std::uint64_t committed_packets_per_second = 0;
     Epoch epoch = 0;  // Zero until it has a target.
     OwnerId owner;
     std::uint64_t stream_number = 0;
   };
 
+  Network& get_or_add_network(Vni vni);
   void set_node(const proto::SteeringNode& node);
   void set_network(Vni vni, NetworkConfiguration configuration);
   void set_tunnel(const proto::SteeringTunnel& message);
   void set_target(Tunnel& tunnel, const proto::TunnelTarget& target);
 
-  void remove_node(const OwnerId& owner);
   void remove_network(Vni vni);
   void remove_tunnel(TunnelIndex tunnel_index);
   void remove_routes(TunnelIndex tunnel_index, Tunnel& tunnel);
-  void remove_target(TunnelIndex tunnel_index, const Tunnel& tunnel);
+  void commit_network(Vni vni);
+  void remove_from_owner(const Tunnel& tunnel);
   void remove_entries_of_earlier_streams();
 
   Listener& listener_;
+  SteeringMirror* mirror_;
   std::uint64_t stream_number_ = 0;
   std::uint64_t complete_stream_number_ = 0;
   std::map<OwnerId, Node> nodes_;
   absl::flat_hash_map<Vni, Network> networks_;  // Those with a configuration or a route.
   absl::btree_map<TunnelIndex, Tunnel> tunnels_;
   absl::flat_hash_map<OwnerId, std::size_t> tunnel_counts_;  // Without zeros.
-  // By tunnel index. Apart from tunnels_, so that steering an ESP packet reads one cache line.
-  std::vector<std::optional<LinkMemberId>> workers_;
+  WorkerTable workers_;
 };
 
 }  // namespace ipsecgw

@@ -1,82 +1,184 @@
 #include "data_plane/steering/tenant_network.h"
 
-#include "shared/common/prefix_list.h"
-#include "shared/common/proto_conversion.h"
-#include "shared/packet/rendezvous_hash.h"
-
 namespace ipsecgw {
 namespace {
 
-// All fragments of a packet have the same hash, because an office may reassemble on each device.
-std::uint64_t hash_flow(const IpPacketInfo& packet) {
-  std::uint64_t hash = packet.protocol;
-  if (!packet.is_fragment)
-    hash = (hash << 16U | packet.source_port) << 16U | packet.destination_port;
-  for (const ByteSpan address : {packet.source.get_bytes(), packet.destination.get_bytes()}) {
-    for (std::size_t offset = 0; offset < address.size(); offset += sizeof(std::uint32_t)) {
-      hash = mix_bits(hash) ^ read_big_endian<std::uint32_t>(&address[offset]);
-    }
-  }
-  return mix_bits(hash);
+constexpr NetworkValue empty_value{};
+
+unsigned get_length_offset(const IpAddress& address) {
+  return address.is_ipv4() ? unsigned{mapped_ipv4_prefix_length} : 0;
 }
 
-// By rendezvous hashing, so that withdrawing a tunnel moves only its own flows.
-[[gnu::noinline]] TunnelIndex select_by_flow(std::span<const TunnelIndex> tunnels,
-                                             const IpPacketInfo& packet) {
-  const std::uint64_t hash = hash_flow(packet);
-  return std::ranges::max(tunnels, {},
-                          [hash](TunnelIndex index) { return mix_bits(hash ^ index); });
+NetworkKey make_prefix_key(NetworkKeyKind kind, Vni vni, const IpAddress& address,
+                           unsigned prefix_length) {
+  const auto length = static_cast<std::uint16_t>(prefix_length + get_length_offset(address));
+  return {truncate_address(to_steering_address(address), length), vni, length, address.is_ipv4(),
+          static_cast<std::uint8_t>(kind)};
+}
+
+IpAddress to_ip_address(const SteeringAddress& address, bool is_ipv4) {
+  std::array<std::uint8_t, IpAddress::ipv6_size> bytes;
+  write_big_endian<std::uint64_t>(&bytes[0], address.high_bits);
+  write_big_endian<std::uint64_t>(&bytes[8], address.low_bits);
+  return is_ipv4 ? IpAddress::read_ipv4(&bytes[12]) : IpAddress::read_ipv6(&bytes[0]);
+}
+
+IpAddress get_slot_address(NetworkKey bucket, std::uint64_t slot) {
+  (bucket.prefix_length < 64 ? bucket.address.high_bits : bucket.address.low_bits) |=
+      slot << (64U - route_stride - bucket.prefix_length % 64U);
+  return to_ip_address(bucket.address, bucket.is_ipv4 != 0);
+}
+
+// Without those that NetworkEntry::first_vtep covers.
+std::span<const Endpoint> get_further_vteps(const NetworkConfiguration& configuration) {
+  const std::span<const Endpoint> vteps = configuration.get_vteps();
+  return vteps.empty() ? vteps : vteps.subspan(1);
 }
 
 }  // namespace
 
 void TenantNetwork::set_configuration(NetworkConfiguration configuration) {
-  configuration_ = std::move(configuration);
+  const NetworkConfiguration previous = std::exchange(configuration_, std::move(configuration));
+  if (is_configured())
+    entry_.first_vtep = to_steering_address(configuration_.get_vteps()[0].address);
+  mirror_vteps(configuration_, previous, &empty_value);
+  mirror_entry();
+  mirror_vteps(previous, configuration_, nullptr);
 }
 
 void TenantNetwork::add_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index,
                               RoutePreference preference) {
-  candidates_[remote_prefix].push_back({tunnel_index, preference});
-  select_tunnels(remote_prefix);
+  prefixes_[remote_prefix].candidates.push_back({tunnel_index, preference});
+  changed_prefixes_.push_back(remote_prefix);
 }
 
 void TenantNetwork::remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index) {
-  auto& candidates = candidates_.at(remote_prefix);
+  auto& candidates = prefixes_.at(remote_prefix).candidates;
   candidates.erase(std::ranges::find(candidates, tunnel_index, &Candidate::tunnel_index));
-  if (!candidates.empty()) return select_tunnels(remote_prefix);
-  candidates_.erase(remote_prefix);
-  routes_.erase_prefix(remote_prefix);
+  changed_prefixes_.push_back(remote_prefix);
+}
+
+void TenantNetwork::commit_routes() {
+  std::vector<IpPrefix> changes = std::exchange(changed_prefixes_, {});
+  std::erase_if(changes, [this](const IpPrefix& remote_prefix) {
+    const auto entry = prefixes_.find(remote_prefix);
+    if (entry == prefixes_.end()) return true;
+    const bool has_changed = select_route(remote_prefix, entry->second);
+    if (entry->second.candidates.empty()) prefixes_.erase(entry);
+    return !has_changed;
+  });
+  if (changes.empty()) return;
+  if (!bucket_counts_.empty()) {
+    for (const IpPrefix& remote_prefix : changes) update_bucket(remote_prefix);
+  } else if (prefixes_.size() > inline_route_count) {
+    for (const auto& [remote_prefix, prefix] : prefixes_) update_bucket(remote_prefix);
+  }
+  update_inline_routes();
+  mirror_entry();
+}
+
+const NetworkValue* TenantNetwork::find_value(const NetworkKey& key) const {
+  if (key.kind == network_key_vtep) {
+    const bool is_ipv4 = is_same_address(truncate_address(key.address, mapped_ipv4_prefix_length),
+                                         map_ipv4_address(0));
+    return configuration_.find_vtep(to_ip_address(key.address, is_ipv4)) ? &empty_value : nullptr;
+  }
+  const auto entry = values_.find(std::bit_cast<KeyWords>(key));
+  return entry != values_.end() ? &entry->second : nullptr;
 }
 
 // If every route is withdrawn, one stays in use, because its peer may be slow rather than dead.
-void TenantNetwork::select_tunnels(const IpPrefix& remote_prefix) {
-  const auto& candidates = candidates_.at(remote_prefix);
-  const RoutePreference best = std::ranges::min(candidates, {}, &Candidate::preference).preference;
-  TunnelList tunnels;
-  for (const Candidate& candidate : candidates) {
-    if (candidate.preference != best) continue;
-    if (best.priority == 0) tunnels.clear();
-    tunnels.push_back(candidate.tunnel_index);
+bool TenantNetwork::select_route(const IpPrefix& remote_prefix, Prefix& prefix) {
+  NetworkValue group{};
+  std::size_t tunnel_count = 0;
+  const auto best = std::ranges::min_element(prefix.candidates, {}, &Candidate::preference);
+  for (const Candidate& candidate : prefix.candidates) {
+    if (candidate.preference != best->preference) continue;
+    if (candidate.preference.priority == 0) tunnel_count = 0;
+    if (tunnel_count < route_slot_count) group.slots[tunnel_count++] = candidate.tunnel_index;
   }
-  routes_.insert_prefix(remote_prefix, std::move(tunnels));
+  std::uint32_t route = group.slots[0];
+  // A group lasts as long as its prefix, so that a reader who has the route also finds the group.
+  if (tunnel_count > 1 || (prefix.route & route_group_flag) != 0) {
+    const NetworkKey key =
+        make_prefix_key(network_key_group, vni_, remote_prefix.address, remote_prefix.length);
+    set_value(key, tunnel_count != 0 ? &group : nullptr);
+    if (tunnel_count != 0) route = route_group_flag + std::uint32_t{key.prefix_length};
+  }
+  return std::exchange(prefix.route, route) != route;
 }
 
-std::optional<TunnelIndex> TenantNetwork::find_tunnel(const IpPacketInfo& packet) const {
-  const TunnelList* tunnels = routes_.find_longest_match(packet.destination);
-  if (tunnels == nullptr) return std::nullopt;
-  return tunnels->size() == 1 ? tunnels->front() : select_by_flow(*tunnels, packet);
+void TenantNetwork::update_inline_routes() {
+  std::ranges::fill(entry_.inline_routes, InlineRoute{});
+  if (!bucket_counts_.empty()) return;
+  // Of two nested prefixes, the longer one is the greater.
+  std::transform(prefixes_.rbegin(), prefixes_.rend(), entry_.inline_routes, [](const auto& entry) {
+    const NetworkKey key = make_prefix_key({}, {}, entry.first.address, entry.first.length);
+    return InlineRoute{key.address, entry.second.route, key.prefix_length, key.is_ipv4};
+  });
 }
 
-bool TenantNetwork::is_next_hop(const MacAddress& requester, const IpAddress& target) const {
-  static const std::array link_local_prefixes = {IpPrefix::parse("169.254.0.0/16").value(),
-                                                 IpPrefix::parse("fe80::/64").value()};
-  static const std::array link_local_next_hops = {IpAddress::parse("169.254.0.1").value(),
-                                                  IpAddress::parse("fe80::1").value()};
-  return configuration_.has_router(requester) &&
-         (configuration_.is_first_host(target) ||
-          std::ranges::count(link_local_next_hops, target) != 0 ||
-          (routes_.find_longest_match(target) != nullptr && !configuration_.has_route_to(target) &&
-           !contains_address(link_local_prefixes, target)));
+void TenantNetwork::update_bucket(const IpPrefix& remote_prefix) {
+  const auto& [address, length] = remote_prefix;
+  const int bucket_length = std::max(length - 1, 0) / route_stride * route_stride;
+  const int min_length = bucket_length == 0 ? 0 : bucket_length + 1;
+  const int max_length = bucket_length + route_stride;
+  const NetworkKey key = make_prefix_key(network_key_bucket, vni_, address, bucket_length);
+  const auto find_route = [&](const IpAddress& slot_address) -> std::uint32_t {
+    for (int bit_count = max_length; bit_count >= min_length; --bit_count) {
+      const auto entry = prefixes_.find(
+          {slot_address.fill_host_bits(bit_count, false), static_cast<std::uint8_t>(bit_count)});
+      if (entry != prefixes_.end()) return entry->second.route;
+    }
+    return 0;
+  };
+
+  const NetworkValue* previous = find_value(key);
+  NetworkValue bucket = previous != nullptr ? *previous : empty_value;
+  const unsigned level = key.prefix_length / route_stride;
+  const unsigned first_slot = get_route_slot(to_steering_address(address), level);
+  for (unsigned slot = first_slot; slot < first_slot + (1U << (max_length - length)); ++slot) {
+    bucket.slots[slot] = find_route(get_slot_address(key, slot));
+  }
+
+  const bool is_used = !std::ranges::equal(bucket.slots, empty_value.slots);
+  std::size_t& bucket_count = bucket_counts_[{address.is_ipv4(), level}];
+  bucket_count = bucket_count + (is_used ? 1 : 0) - (previous != nullptr ? 1 : 0);
+  entry_.level_masks[key.is_ipv4] |= 1U << level;
+  if (bucket_count == 0) {
+    entry_.level_masks[key.is_ipv4] ^= 1U << level;
+    bucket_counts_.erase({address.is_ipv4(), level});
+  }
+  set_value(key, is_used ? &bucket : nullptr);
+}
+
+void TenantNetwork::set_value(const NetworkKey& key, const NetworkValue* value) {
+  if (value != nullptr) {
+    values_[std::bit_cast<KeyWords>(key)] = *value;
+  } else {
+    values_.erase(std::bit_cast<KeyWords>(key));
+  }
+  if (mirror_ != nullptr) mirror_->set_network_value(key, value);
+}
+
+void TenantNetwork::mirror_entry() const {
+  if (mirror_ != nullptr) mirror_->set_network_entry(vni_, is_configured() ? &entry_ : nullptr);
+}
+
+void TenantNetwork::mirror_vteps(const NetworkConfiguration& included,
+                                 const NetworkConfiguration& excluded,
+                                 const NetworkValue* value) const {
+  if (mirror_ == nullptr) return;
+  for (const Endpoint& vtep : get_further_vteps(included)) {
+    if (!std::ranges::binary_search(get_further_vteps(excluded), vtep.address, {},
+                                    &Endpoint::address)) {
+      mirror_->set_network_value({.address = to_steering_address(vtep.address),
+                                  .vni = vni_,
+                                  .prefix_length = 128,
+                                  .kind = network_key_vtep},
+                                 value);
+    }
+  }
 }
 
 }  // namespace ipsecgw

@@ -1,16 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "data_plane/steering/network_configuration.h"
-#include "shared/common/identifiers.h"
-#include "shared/packet/ip_packet.h"
+#include "data_plane/steering/steering_mirror.h"
 #include "shared/packet/prefetch.h"
-#include "shared/packet/prefix_table.h"
 
 namespace ipsecgw {
 
@@ -22,9 +21,13 @@ struct RoutePreference {
   auto operator<=>(const RoutePreference&) const = default;
 };
 
-// What a front end knows about one VNI. Routes and configuration may arrive in either order.
+// What a front end knows about one VNI, and the steering entries that follow from it. Routes and
+// configuration may arrive in either order. See journal/route-lookup.md.
 class TenantNetwork {
  public:
+  // mirror may be null.
+  TenantNetwork(Vni vni, SteeringMirror* mirror) : vni_(vni), mirror_(mirror) {}
+
   // An empty configuration removes the previous one and keeps the routes.
   void set_configuration(NetworkConfiguration configuration);
 
@@ -33,40 +36,47 @@ class TenantNetwork {
                  RoutePreference preference = {});
   // The route must have been added.
   void remove_route(const IpPrefix& remote_prefix, TunnelIndex tunnel_index);
+  // Updates the entries, in which a route that was removed and added again is never absent.
+  void commit_routes();
 
   [[nodiscard]] bool is_configured() const { return !configuration_.is_empty(); }
-  [[nodiscard]] bool has_routes() const { return !routes_.is_empty(); }
-  [[nodiscard]] const MacAddress& get_gateway_mac() const {
-    return configuration_.get_gateway_mac();
-  }
+  [[nodiscard]] bool has_routes() const { return !prefixes_.empty(); }
+  [[nodiscard]] const NetworkConfiguration& get_configuration() const { return configuration_; }
 
-  // Returns null unless address is that of one of the network's VTEPs.
-  [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const {
-    return configuration_.find_vtep(address);
-  }
-  // Returns the tunnel with the longest remote prefix that contains packet.destination. Of several
-  // with equal preference, every front end returns the same one for a flow.
-  [[nodiscard]] std::optional<TunnelIndex> find_tunnel(const IpPacketInfo& packet) const;
-  // Starts loading what find_tunnel() reads in a network with few routes.
-  void prefetch_routes() const { prefetch_range(&routes_, &candidates_); }
-
-  // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
-  // It answers only the network's routers, and only for addresses that no tenant host should have:
-  // those behind a tunnel, 169.254.0.1, fe80::1, and address 1 of each of the network's prefixes.
-  [[nodiscard]] bool is_next_hop(const MacAddress& requester, const IpAddress& target) const;
+  [[nodiscard]] const NetworkEntry& get_entry() const { return entry_; }
+  // Returns null if there is none. The result is valid until the next change.
+  [[nodiscard]] const NetworkValue* find_value(const NetworkKey& key) const;
+  void prefetch_entry() const { prefetch_range(&entry_, &configuration_); }
 
  private:
-  using TunnelList = absl::InlinedVector<TunnelIndex, 2>;
+  using KeyWords = std::array<std::uint64_t, sizeof(NetworkKey) / sizeof(std::uint64_t)>;
   struct Candidate {
     TunnelIndex tunnel_index = 0;
     RoutePreference preference;
   };
+  struct Prefix {
+    absl::InlinedVector<Candidate, 1> candidates;  // In order of addition.
+    std::uint32_t route = 0;
+  };
 
-  void select_tunnels(const IpPrefix& remote_prefix);
+  // Returns whether the route has changed.
+  bool select_route(const IpPrefix& remote_prefix, Prefix& prefix);
+  void update_inline_routes();
+  void update_bucket(const IpPrefix& remote_prefix);
+  void set_value(const NetworkKey& key, const NetworkValue* value);
+  void mirror_entry() const;
+  // For each VTEP of included that excluded lacks.
+  void mirror_vteps(const NetworkConfiguration& included, const NetworkConfiguration& excluded,
+                    const NetworkValue* value) const;
 
+  NetworkEntry entry_{};
   NetworkConfiguration configuration_;
-  PrefixTable<TunnelList> routes_;  // The preferred ones of candidates_.
-  std::map<IpPrefix, absl::InlinedVector<Candidate, 1>> candidates_;  // In order of addition.
+  Vni vni_;
+  SteeringMirror* mirror_;
+  absl::flat_hash_map<KeyWords, NetworkValue> values_;              // Buckets and groups.
+  std::map<std::pair<bool, unsigned>, std::size_t> bucket_counts_;  // By is_ipv4 and level.
+  std::map<IpPrefix, Prefix> prefixes_;
+  std::vector<IpPrefix> changed_prefixes_;
 };
 
 }  // namespace ipsecgw

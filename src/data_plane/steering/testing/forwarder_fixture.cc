@@ -14,7 +14,9 @@ ForwarderFixture::Worker::Worker(const WorkerId& worker_id, std::uint16_t port_n
   port.add_member(make_link_member_id(frontend_id), get_frontend_endpoint());
 }
 
-ForwarderFixture::ForwarderFixture() {
+ForwarderFixture::ForwarderFixture(SteeringMirror* mirror)
+    : forwarder_({.incarnation = frontend_id, .failure_timeout = failure_timeout, .mirror = mirror},
+                 link_output_, counters_, time_) {
   workers_.emplace_back(WorkerId{{0, 1}, 0}, 1000);
   workers_.emplace_back(WorkerId{{0, 1}, 1}, 1001);
   workers_.emplace_back(WorkerId{{0, 2}, 0}, 1002);
@@ -107,7 +109,8 @@ TimePoint ForwarderFixture::finish_iteration() {
       }
       ++worker.probe_count;
       if (worker.answers_probes) {
-        worker.port.write_record(frontend_link_id_, {.type = LinkRecordType::probe_response});
+        worker.port.write_record(frontend_link_id_, {.type = LinkRecordType::probe_response},
+                                 worker.probe_payload);
       }
     }
     receive_segments(worker);

@@ -29,11 +29,12 @@ class ForwarderFixture : public testing::Test {
     DropCounters drops;
     LinkPort port;
     bool answers_probes = true;
+    Bytes probe_payload;
     int probe_count = 0;
     std::vector<std::pair<LinkRecord, Bytes>> records;  // All but probe requests.
   };
 
-  ForwarderFixture();
+  explicit ForwarderFixture(SteeringMirror* mirror = nullptr);
 
   [[nodiscard]] proto::SteeringUpdate make_initial_update() const;
   // Returns an update that continues the stream and changes nothing.
@@ -65,8 +66,7 @@ class ForwarderFixture : public testing::Test {
   RecordingOutput nat_t_output_;
   RecordingOutput vxlan_output_;
   PacketCounters counters_;
-  Forwarder forwarder_{
-      {frontend_id, default_link_mtu, failure_timeout}, link_output_, counters_, time_};
+  Forwarder forwarder_;
   std::deque<Worker> workers_;
 };
 

@@ -1,0 +1,225 @@
+#include "data_plane/frontend/direct/kernel_steering.h"
+
+#include <arpa/inet.h>
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <net/if.h>
+
+#include <cstring>
+
+#include "data_plane/frontend/direct/steering_interfaces.h"
+#include "shared/common/log.h"
+
+extern "C" const std::uint8_t steering_program_object[];
+extern "C" const std::uint32_t steering_program_object_size;
+
+namespace ipsecgw {
+namespace {
+
+// With max_worker_packet_rate, it gives the bit rate at which aggregates use up a worker's budget.
+constexpr double budget_bits_per_packet = 40'000;
+constexpr int max_retry_count = 1024;
+
+template <typename Value>
+Bytes copy_object_bytes(const Value& value) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(&value);
+  return {bytes, bytes + sizeof(value)};
+}
+
+SteeringSide make_side(const Endpoint& endpoint, bool accepts_raw_esp) {
+  return {.address = to_steering_address(endpoint.address),
+          .port = htons(endpoint.port),
+          .accepts_raw_esp = accepts_raw_esp,
+          .is_ipv4 = endpoint.address.is_ipv4()};
+}
+
+SteeringProgramConfig make_program_config(const FrontendConfig& config,
+                                          const Endpoint& link_endpoint) {
+  const auto packet_rate = static_cast<double>(config.max_worker_packet_rate);
+  SteeringProgramConfig result{
+      .worker_cost = make_meter_cost(packet_rate, packet_rate * budget_bits_per_packet),
+      .link_port = htons(link_endpoint.port),
+      .is_link_ipv4 = link_endpoint.address.is_ipv4(),
+      .sides = {make_side(config.edge.nat_t_endpoint, config.edge.accepts_raw_esp),
+                make_side(config.edge.vxlan_endpoint, /*accepts_raw_esp=*/false)}};
+  const ByteSpan address = link_endpoint.address.get_bytes();
+  std::memcpy(result.link_address, address.data(), address.size());
+  return result;
+}
+
+std::uint32_t get_committed_interval(std::uint64_t packets_per_second) {
+  if (packets_per_second == 0) return 0;
+  const MeterCost cost =
+      make_meter_cost(committed_rate_factor * static_cast<double>(packets_per_second));
+  return std::max(static_cast<std::uint32_t>(cost.nanoseconds_per_packet), 1U);
+}
+
+}  // namespace
+
+Expected<std::unique_ptr<KernelSteering>> KernelSteering::attach(
+    const FrontendConfig& config, LinkMemberId frontend, const Endpoint& link_endpoint,
+    std::function<void()> notify_updates) {
+  ASSIGN_OR_RETURN(BpfObject object,
+                   BpfObject::open({steering_program_object, steering_program_object_size},
+                                   "the steering program"));
+  object.set_entry_count("cpu_states", libbpf_num_possible_cpus());
+  bpf_program__set_autoload(
+      bpf_object__find_program_by_name(object.get_handle(), "ipsecgw_steer_xdp"),
+      config.uses_xdp_steering);
+  RETURN_IF_ERROR(object.load_programs());
+  ASSIGN_OR_RETURN(MemoryMapping program_config, object.map_array(".data.config"));
+  ASSIGN_OR_RETURN(MemoryMapping targets, object.map_array("targets"));
+  ASSIGN_OR_RETURN(MemoryMapping workers, object.map_array("workers"));
+  ASSIGN_OR_RETURN(MemoryMapping cpu_states, object.map_array("cpu_states"));
+  ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open(std::move(notify_updates)));
+  std::unique_ptr<KernelSteering> steering(new KernelSteering(
+      std::move(object),
+      {std::move(program_config), std::move(targets), std::move(workers), std::move(cpu_states)},
+      WorkerPaths(std::move(next_hops), frontend, link_endpoint.address, config.mtu)));
+  steering->get_config() = make_program_config(config, link_endpoint);
+  RETURN_IF_ERROR(steering->attach_programs(config));
+  return steering;
+}
+
+KernelSteering::KernelSteering(BpfObject object, Arrays arrays, WorkerPaths paths)
+    : object_(std::move(object)),
+      arrays_(std::move(arrays)),
+      paths_(std::move(paths)),
+      fence_(arrays_.cpu_states.get_values<SteeringCpuState>()) {}
+
+Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
+  std::map<std::string, unsigned> interfaces;
+  for (std::size_t side_index = 0; side_index < edge_side_count; ++side_index) {
+    ASSIGN_OR_RETURN(const auto side_interfaces, list_steering_interfaces(config.edge, side_index));
+    std::ranges::transform(side_interfaces, get_config().sides[side_index].interface_indexes,
+                           [](const auto& entry) { return entry.second; });
+    interfaces.insert(side_interfaces.begin(), side_interfaces.end());
+  }
+  for (const auto& [name, index] : interfaces) {
+    ASSIGN_OR_RETURN(FileDescriptor attachment,
+                     object_.attach_tc_ingress("ipsecgw_steer", name, ProgramPosition::first));
+    attachments_.push_back(std::move(attachment));
+    if (!config.uses_xdp_steering || name == loopback_interface_name) continue;
+    constexpr std::uint32_t native_mode_flag = 4;  // XDP_FLAGS_DRV_MODE.
+    const bpf_link_create_opts options{.sz = sizeof(options), .flags = native_mode_flag};
+    attachments_.emplace_back(bpf_link_create(object_.get_program_descriptor("ipsecgw_steer_xdp"),
+                                              static_cast<int>(index), BPF_XDP, &options));
+    if (!attachments_.back().is_open()) {
+      return make_system_error(fmt::format("attach the program of xdp_steering to '{}'", name));
+    }
+  }
+  return {};
+}
+
+void KernelSteering::set_lease(TimePoint expiry_time) {
+  retry_missing_entries();
+  lease_expiry_time_ = missing_entries_.empty() ? expiry_time : TimePoint();
+  std::atomic_ref(get_config().lease_expiry_time).store(to_steering_time(lease_expiry_time_));
+}
+
+PerEdgeSide<bool> KernelSteering::collect_counts(PacketCounters& counters) {
+  const auto collect_count = [this](auto get_count) {
+    std::uint64_t total = 0;
+    for (SteeringCpuState& cpu : arrays_.cpu_states.get_values<SteeringCpuState>()) {
+      total += std::atomic_ref(get_count(cpu)).load(std::memory_order_relaxed);
+    }
+    return total - std::exchange(get_count(collected_counts_), total);
+  };
+  PerEdgeSide<bool> has_traffic{};
+  for (int verdict = 0; verdict < verdict_count; ++verdict) {
+    for (std::size_t side = 0; side < edge_side_count; ++side) {
+      const std::uint64_t count = collect_count([&](SteeringCpuState & cpu) -> auto& {
+        return cpu.packet_counts[verdict][side];
+      });
+      has_traffic[side] |= count != 0;
+      const bool is_peer_side = side == peer_side_index;
+      (is_peer_side ? counters.received_from_peers : counters.received_from_tenants)
+          .increment(count);
+      if (verdict == verdict_accepted) {
+        (is_peer_side ? counters.steered_from_peers : counters.steered_from_tenants)
+            .increment(count);
+      } else {
+        counters.drops.count_drop(to_drop_reason(static_cast<SteeringVerdict>(verdict)), count);
+      }
+    }
+  }
+  return has_traffic;
+}
+
+std::map<DropReason, std::uint64_t> KernelSteering::read_tunnel_drops(TunnelIndex index) const {
+  SteeringAccount account{};
+  bpf_map_lookup_elem(accounts_, &index, &account);
+  std::map<DropReason, std::uint64_t> counts;
+  for (int verdict = verdict_accepted + 1; verdict < verdict_count; ++verdict) {
+    if (account.drop_counts[verdict] == 0) continue;
+    counts[to_drop_reason(static_cast<SteeringVerdict>(verdict))] = account.drop_counts[verdict];
+  }
+  return counts;
+}
+
+template <typename Key, typename Value>
+void KernelSteering::set_entry(int map_descriptor, const Key& key, const Value* value) {
+  const bool was_complete = missing_entries_.empty();
+  if (!was_complete) missing_entries_.erase({map_descriptor, copy_object_bytes(key)});
+  if (value == nullptr) {
+    bpf_map_delete_elem(map_descriptor, &key);
+  } else if (bpf_map_update_elem(map_descriptor, &key, value, BPF_ANY) != 0) {
+    if (was_complete) {
+      const Error error = make_system_error("update a steering map").value();
+      log_error("relaying all packets: {error}", error.to_string());
+      set_lease({});
+    }
+    missing_entries_[{map_descriptor, copy_object_bytes(key)}] = copy_object_bytes(*value);
+  }
+}
+
+void KernelSteering::retry_missing_entries() {
+  for (int count = 0; count < max_retry_count && !missing_entries_.empty(); ++count) {
+    const auto& [location, value] = *missing_entries_.begin();
+    if (bpf_map_update_elem(location.first, location.second.data(), value.data(), BPF_ANY) != 0) {
+      return;
+    }
+    missing_entries_.erase(missing_entries_.begin());
+  }
+}
+
+void KernelSteering::set_network_entry(Vni vni, const NetworkEntry* entry) {
+  set_entry(networks_, vni, entry);
+  const std::uint32_t account_key = network_account_offset + vni;
+  if (entry == nullptr) bpf_map_delete_elem(accounts_, &account_key);
+}
+
+void KernelSteering::set_network_value(const NetworkKey& key, const NetworkValue* value) {
+  set_entry(network_values_, key, value);
+}
+
+void KernelSteering::set_commitment(TunnelIndex tunnel_index, const TunnelCommitment* commitment) {
+  if (commitment == nullptr) {
+    set_entry<TunnelIndex, CommitmentEntry>(commitments_, tunnel_index, nullptr);
+    bpf_map_delete_elem(accounts_, &tunnel_index);
+    return;
+  }
+  const CommitmentEntry entry{
+      .peer_address = to_steering_address(commitment->peer_address.value_or(IpAddress())),
+      .own_intervals = {get_committed_interval(commitment->inbound_rate),
+                        get_committed_interval(commitment->outbound_rate)},
+      .shared_interval = get_committed_interval(commitment->shared_rate),
+      .vni = commitment->vni};
+  set_entry(commitments_, tunnel_index, &entry);
+}
+
+void KernelSteering::set_limits(TunnelIndex tunnel_index, const TunnelLimits* limits) {
+  set_entry(limits_, tunnel_index, limits);
+  if (limits == nullptr) return;
+  const std::atomic_ref expiry_time(
+      arrays_.workers.get_values<WorkerEntry>()[limits->worker_slot].limit_expiry_time);
+  for (const ClassLimit& limit : limits->classes) {
+    if (limit.expiry_time > expiry_time) expiry_time = limit.expiry_time;
+  }
+}
+
+void KernelSteering::set_target(TunnelIndex tunnel_index, std::uint32_t target) {
+  std::atomic_ref(arrays_.targets.get_values<std::uint32_t>()[tunnel_index]).store(target);
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <map>
+
+#include "data_plane/frontend/frontend_config.h"
+
+namespace ipsecgw {
+
+inline constexpr std::string_view loopback_interface_name = "lo";
+
+// Returns the name and index of each interface on which the steering program accepts the packets of
+// one side. The loopback interface is always among them, because local senders use it.
+[[nodiscard]] Expected<std::map<std::string, unsigned>> list_steering_interfaces(
+    const EdgeConfig& config, std::size_t side_index);
+
+}  // namespace ipsecgw

@@ -1,0 +1,63 @@
+// Keeps a flood out of a worker's receive queue. Its state is per tunnel and per worker, so the
+// number of flows does not matter. See journal/kernel-steering.md.
+#pragma once
+
+#include "steering_tables.bpf.h"
+
+enum { worker_burst_nanoseconds = 10000000 };
+// A worker discards that many segments of an aggregate in the time of one single packet.
+enum { segments_per_packet_cost = 4 };
+
+// Returns null if the kernel has no memory for it.
+static __always_inline struct SteeringAccount* open_account(__u32 key) {
+  static const struct SteeringAccount empty_account;
+  struct SteeringAccount* account = bpf_map_lookup_elem(&accounts, &key);
+  if (account) return account;
+  bpf_map_update_elem(&accounts, &key, &empty_account, BPF_NOEXIST);
+  return bpf_map_lookup_elem(&accounts, &key);
+}
+
+static __always_inline int charge_commitment(__u32 account_key, __u32 side_index, __u32 interval,
+                                             struct MeterCharge charge) {
+  if (interval == 0) return 0;
+  struct SteeringAccount* account = open_account(account_key);
+  const struct MeterCost cost = {interval, 0};
+  return !account || charge_meter(&account->commitment_meters[side_index], cost,
+                                  steering_burst_nanoseconds, charge);
+}
+
+// Anyone can send ESP with a tunnel's SPI, so only that from its peer's address counts.
+static __always_inline int is_committed(const struct SteeringPacket* packet,
+                                        struct MeterCharge charge) {
+  const __u32 tunnel_index = packet->tunnel_index;
+  const __u32 side_index = packet->is_from_tenant & 1;
+  const struct CommitmentEntry* entry = bpf_map_lookup_elem(&commitments, &tunnel_index);
+  return entry &&
+         get_steering_class(packet, entry->peer_address) != steering_class_from_other_address &&
+         (charge_commitment(tunnel_index, side_index, entry->own_intervals[side_index], charge) ||
+          charge_commitment(network_account_offset + entry->vni, side_index, entry->shared_interval,
+                            charge));
+}
+
+// Without overload, this touches only the worker's entry.
+static __always_inline enum SteeringVerdict police_packet(struct WorkerEntry* worker,
+                                                          const struct SteeringPacket* packet,
+                                                          struct MeterCharge charge) {
+  if (charge.time < worker->limit_expiry_time) {
+    const __u32 tunnel_index = packet->tunnel_index;
+    const struct TunnelLimits* entry = bpf_map_lookup_elem(&limits, &tunnel_index);
+    if (entry) {
+      struct SteeringAccount* account = open_account(tunnel_index);
+      if (account &&
+          apply_tunnel_limits(entry, account->limit_meters, packet, charge) != verdict_accepted) {
+        return verdict_worker_rate_limit;
+      }
+    }
+  }
+  const struct MeterCharge entry_charge = {
+      charge.time, 1 + charge.packet_count / segments_per_packet_cost, charge.byte_count};
+  return charge_meter(&worker->meter, config.worker_cost, worker_burst_nanoseconds, entry_charge) ||
+                 is_committed(packet, charge)
+             ? verdict_accepted
+             : verdict_above_fair_share;
+}
