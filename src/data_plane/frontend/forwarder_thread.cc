@@ -1,10 +1,7 @@
 #include "data_plane/frontend/forwarder_thread.h"
 
 #include <netinet/in.h>
-#include <sys/prctl.h>
 
-#include "data_plane/frontend/socket_edge.h"
-#include "data_plane/frontend/xdp_edge.h"
 #include "data_plane/packet_io/cpu_throttle.h"
 #include "shared/common/log.h"
 
@@ -12,18 +9,9 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration edge_maintenance_interval = 200ms;
-constexpr Duration output_retry_interval = 100us;
 // By then, other front ends have delivered later packets of the same flows.
 constexpr Duration stall_timeout = 2s;
 constexpr double drained_occupancy = 0.001;
-
-Expected<std::unique_ptr<Edge>> create_edge(const EdgeConfig& config,
-                                            const XdpInterfaces& xdp_interfaces,
-                                            DropCounters& drops) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Edge> socket_edge, SocketEdge::open(config, drops));
-  if (!config.xdp) return socket_edge;
-  return open_xdp_edge(config, xdp_interfaces, std::move(socket_edge), drops);
-}
 
 Metric make_packet_metric(std::string name, std::string help, const Counter& peer_counter,
                           const Counter& tenant_counter) {
@@ -52,9 +40,6 @@ ForwarderThread::~ForwarderThread() {
 
 Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
                                              const IncarnationId& incarnation, double cpu_share) {
-  if (config.edge.xdp) {
-    ASSIGN_OR_RETURN(xdp_interfaces_, XdpInterfaces::attach(config.edge));
-  }
   ASSIGN_OR_RETURN(link_socket_, UdpSocket::open({.local_endpoint = {config.address},
                                                   .kernel_buffer_size = link_kernel_buffer_size,
                                                   .has_receive_timestamps = true},
@@ -119,11 +104,7 @@ void ForwarderThread::set_edge_withdrawn(bool is_withdrawn) {
       if (steering_) steering_->set_lease({});
       thread_->remove_inputs_after(*link_socket_);
       forwarder_->get_packet_router().close_edge();
-      edge_closer_ = std::jthread(
-          [edge = std::move(edge_), previous_closer = std::move(edge_closer_)]() mutable {
-            prctl(PR_SET_NAME, "edge_closer");
-            edge.reset();
-          });
+      edge_.reset();
       is_edge_open_ = false;
       is_edge_withdrawn_ = true;
     } else if (!is_withdrawn && std::exchange(is_edge_withdrawn_, false)) {
@@ -154,13 +135,11 @@ TimePoint ForwarderThread::finish_iteration(TimePoint current_time) {
   if (!was_ready && forwarder_->is_ready()) thread_->post_task([this] { open_edge(); });
   tunnel_count_.store(forwarder_->get_table().get_tunnel_count(), std::memory_order_relaxed);
   post_events();
-  if (!edge_) return deadline;
-  if (current_time >= edge_maintenance_time_) {
+  if (edge_ && current_time >= edge_maintenance_time_) {
     edge_maintenance_time_ = current_time + edge_maintenance_interval;
     thread_->post_task([this] { maintain_edge(); });
   }
-  return edge_->retry_output() ? std::min(deadline, current_time + output_retry_interval)
-                               : deadline;
+  return deadline;
 }
 
 void ForwarderThread::limit_floods(TimePoint current_time) {
@@ -183,8 +162,8 @@ void ForwarderThread::open_edge() {
   // First, so that no packet waits in a socket while the program steers later ones.
   if (steering_) steering_->set_lease(Clock::now() + lease_duration_);
   const Expected<void> result =
-      create_edge(edge_config_, xdp_interfaces_, counters_.drops)
-          .map([this](std::unique_ptr<Edge>&& edge) {
+      SocketEdge::open(edge_config_, counters_.drops)
+          .map([this](std::unique_ptr<SocketEdge>&& edge) {
             edge_ = std::move(edge);
             flood_limiter_.emplace(forwarder_->get_table(),
                                    SecureRandom().generate_integer<std::uint32_t>(),

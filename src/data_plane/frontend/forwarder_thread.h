@@ -1,11 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <thread>
 
 #include "data_plane/frontend/direct/kernel_steering.h"
-#include "data_plane/frontend/edge.h"
-#include "data_plane/frontend/xdp_interfaces.h"
+#include "data_plane/frontend/socket_edge.h"
 #include "data_plane/packet_io/udp_socket.h"
 #include "data_plane/steering/forwarder.h"
 
@@ -62,7 +60,6 @@ class ForwarderThread {
   PacketCounters counters_;
   std::atomic<bool> is_edge_open_ = false;
   std::atomic<std::size_t> tunnel_count_ = 0;
-  XdpInterfaces xdp_interfaces_;
   std::unique_ptr<UdpSocket> link_socket_;
   std::unique_ptr<PacketThread> thread_;
 
@@ -70,9 +67,8 @@ class ForwarderThread {
   std::unique_ptr<KernelSteering> steering_;  // Null on the relay.
   Duration lease_duration_{};
   std::optional<Forwarder> forwarder_;
-  std::unique_ptr<Edge> edge_;
+  std::unique_ptr<SocketEdge> edge_;
   std::optional<FloodLimiter> flood_limiter_;  // Replaced with edge_.
-  std::jthread edge_closer_;  // Closing AF_XDP sockets can take longer than the failure timeout.
   TimePoint edge_maintenance_time_;
   bool is_edge_withdrawn_ = false;
   bool are_events_in_flight_ = false;

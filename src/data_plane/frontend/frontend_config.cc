@@ -33,29 +33,11 @@ Endpoint read_edge_endpoint(FieldReader& reader, std::string_view name) {
   return endpoint;
 }
 
-XdpConfig read_xdp_section(FieldReader& reader) {
-  using QueueParser = IntegerParser<std::uint32_t>;
-  return {
-      .peer_interface = reader.read_optional("peer_interface", parse_string).value_or(""),
-      .tenant_interface = reader.read_optional("tenant_interface", parse_string).value_or(""),
-      .mode = reader.read_optional("mode", EnumParser<XdpMode>{{"native", "generic"}})
-                  .value_or(XdpMode::native),
-      .first_queue =
-          reader.read_optional("first_queue", QueueParser{0, xdp_max_queue_count - 1}).value_or(0),
-      .queue_stride =
-          reader.read_optional("queue_stride", QueueParser{1, xdp_max_queue_count}).value_or(1)};
-}
-
-std::optional<XdpConfig> read_xdp_config(FieldReader& reader, bool has_virtual_addresses) {
-  if (!reader.read_optional("edge", EnumParser<bool>{{"sockets", "xdp"}}).value_or(false)) {
-    if (reader.has_field("xdp")) reader.reject_field("xdp", "needs `edge: xdp`");
-    return std::nullopt;
+// A file of release 0.2.0 may have the field.
+void check_edge_field(FieldReader& reader) {
+  if (reader.read_optional("edge", EnumParser<bool>{{"sockets", "xdp"}}).value_or(false)) {
+    reader.reject_field("edge", "xdp was removed: use `data_path: direct`");
   }
-  XdpConfig xdp = reader.read_optional("xdp", read_xdp_section).value_or(XdpConfig{});
-  if (has_virtual_addresses && (xdp.peer_interface.empty() || xdp.tenant_interface.empty())) {
-    reader.reject_field("xdp", "needs peer_interface and tenant_interface with virtual_addresses");
-  }
-  return xdp;
 }
 
 std::vector<std::string> read_interface_names(FieldReader& reader, std::string_view field_name) {
@@ -84,7 +66,7 @@ EdgeConfig read_edge_config(FieldReader& reader) {
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     edge.interface_names[index] = read_interface_names(reader, interface_field_names[index]);
   }
-  edge.xdp = read_xdp_config(reader, edge.has_virtual_addresses);
+  check_edge_field(reader);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
   if (edge.nat_t_endpoint == edge.ike_endpoint) {
     reader.reject_field("nat_t_endpoint", "must differ from ike_endpoint");

@@ -4,28 +4,11 @@
 #include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/packet_io/packet_thread.h"
-#include "data_plane/packet_io/xdp/xdp_filter.h"
 #include "data_plane/steering/edge_probes.h"
 #include "shared/capacity/capacity_override.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
-
-// The section `xdp`.
-struct XdpConfig {
-  // If empty, the interface that has the address of that side.
-  std::string peer_interface;
-  std::string tenant_interface;
-  // mode: generic leaves GRO aggregates whole for the sockets, which with vxlan_gro halves the cost
-  // of receiving bulk traffic. It is off because it rules out zero-copy, and lets a single packet
-  // overtake an aggregate. Turn it on if the driver lacks XDP, or for bulk traffic if it lacks
-  // zero-copy. See journal/af-xdp-edge.md.
-  XdpMode mode = XdpMode::native;
-  // The front end has the queues first_queue, first_queue + queue_stride, and so on, of each
-  // interface. first_queue wraps around at the interface's number of queues.
-  std::uint32_t first_queue = 0;
-  std::uint32_t queue_stride = 1;
-};
 
 inline constexpr PerEdgeSide<std::string_view> interface_field_names{"peer_interfaces",
                                                                      "tenant_interfaces"};
@@ -48,10 +31,6 @@ struct EdgeConfig {
   bool accepts_raw_esp = false;
   // Where each side's packets arrive. If empty, on the interface that has the side's address.
   PerEdgeSide<std::vector<std::string>> interface_names;
-  // Set by `edge: xdp`, which carries about four times the sockets' packets. It is off because it
-  // needs privileges and Ethernet interfaces, and bypasses the machine's firewall. Turn it on for
-  // any front end that has a machine to itself. See journal/af-xdp-edge.md.
-  std::optional<XdpConfig> xdp;
 };
 
 struct FrontendConfig {

@@ -37,22 +37,17 @@ TEST(FrontendConfigTest, HasDefaults) {
   EXPECT_EQ(config.mtu, 1500U);
   EXPECT_FALSE(config.edge.uses_vxlan_gro);
   EXPECT_FALSE(config.edge.accepts_raw_esp);
-  EXPECT_FALSE(config.edge.xdp);
+  EXPECT_EQ(config.data_path, DataPath::relay);
 }
 
-TEST(FrontendConfigTest, ReadsXdpSection) {
-  const XdpConfig xdp =
-      read_config(
-          {{"edge", "XDP"}, {"xdp", "{peer_interface: eth0, mode: Generic, queue_stride: 4}"}})
-          .value()
-          .edge.xdp.value();
+TEST(FrontendConfigTest, ReadsInterfacesAsAListOrAsText) {
+  const FrontendConfig config =
+      read_config({{"peer_interfaces", "[eth0, eth1]"}, {"tenant_interfaces", "'eth0, eth1'"}})
+          .value();
 
-  EXPECT_EQ(xdp.peer_interface, "eth0");
-  EXPECT_EQ(xdp.mode, XdpMode::generic);
-  EXPECT_EQ(xdp.queue_stride, 4U);
-  EXPECT_EQ(read_config({{"edge", "xdp"}, {"xdp", "{queue_stride: 0}"}}).error().field,
-            "xdp.queue_stride");
-  EXPECT_EQ(read_config({{"edge", "xdp"}, {"virtual_addresses", "true"}}).error().field, "xdp");
+  for (const std::vector<std::string>& names : config.edge.interface_names) {
+    EXPECT_EQ(names, (std::vector<std::string>{"eth0", "eth1"}));
+  }
 }
 
 TEST(FrontendConfigTest, IgnoresTheCaseOfTheGroup) {
@@ -63,7 +58,8 @@ TEST(FrontendConfigTest, NamesTheInvalidField) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"address", "0.0.0.0"},
       {"mtu", "575"},
-      {"edge", "dpdk"},
+      {"edge", "xdp"},
+      {"peer_interfaces", "a b c d e f g h i j k l m n o p"},
       {"xdp", "{mode: native}"},
       {"ike_endpoint", "192.0.2.1:0"},
       {"ike_endpoint", "'[::]:500'"},

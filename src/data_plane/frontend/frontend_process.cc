@@ -50,13 +50,13 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
 
 // Returns the interfaces toward nodes, peers and tenants. A name is empty if it is unknown.
 std::array<std::string, 3> list_interface_names(const FrontendConfig& config) {
-  const auto select_name = [](const std::string& configured_name, const IpAddress& address) {
-    return configured_name.empty() ? find_interface_name(address).value_or("") : configured_name;
+  const auto select_name = [](const std::vector<std::string>& names, const IpAddress& address) {
+    return names.empty() ? find_interface_name(address).value_or("") : names.front();
   };
-  const XdpConfig xdp = config.edge.xdp.value_or(XdpConfig{});
-  return {select_name("", config.address),
-          select_name(xdp.peer_interface, config.edge.nat_t_endpoint.address),
-          select_name(xdp.tenant_interface, config.edge.vxlan_endpoint.address)};
+  const EdgeConfig& edge = config.edge;
+  return {select_name({}, config.address),
+          select_name(edge.interface_names[peer_side_index], edge.nat_t_endpoint.address),
+          select_name(edge.interface_names[tenant_side_index], edge.vxlan_endpoint.address)};
 }
 
 AddressLocation get_address_location(const FrontendConfig& config) {

@@ -1,24 +1,33 @@
 #pragma once
 
-#include "data_plane/frontend/edge.h"
+#include "data_plane/frontend/frontend_config.h"
 #include "data_plane/packet_io/udp_socket.h"
+#include "data_plane/steering/packet_router.h"
 #include "shared/common/file_descriptor.h"
 
 namespace ipsecgw {
 
 // Three UDP sockets, which the front ends of one machine share. Without raw ESP, it needs no
-// privilege beyond that for its ports.
-class SocketEdge final : public Edge {
+// privilege beyond that for its ports. Its thread must stop or remove the inputs before it is
+// destroyed.
+class SocketEdge {
  public:
   // drops must outlive the result.
   [[nodiscard]] static Expected<std::unique_ptr<SocketEdge>> open(const EdgeConfig& config,
                                                                   DropCounters& drops);
 
-  [[nodiscard]] EdgeOutputs get_outputs() override;
-  void add_inputs(PacketThread& thread, PacketRouter& router) override;
-  void run_maintenance(PacketThread& thread, PacketRouter& router) override;
-  [[nodiscard]] double get_queue_occupancy() const override;
-  [[nodiscard]] Expected<void> set_ingress_rules(const IngressRules& rules) override;
+  [[nodiscard]] EdgeOutputs get_outputs();
+
+  // Makes thread feed router. Call it once, from a task.
+  void add_inputs(PacketThread& thread, PacketRouter& router);
+  // Takes over the input that only one front end of a machine can have, once it is free. Call it
+  // from a task after add_inputs(), and then several times a second.
+  void run_maintenance(PacketThread& thread, PacketRouter& router);
+
+  // Returns the share of the fullest receive queue that its latest read left occupied.
+  [[nodiscard]] double get_queue_occupancy() const;
+  // Has the kernel apply rules before every receive queue, in place of the previous ones.
+  [[nodiscard]] Expected<void> set_ingress_rules(const IngressRules& rules);
 
  private:
   SocketEdge(const EdgeConfig& config, DropCounters& drops)

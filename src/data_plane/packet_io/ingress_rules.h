@@ -1,10 +1,14 @@
-// The rules by which the kernel samples a flood before it reaches a front end's queues. This header
-// is both C, for the XDP program, and C++. socket_filter.cc has the same logic in classic BPF.
+// The rules by which the kernel samples a flood before it reaches a front end's queues.
+// socket_filter.cc has the same logic in classic BPF.
 #pragma once
 
-#include <linux/types.h>
+#include <algorithm>
+#include <cstdint>
+#include <span>
 
-#define IPSECGW_INGRESS_INLINE static inline __attribute__((always_inline))
+#include "shared/common/bytes.h"
+
+namespace ipsecgw {
 
 enum IngressSide { ingress_side_peer, ingress_side_tenant };
 
@@ -42,75 +46,74 @@ enum {
 
 // A rule is its flow's kind plus 1 (16 bits), the flow's hash (32) and a pass limit (16).
 struct IngressRules {
-  __u32 seed;  // Secret, so that no sender can choose the hash of another's flow.
-  __u32 rule_count;
-  __u64 rules[max_ingress_rule_count];  // Ascending.
+  std::uint32_t seed;  // Secret, so that no sender can choose the hash of another's flow.
+  std::uint32_t rule_count;
+  std::uint64_t rules[max_ingress_rule_count];  // Ascending.
 };
 
 // By FlowKind. Each is a rule without its pass limit, or zero for a kind of the other side.
 struct FlowIds {
-  __u64 ids[flow_kind_count];
+  std::uint64_t ids[flow_kind_count];
 };
 
 // The datagram of a UDP or raw socket.
 struct IngressDatagram {
-  enum IngressSide side;
-  const __u8* source;
-  __u32 source_size;
-  const __u8* payload;
-  const __u8* payload_end;
+  IngressSide side;
+  const std::uint8_t* source;
+  std::uint32_t source_size;
+  const std::uint8_t* payload;
+  const std::uint8_t* payload_end;
 };
 
-IPSECGW_INGRESS_INLINE __u32 mix_flow_hash(__u32 hash, __u32 word) {
-  const __u32 product = (hash ^ word) * flow_hash_multiplier;
+inline std::uint32_t mix_flow_hash(std::uint32_t hash, std::uint32_t word) {
+  const std::uint32_t product = (hash ^ word) * flow_hash_multiplier;
   return (product ^ (product >> flow_hash_shift)) & flow_hash_mask;
 }
 
-IPSECGW_INGRESS_INLINE void set_flow_id(struct FlowIds* flows, enum FlowKind kind, __u32 hash) {
-  flows->ids[kind] = (((__u64)kind + 1) << 48U) | ((__u64)hash << 16U);
+inline void set_flow_id(FlowIds* flows, FlowKind kind, std::uint32_t hash) {
+  flows->ids[kind] =
+      ((static_cast<std::uint64_t>(kind) + 1) << 48U) | (static_cast<std::uint64_t>(hash) << 16U);
 }
-IPSECGW_INGRESS_INLINE __u32 get_flow_kind(__u64 rule) { return (__u32)(rule >> 48U) - 1; }
-IPSECGW_INGRESS_INLINE __u32 get_flow_hash(__u64 rule) { return (__u32)(rule >> 16U); }
-
-IPSECGW_INGRESS_INLINE __u32 read_flow_word(const __u8* bytes) {
-  return (__u32)bytes[0] << 24U | (__u32)bytes[1] << 16U | (__u32)bytes[2] << 8U | bytes[3];
+inline std::uint32_t get_flow_kind(std::uint64_t rule) {
+  return static_cast<std::uint32_t>(rule >> 48U) - 1;
+}
+inline std::uint32_t get_flow_hash(std::uint64_t rule) {
+  return static_cast<std::uint32_t>(rule >> 16U);
 }
 
 // A word that ends after the payload is zero.
-IPSECGW_INGRESS_INLINE __u32 read_payload_word(const struct IngressDatagram* datagram,
-                                               __u32 offset) {
-  const __u8* bytes = datagram->payload + offset;
-  return bytes + 4 <= datagram->payload_end ? read_flow_word(bytes) : 0;
+inline std::uint32_t read_payload_word(const IngressDatagram* datagram, std::uint32_t offset) {
+  const std::uint8_t* bytes = datagram->payload + offset;
+  return bytes + 4 <= datagram->payload_end ? read_big_endian<std::uint32_t>(bytes) : 0;
 }
 
-IPSECGW_INGRESS_INLINE __u32 mix_inner_destination(__u32 hash,
-                                                   const struct IngressDatagram* datagram) {
-  if ((__u16)read_payload_word(datagram, flow_ether_type_word_offset) != flow_ipv6_ether_type) {
+inline std::uint32_t mix_inner_destination(std::uint32_t hash, const IngressDatagram* datagram) {
+  if (static_cast<std::uint16_t>(read_payload_word(datagram, flow_ether_type_word_offset)) !=
+      flow_ipv6_ether_type) {
     return mix_flow_hash(hash, read_payload_word(datagram, flow_ipv4_destination_offset));
   }
-  for (__u32 offset = 0; offset < 16; offset += 4) {
+  for (std::uint32_t offset = 0; offset < 16; offset += 4) {
     hash = mix_flow_hash(hash, read_payload_word(datagram, flow_ipv6_destination_offset + offset));
   }
   return hash;
 }
 
-IPSECGW_INGRESS_INLINE struct FlowIds get_flow_ids(const struct IngressDatagram* datagram,
-                                                   __u32 seed) {
-  __u32 source = seed;
-  __u32 source_prefix = seed;
-  for (__u32 offset = 0; offset < datagram->source_size; offset += 4) {
-    source = mix_flow_hash(source, read_flow_word(datagram->source + offset));
+inline FlowIds get_flow_ids(const IngressDatagram* datagram, std::uint32_t seed) {
+  std::uint32_t source = seed;
+  std::uint32_t source_prefix = seed;
+  for (std::uint32_t offset = 0; offset < datagram->source_size; offset += 4) {
+    source = mix_flow_hash(source, read_big_endian<std::uint32_t>(datagram->source + offset));
     if (offset < flow_peer_prefix_size) source_prefix = source;
   }
-  struct FlowIds flows = {{0}};
+  FlowIds flows = {{0}};
   if (datagram->side == ingress_side_peer) {
-    const __u32 tunnel_index = read_payload_word(datagram, 0) >> flow_spi_shift;
+    const std::uint32_t tunnel_index = read_payload_word(datagram, 0) >> flow_spi_shift;
     set_flow_id(&flows, flow_kind_peer, source_prefix);
     set_flow_id(&flows, flow_kind_peer_and_tunnel, mix_flow_hash(source, tunnel_index));
     return flows;
   }
-  const __u32 vni = read_payload_word(datagram, flow_vni_offset) >> flow_vni_shift;
-  const __u32 network = mix_flow_hash(seed, vni);
+  const std::uint32_t vni = read_payload_word(datagram, flow_vni_offset) >> flow_vni_shift;
+  const std::uint32_t network = mix_flow_hash(seed, vni);
   set_flow_id(&flows, flow_kind_vtep, source);
   set_flow_id(&flows, flow_kind_vtep_and_vni, mix_flow_hash(source, vni));
   set_flow_id(&flows, flow_kind_vni, network);
@@ -118,25 +121,14 @@ IPSECGW_INGRESS_INLINE struct FlowIds get_flow_ids(const struct IngressDatagram*
   return flows;
 }
 
-// Returns the greatest rule whose flow is at most flow_id, or else the first. The search has no
-// branch on its data, because the BPF verifier would follow each of its paths.
-IPSECGW_INGRESS_INLINE __u64 find_nearest_rule(const struct IngressRules* rules, __u64 flow_id) {
-  __u64 index = 0;
-  for (__u64 step = max_ingress_rule_count / 2; step > 0; step /= 2) {
-    const __u64 rule = rules->rules[(index + step) % max_ingress_rule_count];
-    const __u64 differences = (index + step - rules->rule_count) &
-                              (rule - flow_id - max_pass_limit - 1);  // Negative if both are.
-    index += step * (differences >> 63U);
-  }
-  return rules->rules[index % max_ingress_rule_count];
-}
-
-IPSECGW_INGRESS_INLINE __u32 find_pass_limit(const struct IngressRules* rules,
-                                             const struct FlowIds* flows) {
-  for (int kind = 0; kind < flow_kind_count && rules->rule_count != 0; ++kind) {
-    if (flows->ids[kind] == 0) continue;
-    const __u64 limit = find_nearest_rule(rules, flows->ids[kind]) - flows->ids[kind];
-    if (limit <= max_pass_limit) return (__u32)limit;
+inline std::uint32_t find_pass_limit(const IngressRules* rules, const FlowIds* flows) {
+  const std::span entries(rules->rules, rules->rule_count);
+  for (const std::uint64_t flow_id : flows->ids) {
+    if (flow_id == 0) continue;
+    const auto rule = std::ranges::lower_bound(entries, flow_id);
+    if (rule != entries.end() && *rule - flow_id <= max_pass_limit) return *rule & max_pass_limit;
   }
   return max_pass_limit;
 }
+
+}  // namespace ipsecgw

@@ -166,8 +166,7 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
       episode_->flows.make_rules(std::max(spare_rate, episode_->sampling_rate), time_));
 }
 
-// Neither sign suffices alone. A socket's occupancy falls only in large steps, and an AF_XDP ring,
-// which has no timestamps, shows a growing delay after a stall.
+// A socket's occupancy falls only in large steps, so the delay must not shrink either.
 bool FloodLimiter::detect_filling_queue() {
   if (time_ < episode_->reference_time + growth_interval) return false;
   const Duration elapsed_time = time_ - std::exchange(episode_->reference_time, time_);

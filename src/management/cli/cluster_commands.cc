@@ -132,8 +132,7 @@ std::vector<Parameter> make_start_parameters() {
       {"--gateway-address", "ADDRESS", "Address for UDP 500 and 4500 (default: loopback)"},
       {"--vxlan-address", "ADDRESS", "Address for UDP 4789 (default: loopback)"},
       {"--frontend-placement", "separate|nodes",
-       "With nodes, front ends on the direct path share the nodes' machines (default: separate)"},
-      {"--edge", "NAME", "Edge back end: sockets (default), or as root xdp or xdp-generic"}};
+       "With nodes, front ends on the direct path share the nodes' machines (default: separate)"}};
   const SettingValues defaults = LocalClusterOptions().settings;
   for (const RoleSetting& setting : get_role_settings()) {
     const std::optional<std::string> default_text = defaults.get_text(setting.name);

@@ -9,7 +9,6 @@ namespace {
 
 using CountParser = IntegerParser<std::uint32_t>;
 
-const EnumParser<LocalEdge> parse_edge{{"sockets", "xdp", "xdp-generic"}};
 const EnumParser<FrontendPlacement> parse_frontend_placement{{"separate", "nodes"}};
 
 void read_option(FieldReader& reader, std::string_view name, const auto& parser, auto& option) {
@@ -62,10 +61,7 @@ void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
 void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   read_option(reader, "gateway_address", IpAddress::parse, options.gateway_address);
   read_option(reader, "vxlan_address", IpAddress::parse, options.vxlan_address);
-  read_option(reader, "edge", parse_edge, options.edge);
-  if (options.edge != LocalEdge::sockets && !(options.gateway_address && options.vxlan_address)) {
-    reader.reject_field("edge", "needs --gateway-address and --vxlan-address");
-  }
+  reader.read_optional("edge", parse_string);  // Every manifest of release 0.2.0 has it.
   if (options.uses_direct_path() && !(options.gateway_address && options.vxlan_address)) {
     reader.reject_field("data_path", "direct needs --gateway-address and --vxlan-address");
   }
@@ -87,8 +83,7 @@ nlohmann::json encode_stored_options(const LocalClusterOptions& options) {
                         {"frontends", options.frontend_count},
                         {"nodes_per_failure_domain", options.nodes_per_failure_domain},
                         {"node_start_delay", format_exact_duration(options.node_start_delay)},
-                        {"settings", options.settings.get_texts()},
-                        {"edge", parse_edge.names.at(static_cast<std::size_t>(options.edge))}};
+                        {"settings", options.settings.get_texts()}};
   if (options.machine_count) object["machines"] = *options.machine_count;
   if (options.gateway_address) object["gateway_address"] = options.gateway_address->to_string();
   if (options.vxlan_address) object["vxlan_address"] = options.vxlan_address->to_string();

@@ -8,8 +8,6 @@
 
 namespace ipsecgw {
 
-enum class LocalEdge : std::uint8_t { sockets, xdp, xdp_generic };
-
 // With nodes, front end N runs on the Nth machine of nodes. That requires the direct path.
 enum class FrontendPlacement : std::uint8_t { separate, nodes };
 
@@ -29,7 +27,6 @@ struct LocalClusterOptions {
   std::optional<IpAddress> gateway_address;
   std::optional<IpAddress> vxlan_address;
   FrontendPlacement frontend_placement = FrontendPlacement::separate;
-  LocalEdge edge = LocalEdge::sockets;  // The others need both addresses.
 
   // If set, each process starts as `wrapper NAME COMMAND...`, and the wrapper must exec COMMAND.
   std::optional<std::string> wrapper;

@@ -20,21 +20,13 @@ void add_provisioner(const std::filesystem::path& directory, const Manifest& man
   }
 }
 
-void add_edge_fields(const Manifest& manifest, const ProcessRecord& process, Json& file) {
-  set_edge_endpoints(manifest.get_edge_endpoints(), file);
-  if (manifest.options.edge == LocalEdge::sockets) return;
-  file["edge"] = "xdp";
-  file["xdp"] = {{"mode", manifest.options.edge == LocalEdge::xdp ? "native" : "generic"},
-                 {"first_queue", process.number - 1},
-                 {"queue_stride", manifest.options.frontend_count}};
-}
-
 Json make_role_config(const std::filesystem::path& directory, const Manifest& manifest,
                       const ProcessRecord& process) {
   Json file = make_role_file(manifest.get_cluster_layout(), manifest.get_layout(process));
   file.update(manifest.options.settings.make_role_fields(process.role));
   if (process.role == ProcessRole::controller) add_provisioner(directory, manifest, file);
-  if (process.role == ProcessRole::frontend) add_edge_fields(manifest, process, file);
+  if (process.role == ProcessRole::frontend)
+    set_edge_endpoints(manifest.get_edge_endpoints(), file);
   return file;
 }
 
