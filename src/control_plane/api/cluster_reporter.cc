@@ -174,7 +174,8 @@ void ClusterReporter::count_tunnel(TunnelIndex index) {
   }
   const auto worker = find_activated_worker(state_.placements.find_record(index));
   if (!worker) return;
-  const Rate rate = to_rate(state_.tunnels.find_record(index)->committed_rate());
+  const Rate rate =
+      Rate::create_in_tier(/*tier=*/0, get_commitment(*state_.tunnels.find_record(index)));
   counted_tunnels_[index] = {worker->owner, rate};
   Usage& usage = usage_[worker->owner];
   usage.committed += rate;

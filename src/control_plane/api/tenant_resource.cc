@@ -1,6 +1,7 @@
 #include "control_plane/api/tenant_resource.h"
 
 #include "control_plane/api/certificate_fields.h"
+#include "control_plane/api/fields/shared_rate_fields.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -30,6 +31,7 @@ void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldT
 
 FieldTable<Tenant> make_tenant_fields() {
   FieldTable<Tenant> fields;
+  add_shared_rate_fields(fields);
   add_quota_field<parse_count>(fields, "max_tunnels", FieldType::integer, "the number of tunnels");
   add_quota_field<parse_bit_rate>(fields, "max_committed_rate", FieldType::bit_rate,
                                   "the total committed bit rate");
@@ -93,7 +95,8 @@ ResourceType make_tenant_type() {
           .request_deletion = request_deletion,
           .actions = {make_gateway_ca_action()},
           .lifecycle_access = OperationAccess::operator_only,
-          .columns = {"max_tunnels", "max_committed_rate", "max_committed_packet_rate"},
+          .columns = {"max_tunnels", "max_committed_rate", "max_committed_packet_rate",
+                      "committed_rate", "peak_rate"},
           .example_name = "acme",
           .update_example = "--max-tunnels 10 --max-committed-rate 1gbit"};
 }

@@ -1,7 +1,6 @@
 #include "control_plane/api/usage_operation.h"
 
 #include <absl/strings/str_split.h>
-#include <absl/time/time.h>
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/resource_listing.h"
@@ -24,20 +23,6 @@ struct UsagePosition {
 
   auto operator<=>(const UsagePosition&) const = default;
 };
-
-Expected<WallTime> parse_time(std::string_view text) {
-  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M%Ez", "%Y-%m-%d"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, std::string(text), &time, nullptr)) {
-      const absl::Time max_time = absl::FromCivil(absl::CivilYear(2200), absl::UTCTimeZone());
-      return absl::ToChronoTime(std::clamp(time, absl::UnixEpoch(), max_time));
-    }
-  }
-  return make_error(
-      ErrorCode::invalid_argument,
-      "expected a UTC date or a time with a zone, as in 2027-01-31 or 2027-01-31T09:00:00Z, got {}",
-      quote_text(text));
-}
 
 Expected<UsagePosition> parse_page_token(std::string_view text) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), '~');

@@ -16,21 +16,29 @@ namespace {
 
 // Returns the packet rate that keeps the packet size of previous at bits_per_second.
 std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_per_second) {
+  if (previous.bits_per_second() == 0) return get_default_packet_rate(bits_per_second);
   const absl::uint128 product = absl::uint128(previous.packets_per_second()) * bits_per_second;
   const absl::uint128 scaled = (product - 1) / previous.bits_per_second() + 1;
   // The bound keeps the sum over all tunnels within 64 bits.
   return static_cast<std::uint64_t>(std::min<absl::uint128>(scaled, bits_per_second));
 }
 
+// record is a TunnelRecord or TenantRecord.
+Expected<void> check_peak_covers_commitment(const auto& record) {
+  const std::uint64_t peak_rate = record.peak_bits_per_second();
+  const std::uint64_t committed_rate = std::max(record.committed_rate().bits_per_second(),
+                                                record.outbound_committed_rate().bits_per_second());
+  if (peak_rate == 0 || peak_rate >= committed_rate) return {};
+  return make_field_error(ErrorCode::invalid_argument, "peak_rate",
+                          "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
+                          format_bit_rate(committed_rate));
+}
+
 // name is that of the tunnel, or of the endpoint whose template it is.
 Expected<void> check_peak_rate(const proto::TenantRecord& tenant, const proto::TunnelRecord& tunnel,
                                const std::string& name) {
+  RETURN_IF_ERROR(check_peak_covers_commitment(tunnel));
   const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
-  if (peak_rate != 0 && peak_rate < tunnel.committed_rate().bits_per_second()) {
-    return make_field_error(ErrorCode::invalid_argument, "peak_rate",
-                            "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
-                            format_bit_rate(tunnel.committed_rate().bits_per_second()));
-  }
   if (tenant.has_max_peak_rate() && (peak_rate == 0 || peak_rate > tenant.max_peak_rate())) {
     return make_error(ErrorCode::resource_exhausted,
                       "tenant '{}' would exceed its quota: max_peak_rate is {}, and the peak_rate "
@@ -52,14 +60,32 @@ Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
                           names[0]);
 }
 
+Expected<void> check_shared_rates(const proto::TenantRecord& tenant) {
+  const auto reject_field = [](std::string_view field, std::string_view message) {
+    return make_field_error(ErrorCode::invalid_argument, field, "{}", message);
+  };
+  const TrafficRate mean = get_commitment(tenant).get_mean();
+  if (tenant.committed_rate().bits_per_second() == 0 &&
+      mean.bits_per_second + mean.packets_per_second > 0) {
+    return reject_field("committed_rate", "is required with a packet rate or an outbound rate");
+  }
+  const proto::ExtraRate& extra = tenant.extra_rate();
+  if (extra.bits_per_second() != 0 &&
+      extra.end_unix_milliseconds() <= extra.start_unix_milliseconds()) {
+    return reject_field("extra_rate_until",
+                        "is required with extra_rate, and must be after extra_rate_from");
+  }
+  return check_peak_covers_commitment(tenant);
+}
+
 }  // namespace
 
-void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
-                          proto::TunnelRecord& tunnel) {
-  const proto::Rate& rate = values.committed_rate();
-  if (rate.bits_per_second() != 0 && rate.packets_per_second() == 0) {
-    tunnel.mutable_committed_rate()->set_packets_per_second(
-        scale_packet_rate(original.committed_rate(), rate.bits_per_second()));
+void preserve_packet_size(const proto::Rate& original, const proto::Rate& values,
+                          proto::Rate& rate) {
+  if (values.packets_per_second() != 0) return;
+  if (rate.bits_per_second() == 0) rate.clear_packets_per_second();
+  if (values.bits_per_second() != 0) {
+    rate.set_packets_per_second(scale_packet_rate(original, values.bits_per_second()));
   }
 }
 
@@ -97,18 +123,23 @@ void Catalog::load_tunnel(const proto::TunnelRecord& record) {
   }
 }
 
-Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant) {
+Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant,
+                                        SharedAdmission admit_commitment) {
   RETURN_IF_ERROR(check_gateway_name(tenant));
-  if (!tenants_.try_emplace(tenant.name(), Tenant{tenant}).second) {
+  RETURN_IF_ERROR(check_shared_rates(tenant));
+  if (tenants_.contains(tenant.name())) {
     return make_field_error(ErrorCode::already_exists, "name", "tenant '{}' already exists",
                             tenant.name());
   }
+  RETURN_IF_ERROR(admit_commitment(tenant.name(), SharedCommitment::from_record(tenant)));
+  load_tenant(tenant);
   Change change{.kind = ChangeKind::creation};
   state_.tenants.add_put(change.transaction, tenant.name(), tenant);
   return change;
 }
 
-Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& request) {
+Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& request,
+                                        SharedAdmission admit_commitment) {
   const std::string& name = request.tenant().name();
   RETURN_IF_ERROR(check_tenant_exists(name));
   Tenant& tenant = tenants_.at(name);
@@ -119,6 +150,12 @@ Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& reques
   if (record.max_peak_rate() != tenant.record.max_peak_rate()) {
     RETURN_IF_ERROR(check_peak_rates(record));
   }
+  if (record.has_committed_rate()) {
+    preserve_packet_size(tenant.record.committed_rate(), request.tenant().committed_rate(),
+                         *record.mutable_committed_rate());
+  }
+  RETURN_IF_ERROR(check_shared_rates(record));
+  RETURN_IF_ERROR(admit_commitment(name, make_shared_commitment({record, tenant.usage})));
   tenant.record = std::move(record);
   Change change;
   state_.tenants.add_put(change.transaction, name, tenant.record);
@@ -228,7 +265,8 @@ Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelR
   ASSIGN_OR_RETURN(proto::TunnelRecord tunnel,
                    replace_fields(tunnels_.at(name), request.tunnel(), request.paths()));
   const proto::TunnelRecord original = extract_tunnel(name);
-  preserve_packet_size(original, request.tunnel(), tunnel);
+  preserve_packet_size(original.committed_rate(), request.tunnel().committed_rate(),
+                       *tunnel.mutable_committed_rate());
   const Expected<void> status = check_tunnel(tunnel);
   insert_tunnel(original);
   RETURN_IF_ERROR(status);
@@ -321,6 +359,23 @@ Expected<void> Catalog::check_peak_rates(const proto::TenantRecord& tenant) cons
     RETURN_IF_ERROR(check_peak_rate(tenant, entry->second, entry->first.name));
   }
   return {};
+}
+
+SharedCommitment Catalog::get_shared_commitment(const std::string& tenant) const {
+  const auto entry = tenants_.find(tenant);
+  return entry == tenants_.end() ? SharedCommitment{} : make_shared_commitment(entry->second);
+}
+
+SharedCommitment Catalog::make_shared_commitment(const Tenant& tenant) const {
+  SharedCommitment commitment = SharedCommitment::from_record(tenant.record);
+  if (commitment.is_empty()) return commitment;
+  commitment.tier = tenant.usage.committed.get_tier();
+  const std::string& name = tenant.record.name();
+  for (auto entry = vnis_.lower_bound({name, ""});
+       entry != vnis_.end() && entry->first.tenant == name; ++entry) {
+    commitment.frontend_groups.insert(get_frontend_group(entry->second));
+  }
+  return commitment;
 }
 
 Rate Catalog::get_required_headroom(const proto::TunnelRecord& tunnel) const {

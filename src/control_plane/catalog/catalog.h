@@ -1,27 +1,33 @@
 // The scheduler's model of tenants, networks and tunnels, and the rules that relate them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 
 #include "control_plane/catalog/index_allocator.h"
 #include "control_plane/catalog/token_catalog.h"
+#include "control_plane/placement/shared_commitment.h"
 #include "control_plane/placement/tenant_quota.h"
 #include "control_plane/store/commit_queue.h"
 #include "shared/common/address.h"
 
 namespace ipsecgw {
 
-// tunnel is original updated with values. If those have only a bit rate, scales its packet rate
-// too.
-void preserve_packet_size(const proto::TunnelRecord& original, const proto::TunnelRecord& values,
-                          proto::TunnelRecord& tunnel);
+// rate is original updated with values. If those have only a bit rate, scales its packet rate too.
+void preserve_packet_size(const proto::Rate& original, const proto::Rate& values,
+                          proto::Rate& rate);
 
 // It starts as a copy of the mirror and then runs ahead of it, so each request is checked against
 // every earlier one, stored or not. A method that fails changes nothing. The caller must enqueue
 // the returned changes in order.
 class Catalog {
  public:
+  // Admits a tenant's shared commitment. It is the last check of a change.
+  using SharedAdmission =
+      absl::FunctionRef<Expected<void>(const std::string&, const SharedCommitment&)>;
+
   Catalog(const ClusterState& state, const TokenCatalog& tokens, TunnelIndexAllocator indexes);
   Catalog(const Catalog&) = delete;
   Catalog& operator=(const Catalog&) = delete;
@@ -31,8 +37,10 @@ class Catalog {
   void load_network(const proto::NetworkRecord& record);
   void load_tunnel(const proto::TunnelRecord& record);
 
-  [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant);
-  [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
+  [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant,
+                                               SharedAdmission admit_commitment);
+  [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request,
+                                               SharedAdmission admit_commitment);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
   [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
@@ -52,6 +60,8 @@ class Catalog {
   [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
     return networks_.at(vni).record.frontend_group();
   }
+  // It is empty if the tenant does not exist.
+  [[nodiscard]] SharedCommitment get_shared_commitment(const std::string& tenant) const;
   // Returns compute_quota_headroom() of the tenant, as if the prepared tunnel were admitted.
   [[nodiscard]] Rate get_required_headroom(const proto::TunnelRecord& tunnel) const;
   [[nodiscard]] const proto::NetworkRecord& get_network(Vni vni) const {
@@ -91,6 +101,7 @@ class Catalog {
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
   [[nodiscard]] Expected<void> check_peak_rates(const proto::TenantRecord& tenant) const;
+  [[nodiscard]] SharedCommitment make_shared_commitment(const Tenant& tenant) const;
   void insert_tunnel(const proto::TunnelRecord& record);
   proto::TunnelRecord extract_tunnel(const QualifiedName& name);
 

@@ -78,8 +78,9 @@ Expected<Change> RemoteAccessCatalog::update_endpoint(const proto::UpdateEndpoin
   const proto::RemoteEndpointRecord& values = request.endpoint();
   ASSIGN_OR_RETURN(const auto* original, find_endpoint({values.tenant(), values.name()}));
   ASSIGN_OR_RETURN(auto endpoint, replace_fields(*original, values, request.paths()));
-  preserve_packet_size(original->tunnel_template(), values.tunnel_template(),
-                       *endpoint.mutable_tunnel_template());
+  preserve_packet_size(original->tunnel_template().committed_rate(),
+                       values.tunnel_template().committed_rate(),
+                       *endpoint.mutable_tunnel_template()->mutable_committed_rate());
   return store_endpoint(endpoint);
 }
 

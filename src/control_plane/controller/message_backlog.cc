@@ -32,7 +32,9 @@ bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>
 // Returns nullopt if message must not wait.
 std::optional<std::string_view> classify_message(const proto::ControlMessage& message) {
   if (message.has_admin_request()) return admin_class;
-  if (message.has_node_load() || message.has_traffic_response()) return load_class;
+  if (message.has_node_load() || message.has_node_demand() || message.has_traffic_response()) {
+    return load_class;
+  }
   if (message.has_shard_message()) return routed_ike_class;
   if (!message.has_ike_datagram()) return std::nullopt;
   const auto header = ike::parse_header(as_byte_span(message.ike_datagram().payload()));

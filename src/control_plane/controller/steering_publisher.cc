@@ -1,6 +1,7 @@
 #include "control_plane/controller/steering_publisher.h"
 
 #include "control_plane/store/tunnel_liveness.h"
+#include "shared/capacity/two_way_rate.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -62,6 +63,8 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   tunnel.set_is_withdrawn(are_routes_withdrawn(record, session));
   tunnel.set_peer_address(get_peer_address(session));
   tunnel.set_committed_packets_per_second(record.committed_rate().packets_per_second());
+  tunnel.set_outbound_committed_packets_per_second(
+      to_proto(get_commitment(record).outbound).packets_per_second());
   proto::TunnelTarget& target = *tunnel.mutable_target();
   target.set_tunnel_index(index);
   target.set_tunnel_uid(record.uid());

@@ -61,24 +61,25 @@ void FrontendGroup::remove_frontend(const proto::FrontendRecord& record) {
   if (!members_.empty()) update_capacity();
 }
 
-void FrontendGroup::add_commitment(const Rate& rate) {
+void FrontendGroup::add_commitment(const Rate& rate, std::uint32_t flow_count) {
   total_commitment_ += rate;
-  ++tunnel_counts_[{rate.bits_per_second, rate.packets_per_second}];
-  utilizations_.add_items(get_utilization(rate), 1);
+  ++commitment_counts_[{rate.bits_per_second, rate.packets_per_second, flow_count}];
+  add_flows(utilizations_, rate, flow_count, 1);
 }
 
-void FrontendGroup::remove_commitment(const Rate& rate) {
+void FrontendGroup::remove_commitment(const Rate& rate, std::uint32_t flow_count) {
   total_commitment_ -= rate;
-  const auto entry = tunnel_counts_.find({rate.bits_per_second, rate.packets_per_second});
-  if (--entry->second == 0) tunnel_counts_.erase(entry);
-  utilizations_.add_items(get_utilization(rate), -1);
+  const auto entry =
+      commitment_counts_.find({rate.bits_per_second, rate.packets_per_second, flow_count});
+  if (--entry->second == 0) commitment_counts_.erase(entry);
+  add_flows(utilizations_, rate, flow_count, -1);
 }
 
-bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate,
-                                 const Rate& headroom) const {
+bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, const Rate& headroom,
+                                 std::uint32_t flow_count) const {
   HashedLoad utilizations = utilizations_;
-  utilizations.add_items(get_utilization(previous_rate), -1);
-  utilizations.add_items(get_utilization(rate), 1);
+  add_flows(utilizations, previous_rate, flow_count, -1);
+  add_flows(utilizations, rate, flow_count, 1);
   const double max_utilization = std::min(
       utilizations.get_max_load(), get_utilization(total_commitment_ - previous_rate + rate));
   return max_utilization + get_utilization(headroom) / static_cast<double>(share_count_) <= 1;
@@ -91,8 +92,9 @@ void FrontendGroup::update_capacity() {
   }
   share_count_ = count_shares_after_failure(members_);
   utilizations_ = HashedLoad(share_count_);
-  for (const auto& [rate, tunnel_count] : tunnel_counts_) {
-    utilizations_.add_items(get_utilization({rate.first, rate.second}), tunnel_count);
+  for (const auto& [key, count] : commitment_counts_) {
+    const auto& [bits, packets, flow_count] = key;
+    add_flows(utilizations_, {bits, packets}, static_cast<double>(flow_count), count);
   }
 }
 

@@ -18,29 +18,39 @@ namespace ipsecgw {
 // So any tunnel may be on the weakest front end, and some front ends get more than the mean.
 class FrontendGroup {
  public:
+  // A shared commitment counts as this many equal flows. Their hash is as uneven as that of 900
+  // tunnels whose demand follows Zipf's law.
+  static constexpr std::uint32_t shared_flow_count = 32;
+
   void add_frontend(const proto::FrontendRecord& record);
   // A group that loses its last front end keeps the capacity of that one.
   void remove_frontend(const proto::FrontendRecord& record);
   [[nodiscard]] std::size_t get_frontend_count() const { return members_.size(); }
 
-  void add_commitment(const Rate& rate);
-  void remove_commitment(const Rate& rate);
+  // rate is the total of flow_count equal flows. A tunnel is one flow.
+  void add_commitment(const Rate& rate, std::uint32_t flow_count = 1);
+  void remove_commitment(const Rate& rate, std::uint32_t flow_count = 1);
 
-  // Whether every front end carries its tunnels after any one failure, if one tunnel's commitment
+  // Whether every front end carries its tunnels after any one failure, if one commitment
   // changes from previous_rate to rate, and the group keeps headroom free. A group that never had a
   // front end has no known limit.
   [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
-                                  const Rate& headroom = {}) const;
+                                  const Rate& headroom = {}, std::uint32_t flow_count = 1) const;
 
  private:
   void update_capacity();
+  // A negative count removes commitments.
+  void add_flows(HashedLoad& utilizations, const Rate& rate, double flow_count,
+                 double count) const {
+    utilizations.add_items(get_utilization(rate) / flow_count, count * flow_count);
+  }
   // Of the front end for which it is highest.
   [[nodiscard]] double get_utilization(const Rate& rate) const;
 
   std::map<IncarnationId, proto::FrontendRecord> members_;
   Rate total_commitment_;
-  // By bit rate and packet rate.
-  absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t> tunnel_counts_;
+  // By bit rate, packet rate and flow count.
+  absl::btree_map<std::array<std::uint64_t, 3>, std::uint32_t> commitment_counts_;
 
   std::vector<CapacityModel> capacities_;
   // After any one failure, no front end is selected with a probability above 1 / share_count_.

@@ -57,6 +57,7 @@ void NodePool::add_reservation(const TunnelReservation& tunnel) {
     update_worker(source, [&](auto& worker) { worker.add_departing(rate); });
   }
   add_load(tunnel.worker, tunnel.load);
+  replace_share(tunnel.worker, {}, tunnel.share);
   frontend_groups_.get_group(tunnel.frontend_group).add_commitment(rate);
   ++domains_.at(tunnel.domain).tunnel_count;
   ++tunnel_counts_[tunnel.tenant][tunnel.domain];
@@ -70,6 +71,7 @@ void NodePool::remove_reservation(const TunnelReservation& tunnel) {
     update_worker(source, [&](auto& worker) { worker.remove_departing(rate); });
   }
   add_load(tunnel.worker, -tunnel.load);
+  replace_share(tunnel.worker, tunnel.share, {});
   frontend_groups_.get_group(tunnel.frontend_group).remove_commitment(rate);
   --domains_.at(tunnel.domain).tunnel_count;
   CountsByDomain& counts = tunnel_counts_.at(tunnel.tenant);
@@ -83,6 +85,51 @@ void NodePool::add_load(const WorkerId& worker, Load load) {
   PoolNode& node = nodes_[iterator->second];
   node.workers.at(worker.index).add_load(load);
   node.total.add_load(load);
+}
+
+void NodePool::replace_share(const WorkerId& worker, const Rate& previous_share,
+                             const Rate& share) {
+  const auto iterator = node_indexes_.find(worker.owner);
+  if (iterator == node_indexes_.end()) return;
+  nodes_[iterator->second].workers.at(worker.index).replace_share(previous_share, share);
+}
+
+void NodePool::set_shared_commitment(const std::string& tenant,
+                                     const SharedCommitment& commitment) {
+  if (const auto previous = shared_commitments_.extract(tenant)) {
+    count_shared_commitment(previous.mapped(), /*is_added=*/false);
+  }
+  if (commitment.is_empty()) return;
+  count_shared_commitment(shared_commitments_[tenant] = commitment, /*is_added=*/true);
+}
+
+void NodePool::set_wall_time(WallTime time) {
+  const auto count_extra_rates = [this](bool is_added) {
+    for (const auto& [tenant, commitment] : shared_commitments_) {
+      if (commitment.extra_end_time != WallTime()) count_shared_commitment(commitment, is_added);
+    }
+  };
+  count_extra_rates(/*is_added=*/false);
+  wall_time_ = time;
+  count_extra_rates(/*is_added=*/true);
+}
+
+const SharedCommitment& NodePool::get_shared_commitment(const std::string& tenant) const {
+  static const SharedCommitment empty_commitment;
+  const auto entry = shared_commitments_.find(tenant);
+  return entry == shared_commitments_.end() ? empty_commitment : entry->second;
+}
+
+void NodePool::count_shared_commitment(const SharedCommitment& commitment, bool is_added) {
+  const auto update_total = is_added ? &Rate::operator+= : & Rate::operator-=;
+  const Rate booked_rate = commitment.get_max_rate(wall_time_);
+  (required_shared_rate_.*update_total)(get_required_rate(commitment));
+  (booked_shared_rate_.*update_total)(booked_rate);
+  for (const std::string& name : commitment.frontend_groups) {
+    FrontendGroup& group = frontend_groups_.get_group(name);
+    (group.*(is_added ? &FrontendGroup::add_commitment : &FrontendGroup::remove_commitment))(
+        booked_rate, FrontendGroup::shared_flow_count);
+  }
 }
 
 std::vector<OwnerId> NodePool::list_owners() const {
@@ -157,8 +204,7 @@ Rate get_reserved_rate(const proto::TunnelRecord& tunnel) {
   for (const proto::EspCipher cipher : ike::list_esp_ciphers(ike::make_esp_policy(tunnel))) {
     tier = std::max(tier, get_cipher_tier(cipher));
   }
-  const proto::Rate& rate = tunnel.committed_rate();
-  return Rate::create_in_tier(tier, rate.bits_per_second(), rate.packets_per_second());
+  return Rate::create_in_tier(tier, get_commitment(tunnel));
 }
 
 }  // namespace ipsecgw

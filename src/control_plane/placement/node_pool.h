@@ -11,6 +11,7 @@
 #include "control_plane/placement/frontend_groups.h"
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/placement/reservation.h"
+#include "control_plane/placement/shared_commitment.h"
 #include "proto/membership.pb.h"
 #include "shared/common/identifiers.h"
 
@@ -33,6 +34,7 @@ struct TunnelReservation {
   WorkerId fallback;              // Its owner is zero if there is none.
   std::set<WorkerId> sources;     // Workers that an unfinished move has not yet left.
   std::string original_domain;    // As in AssignmentRecord.
+  Rate share;                     // What it uses of its tenant's shared commitment.
   Load load = 0;
   bool has_moved_since_summary = false;  // The next one then covers only part of its traffic.
 };
@@ -84,6 +86,22 @@ class NodePool {
   void remove_reservation(const TunnelReservation& tunnel);
 
   void add_load(const WorkerId& worker, Load load);
+  void replace_share(const WorkerId& worker, const Rate& previous_share, const Rate& share);
+
+  // Does not check capacity.
+  void set_shared_commitment(const std::string& tenant, const SharedCommitment& commitment);
+  // Moves the periods of extra rates into and out of the totals below.
+  void set_wall_time(WallTime time);
+  [[nodiscard]] WallTime get_wall_time() const { return wall_time_; }
+  [[nodiscard]] const SharedCommitment& get_shared_commitment(const std::string& tenant) const;
+  [[nodiscard]] const auto& get_shared_commitments() const { return shared_commitments_; }
+  // What running nodes must hold: an extra rate counts from twice start_timeout before its period.
+  [[nodiscard]] Rate get_required_rate(const SharedCommitment& commitment) const {
+    return commitment.get_max_rate(wall_time_, wall_time_ + 2 * options_.start_timeout);
+  }
+  [[nodiscard]] const Rate& get_required_shared_rate() const { return required_shared_rate_; }
+  // With every extra rate that has not ended.
+  [[nodiscard]] const Rate& get_booked_shared_rate() const { return booked_shared_rate_; }
 
   [[nodiscard]] const PoolOptions& get_options() const { return options_; }
   [[nodiscard]] const FrontendGroups& get_frontend_groups() const { return frontend_groups_; }
@@ -116,6 +134,7 @@ class NodePool {
   template <typename Update>
   void update_worker(const WorkerId& worker_id, Update update);
   void refresh_nodes();
+  void count_shared_commitment(const SharedCommitment& commitment, bool is_added);
 
   PoolOptions options_;
   FrontendGroups frontend_groups_;
@@ -126,6 +145,10 @@ class NodePool {
   std::vector<Domain> domains_ = std::vector<Domain>(1);
   CountsByDomain node_counts_;
   absl::flat_hash_map<std::string, CountsByDomain> tunnel_counts_;
+  std::map<std::string, SharedCommitment> shared_commitments_;  // By tenant. None is empty.
+  WallTime wall_time_;
+  Rate required_shared_rate_;
+  Rate booked_shared_rate_;
 };
 
 }  // namespace ipsecgw

@@ -113,10 +113,12 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
     return std::max(worker.get_assigned().get_utilization(worker.get_capacity()),
                     uses_load ? worker.get_load_utilization() : 0);
   };
+  const auto is_full = [&](const WorkerReservation& worker) {
+    return worker.get_load_utilization(tunnel.load) > fill_limit ||
+           (!pool_.get_shared_commitments().empty() &&
+            worker.get_committed_utilization(tunnel.rate + tunnel.share) > 1);
+  };
   const auto get_cost = [&](const PoolNode& node) {
-    const auto is_full = [&](const WorkerReservation& worker) {
-      return worker.get_load_utilization(tunnel.load) > fill_limit;
-    };
     const double utilization =
         get_utilization(node.total) / static_cast<double>(node.workers.size());
     if (uses_load && std::all_of(node.workers.begin(), node.workers.end(), is_full)) {
@@ -134,8 +136,7 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
   const auto has_capacity = [&](const WorkerReservation& worker, const Rate& rate) {
     if (check == CapacityCheck::skip) return true;
     const bool checks_load = uses_load && check == CapacityCheck::enforce_with_load;
-    return !(checks_load && worker.get_load_utilization(tunnel.load) > fill_limit) &&
-           worker.has_capacity(rate);
+    return !(checks_load && is_full(worker)) && worker.has_capacity(rate);
   };
   const PoolNode* source = pool_.find_node(tunnel.worker.owner);
   const bool is_packed =

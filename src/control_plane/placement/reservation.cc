@@ -42,6 +42,12 @@ Rate Rate::create_in_tier(std::size_t tier, std::uint64_t bits_per_second,
   return rate;
 }
 
+Rate Rate::create_in_tier(std::size_t tier, const TwoWayRate& rate) {
+  const TrafficRate mean = rate.get_mean();
+  return create_in_tier(tier, std::llround(mean.bits_per_second),
+                        std::llround(mean.packets_per_second));
+}
+
 std::size_t Rate::get_tier() const {
   std::size_t tier = max_cipher_tier;
   while (tier > 0 && surcharged_bits[tier - 1] == 0 && surcharged_packets[tier - 1] == 0) --tier;

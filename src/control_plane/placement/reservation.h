@@ -5,7 +5,7 @@
 
 #include <cstdint>
 
-#include "shared/capacity/capacity_model.h"
+#include "shared/capacity/two_way_rate.h"
 
 namespace ipsecgw {
 
@@ -20,6 +20,8 @@ struct Rate {
   // For the rate of one tunnel, all of which is in one tier.
   [[nodiscard]] static Rate create_in_tier(std::size_t tier, std::uint64_t bits_per_second,
                                            std::uint64_t packets_per_second);
+  // Takes the mean of the directions, since both use the same threads and links.
+  [[nodiscard]] static Rate create_in_tier(std::size_t tier, const TwoWayRate& rate);
   [[nodiscard]] std::size_t get_tier() const;
 
   Rate& operator+=(const Rate& other);
@@ -63,6 +65,15 @@ class WorkerReservation {
   void add_standby(FailureDomainIndex domain, const Rate& rate);
   void remove_standby(FailureDomainIndex domain, const Rate& rate);
 
+  // What the assigned tunnels use of their tenants' shared commitments. The pool as a whole
+  // reserves those, so they are no part of the invariant.
+  void replace_share(const Rate& previous_share, const Rate& share) {
+    (shares_ -= previous_share) += share;
+  }
+  [[nodiscard]] double get_committed_utilization(const Rate& added = {}) const {
+    return (assigned_ + shares_ + added).get_utilization(capacity_) / overcommit_ratio_;
+  }
+
   // The load of the assigned tunnels. A negative amount removes load.
   void add_load(Load load) { load_ += load; }
   [[nodiscard]] Load get_load() const { return load_; }
@@ -95,6 +106,7 @@ class WorkerReservation {
   Load load_capacity_;
   Load load_ = 0;
   Rate assigned_;
+  Rate shares_;
   Rate departing_;
   std::uint64_t departure_count_ = 0;
   absl::flat_hash_map<FailureDomainIndex, Rate> standby_;

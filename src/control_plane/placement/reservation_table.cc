@@ -55,6 +55,7 @@ void ReservationTable::insert_tunnel(TunnelIndex index, TunnelReservation tunnel
   reservation_count_ += 1 + tunnel.sources.size();
   tunnels_by_owner_[tunnel.worker.owner].insert(index);
   tunnels_by_owner_[tunnel.fallback.owner].insert(index);
+  tunnels_by_tenant_[tunnel.tenant].insert(index);
   if (!tunnel.original_domain.empty()) displaced_tunnels_.insert(index);
   const bool is_new = tunnels_.insert({index, std::move(tunnel)}).second;
   IPSECGW_CHECK(is_new, "tunnel index {} already has a reservation", index);
@@ -66,6 +67,9 @@ TunnelReservation ReservationTable::extract_tunnel(TunnelIndex index) {
   TunnelReservation tunnel = std::move(entry.mapped());
   pool_.remove_reservation(tunnel);
   displaced_tunnels_.erase(index);
+  const auto tenant = tunnels_by_tenant_.find(tunnel.tenant);
+  tenant->second.erase(index);
+  if (tenant->second.empty()) tunnels_by_tenant_.erase(tenant);
   reservation_count_ -= 1 + tunnel.sources.size();
   for (const OwnerId& owner : {tunnel.worker.owner, tunnel.fallback.owner}) {
     auto& indexes = tunnels_by_owner_[owner];
@@ -85,6 +89,26 @@ void ReservationTable::set_load(TunnelIndex index, Load load) {
   pool_.add_load(tunnel.worker, load - tunnel.load);
   tunnel.load = load;
   tunnel.has_moved_since_summary = false;
+}
+
+void ReservationTable::set_share(TunnelIndex index, const Rate& share) {
+  TunnelReservation& tunnel = tunnels_.at(index);
+  pool_.replace_share(tunnel.worker, std::exchange(tunnel.share, share), share);
+}
+
+void ReservationTable::set_shared_commitment(const std::string& tenant,
+                                             const SharedCommitment& commitment) {
+  if (commitment.is_empty() && pool_.get_shared_commitments().contains(tenant)) {
+    for (const TunnelIndex index : get_tenant_tunnels(tenant)) set_share(index, {});
+  }
+  pool_.set_shared_commitment(tenant, commitment);
+}
+
+const absl::btree_set<TunnelIndex>& ReservationTable::get_tenant_tunnels(
+    const std::string& tenant) const {
+  static const absl::btree_set<TunnelIndex> empty_set;
+  const auto entry = tunnels_by_tenant_.find(tenant);
+  return entry == tunnels_by_tenant_.end() ? empty_set : entry->second;
 }
 
 std::vector<TunnelIndex> ReservationTable::list_assigned_tunnels(const OwnerId& owner) const {

@@ -35,6 +35,9 @@ class ReservationTable {
 
   // Records what a summary of the tunnel's worker says.
   void set_load(TunnelIndex index, Load load);
+  void set_share(TunnelIndex index, const Rate& share);
+  void set_shared_commitment(const std::string& tenant, const SharedCommitment& commitment);
+  void set_wall_time(WallTime time) { pool_.set_wall_time(time); }
 
   // Frees the sources of the tunnel's move if the mirror shows that it is complete.
   void release_sources(TunnelIndex index);
@@ -43,6 +46,9 @@ class ReservationTable {
   [[nodiscard]] const auto& get_tunnels_by_owner() const { return tunnels_by_owner_; }
   // Omits those for which owner has only the fallback.
   [[nodiscard]] std::vector<TunnelIndex> list_assigned_tunnels(const OwnerId& owner) const;
+  // The result is valid until the next change.
+  [[nodiscard]] const absl::btree_set<TunnelIndex>& get_tenant_tunnels(
+      const std::string& tenant) const;
 
   // The tunnels that have an original_domain.
   [[nodiscard]] const auto& get_displaced_tunnels() const { return displaced_tunnels_; }
@@ -66,6 +72,7 @@ class ReservationTable {
   NodePool pool_;
   absl::flat_hash_map<TunnelIndex, TunnelReservation> tunnels_;
   std::map<OwnerId, absl::btree_set<TunnelIndex>> tunnels_by_owner_;
+  absl::flat_hash_map<std::string, absl::btree_set<TunnelIndex>> tunnels_by_tenant_;
   absl::btree_set<TunnelIndex> displaced_tunnels_;
   std::size_t reservation_count_ = 0;
   std::vector<Subscription> subscriptions_;

@@ -25,6 +25,9 @@ PoolSummary summarize_pool(const NodePool& pool) {
     }
   }
   if (capacity > 0) {
+    const WorkerReservation& worker = pool.get_nodes().front().total;
+    committed += pool.get_required_shared_rate().get_utilization(worker.get_capacity()) *
+                 worker.get_load_capacity();
     summary.committed = committed / capacity * static_cast<double>(summary.node_count);
     summary.load = load / capacity * static_cast<double>(summary.node_count);
   }
@@ -37,6 +40,32 @@ std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& 
       static_cast<std::size_t>(std::ceil(demand / options.target_utilization)) +
       summary.reserve_node_count;
   return summary.has_deficit ? std::max(count, summary.node_count + 1) : count;
+}
+
+double count_missing_nodes(const NodePool& pool, const Rate& shared_rate, const Rate& removed_rate,
+                           const Rate& added_rate) {
+  Rate rate = shared_rate + added_rate;
+  for (const PoolNode& node : pool.get_nodes()) rate += node.total.get_assigned();
+  rate -= removed_rate;
+  if (rate == Rate{}) return 0;
+  // Each is a fraction of rate.
+  double capacity = 0;
+  double reserve = 0;
+  absl::flat_hash_map<FailureDomainIndex, double> domain_capacities;
+  double node_count = 0;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (node.is_draining) continue;
+    const double node_capacity = static_cast<double>(node.workers.size()) *
+                                 pool.get_options().overcommit_ratio /
+                                 rate.get_utilization(node.total.get_capacity());
+    ++node_count;
+    capacity += node_capacity;
+    reserve = std::max(reserve, domain_capacities[node.domain] += node_capacity);
+  }
+  if (node_count == 0) return 1;
+  if (domain_capacities.size() == 1) reserve = 0;
+  constexpr double rounding_error = 1e-9;
+  return (1 + reserve - capacity - rounding_error) * node_count / capacity;
 }
 
 std::set<std::string> select_surplus_nodes(const NodePool& pool, std::size_t count,

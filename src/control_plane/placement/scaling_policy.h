@@ -23,6 +23,12 @@ struct PoolSummary {
 [[nodiscard]] std::size_t count_required_nodes(const PoolSummary& summary,
                                                const PoolOptions& options);
 
+// Returns how many more average nodes the pool needs after the loss of any one failure domain, to
+// carry shared_rate beside its tunnels' own commitments, with added_rate in place of removed_rate.
+// It is negative if capacity is left.
+[[nodiscard]] double count_missing_nodes(const NodePool& pool, const Rate& shared_rate,
+                                         const Rate& removed_rate, const Rate& added_rate);
+
 // Returns the names of up to count nodes, all among eligible_names: the least loaded ones of the
 // largest failure domains, whose size sets the reserve.
 [[nodiscard]] std::set<std::string> select_surplus_nodes(

@@ -11,12 +11,12 @@ constexpr QuotaUsage default_quotas{.tunnel_count = 1000, .committed = {1'000'00
 
 void QuotaUsage::add_tunnel(const proto::TunnelRecord& tunnel) {
   ++tunnel_count;
-  committed += to_rate(tunnel.committed_rate());
+  committed += get_reserved_rate(tunnel);
 }
 
 void QuotaUsage::remove_tunnel(const proto::TunnelRecord& tunnel) {
   --tunnel_count;
-  committed -= to_rate(tunnel.committed_rate());
+  committed -= get_reserved_rate(tunnel);
 }
 
 Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage& usage,

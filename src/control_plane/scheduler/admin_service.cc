@@ -1,6 +1,8 @@
 #include "control_plane/scheduler/admin_service.h"
 
 #include "control_plane/scheduler/admission.h"
+#include "control_plane/scheduler/share_balancer.h"
+#include "shared/capacity/share_interval.h"
 
 namespace ipsecgw {
 namespace {
@@ -13,7 +15,8 @@ constexpr std::string_view growth_notice = "; the pool is growing, so retry late
 
 bool needs_capacity(const proto::AdminRequest& request) {
   return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
-         request.has_open_session() || request.set_draining().is_draining();
+         request.has_open_session() || request.set_draining().is_draining() ||
+         request.has_update_tenant() || request.has_create_tenant();
 }
 
 }  // namespace
@@ -28,11 +31,15 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                  }),
       commits_(context, lease),
       audit_trimmer_(state_, commits_),
-      model_(context, options,
-             {.on_tunnel_load = std::bind_front(&AdminService::load_tunnel, this),
-              .reserve_capacity = std::bind_front(&AdminService::reserve_capacity, this),
-              .release_capacity = std::bind_front(&AdminService::release_capacity, this),
-              .on_implied_change = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
+      model_(
+          context, options,
+          {.on_tunnel_load = std::bind_front(&AdminService::load_tunnel, this),
+           .set_shared_commitment =
+               std::bind_front(&ReservationTable::set_shared_commitment, &reservations_),
+           .reserve_capacity = std::bind_front(&AdminService::reserve_capacity, this),
+           .reserve_shared_capacity = std::bind_front(&AdminService::reserve_shared_capacity, this),
+           .release_capacity = std::bind_front(&AdminService::release_capacity, this),
+           .on_implied_change = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
       session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
       reservations_(state_, options,
                     {.on_node_change =
@@ -50,10 +57,13 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                     if (autoscaler_) autoscaler_->request_growth(1);
                   }),
       failback_planner_(loop_, reservations_, planner_, commits_),
-      evaluation_timer_(loop_) {
+      evaluation_timer_(loop_),
+      share_publisher_(context, reservations_) {
   if (options.max_node_count > 0)
     autoscaler_.emplace(context, reservations_, commits_, *provisioner);
   evaluation_timer_.start_periodic(options.evaluation_interval, [this] { evaluate_pool(); });
+  share_timer_.start_periodic(share_interval, [this] { divide_shared_commitments(); });
+  reservations_.set_wall_time(loop_.get_wall_time());
   load_model();
 }
 
@@ -122,6 +132,7 @@ void AdminService::store_outcome(const RequestId& request_id, Expected<Change> o
 void AdminService::evaluate_pool() {
   std::erase_if(growth_deadlines_,
                 [this](const auto& entry) { return entry.second + 1min < loop_.get_time(); });
+  reservations_.set_wall_time(loop_.get_wall_time());
   if (autoscaler_) autoscaler_->get_lifecycle().advance_phases();
   if (!is_loaded_ || drain_planner_ || !repair_loop_.is_converged()) return;
   const bool is_load_known = load_tracker_.is_complete();
@@ -138,6 +149,19 @@ void AdminService::evaluate_pool() {
              });
 }
 
+// Nodes keep a predecessor's shares until each has had an interval to report its demand.
+void AdminService::divide_shared_commitments() {
+  if (!is_loaded_ || drain_planner_ ||
+      !std::exchange(is_demand_known_, load_tracker_.is_complete())) {
+    return;
+  }
+  share_publisher_.start_division([this] {
+    if (!repair_loop_.is_converged()) return;
+    for (Change& change : balance_shares(reservations_, planner_))
+      commits_.enqueue_change(std::move(change));
+  });
+}
+
 // The settings are stored after the reassignments. A successor might not find the same plan in a
 // full pool, so a drain counts only once all of its plan is stored.
 void AdminService::plan_drain(const std::set<std::string>& names, CapacityCheck check,
@@ -152,6 +176,7 @@ void AdminService::plan_drain(const std::set<std::string>& names, CapacityCheck 
   };
   repair_loop_.set_paused(true);
   rebalancer_.cancel_pass();
+  share_publisher_.cancel_division();
   drain_planner_.emplace(loop_, reservations_, planner_, names, check, std::move(store_plan));
 }
 
@@ -189,11 +214,16 @@ Expected<Change> AdminService::execute_request(const proto::AdminRequest& reques
 Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
     const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints) {
   const bool is_update = reservations_.find_tunnel(tunnel.index()) != nullptr;
-  auto assignment =
-      admit_commitment(reservations_, planner_, tunnel, constraints,
-                       [&](Error refusal) { return request_capacity(tunnel, std::move(refusal)); });
+  auto assignment = admit_commitment(reservations_, planner_, tunnel, constraints,
+                                     std::bind_front(&AdminService::request_capacity, this));
   if (assignment && is_update) repair_loop_.handle_capacity_release();
   return assignment;
+}
+
+Expected<void> AdminService::reserve_shared_capacity(const std::string& tenant,
+                                                     const SharedCommitment& commitment) {
+  return admit_shared_commitment(reservations_, tenant, commitment,
+                                 std::bind_front(&AdminService::request_capacity, this));
 }
 
 void AdminService::release_capacity(TunnelIndex index) {
@@ -226,9 +256,8 @@ Expected<Change> AdminService::undrain_nodes(const proto::SetDrainingRequest& re
   return change;
 }
 
-Error AdminService::request_capacity(const proto::TunnelRecord& tunnel, Error refusal) {
-  if (autoscaler_ && reservations_.get_pool().fits_empty_worker(get_reserved_rate(tunnel)) &&
-      autoscaler_->request_growth(1)) {
+Error AdminService::request_capacity(Error refusal, std::size_t node_count) {
+  if (autoscaler_ && autoscaler_->request_growth(node_count)) {
     refusal.code = ErrorCode::unavailable;
     refusal.message += growth_notice;
   }

@@ -14,6 +14,7 @@
 #include "control_plane/scheduler/resource_model.h"
 #include "control_plane/scheduler/response_index.h"
 #include "control_plane/scheduler/session_reaper.h"
+#include "control_plane/scheduler/share_publisher.h"
 
 namespace ipsecgw {
 
@@ -34,6 +35,7 @@ class AdminService {
   // or cannot execute yet, because the sender repeats it.
   void handle_request(const proto::AdminRequest& request);
   void handle_load(const proto::NodeLoad& summary);
+  void handle_demand(const proto::NodeDemand& demand) { share_publisher_.handle_demand(demand); }
 
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
 
@@ -43,6 +45,7 @@ class AdminService {
   [[nodiscard]] bool can_execute(const proto::AdminRequest& request) const;
   void store_outcome(const RequestId& request_id, Expected<Change> outcome);
   void evaluate_pool();
+  void divide_shared_commitments();
 
   // Stores the reassignments, if there is capacity for all, before it calls on_completion.
   void plan_drain(const std::set<std::string>& names, CapacityCheck check,
@@ -53,6 +56,8 @@ class AdminService {
   [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
+  [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
+                                                       const SharedCommitment& commitment);
   void release_capacity(TunnelIndex index);
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
@@ -61,8 +66,8 @@ class AdminService {
   [[nodiscard]] Expected<Change> finish_drain(const std::set<std::string>& names,
                                               const Expected<void>& plan);
 
-  // Grows the pool if that would make room for tunnel, and then marks refusal as temporary.
-  [[nodiscard]] Error request_capacity(const proto::TunnelRecord& tunnel, Error refusal);
+  // Grows the pool if it can, and then marks refusal as temporary.
+  [[nodiscard]] Error request_capacity(Error refusal, std::size_t node_count);
   [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
 
   [[nodiscard]] Expected<std::set<std::string>> get_node_names(
@@ -91,6 +96,9 @@ class AdminService {
   std::optional<Autoscaler> autoscaler_;
   std::map<RequestId, TimePoint> growth_deadlines_;
   Timer evaluation_timer_;
+  SharePublisher share_publisher_;
+  bool is_demand_known_ = false;
+  Timer share_timer_{loop_};
 };
 
 }  // namespace ipsecgw

@@ -2,6 +2,7 @@
 
 #include "control_plane/placement/scaling_policy.h"
 #include "control_plane/placement/shortage.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw {
 namespace {
@@ -49,7 +50,8 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
 }
 
 Expected<void> check_frontend_group(const NodePool& pool, const std::string& name,
-                                    const Rate& previous_rate, const Rate& rate) {
+                                    const Rate& previous_rate, const Rate& rate,
+                                    std::uint32_t flow_count = 1) {
   const FrontendGroup& group = pool.get_frontend_groups().get_group(name);
   if (group.get_frontend_count() == 0) {
     return make_error(ErrorCode::resource_exhausted,
@@ -58,7 +60,7 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
                       name);
   }
   const auto has_capacity = [&](const Rate& candidate_rate) {
-    return group.has_capacity(previous_rate, candidate_rate);
+    return group.has_capacity(previous_rate, candidate_rate, /*headroom=*/{}, flow_count);
   };
   if (has_capacity(rate)) return {};
   return explain_shortage(
@@ -68,12 +70,47 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
       has_capacity);
 }
 
+// Shared commitments belong to no worker, so the pool's total must hold them beside all others.
+// Running nodes must hold the required rates, and the pool at max_nodes the booked ones.
+struct PoolChange {
+  Rate previous_required_rate;
+  Rate required_rate;
+  Rate previous_booked_rate = previous_required_rate;
+  Rate booked_rate = required_rate;
+};
+
+Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
+                                ShortageHandler handle_shortage) {
+  const std::size_t node_count = summarize_pool(pool).node_count;
+  const std::size_t max_node_count =
+      std::max<std::size_t>(pool.get_options().max_node_count, node_count);
+  const auto fits_max_pool = [&](const Rate& rate) {
+    return count_missing_nodes(pool, pool.get_booked_shared_rate(), change.previous_booked_rate,
+                               rate) <= static_cast<double>(max_node_count - node_count);
+  };
+  constexpr std::string_view subject =
+      "the capacity that the pool has free beside its failure reserve";
+  if (!fits_max_pool(change.booked_rate))
+    return explain_shortage(change.booked_rate, subject, fits_max_pool);
+  const auto count_missing = [&](const Rate& rate) {
+    return count_missing_nodes(pool, pool.get_required_shared_rate(), change.previous_required_rate,
+                               rate);
+  };
+  const double missing_count = count_missing(change.required_rate);
+  if (missing_count <= 0) return {};
+  const auto refusal = explain_shortage(change.required_rate, subject,
+                                        [&](const Rate& rate) { return count_missing(rate) <= 0; });
+  return make_unexpected(
+      handle_shortage(refusal.value(), static_cast<std::size_t>(std::ceil(missing_count))));
+}
+
 }  // namespace
 
-Expected<proto::AssignmentRecord> admit_commitment(
-    const ReservationTable& reservations, AssignmentPlanner& planner,
-    const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints,
-    absl::FunctionRef<Error(Error)> handle_shortage) {
+Expected<proto::AssignmentRecord> admit_commitment(const ReservationTable& reservations,
+                                                   AssignmentPlanner& planner,
+                                                   const proto::TunnelRecord& tunnel,
+                                                   const AdmissionConstraints& constraints,
+                                                   ShortageHandler handle_shortage) {
   const NodePool& pool = reservations.get_pool();
   const TunnelReservation* previous = reservations.find_tunnel(tunnel.index());
   const Rate previous_rate = previous == nullptr ? Rate{} : previous->rate;
@@ -83,10 +120,50 @@ Expected<proto::AssignmentRecord> admit_commitment(
     RETURN_IF_ERROR(check_headroom(pool, tunnel.tenant(), constraints, previous_rate, rate));
     RETURN_IF_ERROR(check_backing(pool, rate - previous_rate));
     RETURN_IF_ERROR(check_frontend_group(pool, frontend_group, previous_rate, rate));
+    if (pool.get_booked_shared_rate() != Rate{}) {
+      RETURN_IF_ERROR(check_pool_total(pool, {previous_rate, rate}, handle_shortage));
+    }
   }
   const auto assignment = previous == nullptr ? planner.admit_tunnel(tunnel, frontend_group)
                                               : planner.change_commitment(tunnel.index(), rate);
-  return assignment.map_error(handle_shortage);
+  return assignment.map_error([&](const Error& refusal) {
+    return pool.fits_empty_worker(rate) ? handle_shortage(refusal, 1) : refusal;
+  });
+}
+
+Expected<void> admit_shared_commitment(ReservationTable& reservations, const std::string& tenant,
+                                       const SharedCommitment& commitment,
+                                       ShortageHandler handle_shortage) {
+  const NodePool& pool = reservations.get_pool();
+  const SharedCommitment& previous = pool.get_shared_commitment(tenant);
+  const PoolChange change{pool.get_required_rate(previous), pool.get_required_rate(commitment),
+                          previous.get_max_rate(pool.get_wall_time()),
+                          commitment.get_max_rate(pool.get_wall_time())};
+  for (const std::string& group : commitment.frontend_groups) {
+    const Rate previous_rate =
+        previous.frontend_groups.contains(group) ? change.previous_booked_rate : Rate{};
+    if (change.booked_rate.fits_within(previous_rate)) continue;
+    RETURN_IF_ERROR(check_frontend_group(pool, group, previous_rate, change.booked_rate,
+                                         FrontendGroup::shared_flow_count));
+  }
+  if (!change.required_rate.fits_within(change.previous_required_rate) ||
+      !change.booked_rate.fits_within(change.previous_booked_rate)) {
+    RETURN_IF_ERROR(check_backing(pool, change.booked_rate - change.previous_required_rate));
+    RETURN_IF_ERROR(check_pool_total(pool, change, handle_shortage));
+  }
+  reservations.set_shared_commitment(tenant, commitment);
+  return {};
+}
+
+Expected<void> check_shared_commitments(const NodePool& pool) {
+  if (pool.get_booked_shared_rate() == Rate{} ||
+      check_pool_total(pool, {},
+                       [](Error refusal, std::size_t /*node_count*/) { return refusal; })) {
+    return {};
+  }
+  return make_error(ErrorCode::resource_exhausted,
+                    "the other nodes lack the capacity for tenants' shared commitments of {}",
+                    format_bit_rate(pool.get_booked_shared_rate().bits_per_second));
 }
 
 }  // namespace ipsecgw

@@ -11,11 +11,22 @@ struct AdmissionConstraints {
   Rate headroom;  // What must stay free after an increase. See compute_quota_headroom().
 };
 
-// Reserves capacity for a new tunnel, or for the new commitment of an existing one. A refusal that
-// more running nodes could lift passes through handle_shortage.
+// Takes a refusal that node_count more running nodes could lift, and returns the one to report.
+using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_count)>;
+
+// Reserves capacity for a new tunnel, or for the new commitment of an existing one.
 [[nodiscard]] Expected<proto::AssignmentRecord> admit_commitment(
     const ReservationTable& reservations, AssignmentPlanner& planner,
     const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints,
-    absl::FunctionRef<Error(Error)> handle_shortage);
+    ShortageHandler handle_shortage);
+
+// Replaces the tenant's shared commitment. A decrease always succeeds.
+[[nodiscard]] Expected<void> admit_shared_commitment(ReservationTable& reservations,
+                                                     const std::string& tenant,
+                                                     const SharedCommitment& commitment,
+                                                     ShortageHandler handle_shortage);
+
+// Fails unless the nodes that are not draining hold every shared commitment.
+[[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool);
 
 }  // namespace ipsecgw

@@ -95,6 +95,18 @@ Expected<Change> AssignmentPlanner::rebalance_tunnel(TunnelIndex index) {
   return make_error(ErrorCode::resource_exhausted, "no other worker has capacity for the tunnel");
 }
 
+std::optional<Change> AssignmentPlanner::move_to_worker(TunnelIndex index, const WorkerId& worker) {
+  const TunnelReservation original = reservations_.extract_tunnel(index);
+  if (pool_.find_worker(worker)->has_capacity(original.rate)) {
+    TunnelReservation tunnel = original;
+    set_worker(tunnel, worker);
+    if (auto moved = keep_or_replace_fallback(tunnel))
+      return reassign_tunnel(index, std::move(*moved));
+  }
+  reservations_.insert_tunnel(index, original);
+  return std::nullopt;
+}
+
 std::optional<Change> AssignmentPlanner::fail_back_tunnel(TunnelIndex index) {
   const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
   const FailureDomainIndex domain = pool_.find_domain(tunnel.original_domain);

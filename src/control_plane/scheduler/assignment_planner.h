@@ -30,6 +30,9 @@ class AssignmentPlanner {
   // node.
   [[nodiscard]] Expected<Change> rebalance_tunnel(TunnelIndex index);
 
+  // Returns nullopt unless worker, which is active, and a fallback have capacity for the tunnel.
+  [[nodiscard]] std::optional<Change> move_to_worker(TunnelIndex index, const WorkerId& worker);
+
   // Moves a tunnel to its original domain. Returns nullopt if that has no capacity for it, or would
   // then have as many tunnels per node as the present domain has now.
   [[nodiscard]] std::optional<Change> fail_back_tunnel(TunnelIndex index);

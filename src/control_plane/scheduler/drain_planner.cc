@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/drain_planner.h"
 
+#include "control_plane/scheduler/admission.h"
+
 namespace ipsecgw {
 
 DrainPlanner::DrainPlanner(EventLoop& loop, ReservationTable& reservations,
@@ -15,6 +17,10 @@ DrainPlanner::DrainPlanner(EventLoop& loop, ReservationTable& reservations,
     const PoolNode* node = pool.find_node(owner);
     if (node == nullptr || !node_names.contains(node->name)) continue;
     affected_indexes_.insert(affected_indexes_.end(), indexes.begin(), indexes.end());
+  }
+  if (const Expected<void> status = check_shared_commitments(pool); !status) {
+    refusal_ = status.error();
+    affected_indexes_.clear();
   }
   job_.start_phases(
       {[this] { return release_next_fallback(); }, [this] { return evacuate_next_tunnel(); },

@@ -7,12 +7,18 @@ namespace ipsecgw {
 DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std::string& tenant)
     : model_(context, options,
              {.on_tunnel_load = std::bind_front(&DryRun::load_tunnel, this),
+              .set_shared_commitment =
+                  [this](const auto&... arguments) {
+                    if (reservations_) reservations_->set_shared_commitment(arguments...);
+                  },
               .reserve_capacity = std::bind_front(&DryRun::reserve_capacity, this),
+              .reserve_shared_capacity = std::bind_front(&DryRun::reserve_shared_capacity, this),
               .release_capacity = std::bind_front(&DryRun::release_capacity, this),
               .on_implied_change = [](const Change& /*deletion*/) {}}),
       load_phases_(model_.list_load_phases(tenant)) {
   if (!tenant.empty()) return;
   reservations_.emplace(context.state, options, ReservationTable::Callbacks{[] {}, [] {}});
+  reservations_->set_wall_time(context.loop.get_wall_time());
   planner_.emplace(context.state, *reservations_, context.random.generate_integer<std::uint64_t>());
 }
 
@@ -31,13 +37,23 @@ Expected<void> DryRun::check_request(const proto::AdminRequest& request) {
 Expected<proto::AssignmentRecord> DryRun::reserve_capacity(
     const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints) {
   if (!reservations_) return proto::AssignmentRecord();
-  return admit_commitment(*reservations_, *planner_, tunnel, constraints, [this](Error refusal) {
-    const NodePool& pool = reservations_->get_pool();
-    if (pool.get_nodes().size() < pool.get_options().max_node_count) {
-      refusal.message += "; a dry run does not count the nodes that the autoscaler could start";
-    }
-    return refusal;
-  });
+  return admit_commitment(*reservations_, *planner_, tunnel, constraints,
+                          std::bind_front(&DryRun::explain_refusal, this));
+}
+
+Expected<void> DryRun::reserve_shared_capacity(const std::string& tenant,
+                                               const SharedCommitment& commitment) {
+  if (!reservations_) return {};
+  return admit_shared_commitment(*reservations_, tenant, commitment,
+                                 std::bind_front(&DryRun::explain_refusal, this));
+}
+
+Error DryRun::explain_refusal(Error refusal, std::size_t /*node_count*/) const {
+  const NodePool& pool = reservations_->get_pool();
+  if (pool.get_nodes().size() < pool.get_options().max_node_count) {
+    refusal.message += "; a dry run does not count the nodes that the autoscaler could start";
+  }
+  return refusal;
 }
 
 void DryRun::load_tunnel(const proto::TunnelRecord& tunnel) {

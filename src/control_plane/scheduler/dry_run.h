@@ -21,6 +21,9 @@ class DryRun {
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
   void load_tunnel(const proto::TunnelRecord& tunnel);
+  [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
+                                                       const SharedCommitment& commitment);
+  [[nodiscard]] Error explain_refusal(Error refusal, std::size_t node_count) const;
   void release_capacity(TunnelIndex index);
 
   std::optional<ReservationTable> reservations_;

@@ -20,6 +20,13 @@ IncrementalJob::Phase make_tenant_scan(const std::map<QualifiedName, Value>& val
   };
 }
 
+// For a change of field that makes the tenant's shared commitment need more capacity.
+Error attribute_refusal(const std::string& field, Error refusal) {
+  refusal.field = field;
+  refusal.message.insert(0, "the tenant's shared commitment would not fit: ");
+  return refusal;
+}
+
 }  // namespace
 
 QualifiedName to_qualified_name(const proto::ResourceName& name) {
@@ -51,6 +58,9 @@ std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::st
     remote_access_.add_session(record);
     callbacks_.on_tunnel_load(record);
   };
+  const auto load_shared_commitment = [this](const auto& record) {
+    callbacks_.set_shared_commitment(record.name(), catalog_.get_shared_commitment(record.name()));
+  };
   if (tenant.empty()) {
     return {
         make_table_scan(state_.tokens, load_token),
@@ -59,6 +69,7 @@ std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::st
         make_table_scan(state_.endpoints, load_endpoint),
         make_table_scan(state_.users, load_user),
         make_table_scan(state_.tunnels, load_tunnel),
+        make_table_scan(state_.tenants, load_shared_commitment),
         make_table_scan(state_.tunnels, std::bind_front(&ResourceModel::mark_shared_psk, this))};
   }
   if (const proto::TenantRecord* record = state_.tenants.find_record(tenant)) load_tenant(*record);
@@ -79,6 +90,14 @@ std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::st
 }
 
 Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& request) {
+  Expected<Change> outcome = dispatch_request(request);
+  for (const std::string& tenant : std::exchange(changed_tenants_, {})) {
+    callbacks_.set_shared_commitment(tenant, catalog_.get_shared_commitment(tenant));
+  }
+  return outcome;
+}
+
+Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& request) {
   switch (request.change_case()) {
     case proto::AdminRequest::kCreateTenant:
       return create_tenant(request.create_tenant());
@@ -87,6 +106,7 @@ Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& reque
     case proto::AdminRequest::kDeleteTenant:
       return delete_tenant(request.delete_tenant());
     case proto::AdminRequest::kCreateNetwork:
+      RETURN_IF_ERROR(reserve_frontend_group(request.create_network()));
       return catalog_.create_network(request.create_network());
     case proto::AdminRequest::kUpdateNetwork:
       return update_network(request.update_network());
@@ -95,6 +115,7 @@ Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& reque
     case proto::AdminRequest::kDeleteNetwork:
       RETURN_IF_ERROR(
           remote_access_.check_network_unused(to_qualified_name(request.delete_network())));
+      changed_tenants_.insert(request.delete_network().tenant());
       return catalog_.delete_network(to_qualified_name(request.delete_network()));
     case proto::AdminRequest::kCreateTunnel:
       return create_tunnel(request.create_tunnel());
@@ -140,14 +161,18 @@ void ResourceModel::close_session(const QualifiedName& name) {
 
 Expected<Change> ResourceModel::create_tenant(const proto::TenantRecord& tenant) {
   RETURN_IF_ERROR(credentials_.check_tenant(tenant));
-  ASSIGN_OR_RETURN(Change change, catalog_.create_tenant(tenant));
+  ASSIGN_OR_RETURN(Change change,
+                   catalog_.create_tenant(
+                       tenant, std::bind_front(&ResourceModel::reserve_shared_capacity, this)));
   credentials_.set_tenant(tenant);
   return change;
 }
 
 Expected<Change> ResourceModel::update_tenant(const proto::UpdateTenantRequest& request) {
   RETURN_IF_ERROR(credentials_.check_tenant(request.tenant()));
-  ASSIGN_OR_RETURN(Change change, catalog_.update_tenant(request));
+  ASSIGN_OR_RETURN(Change change,
+                   catalog_.update_tenant(
+                       request, std::bind_front(&ResourceModel::reserve_shared_capacity, this)));
   if (absl::c_linear_search(request.paths(), "verified_identities")) {
     credentials_.set_tenant(request.tenant());
   }
@@ -158,6 +183,7 @@ Expected<Change> ResourceModel::delete_tenant(const std::string& name) {
   RETURN_IF_ERROR(tokens_.check_has_no_tokens(name));
   ASSIGN_OR_RETURN(Change change, catalog_.delete_tenant(name));
   credentials_.remove_tenant(name);
+  changed_tenants_.insert(name);
   return change;
 }
 
@@ -172,9 +198,30 @@ void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
 }
 
 Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
-    const proto::TunnelRecord& tunnel) const {
+    const proto::TunnelRecord& tunnel) {
+  SharedCommitment commitment = catalog_.get_shared_commitment(tunnel.tenant());
+  if (!commitment.is_empty()) {
+    commitment.tier = std::max(commitment.tier, get_reserved_rate(tunnel).get_tier());
+    RETURN_IF_ERROR(reserve_shared_capacity(tunnel.tenant(), commitment).map_error([](Error error) {
+      return attribute_refusal("esp_ciphers", std::move(error));
+    }));
+  }
   return callbacks_.reserve_capacity(
       tunnel, {catalog_.get_frontend_group(tunnel.vni()), catalog_.get_required_headroom(tunnel)});
+}
+
+Expected<void> ResourceModel::reserve_shared_capacity(const std::string& tenant,
+                                                      const SharedCommitment& commitment) {
+  changed_tenants_.insert(tenant);
+  return callbacks_.reserve_shared_capacity(tenant, commitment);
+}
+
+Expected<void> ResourceModel::reserve_frontend_group(const proto::NetworkRecord& network) {
+  SharedCommitment commitment = catalog_.get_shared_commitment(network.tenant());
+  commitment.frontend_groups.insert(network.frontend_group());
+  return reserve_shared_capacity(network.tenant(), commitment).map_error([](Error error) {
+    return attribute_refusal("frontend_group", std::move(error));
+  });
 }
 
 Expected<Change> ResourceModel::update_network(const proto::UpdateNetworkRequest& request) {
@@ -221,6 +268,7 @@ Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& 
 Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
   ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
   callbacks_.release_capacity(index);
+  changed_tenants_.insert(name.tenant);
   remote_access_.remove_session(catalog_.get_tunnel(name));
   credentials_.remove_tunnel(name);
   return catalog_.delete_tunnel(name);

@@ -19,10 +19,15 @@ class ResourceModel {
  public:
   struct Callbacks {
     std::function<void(const proto::TunnelRecord&)> on_tunnel_load;
+    // Does not check capacity.
+    std::function<void(const std::string& tenant, const SharedCommitment&)> set_shared_commitment;
     // Admits a new tunnel, or the new commitment of an existing one.
     std::function<Expected<proto::AssignmentRecord>(const proto::TunnelRecord&,
                                                     const AdmissionConstraints&)>
         reserve_capacity;
+    // A decrease always succeeds.
+    std::function<Expected<void>(const std::string& tenant, const SharedCommitment&)>
+        reserve_shared_capacity;
     std::function<void(TunnelIndex)> release_capacity;
     // Takes a change that no request asks for. The deletion of a session precedes the change that
     // caused it.
@@ -43,7 +48,12 @@ class ResourceModel {
 
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
-      const proto::TunnelRecord& tunnel) const;
+      const proto::TunnelRecord& tunnel);
+  // Tentative: execute_request() ends by reserving what the catalog then has.
+  [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
+                                                       const SharedCommitment& commitment);
+  [[nodiscard]] Expected<void> reserve_frontend_group(const proto::NetworkRecord& network);
+  [[nodiscard]] Expected<Change> dispatch_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
   [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request);
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
@@ -63,6 +73,7 @@ class ResourceModel {
   CredentialIndex credentials_;
   PeerAddressFilter peer_address_filter_;
   RemoteAccessCatalog remote_access_;
+  std::set<std::string> changed_tenants_;  // Their shared commitments may need less capacity.
 };
 
 }  // namespace ipsecgw

@@ -49,6 +49,8 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     components_->admin_service.handle_load(message.node_load());
     components_->load_publisher.handle_load(message.node_load());
     components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
+  } else if (message.has_node_demand()) {
+    components_->admin_service.handle_demand(message.node_demand());
   } else if (message.has_traffic_response()) {
     components_->traffic_collector.handle_response(message.traffic_response());
   } else if (message.has_edge_report()) {

@@ -196,4 +196,8 @@ template <typename Value>
   return is_present ? nlohmann::json(value) : nlohmann::json();
 }
 
+[[nodiscard]] inline nlohmann::json make_null_if_zero(std::uint64_t value) {
+  return make_nullable(value != 0, value);
+}
+
 }  // namespace ipsecgw

@@ -1,7 +1,9 @@
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 
+#include "control_plane/api/fields/outbound_rate_fields.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
+#include "control_plane/placement/shared_commitment.h"
 #include "shared/packet/icmp_error.h"
 
 namespace ipsecgw {
@@ -9,7 +11,6 @@ namespace {
 
 using Tunnel = proto::TunnelRecord;
 
-constexpr std::uint64_t default_bits_per_packet = 500 * 8;
 constexpr SecondsParser parse_lifetime{2s, 30 * 24h};
 constexpr ListSizeRange algorithm_count_range{1, 64};
 
@@ -20,11 +21,6 @@ Expected<std::uint64_t> parse_mtu(std::string_view text) {
 
 void set_packet_rate(Tunnel& tunnel, std::uint64_t rate) {
   tunnel.mutable_committed_rate()->set_packets_per_second(rate);
-}
-
-std::uint64_t get_default_packet_rate(const Tunnel& tunnel) {
-  return (tunnel.committed_rate().bits_per_second() + default_bits_per_packet - 1) /
-         default_bits_per_packet;
 }
 
 bool is_peak_rate_locked(const Tunnel& tunnel) {
@@ -66,7 +62,10 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
        "Guaranteed packet rate. Follows the bit rate if omitted, initially with 500-byte packets"},
       "committed_rate.packets_per_second", parse_committed_packet_rate, set_packet_rate,
       [](const Tunnel& tunnel) { return tunnel.committed_rate().packets_per_second(); });
-  fields.set_derived_default(set_packet_rate, get_default_packet_rate);
+  fields.set_derived_default(set_packet_rate, [](const Tunnel& tunnel) {
+    return get_default_packet_rate(tunnel.committed_rate().bits_per_second());
+  });
+  add_outbound_rate_fields(fields, FieldFlag::none);
   fields.add_setting({"peak_rate", FieldType::bit_rate,
                       "Highest bit rate in each direction, or unlimited", FieldFlag::nullable},
                      "peak_bits_per_second", parse_limit<parse_committed_rate>, set_peak_rate,

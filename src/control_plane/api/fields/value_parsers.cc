@@ -1,6 +1,7 @@
 #include "control_plane/api/fields/value_parsers.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 
@@ -38,6 +39,20 @@ Expected<std::string> parse_resource_name(std::string_view text) {
   }
   absl::AsciiStrToLower(&name);
   return name;
+}
+
+Expected<WallTime> parse_time(std::string_view text) {
+  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M%Ez", "%Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, std::string(text), &time, nullptr)) {
+      const absl::Time max_time = absl::FromCivil(absl::CivilYear(2200), absl::UTCTimeZone());
+      return absl::ToChronoTime(std::clamp(time, absl::UnixEpoch(), max_time));
+    }
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "expected a UTC date or a time with a zone, as in 2027-01-31 or 2027-01-31T09:00:00Z, got {}",
+      quote_text(text));
 }
 
 Expected<std::uint64_t> parse_committed_rate(std::string_view text) {

@@ -13,6 +13,8 @@ namespace ipsecgw {
 [[nodiscard]] Expected<std::uint64_t> parse_committed_rate(std::string_view text);
 [[nodiscard]] Expected<std::uint64_t> parse_committed_packet_rate(std::string_view text);
 [[nodiscard]] Expected<std::uint64_t> parse_byte_lifetime(std::string_view text);
+// Accepts a UTC date, or a time with a zone.
+[[nodiscard]] Expected<WallTime> parse_time(std::string_view text);
 
 // Parses a duration of whole seconds. A number without a unit is in seconds, as in responses.
 struct SecondsParser {
@@ -27,6 +29,13 @@ template <auto ParseLimit>
 Expected<std::optional<std::uint64_t>> parse_limit(std::string_view text) {
   if (equals_ignoring_case(trim_whitespace(text), "unlimited")) return std::nullopt;
   return ParseLimit(text);
+}
+
+// Returns a zero value for "none".
+template <auto ParseValue>
+auto parse_or_none(std::string_view text) -> decltype(ParseValue(text)) {
+  if (equals_ignoring_case(trim_whitespace(text), "none")) return {};
+  return ParseValue(text);
 }
 
 struct ListSizeRange {

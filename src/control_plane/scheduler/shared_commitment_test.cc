@@ -1,0 +1,182 @@
+// Tenants' shared commitments in a whole scheduler. Nodes have 1 Gbit/s.
+#include <gmock/gmock.h>
+
+#include "control_plane/scheduler/testing/share_harness.h"
+#include "shared/common/log.h"
+
+namespace ipsecgw {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t mbit = 1'000'000;
+constexpr std::uint64_t gbit = 1000 * mbit;
+
+class SharedCommitmentTest : public testing::Test, public ShareHarness {
+ protected:
+  explicit SharedCommitmentTest(const PoolOptions& options = {}) : ShareHarness(options) {
+    set_log_level(LogLevel::error);
+    EXPECT_TRUE(run_request(make_create_tenant("other")));
+    EXPECT_TRUE(run_request(make_create_network({"other", "prod"}, 2)));
+  }
+
+  int create_other_tunnels(int count) {
+    return create_tunnels(count, {.rate = {10 * mbit, 100}, .network = {"other", "prod"}});
+  }
+
+  void replace_scheduler() {
+    control_plane.get_controller(0).service.reset();
+    control_plane.elect_scheduler(1);
+  }
+};
+
+TEST_F(SharedCommitmentTest, PoolReservesTheTotalBesideItsFailureReserve) {
+  add_nodes(4);
+  EXPECT_EQ(format_outcome(run_request(make_share_commitment(3001 * mbit))),
+            "committed_rate: 3.001 Gbit/s exceeds the capacity that the pool has free beside its "
+            "failure reserve, which is at most 3 Gbit/s");
+  EXPECT_FALSE(state.tenants.find_record("acme")->has_committed_rate());
+  ASSERT_TRUE(run_request(make_share_commitment(2500 * mbit)));
+  EXPECT_EQ(create_other_tunnels(30), 30);
+  replace_scheduler();
+  EXPECT_EQ(create_other_tunnels(30), 20);
+  EXPECT_THAT(format_outcome(run_request(make_set_draining({"n0"}, true))),
+              HasSubstr("shared commitments"));
+
+  ASSERT_TRUE(run_request(make_share_commitment(0)));
+  EXPECT_EQ(create_other_tunnels(30), 30);
+  EXPECT_TRUE(run_request(make_set_draining({"n0"}, true)));
+}
+
+TEST_F(SharedCommitmentTest, EachFrontendGroupOfTheTenantMustCarryTheTotal) {
+  add_nodes(4);
+  control_plane.add_frontend("small", {gbit, 1'000'000});
+  proto::AdminRequest creation = make_create_network({"acme", "lab"}, 3);
+  creation.mutable_create_network()->set_frontend_group("small");
+  ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
+  EXPECT_THAT(format_outcome(run_request(creation)),
+              HasSubstr("frontend_group: the tenant's shared"));
+  ASSERT_TRUE(run_request(make_share_commitment(gbit)));
+  ASSERT_TRUE(run_request(creation));
+  EXPECT_THAT(format_outcome(run_request(make_share_commitment(2 * gbit))),
+              HasSubstr("group 'small'"));
+  ASSERT_TRUE(run_request(make_delete_network({"acme", "lab"})));
+  EXPECT_TRUE(run_request(make_share_commitment(2 * gbit)));
+}
+
+TEST_F(SharedCommitmentTest, ShiftThatFitsItsWorkersWritesNothing) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(100), 100);
+  ASSERT_TRUE(run_request(make_share_commitment(900 * mbit)));
+  run_demand(1s);
+  const Revision revision = state.get_revision();
+  for (int count = 0; count < 10; ++count) {
+    shuffle_demand(900 * mbit, /*exponent=*/2);
+    EXPECT_LE(run_demand(3s), 2s);
+  }
+  EXPECT_EQ(state.get_revision(), revision);
+}
+
+TEST_F(SharedCommitmentTest, FullPoolServesEachShiftWithinTwoSecondsAlsoAfterNodeFails) {
+  add_nodes(8);
+  ASSERT_EQ(create_tunnels(300), 300);
+  ASSERT_TRUE(run_request(make_share_commitment(4 * gbit)));
+  ASSERT_EQ(create_other_tunnels(300), 270);
+  for (int count = 0; count < 10; ++count) {
+    if (count == 5) {
+      EXPECT_LE(max_worker_rate, gbit / committable_share);
+      control_plane.fail_node(owners[0]);
+    } else {
+      shuffle_demand(3700 * mbit, /*exponent=*/1);
+    }
+    EXPECT_LE(run_demand(4s), 2s) << "shift " << count;
+    if (count < 5) {
+      EXPECT_THAT(list_violations(), IsEmpty());
+    }
+  }
+}
+
+TEST_F(SharedCommitmentTest, NewSchedulerKeepsTheShares) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(100), 100);
+  ASSERT_TRUE(run_request(make_share_commitment(900 * mbit)));
+  shuffle_demand(900 * mbit, /*exponent=*/2);
+  run_demand(3s);
+  replace_scheduler();
+  EXPECT_EQ(run_demand(3s), 0s);
+}
+
+TEST_F(SharedCommitmentTest, PeakRateLimitsTheTotalWhereverTheDemandIs) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(100), 100);
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/400 * mbit)));
+  for (const double exponent : {0, 1, 5}) {
+    shuffle_demand(800 * mbit, exponent);
+    run_demand(1s);
+    EXPECT_NEAR(forwarded_rate, 400 * mbit, mbit) << exponent;
+  }
+  ASSERT_TRUE(run_request(make_share_commitment(0)));
+  EXPECT_LE(run_demand(2s), 1s);
+}
+
+class ExtraRateTest : public SharedCommitmentTest {
+ protected:
+  ExtraRateTest()
+      : SharedCommitmentTest({.max_node_count = 12, .scale_in_delay = 5s, .start_timeout = 5s}) {
+    run_demand(3s);
+  }
+
+  Expected<void> book_extra_rate(std::uint64_t rate, Duration start_delay, Duration duration) {
+    proto::TenantRecord values;
+    proto::ExtraRate& extra = *values.mutable_extra_rate();
+    extra.set_bits_per_second(rate);
+    extra.set_start_unix_milliseconds((loop.get_wall_time().time_since_epoch() + start_delay) /
+                                      1ms);
+    extra.set_end_unix_milliseconds(extra.start_unix_milliseconds() + duration / 1ms);
+    return run_request(make_update_shared_rates(values));
+  }
+};
+
+TEST_F(ExtraRateTest, PoolGrowsBeforeThePeriodAndShrinksAfterIt) {
+  ASSERT_EQ(create_tunnels(200), 200);
+  EXPECT_THAT(format_outcome(book_extra_rate(11 * gbit, 20s, 10s)),
+              HasSubstr("at most 10.8 Gbit/s"));
+  ASSERT_TRUE(book_extra_rate(8 * gbit, 20s, 10s));
+  run_demand(9s);
+  EXPECT_EQ(fleet.get_machine_count(), 4);
+  run_demand(11s);
+  EXPECT_EQ(state.nodes.get_entries().size(), 11);
+
+  shuffle_demand(7800 * mbit, /*exponent=*/0.5);
+  EXPECT_LE(run_demand(9s), 2s);
+  run_demand(2s);
+  EXPECT_EQ(forwarded_rate, 0);
+  run_demand(10s);
+  EXPECT_EQ(fleet.get_machine_count(), 4);
+}
+
+TEST_F(ExtraRateTest, BookingLimitsLaterAdmissionsToMaxNodes) {
+  ASSERT_TRUE(book_extra_rate(10'900 * mbit, 1h, 1h));
+  EXPECT_EQ(create_other_tunnels(20), 10);
+}
+
+TEST_F(ExtraRateTest, CommitmentWaitsForTheNodesThatItNeeds) {
+  EXPECT_TRUE(run_request(make_share_commitment(8 * gbit)));
+  EXPECT_GE(state.nodes.get_entries().size(), 9);
+}
+
+TEST_F(SharedCommitmentTest, OneWayCommitmentReservesHalf) {
+  add_nodes(2);
+  proto::AdminRequest request = make_create_tunnel({.rate = {mbit, 100}});
+  request.mutable_create_tunnel()
+      ->mutable_tunnel()
+      ->mutable_outbound_committed_rate()
+      ->set_bits_per_second(999 * mbit);
+  ASSERT_TRUE(run_request(request));
+  EXPECT_EQ(create_other_tunnels(60), 50);
+}
+
+}  // namespace
+}  // namespace ipsecgw
