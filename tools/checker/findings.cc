@@ -26,6 +26,15 @@ void DelayBaseline::complete_measurement() {
   if (!delay) delay = std::min(samples.get_quantile(quantile).value_or(0us), max_delay);
 }
 
+std::optional<double> Findings::compute_min_tenant_delivery_ratio() const {
+  std::optional<double> min_ratio;
+  for (const auto& [id, tenant] : tenants) {
+    if (const auto ratio = tenant.compute_min_delivery_ratio())
+      min_ratio = std::min(min_ratio.value_or(1), *ratio);
+  }
+  return min_ratio;
+}
+
 void Findings::merge(const Findings& other) {
   for (const Direction direction : all_directions) {
     offered[direction].merge(other.offered[direction]);
@@ -52,6 +61,7 @@ void Findings::merge(const Findings& other) {
   min_move_throughput_ratio.merge(other.min_move_throughput_ratio);
   move_pauses.merge(other.move_pauses);
   min_committed_delivery_ratio.merge(other.min_committed_delivery_ratio);
+  for (const auto& [id, tenant] : other.tenants) tenants[id].merge(tenant);
   measured_offered.merge(other.measured_offered);
   measured_delivered.merge(other.measured_delivered);
   measured_delays.merge(other.measured_delays);

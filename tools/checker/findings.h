@@ -10,6 +10,7 @@
 #include "checker/delay_histogram.h"
 #include "checker/packet_record.h"
 #include "checker/stall_log.h"
+#include "checker/tenant_meter.h"
 #include "checker/timeline.h"
 
 namespace ipsecgw::checker {
@@ -104,6 +105,7 @@ struct Findings {
   // For each move, the longest delay of a packet sent between its request and its completion.
   DelayHistogram move_pauses;
   WorstValue<double, std::less<>> min_committed_delivery_ratio;
+  std::map<std::uint32_t, TenantMeter> tenants;  // Those that have a shared commitment.
 
   // The same, for the packets sent in measurement_window, which the owner sets.
   TimeRange measurement_window;
@@ -121,6 +123,8 @@ struct Findings {
   [[nodiscard]] Duration get_baseline_delay() const {
     return baseline ? baseline->delay.value_or(0us) : Microseconds();
   }
+
+  [[nodiscard]] std::optional<double> compute_min_tenant_delivery_ratio() const;
 
   void merge(const Findings& other);
 };

@@ -62,7 +62,10 @@ PromiseResult evaluate_moves(const Findings& findings, TimeLimits time_limits) {
 }
 
 PromiseResult evaluate_commitments(const Findings& findings) {
-  const std::optional<double>& delivery = findings.min_committed_delivery_ratio.value;
+  std::optional<double> delivery = findings.min_committed_delivery_ratio.value;
+  if (const std::optional<double> ratio = findings.compute_min_tenant_delivery_ratio()) {
+    delivery = std::min(delivery.value_or(1), *ratio);
+  }
   return {"P5", "An admitted tunnel gets its committed rate",
           get_verdict(delivery.has_value(), delivery.value_or(1) < min_committed_delivery),
           fmt::format("worst delivery within a commitment {}", format_percentage(delivery))};

@@ -6,6 +6,16 @@
 
 namespace ipsecgw::checker {
 
+// Returns the element of series.bins that contains time, and extends them to it if necessary.
+auto& get_time_bin(auto& series, TimePoint time) {
+  if (series.bins.empty()) series.start_time = time - time.time_since_epoch() % series.bin_width;
+  for (; time < series.start_time; series.start_time -= series.bin_width)
+    series.bins.emplace_front();
+  const auto index = static_cast<std::size_t>((time - series.start_time) / series.bin_width);
+  if (index >= series.bins.size()) series.bins.resize(index + 1);
+  return series.bins[index];
+}
+
 // The outcomes of packets, by the time at which they were sent.
 struct Timeline {
   static constexpr Duration bin_width = 50ms;
@@ -21,8 +31,6 @@ struct Timeline {
 
   void add_packet(const PacketRecord& packet);
   void merge(const Timeline& other);
-  // Extends the timeline to time if necessary.
-  [[nodiscard]] Bin& get_bin(TimePoint time);
 };
 
 }  // namespace ipsecgw::checker

@@ -188,6 +188,7 @@ void TunnelChecker::finalize_packet(PacketRecord packet, std::uint64_t index) {
   if (!outage_meter_.add_packet(packet, is_exempt) && !is_exempt) {
     losses = move_meter_.add_packet(packet) ? &findings_.move_losses : &findings_.other_losses;
     commitment_meter_.add_packet(packet);
+    if (tenant_meter_ != nullptr) tenant_meter_->add_packet(packet);
   } else {
     move_meter_.exclude_bin(packet.send_time);
   }

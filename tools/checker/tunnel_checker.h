@@ -30,6 +30,15 @@ class TunnelChecker {
   // findings outlives this object.
   TunnelChecker(const TunnelIdentity& identity, const Commitment& commitment, Findings& findings);
 
+  // Also counts the packets toward a commitment that all tunnels with this tenant_id share.
+  void join_tenant(std::uint32_t tenant_id, const Commitment& commitment) {
+    tenant_meter_ = &findings_.tenants[tenant_id];
+    tenant_meter_->commitment = commitment;
+  }
+  void record_demand_shift(TimePoint time) {
+    if (tenant_meter_ != nullptr) tenant_meter_->record_shift(time);
+  }
+
   // Fills packet with the next test packet and returns its index. send_time never decreases.
   std::uint64_t offer_packet(Direction direction, TimePoint send_time, Duration wan_delay,
                              MutableByteSpan packet);
@@ -102,6 +111,7 @@ class TunnelChecker {
   OutageMeter outage_meter_;
   MoveMeter move_meter_;
   CommitmentMeter commitment_meter_;
+  TenantMeter* tenant_meter_ = nullptr;
 };
 
 }  // namespace ipsecgw::checker

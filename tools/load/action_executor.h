@@ -32,6 +32,7 @@ class ActionExecutor {
         event_index_(event_index) {}
 
   Expected<Targets> execute_action(const scenario::SetLoad& action);
+  Expected<Targets> execute_action(const scenario::ShuffleLoad& action);
   Expected<Targets> execute_action(const scenario::OpenTunnels& action);
   Expected<Targets> execute_action(const scenario::CloseTunnels& action);
   Expected<Targets> execute_action(const scenario::MoveTunnels& action);

@@ -137,6 +137,7 @@ std::vector<Figure> compute_promise_figures(const RunRecord& record) {
 
       {"refused_tunnel_count", to_value(record.refused_tunnel_count)},
       {"min_committed_delivery_ratio", findings.min_committed_delivery_ratio.value},
+      {"min_tenant_delivery_ratio", findings.compute_min_tenant_delivery_ratio()},
       {"committed_capacity_ratio", record.committed_capacity_ratio},
       {"min_node_packets_per_second", record.min_node_packets_per_second},
       {"forged_packet_count", to_value(record.generator.statistics.forged_packet_count)},

@@ -161,7 +161,12 @@ Expected<void> GatewayApi::set_nodes_draining(std::span<const std::string> names
 }
 
 Expected<void> GatewayApi::create_tenant(std::size_t tenant_index) {
-  const Json body{{"name", fmt::format("{}{}", tenant_prefix_, tenant_index)}};
+  Json body{{"name", fmt::format("{}{}", tenant_prefix_, tenant_index)}};
+  if (const auto entry = plan_.tenant_commitments.find(tenant_index);
+      entry != plan_.tenant_commitments.end()) {
+    body["committed_rate"] = entry->second.bits_per_second;
+    body["committed_packet_rate"] = entry->second.packets_per_second;
+  }
   RETURN_IF_ERROR(post_resource("/v1/tenants", body));
   return {};
 }

@@ -14,6 +14,20 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::SetLoad& action
   return Targets{.tunnel_ids = ids};
 }
 
+Expected<Targets> ActionExecutor::execute_action(const scenario::ShuffleLoad& action) {
+  ASSIGN_OR_RETURN(const TunnelIds ids,
+                   selector_.select_tunnels(action.tunnels, &SimulatedTunnel::is_acknowledged));
+  TunnelIds shuffled_ids = ids;
+  std::ranges::shuffle(shuffled_ids, peer::RandomEngine(selector_.sample_seed()));
+  std::map<TunnelId, TunnelId> rate_sources;
+  for (const TunnelId id : ids) rate_sources.emplace(id, shuffled_ids[rate_sources.size()]);
+  context_.generator.apply_command(ids, [&](SimulatedTunnel& tunnel, TimePoint time) {
+    const TunnelId source = rate_sources.at(tunnel.get_id());
+    tunnel.set_packet_rates(time, context_.plan.tunnels[source].config.packets_per_second);
+  });
+  return Targets{.tunnel_ids = ids};
+}
+
 Expected<Targets> ActionExecutor::execute_action(const scenario::OpenTunnels& action) {
   const auto is_closed = [](const SimulatedTunnel& tunnel) {
     return !tunnel.is_acknowledged() && !tunnel.is_connecting();

@@ -40,7 +40,10 @@ SimulatedTunnel::SimulatedTunnel(TunnelConfig config, const TunnelPorts& ports,
            [this](TimePoint time, const WanArrival& arrival) { handle_arrival(time, arrival); }),
       esp_(config_.profile.replay_window, checker_),
       ike_(config_, environment, esp_, checker_),
-      capture_(config_.captures_packets ? std::make_unique<PacketCapture>() : nullptr) {}
+      capture_(config_.captures_packets ? std::make_unique<PacketCapture>() : nullptr) {
+  if (config_.tenant_commitment)
+    checker_.join_tenant(config_.tenant_id, *config_.tenant_commitment);
+}
 
 void SimulatedTunnel::open_tunnel(TimePoint time, const Credentials& credentials) {
   ike_.connect_to_gateway(time, credentials, wan_.get_mapped_port());
@@ -82,7 +85,14 @@ void SimulatedTunnel::skip_sequence_numbers(std::uint64_t next_number) {
 
 void SimulatedTunnel::set_load_factor(TimePoint time, double factor) {
   load_factor_ = factor;
+  checker_.record_demand_shift(time);
   restart_sources(time);
+}
+
+void SimulatedTunnel::set_packet_rates(TimePoint time,
+                                       const PerDirection<double>& packets_per_second) {
+  config_.packets_per_second = packets_per_second;
+  set_load_factor(time, load_factor_);
 }
 
 void SimulatedTunnel::schedule_probes(TimePoint first_time, TimePoint proof_time) {

@@ -48,6 +48,7 @@ class SimulatedTunnel {
 
   // Multiplies the configured packet rates. The initial factor is zero.
   void set_load_factor(TimePoint time, double factor);
+  void set_packet_rates(TimePoint time, const PerDirection<double>& packets_per_second);
   // Sends a packet each way every checker::probe_interval from first_time, until each direction has
   // delivered a packet that was sent at or after proof_time.
   void schedule_probes(TimePoint first_time, TimePoint proof_time);

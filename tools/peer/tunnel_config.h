@@ -35,6 +35,8 @@ struct TunnelConfig {
   IpPrefix peer_prefix;
   TenantNetwork network;
   checker::Commitment commitment;
+  std::optional<checker::Commitment> tenant_commitment;
+  Vni tenant_id = 0;  // That of the tenant's first network.
   PeerProfile profile;
   std::optional<WanConditions> wan;
   TrafficShape shape;

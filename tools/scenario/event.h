@@ -34,6 +34,10 @@ struct SetLoad {
   TunnelSelector tunnels;
   double factor = 1;
 };
+// Deals the tunnels' rates out among them again, at random.
+struct ShuffleLoad {
+  TunnelSelector tunnels;
+};
 struct OpenTunnels {
   TunnelSelector tunnels;
 };
@@ -151,10 +155,10 @@ struct RunChaos {
 };
 
 using Action =
-    std::variant<SetLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels, RestartPeers,
-                 RebindNats, JumpSequenceNumbers, ProbeTunnels, ReplayPackets, ForgePackets,
-                 FloodTunnel, AddNodes, DrainNodes, UndrainNodes, RestartProcesses, ResumeProcesses,
-                 ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
+    std::variant<SetLoad, ShuffleLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels,
+                 RestartPeers, RebindNats, JumpSequenceNumbers, ProbeTunnels, ReplayPackets,
+                 ForgePackets, FloodTunnel, AddNodes, DrainNodes, UndrainNodes, RestartProcesses,
+                 ResumeProcesses, ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
 
 // A bound on one numeric field of the report.
 struct FigureBound {

@@ -222,6 +222,7 @@ struct ActionSyntax {
 
 constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"set_load", read_set_load},
+    {"shuffle_load", read_tunnel_action<ShuffleLoad>},
     {"open", read_tunnel_action<OpenTunnels>},
     {"close", read_close},
     {"move", read_move},

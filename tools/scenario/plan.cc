@@ -65,7 +65,7 @@ void add_network(Plan& plan, Vni first_vni) {
 
 // Adds a tunnel to the last network.
 void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
-                const PacketRates& rates) {
+                const PacketRates& rates, Vni tenant_id) {
   const TunnelGroup& group = scenario.groups[group_index];
   PlannedNetwork& network = plan.networks.back();
   const auto id = static_cast<peer::TunnelId>(plan.tunnels.size());
@@ -87,6 +87,8 @@ void add_tunnel(Plan& plan, const Scenario& scenario, std::size_t group_index,
            .peer_prefix = {make_address(first_peer_prefix, network.tunnel_ids.size() << 8), 24},
            .network = network.network,
            .commitment = group.commitment,
+           .tenant_commitment = group.tenant_commitment,
+           .tenant_id = tenant_id,
            .profile = group.profile,
            .wan = group.wan,
            .shape = group.traffic.shape,
@@ -108,11 +110,14 @@ Plan make_plan(const Scenario& scenario, std::uint64_t seed, Vni first_vni,
     std::ranges::shuffle(rates, engine);
     for (std::size_t remaining_count = group.tenant_count; remaining_count > 0; --remaining_count) {
       const std::size_t tunnel_count = rates.size() / remaining_count;
+      const auto tenant_id = static_cast<Vni>(first_vni + plan.networks.size());
       for (std::size_t index = 0; index < tunnel_count; ++index) {
         if (index % max_tunnels_per_network == 0) add_network(plan, first_vni);
-        add_tunnel(plan, scenario, group_index, rates.back());
+        add_tunnel(plan, scenario, group_index, rates.back(), tenant_id);
         rates.pop_back();
       }
+      if (group.tenant_commitment)
+        plan.tenant_commitments[plan.tenant_count] = *group.tenant_commitment;
       ++plan.tenant_count;
     }
   }

@@ -1,6 +1,8 @@
 // A scenario's groups, expanded into individual tenants, networks and tunnels.
 #pragma once
 
+#include <map>
+
 #include "scenario/scenario.h"
 
 namespace ipsecgw::scenario {
@@ -25,6 +27,7 @@ struct PlannedTunnel {
 // separate the tenants. Peers and VTEPs have loopback addresses.
 struct Plan {
   std::size_t tenant_count = 0;
+  std::map<std::size_t, checker::Commitment> tenant_commitments;  // By tenant index.
   std::vector<PlannedNetwork> networks;
   std::vector<PlannedTunnel> tunnels;  // Indexed by TunnelId.
 };

@@ -155,6 +155,7 @@ TunnelGroup read_group(FieldReader& reader, const std::vector<NamedProfile>& pro
                     .wan = default_wan};
   group.tenant_count = reader.read_optional("tenants", CountParser{1, group.tunnel_count})
                            .value_or((group.tunnel_count + 1) / 2);
+  group.tenant_commitment = reader.read_optional("tenant", read_commitment);
   read_override(reader, "open", parse_boolean, group.is_initially_open);
   group.initial_node = reader.read_optional("node", parse_string);
   if (group.initial_node && !group.is_initially_open) {

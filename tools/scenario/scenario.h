@@ -32,6 +32,7 @@ struct TunnelGroup {
   bool is_initially_open = true;
   std::optional<std::string> initial_node;  // Default: wherever the scheduler places each tunnel.
   checker::Commitment commitment;
+  std::optional<checker::Commitment> tenant_commitment;  // Each tenant's tunnels share one.
   peer::PeerProfile profile;
   std::uint32_t peers_per_address = 1;  // Those that share one are behind a NAT.
   std::optional<peer::WanConditions> wan;
