@@ -70,6 +70,7 @@ class WorkerReservation {
   void replace_share(const Rate& previous_share, const Rate& share) {
     (shares_ -= previous_share) += share;
   }
+  [[nodiscard]] const Rate& get_shares() const { return shares_; }
   [[nodiscard]] double get_committed_utilization(const Rate& added = {}) const {
     return (assigned_ + shares_ + added).get_utilization(capacity_) / overcommit_ratio_;
   }

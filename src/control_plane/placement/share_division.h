@@ -13,7 +13,9 @@ struct ShareClaim {
   double tunnel_count = 0;  // Positive.
 };
 
-// Returns a share for each claim. The shares add up to total.
+// Returns a share for each claim. The shares add up to total. If the demands fit, each claim gets
+// its own, and the limited ones share the rest equally. Without a limited claim, the rest follows
+// the tunnel counts. If they do not fit, the division is max-min fair.
 [[nodiscard]] std::vector<double> divide_total(double total, std::span<const ShareClaim> claims);
 
 }  // namespace ipsecgw

@@ -17,18 +17,24 @@ void DemandTracker::handle_report(const WorkerId& worker, const proto::WorkerDem
 
 Demand DemandTracker::update_demand(TunnelIndex index, const TunnelReservation& tunnel,
                                     bool is_moving, TimePoint current_time) {
-  if (const auto previous = previous_entries_.find(index); previous != previous_entries_.end()) {
-    Entry& entry = previous->second;
-    if (std::exchange(entry.worker, tunnel.worker) != tunnel.worker || is_moving) {
-      entry.hold_end_time = current_time + 3 * share_interval;
-    }
-    if (current_time < entry.hold_end_time) return (entries_[index] = entry).demand;
-  }
+  Entry entry{.worker = tunnel.worker};
   const auto& demands = reports_[tunnel.worker].demands;
-  const auto reported = demands.find(index);
-  if (reported == demands.end()) return {};
-  entries_[index] = {reported->second, tunnel.worker};
-  return reported->second;
+  if (const auto reported = demands.find(index); reported != demands.end())
+    entry.demand = reported->second;
+  const auto get_bit_rate = [](const Entry& other) {
+    return other.demand.excess.get_mean().bits_per_second;
+  };
+  if (const auto position = previous_entries_.find(index); position != previous_entries_.end()) {
+    const Entry& previous = position->second;
+    entry.hold_end_time = previous.worker != tunnel.worker || is_moving
+                              ? current_time + 3 * share_interval
+                              : previous.hold_end_time;
+    if (current_time < entry.hold_end_time && get_bit_rate(previous) > get_bit_rate(entry)) {
+      entry.demand = previous.demand;
+    }
+  }
+  if (get_bit_rate(entry) > 0) entries_[index] = entry;
+  return entry.demand;
 }
 
 TwoWayRate DemandTracker::get_committed_traffic(const WorkerId& worker,

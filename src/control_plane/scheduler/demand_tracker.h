@@ -17,7 +17,7 @@ class DemandTracker {
   void handle_report(const WorkerId& worker, const proto::WorkerDemand& report);
 
   // Call it for each tunnel in each division. No report covers all the traffic of a tunnel that
-  // moves or fails over, so that one keeps its last demand.
+  // moves or fails over, so that one keeps at least its last demand.
   [[nodiscard]] Demand update_demand(TunnelIndex index, const TunnelReservation& tunnel,
                                      bool is_moving, TimePoint current_time);
   // Returns the tenant's traffic on worker that is within its tunnels' own commitments.

@@ -97,6 +97,20 @@ TEST_F(SharedCommitmentTest, FullPoolServesEachShiftWithinTwoSecondsAlsoAfterNod
   }
 }
 
+TEST_F(SharedCommitmentTest, MovesEndAlthoughThePoolHasLostMoreThanItsReserve) {
+  add_nodes(8);
+  ASSERT_EQ(create_tunnels(300), 300);
+  ASSERT_TRUE(run_request(make_share_commitment(6700 * mbit)));
+  shuffle_demand(6700 * mbit, /*exponent=*/1);
+  control_plane.fail_node(owners[0]);
+  control_plane.fail_node(owners[1]);
+  run_demand(10s);
+  move_count = 0;
+  run_demand(5s);
+  EXPECT_EQ(move_count, 0);
+  EXPECT_GT(forwarded_rate, 5600 * mbit);
+}
+
 TEST_F(SharedCommitmentTest, NewSchedulerKeepsTheShares) {
   add_nodes(4);
   ASSERT_EQ(create_tunnels(100), 100);

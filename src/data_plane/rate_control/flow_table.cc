@@ -6,7 +6,7 @@
 
 #include "data_plane/packet_io/ingress_rules.h"
 #include "data_plane/rate_control/congestion_detector.h"
-#include "data_plane/rate_control/max_min_share.h"
+#include "shared/capacity/max_min_share.h"
 
 namespace ipsecgw {
 namespace {
