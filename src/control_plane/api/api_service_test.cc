@@ -102,7 +102,10 @@ TEST_F(ApiServiceTest, QuotasLimitCreationsAndIncreases) {
       "name": "acme", "max_tunnels": null, "max_committed_rate": 40000000,
       "max_committed_packet_rate": null, "ca_certificates": null, "gateway_certificate": null,
       "revocation_lists": null, "revoked_certificate_count": 0, "revocation_update_time": null,
-      "has_stale_revocation_list": false, "verified_identities": [], "max_peak_rate": null})"));
+      "has_stale_revocation_list": false, "verified_identities": [], "max_peak_rate": null,
+      "committed_rate": null, "committed_packet_rate": null, "outbound_committed_rate": null,
+      "outbound_committed_packet_rate": null, "peak_rate": null, "extra_rate": null,
+      "extra_rate_from": null, "extra_rate_until": null})"));
   EXPECT_EQ(send_request("POST", tunnels_path, second_tunnel).status, HttpStatus::created);
 }
 

@@ -36,10 +36,23 @@ class RateMeter {
     add_charge(packets_charged_until_, nanoseconds_per_packet_);
   }
 
-  // Afterwards it has credit at time.
-  void forgive_debt(TimePoint time) {
-    bytes_charged_until_ = std::min(bytes_charged_until_, time);
-    packets_charged_until_ = std::min(packets_charged_until_, time);
+  // Like set_rate(), but keeps the amount that each bucket lacks, up to its new depth. So a burst
+  // allowance passes from one meter to another with the rate.
+  void change_rate(const TrafficRate& rate, TimePoint time) {
+    const RateMeter previous = *this;
+    set_rate(rate);
+    const auto rescale_charge = [full_time = time - burst_duration](TimePoint& charged_until,
+                                                                    float previous_nanoseconds,
+                                                                    float nanoseconds) {
+      if (charged_until <= full_time || previous_nanoseconds == 0) return;
+      const double lacking_seconds =
+          to_seconds(charged_until - full_time) * nanoseconds / previous_nanoseconds;
+      charged_until = full_time + std::chrono::round<Duration>(
+                                      1s * std::min(lacking_seconds, to_seconds(burst_duration)));
+    };
+    rescale_charge(bytes_charged_until_, previous.nanoseconds_per_byte_, nanoseconds_per_byte_);
+    rescale_charge(packets_charged_until_, previous.nanoseconds_per_packet_,
+                   nanoseconds_per_packet_);
   }
 
  private:

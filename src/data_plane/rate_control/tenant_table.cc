@@ -3,16 +3,16 @@
 namespace ipsecgw {
 namespace {
 
-// RateMeter takes zero as unlimited. One packet at a low rate would also use up a later high rate.
+// RateMeter takes zero as unlimited.
 void set_share(ShareMeters& meters, const proto::TenantShare& share,
                TrafficRate TwoWayRate::*direction, TimePoint current_time) {
   const TrafficRate committed = to_two_way_rate(share.committed()).*direction;
   const TrafficRate peak = to_two_way_rate(share.peak()).*direction;
-  meters.committed.set_rate(
-      {std::max(1.0, committed.bits_per_second), std::max(1.0, committed.packets_per_second)});
-  meters.peak.set_rate({share.has_peak() ? std::max(1.0, peak.bits_per_second) : 0});
-  meters.committed.forgive_debt(current_time);
-  meters.peak.forgive_debt(current_time);
+  meters.committed.change_rate(
+      {std::max(1.0, committed.bits_per_second), std::max(1.0, committed.packets_per_second)},
+      current_time);
+  meters.peak.change_rate({share.has_peak() ? std::max(1.0, peak.bits_per_second) : 0},
+                          current_time);
 }
 
 }  // namespace

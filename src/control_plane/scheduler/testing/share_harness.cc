@@ -119,7 +119,7 @@ proto::WorkerDemand ShareHarness::forward_traffic(const WorkerId& worker,
     tunnel.set_is_shed(forwarded < tolerance * uncapped);
     double rate = demands[index];
     if (tunnel.is_shed())
-      rate = std::min(rate, 1.25 * rate * forwarded / demand + 0.25 * get_own_rate(index));
+      rate = std::min(rate, 2 * rate * forwarded / demand + get_own_rate(index));
     *tunnel.mutable_excess() = to_proto(TwoWayRate{{rate}, {rate}});
   }
   return report;

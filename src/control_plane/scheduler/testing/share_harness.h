@@ -20,7 +20,7 @@ struct ShareHarness : LoadHarness {
   Duration run_demand(Duration duration);
 
   std::map<TunnelIndex, double> demands;
-  // Other tenants then take all but the shares on every worker, and front ends pass only 1.25 times
+  // Other tenants then take all but the shares on every worker, and front ends pass only twice
   // what a worker forwards.
   bool is_flooded = true;
   double forwarded_rate = 0;  // At present.
