@@ -53,4 +53,4 @@ A worker that sheds asks the front ends to pass only 1.25 times what it forwards
 ## Buckets
 
 A bucket measured in time stays empty when its rate rises. A worker that had just got its share then shed at the next burst, and `tests/scenarios/shared_commitment.yaml`
-delivered 95%. A change of rate now keeps the missing bytes, so the burst allowance moves with the rate, and the test delivers 100%. Without shares it delivers 24%.
+delivered 95% in its one run. A change of rate now keeps the missing bytes, so the burst allowance moves with the rate, and the test delivers 100%. Without shares it delivers 24%.

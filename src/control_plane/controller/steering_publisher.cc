@@ -1,7 +1,7 @@
 #include "control_plane/controller/steering_publisher.h"
 
+#include "control_plane/placement/shared_commitment.h"
 #include "control_plane/store/tunnel_liveness.h"
-#include "shared/capacity/two_way_rate.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -42,6 +42,14 @@ int append_network(const ClusterState& state, const std::string& group, Vni vni,
   return network->routes_size();
 }
 
+// Front ends have no clock for an extra rate, so it counts while it is set.
+std::uint64_t get_shared_packet_rate(const Stored<proto::TenantRecord>* tenant) {
+  if (tenant == nullptr) return 0;
+  const TwoWayRate rate =
+      SharedCommitment::from_record(tenant->record).get_rate({}, WallTime::max());
+  return std::llround(std::max(rate.inbound.packets_per_second, rate.outbound.packets_per_second));
+}
+
 std::string get_peer_address(const proto::SessionRecord* session) {
   return session == nullptr ? "" : session->peer().address();
 }
@@ -65,6 +73,8 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   tunnel.set_committed_packets_per_second(record.committed_rate().packets_per_second());
   tunnel.set_outbound_committed_packets_per_second(
       to_proto(get_commitment(record).outbound).packets_per_second());
+  tunnel.set_shared_packets_per_second(
+      get_shared_packet_rate(state.tenants.find_entry(record.tenant())));
   proto::TunnelTarget& target = *tunnel.mutable_target();
   target.set_tunnel_index(index);
   target.set_tunnel_uid(record.uid());
@@ -136,7 +146,26 @@ void SteeringPublisher::watch_tables() {
         [handle_change](const auto& key, const auto*, const auto*) { handle_change(key); }));
   };
   watch_table(state.nodes, [this](const OwnerId& owner) { mark_pending(owner_changes_, owner); });
-  watch_table(state.networks, [this](Vni vni) { mark_pending(network_changes_, vni); });
+  const auto mark_tenant_tunnels =
+      [this, &tunnels = state.get_tunnels_by_name()](const std::string& tenant) {
+        for (auto entry = tunnels.lower_bound({tenant, ""});
+             entry != tunnels.end() && entry->first.tenant == tenant; ++entry) {
+          mark_pending(tunnel_changes_, entry->second);
+        }
+      };
+  table_subscriptions_.push_back(state.tenants.add_listener(
+      [=](const std::string& tenant, const auto* previous, const auto* current) {
+        if (get_shared_packet_rate(previous) != get_shared_packet_rate(current))
+          mark_tenant_tunnels(tenant);
+      }));
+  table_subscriptions_.push_back(
+      state.networks.add_listener([=, this](Vni vni, const auto* previous, const auto* current) {
+        mark_pending(network_changes_, vni);
+        if (previous != nullptr && current != nullptr &&
+            previous->record.frontend_group() != current->record.frontend_group()) {
+          mark_tenant_tunnels(current->record.tenant());
+        }
+      }));
   watch_table(state.tunnels, [this](TunnelIndex index) { mark_pending(tunnel_changes_, index); });
   // Only placements change often enough for other groups to notice the cost.
   watch_table(state.placements, [this](TunnelIndex index) {
