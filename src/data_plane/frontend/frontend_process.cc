@@ -5,7 +5,7 @@
 #include "data_plane/frontend/frontend_policy.h"
 #include "data_plane/frontend/sibling_watchdog.h"
 #include "data_plane/frontend/standby_sockets.h"
-#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/rate_control/interface_cost.h"
 #include "data_plane/steering/frontend_control.h"
 #include "shared/capacity/cpu_quota.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 
 namespace ipsecgw {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <net/if.h>
 
-#include "data_plane/packet_io/xdp/network_interface.h"
-#include "data_plane/packet_io/xdp/route_netlink.h"
+#include "data_plane/packet_io/routing/network_interface.h"
+#include "data_plane/packet_io/routing/route_netlink.h"
 
 namespace ipsecgw {
 namespace {

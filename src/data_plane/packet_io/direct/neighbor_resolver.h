@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
-#include "data_plane/packet_io/xdp/network_interface.h"
-#include "data_plane/packet_io/xdp/route_netlink.h"
+#include "data_plane/packet_io/routing/network_interface.h"
+#include "data_plane/packet_io/routing/route_netlink.h"
 #include "shared/common/time.h"
 
 namespace ipsecgw {

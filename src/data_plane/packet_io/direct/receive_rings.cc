@@ -8,7 +8,7 @@
 
 #include "data_plane/packet_io/direct/aggregate.h"
 #include "data_plane/packet_io/direct/receive_ring_layout.h"
-#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 
 // Defined by ipsecgw_embed_bpf_object() in cmake/targets.cmake.
 extern "C" const std::uint8_t receive_rings_object[];

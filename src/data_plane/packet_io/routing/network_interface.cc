@@ -1,4 +1,4 @@
-#include "data_plane/packet_io/xdp/network_interface.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>

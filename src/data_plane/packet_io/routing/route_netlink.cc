@@ -1,4 +1,4 @@
-#include "data_plane/packet_io/xdp/route_netlink.h"
+#include "data_plane/packet_io/routing/route_netlink.h"
 
 #include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
