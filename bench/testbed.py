@@ -23,7 +23,6 @@ from harness.process import run_command
 
 GATEWAY_ADDRESS, VXLAN_ADDRESS = "192.0.2.1", "198.51.100.1"
 GATEWAY_MAC = "02:69:67:00:00:02"  # As a local cluster gives it to the links of its machines.
-# No interface has these addresses, so the IP stack ignores the frames that the generator reads.
 ROUTER_ADDRESS, ROUTER_MAC = "203.0.113.1", "02:00:00:00:01:02"
 # As in tools/bench/address_plan.cc.
 PEER_RANGE, VTEP_RANGE = "240.0.0.0/9", "240.128.0.0/9"
@@ -85,6 +84,11 @@ class Testbed:
         self.namespace, self.generator_namespace = (
             resources.enter_context(contextlib.closing(NetworkNamespace())) for _ in range(2))
         self.gateway_prefix = self.namespace.command_prefix
+        # A card leaves 64 bytes free before each frame. So does veth, in a bridge with a device
+        # that needs them. The bridge stays down, and so discards what the generator has read.
+        self.generator_namespace.run_commands(
+            "ip link add sink type bridge",
+            "ip link add headroom master sink type vxlan id 1 dstport 4789")
         self.links: list[Link] = []
         self.wan = self._create_link("wan", [PEER_RANGE])
         self.lan = self._create_link("lan", [VTEP_RANGE, NETWORK_PREFIX_RANGE])
@@ -104,6 +108,7 @@ class Testbed:
         generator_end = Interface(self.generator_namespace.path, f"gen{len(self.links)}")
         self.namespace.run_commands(f"ip link set {peer_name} netns {generator_end.namespace_path} "
                                     f"name {generator_end.name}")
+        generator_end.run_command(f"ip link set {generator_end.name} master sink")
         for end in (gateway_end, generator_end):
             # veth uses NAPI only if the receiver has GRO and the sender has no TSO.
             end.run_command(

@@ -40,7 +40,8 @@ Expected<std::uint8_t*> map_receive_ring(int descriptor) {
 }
 
 Expected<void> join_fanout_group(int descriptor) {
-  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+  // Only a socket for all protocols sees the frames of a bridge's port.
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL)};
   if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     return make_system_error("bind a packet socket");
   }

@@ -33,7 +33,7 @@ struct ReceivedFrame {
   WallTime receive_time;
 };
 
-// An AF_PACKET socket for the IPv4 frames of all interfaces of a network namespace, which it
+// An AF_PACKET socket for the frames of all interfaces of a network namespace, which it
 // receives through a ring without system calls. In the order of opening, socket 2N receives the
 // frames for the peers of thread N, and socket 2N + 1 those for its networks (address_plan.h). It
 // needs CAP_NET_RAW and CAP_NET_ADMIN.

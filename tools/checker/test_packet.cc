@@ -67,7 +67,8 @@ void write_test_packet(const TunnelIdentity& tunnel, Direction direction, std::u
   write_ttl_and_checksum(ip, 64);
 
   std::uint8_t* const udp = ip + udp_offset;
-  write_big_endian(udp, static_cast<std::uint16_t>(hash >> 16 | 0x8000));
+  const std::uint64_t flow_hash = tunnel.is_single_flow ? combine_hash(tunnel.salt, flow) : hash;
+  write_big_endian(udp, static_cast<std::uint16_t>(flow_hash >> 16 | 0x8000));
   write_big_endian(udp + 2, discard_port);
   write_big_endian(udp + 4, static_cast<std::uint16_t>(packet.size() - udp_offset));
   write_big_endian<std::uint16_t>(udp + 6, 0);  // No checksum (RFC 768).

@@ -22,6 +22,8 @@ struct TunnelIdentity {
   std::uint64_t salt = 0;
   IpAddress peer_host;  // Inner IPv4 addresses. Other tenants use the same ones.
   IpAddress tenant_host;
+  // Gives all packets the same source port, as the segments of one TCP connection have.
+  bool is_single_flow = false;
 };
 
 struct PacketLabel {

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "data_plane/packet_io/packet_thread.h"
-#include "shared/packet/datagram_queue.h"
+#include "shared/packet/copy_bytes.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -46,24 +46,42 @@ class TransportStage final : public HostTransport {
 
  private:
   struct QueuingOutput final : DatagramOutput {
-    QueuingOutput(TransportStage& owner, DatagramOutput& output) : stage(owner) {
-      while (queues.size() < max_queued_batch_count) queues.emplace_back(output);
-    }
+    QueuingOutput(TransportStage& owner, DatagramOutput& port_output)
+        : stage(owner), output(port_output) {}
 
     void send_batch(std::span<const OutgoingDatagram> datagrams) override {
-      // Waiting makes the generator fall behind its plan, so a slow stage invalidates the run.
-      stage.sent_count_.wait(stage.queued_count_ - max_queued_batch_count);
-      const std::size_t index = stage.queued_count_ % max_queued_batch_count;
-      for (const OutgoingDatagram& datagram : datagrams) {
-        queues[index].add_datagram(datagram.destination, datagram.payload, datagram.source_address);
-      }
-      stage.queued_batches_[index] = &queues[index];
-      ++stage.queued_count_;
+      stage.queue_batch(output, datagrams);
     }
 
     TransportStage& stage;
-    std::vector<DatagramQueue> queues;  // One for each element of queued_batches_.
+    DatagramOutput& output;
   };
+
+  struct QueuedBatch {
+    DatagramOutput* output = nullptr;
+    std::vector<OutgoingDatagram> datagrams;
+    Bytes payloads;  // Never shrinks.
+  };
+
+  void queue_batch(DatagramOutput& output, std::span<const OutgoingDatagram> datagrams) {
+    // Waiting makes the generator fall behind its plan, so a slow stage invalidates the run.
+    sent_count_.wait(queued_count_ - max_queued_batch_count);
+    QueuedBatch& batch = queued_batches_[queued_count_ % max_queued_batch_count];
+    std::size_t total_size = 0;
+    for (const OutgoingDatagram& datagram : datagrams) total_size += datagram.payload.size();
+    batch.output = &output;
+    batch.payloads.resize(std::max(total_size, batch.payloads.size()));
+    batch.datagrams.assign(datagrams.begin(), datagrams.end());
+    // The batch is in the other core's cache, so this loop reads nothing from it.
+    MutableByteSpan free_space = batch.payloads;
+    auto copy = batch.datagrams.begin();
+    for (const OutgoingDatagram& datagram : datagrams) {
+      copy_bytes(datagram.payload, free_space);
+      copy++->payload = free_space.first(datagram.payload.size());
+      free_space = free_space.subspan(datagram.payload.size());
+    }
+    ++queued_count_;
+  }
 
   template <typename Function>
   std::invoke_result_t<Function> call_on_thread(Function function) {
@@ -75,7 +93,8 @@ class TransportStage final : public HostTransport {
 
   void send_queued_batches() {
     for (const std::uint64_t end_count = queued_count_; sent_count_ < end_count;) {
-      queued_batches_[sent_count_ % max_queued_batch_count]->flush_datagrams();
+      const QueuedBatch& batch = queued_batches_[sent_count_ % max_queued_batch_count];
+      batch.output->send_batch(batch.datagrams);
       ++sent_count_;
       sent_count_.notify_one();
     }
@@ -89,7 +108,7 @@ class TransportStage final : public HostTransport {
 
   const std::unique_ptr<HostTransport> transport_;
   std::list<QueuingOutput> outputs_;
-  std::array<DatagramQueue*, max_queued_batch_count> queued_batches_{};  // A ring.
+  std::array<QueuedBatch, max_queued_batch_count> queued_batches_{};  // A ring.
   std::atomic<std::uint64_t> queued_count_ = 0;
   std::atomic<std::uint64_t> sent_count_ = 0;
   // The caller's while has_received_batches_ is set, and otherwise the thread's.
