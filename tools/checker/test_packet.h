@@ -2,8 +2,8 @@
 //
 //   direction (1 byte) | tunnel (3 bytes) | index (8 bytes) | filler
 //
-// The IP identification, the UDP source port and the filler are a hash of those fields, the size
-// and the run's salt, so a receiver can check every byte without a copy of the packet.
+// The IP identification, the UDP source port and the filler follow from a hash of those fields, the
+// size and the run's salt, so a receiver can check every byte without a copy of the packet.
 #pragma once
 
 #include <optional>

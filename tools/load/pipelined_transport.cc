@@ -72,14 +72,21 @@ class TransportStage final : public HostTransport {
     batch.output = &output;
     batch.payloads.resize(std::max(total_size, batch.payloads.size()));
     batch.datagrams.assign(datagrams.begin(), datagrams.end());
-    // The batch is in the other core's cache, so this loop reads nothing from it.
-    MutableByteSpan free_space = batch.payloads;
-    auto copy = batch.datagrams.begin();
-    for (const OutgoingDatagram& datagram : datagrams) {
-      copy_bytes(datagram.payload, free_space);
-      copy++->payload = free_space.first(datagram.payload.size());
-      free_space = free_space.subspan(datagram.payload.size());
+    // Adjacent payloads are copied together. Only a long copy overwrites the lines in the other
+    // core's cache without fetching them.
+    MutableByteSpan destination = batch.payloads;
+    ByteSpan source;
+    for (OutgoingDatagram& datagram : batch.datagrams) {
+      const ByteSpan payload = datagram.payload;
+      if (payload.data() != source.data() + source.size()) {
+        copy_bytes(source, destination);
+        destination = destination.subspan(source.size());
+        source = payload.first(0);
+      }
+      datagram.payload = destination.subspan(source.size(), payload.size());
+      source = {source.data(), source.size() + payload.size()};
     }
+    copy_bytes(source, destination);
     ++queued_count_;
   }
 
