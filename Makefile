@@ -71,7 +71,7 @@ lint: quick-lint clang-tidy
 
 quick-lint: test-packages
 	@clang-format --dry-run --Werror $(FORMATTED_FILES)
-	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/debian/p*
+	shellcheck .ci/run scripts/*.sh deploy/*/*.sh packaging/*.sh packaging/debian/p*
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	NODE_PATH=/usr/share/nodejs eslint src/control_plane/dashboard/static

@@ -18,6 +18,8 @@ install(DIRECTORY ../docs ../deploy ../scenarios examples DESTINATION share/doc/
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME service)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(PROGRAMS announce-addresses.sh ../deploy/keepalived/check-frontend.sh
+        DESTINATION lib/ipsecgw)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME ipsecgw.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME ipsecgw.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ipsecgw.conf)
@@ -33,7 +35,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
     "etcd-server, iproute2, systemd | systemd-standalone-sysusers, systemd | systemd-standalone-tmpfiles")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "keepalived, curl")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bird2, curl, iproute2, keepalived")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 include(CPack)

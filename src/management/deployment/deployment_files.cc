@@ -1,9 +1,12 @@
 #include "management/deployment/deployment_files.h"
 
+#include "data_plane/packet_io/packet_settings.h"
 #include "management/cluster_layout/credentials.h"
 #include "management/cluster_layout/role_file.h"
+#include "management/deployment/bird_config.h"
 #include "management/deployment/manual_edits.h"
 #include "management/deployment/role_validator.h"
+#include "management/deployment/unit_drop_ins.h"
 #include "shared/common/document.h"
 #include "shared/common/file.h"
 
@@ -20,6 +23,7 @@ struct PlannedFile {
   path config_path;
   std::string text;
   std::vector<path> credential_paths;
+  std::map<path, std::string> system_files;  // For systemd and BIRD.
 };
 
 ProcessLayout make_process_layout(const InventoryMachine& machine, ProcessRole role) {
@@ -38,16 +42,44 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
                      file);
   file["group"] = group.name;
   if (group.addressing == EdgeAddressing::keepalived) file["virtual_addresses"] = true;
-  if (!is_translated) return;
+  // To a front end, routers that spread flows are a load balancer that translates nothing.
+  if (!is_translated && group.addressing != EdgeAddressing::bgp) return;
   file["advertised_gateway_address"] = group.gateway_address.to_string();
   file["advertised_vxlan_address"] = group.vxlan_address.to_string();
+}
+
+// Checks what only the inventory knows that a valid front-end file needs.
+Expected<void> validate_frontend_addressing(const InventoryGroup& group, const Json& file) {
+  if (group.addressing != EdgeAddressing::bgp) return {};
+  FieldReader reader(file);
+  std::vector<std::string_view> names{"metrics_endpoint"};
+  if (settings::data_path.read_value(reader) == DataPath::direct) {
+    names.insert(names.end(), {"peer_interfaces", "tenant_interfaces"});
+  }
+  for (const std::string_view name : names) {
+    if (!reader.has_field(name)) reader.reject_field(name, "is required with `addressing: bgp`");
+  }
+  return reader.get_status();
+}
+
+std::map<path, std::string> make_system_files(const InventoryMachine& machine, ProcessRole role,
+                                              const Json& file, const path& machine_directory) {
+  std::map<path, std::string> files;
+  for (auto& [drop_in_path, text] : make_unit_drop_ins(machine, role, file)) {
+    files[machine_directory / "systemd" / drop_in_path] = std::move(text);
+  }
+  if (role == ProcessRole::frontend && machine.frontend_group->addressing == EdgeAddressing::bgp) {
+    files[machine_directory / "bird.conf"] = make_bird_config(machine);
+  }
+  return files;
 }
 
 Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMachine& machine,
                                 ProcessRole role, const RoleValidator& validator,
                                 const path& output_directory) {
   const std::string_view role_name = get_process_role_name(role);
-  PlannedFile plan{get_config_path(output_directory / "machines" / machine.name, role_name)};
+  const path machine_directory = output_directory / "machines" / machine.name;
+  PlannedFile plan{get_config_path(machine_directory, role_name)};
   Json file = make_role_file(cluster, make_process_layout(machine, role));
   const Json generated_fields = file.flatten();
   if (role == ProcessRole::frontend) {
@@ -66,10 +98,15 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
     }
     if (value.is_string()) value = field.value();  // An operator's own file is only on the machine.
   }
-  if (const Expected<void> status = validator.validate_file(role, file); !status) {
+  Expected<void> status = validator.validate_file(role, file);
+  if (status && role == ProcessRole::frontend) {
+    status = validate_frontend_addressing(machine.frontend_group.value(), file);
+  }
+  if (!status) {
     return make_error(ErrorCode::invalid_argument, "the {} of machine '{}': {}", role_name,
                       machine.name, status.error().to_string());
   }
+  plan.system_files = make_system_files(machine, role, file, machine_directory);
   return plan;
 }
 
@@ -124,6 +161,9 @@ Expected<std::vector<std::string>> write_deployment_files(const Inventory& inven
       RETURN_IF_ERROR(copy_credential(output_directory, credential_path));
     }
     RETURN_IF_ERROR(write_private_file(file.config_path, file.text));
+    for (const auto& [system_path, text] : file.system_files) {
+      RETURN_IF_ERROR(write_private_file(system_path, text));
+    }
   }
   return list_endpoints(cluster, ProcessRole::controller, ProcessPort::rest_api);
 }

@@ -30,14 +30,53 @@ IpAddress read_address(FieldReader& reader, std::string_view name) {
   return address;
 }
 
+// Replaces the values of group.bgp that the section `bgp` of reader has.
+void read_bgp_section(FieldReader& reader, InventoryGroup& group) {
+  if (reader.has_field("bgp") && group.addressing != EdgeAddressing::bgp) {
+    reader.reject_field("bgp", "needs a group with `addressing: bgp`");
+  }
+  reader.read_optional("bgp", [&](FieldReader& section) {
+    const auto read_as_number = [&](std::string_view name, std::uint32_t& number) {
+      number = section.read_optional(name, IntegerParser<std::uint32_t>{1, UINT32_MAX - 1})
+                   .value_or(number);
+    };
+    const auto read_routers = [&](std::string_view name, const IpAddress& announced_address,
+                                  std::vector<IpAddress>& routers) {
+      if (!section.has_field(name)) return;
+      routers = section.read_list(name, IpAddress::parse);
+      if (std::ranges::count(routers, announced_address.get_family(), &IpAddress::get_family) !=
+          std::ssize(routers)) {
+        section.reject_field(name, "expected the IP version of " + announced_address.to_string());
+      }
+    };
+    read_as_number("local_as", group.bgp.local_as);
+    read_as_number("router_as", group.bgp.router_as);
+    read_routers("peer_routers", group.gateway_address, group.bgp.peer_routers);
+    read_routers("tenant_routers", group.vxlan_address, group.bgp.tenant_routers);
+    return true;
+  });
+}
+
+void require_bgp_fields(FieldReader& machine, const BgpSessions& bgp) {
+  for (const auto& [name, is_missing] : {std::pair{"local_as", bgp.local_as == 0},
+                                         {"router_as", bgp.router_as == 0},
+                                         {"peer_routers", bgp.peer_routers.empty()},
+                                         {"tenant_routers", bgp.tenant_routers.empty()}}) {
+    if (is_missing)
+      machine.reject_field("bgp", fmt::format("needs {}, here or in the group", name));
+  }
+}
+
 std::vector<InventoryGroup> read_groups(FieldReader& file) {
-  const EnumParser<EdgeAddressing> parse_addressing{{"local", "keepalived", "load_balancer"}};
+  const EnumParser<EdgeAddressing> parse_addressing{
+      {"local", "keepalived", "load_balancer", "bgp"}};
   std::set<std::string> names;
   return file.read_list("frontend_groups", [&](FieldReader& reader) {
     InventoryGroup group{
         reader.read_optional("name", parse_resource_name).value_or("default"),
         read_address(reader, "gateway_address"), read_address(reader, "vxlan_address"),
         reader.read_optional("addressing", parse_addressing).value_or(EdgeAddressing::local)};
+    read_bgp_section(reader, group);
     if (!names.insert(group.name).second) reader.reject_field("name", "another group has it");
     return group;
   });
@@ -76,7 +115,10 @@ InventoryMachine read_machine(FieldReader& reader, const std::vector<InventoryGr
   if (group == groups.end()) {
     reader.reject_field("frontend_group", fmt::format("frontend_groups has no '{}'", group_name));
   } else {
-    entry.frontend_group = *group;
+    read_bgp_section(reader, entry.frontend_group.emplace(*group));
+    if (group->addressing == EdgeAddressing::bgp) {
+      require_bgp_fields(reader, entry.frontend_group->bgp);
+    }
   }
   return entry;
 }

@@ -16,6 +16,15 @@ enum class EdgeAddressing {
   local,          // On an interface of every machine of the group.
   keepalived,     // On one of the machines at a time.
   load_balancer,  // On a device that translates them to the machines' own addresses.
+  bgp,  // On every machine's loopback interface. Routers spread the flows over the machines.
+};
+
+// A front-end machine announces each of its group's addresses to the routers of that side.
+struct BgpSessions {
+  std::uint32_t local_as = 0;
+  std::uint32_t router_as = 0;
+  std::vector<IpAddress> peer_routers;
+  std::vector<IpAddress> tenant_routers;
 };
 
 struct InventoryGroup {
@@ -23,6 +32,7 @@ struct InventoryGroup {
   IpAddress gateway_address;
   IpAddress vxlan_address;
   EdgeAddressing addressing = EdgeAddressing::local;
+  BgpSessions bgp;  // A machine's copy has that machine's values.
 };
 
 // For each role, the parts that are merged into its generated file, in that order.
