@@ -100,7 +100,7 @@ def test_added_node_gets_only_its_own_credentials_and_changes_no_others(
 
     changed_files = deployment.read_files().items() - files.items()
     assert sorted(path.name for path, _ in changed_files) == [
-        "ca.pem", "node.key", "node.pem", "node.yaml"]
+        "50-inventory.conf", "ca.pem", "node.key", "node.pem", "node.yaml"]
 
 
 @pytest.mark.parametrize("overrides, expected_error", [

@@ -1,33 +1,20 @@
 """The procedures of docs/operations.md, each on a deployment that is under checked load."""
 
-import contextlib
 import json
-import re
-import socketserver
 import subprocess
-import threading
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import IPSECGW, Cluster, Resource, manage_cluster
-from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment, manage_deployment
+from harness.deployment import Deployment, manage_deployment
 from harness.loopback_site import LoopbackSite
-from harness.process import REPOSITORY_DIRECTORY, wait_until
+from harness.procedures import (PREVIOUS_IPSECGW, ROLES, restart_in_turn, retire_process,
+                                run_store_command, run_under_load)
+from harness.process import wait_until
 from harness.scapy_endpoints import ScapyPeer, open_loopback_socket
 from harness.timing import Timing
-
-# `make previous-release` builds it.
-PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
-ROLES = ("store", "controller", "frontend", "node")
-# The run ends when the test closes the watched port.
-SCENARIO = """
-duration: 1s
-peers: [{name: rekeying, child_lifetime: 10s}]
-groups: [{name: a, count: 40, peer: rekeying, committed_rate: 1M, traffic: {packet_rate: 2000}}]
-events: [{at: 0s, name: end, action: expect_fault, watch: "127.0.3.1:7000", timeout: 30min}]
-"""
 
 
 def make_machine(number: int, *roles: str) -> Resource:
@@ -53,56 +40,6 @@ def deployment(tmp_path: Path, executable: Path) -> Iterator[Deployment]:
         yield managed_deployment
 
 
-def read_log(deployment: Deployment, name: str) -> str:
-    return (deployment.directory / f"{name}.log").read_text()
-
-
-@contextlib.contextmanager
-def serve_watched_port(deployment: Deployment) -> Iterator[None]:
-    with deployment.namespace.call_function(lambda: socketserver.TCPServer(
-            ("127.0.3.1", 7000), socketserver.BaseRequestHandler)) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield
-        finally:
-            server.shutdown()
-
-
-@contextlib.contextmanager
-def run_under_load(deployment: Deployment, timing: Timing) -> Iterator[None]:
-    """Require every promise, and no renegotiation, during the context."""
-    directory = deployment.directory
-    (directory / "scenario.yaml").write_text(SCENARIO)
-    with serve_watched_port(deployment):
-        load = deployment.start_process(
-            "load", deployment.executable.with_name("ipsecgw-load"), "run",
-            directory / "scenario.yaml", *deployment.api_options, "--address", "127.0.2.1",
-            "--frontend-group", "edge", "--report", directory / "report.json",
-            "--next-hop", "127.0.1.4:7410,127.0.1.5:7410,127.0.1.7:7410", *timing.get_arguments())
-        wait_until(lambda: "end: expecting" in read_log(deployment, "load"),
-                   "traffic flows", RUN_TIMEOUT_SECONDS)
-        yield
-        assert load.poll() is None, read_log(deployment, "load")
-    assert load.wait(RUN_TIMEOUT_SECONDS) == 0, read_log(deployment, "load")[-2000:]
-    report = json.loads((directory / "report.json").read_text())
-    assert report["renegotiation_count"] == 0 and report["rekey_count"] > 0
-
-
-def run_store_command(deployment: Deployment, *arguments: object) -> Resource:
-    return deployment.run_json("store", *arguments,
-                               "--config", deployment.get_config_path("controller-m1"))
-
-
-def wait_until_healthy(deployment: Deployment) -> None:
-    def list_voters() -> list[str]:
-        members = run_store_command(deployment, "status")["members"]
-        return sorted(member["name"] for member in members
-                      if member["state"] in ("leader", "follower"))
-
-    wait_until(lambda: list_voters() == deployment.list_names("store") and deployment.is_complete(),
-               "the store and the cluster are healthy", RUN_TIMEOUT_SECONDS)
-
-
 def add_routes(deployment: Deployment, subnet_index: int) -> None:
     """Give every network more routes than a tunnel's command carries."""
     networks = deployment.read_api("export")["networks"]
@@ -111,28 +48,6 @@ def add_routes(deployment: Deployment, subnet_index: int) -> None:
                               for index in range(10)]
     (deployment.directory / "networks.json").write_text(json.dumps({"networks": networks}))
     deployment.run_json("apply", "-f", "networks.json", *deployment.api_options)
-
-
-def retire_process(deployment: Deployment, name: str) -> None:
-    if name.startswith("node"):
-        deployment.run_json("node", "drain", name, *deployment.api_options)
-    deployment.stop_role(name)
-
-
-def start_again(deployment: Deployment, name: str) -> None:
-    deployment.start_role(name)
-    wait_until(lambda: re.search("is active|accepting IKE|controller .* started|as voting member",
-                                 read_log(deployment, name)), f"{name} has started")
-    if name.startswith("node"):
-        deployment.run_json("node", "undrain", name, *deployment.api_options)
-    wait_until_healthy(deployment)
-
-
-def restart_in_turn(deployment: Deployment, *roles: str) -> None:
-    for role in roles:
-        for name in deployment.list_names(role):
-            retire_process(deployment, name)
-            start_again(deployment, name)
 
 
 def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:

@@ -21,13 +21,19 @@ GROUPS = [{"name": "edge", "gateway_address": "192.0.2.1", "vxlan_address": "198
 class Deployment:
     """Processes have names such as "node-a", and start from `executable`."""
 
+    api_endpoint = "127.0.1.1:7402"
+    load_options = ["--address", "127.0.2.1", "--frontend-group", "edge",
+                    "--next-hop", "127.0.1.4:7410,127.0.1.5:7410,127.0.1.7:7410"]
+
     def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
         self.directory = directory
         self.stack = stack
+        stack.callback(self._remove_store_data)
         self.namespace = stack.enter_context(contextlib.closing(NetworkNamespace()))
         self.executable = IPSECGW
+        self.inventory_fields: Resource = {"frontend_groups": GROUPS}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.api_options = ["--endpoint", "127.0.1.1:7402",
+        self.api_options = ["--endpoint", self.api_endpoint,
                             "--token-file", str(directory / "out/client/api-token"),
                             "--ca-file", str(directory / "out/client/api-ca.pem")]
 
@@ -50,7 +56,7 @@ class Deployment:
 
     def generate_files(self, machines: list[Resource]) -> subprocess.CompletedProcess[str]:
         (self.directory / "inventory.yaml").write_text(
-            yaml.safe_dump({"frontend_groups": GROUPS, "machines": machines}))
+            yaml.safe_dump(self.inventory_fields | {"machines": machines}))
         return self.run_command(self.executable, "cluster", "generate",
                                 "--inventory", "inventory.yaml", "--output-dir", "out")
 
@@ -65,12 +71,18 @@ class Deployment:
     def list_names(self, role: str) -> list[str]:
         return sorted(name for name in self.processes if name.startswith(role))
 
+    def read_log(self, name: str) -> str:
+        return (self.directory / f"{name}.log").read_text()
+
+    def get_command_prefix(self, name: str) -> list[str]:
+        return self.namespace.command_prefix
+
     def start_process(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         log_path = self.directory / f"{name}.log"
         if log_path.exists():
             log_path.rename(f"{log_path}.{len(list(self.directory.glob(f'{name}.log*')))}")
         return self.stack.enter_context(run_in_background(
-            [*IN_NEW_SESSION, *self.namespace.command_prefix, *command], log_path))
+            [*IN_NEW_SESSION, *self.get_command_prefix(name), *command], log_path))
 
     def start_role(self, name: str) -> None:
         path = self.get_config_path(name)
@@ -97,12 +109,12 @@ class Deployment:
                 and all(sorted(member["name"] for member in cluster[f"{role}s"])
                         == self.list_names(role) for role in ("controller", "frontend")))
 
+    def _remove_store_data(self) -> None:
+        for path in self.directory.glob("out/machines/*/data"):
+            shutil.rmtree(path)  # etcd preallocates 128 MB.
+
 
 @contextlib.contextmanager
 def manage_deployment(directory: Path) -> Iterator[Deployment]:
-    try:
-        with contextlib.ExitStack() as stack:
-            yield Deployment(directory, stack)
-    finally:
-        for path in directory.glob("out/machines/*/data"):
-            shutil.rmtree(path)  # etcd preallocates 128 MB.
+    with contextlib.ExitStack() as stack:
+        yield Deployment(directory, stack)

@@ -1,0 +1,108 @@
+"""The example deployment on the direct path, across a routed internal network."""
+
+import contextlib
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import IPSECGW
+from harness.procedures import PREVIOUS_IPSECGW, ROLES, restart_in_turn, run_under_load
+from harness.process import wait_until
+from harness.routed_deployment import RoutedDeployment, make_machine
+from harness.timing import Timing
+
+STEERED_METRIC = "ipsecgw_frontend_steered_packets_total"
+RELAYED_METRIC = "ipsecgw_frontend_sent_packets_total"
+
+
+@pytest.fixture
+def deployment(tmp_path: Path) -> Iterator[RoutedDeployment]:
+    with contextlib.ExitStack() as stack:
+        yield RoutedDeployment(tmp_path, stack, machine_count=5)
+
+
+def check_direct_path(deployment: RoutedDeployment, frontends: list[str]) -> None:
+    """Require that frontends steer in the kernel, and send little more than IKE."""
+    def count_packets(metric: str) -> float:
+        return sum(deployment.sum_metric(name, metric) for name in frontends)
+
+    steered_count, relayed_count = count_packets(STEERED_METRIC), count_packets(RELAYED_METRIC)
+    wait_until(lambda: count_packets(STEERED_METRIC) > steered_count + 300, f"{frontends} steer")
+    relayed_count = count_packets(RELAYED_METRIC) - relayed_count
+    assert relayed_count < (count_packets(STEERED_METRIC) - steered_count) / 3
+
+
+def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timing: Timing) -> None:
+    deployment.generate_files([
+        make_machine(1, "store", "controller", "node"), make_machine(2, "node"),
+        make_machine(3, "frontend"), make_machine(4, "frontend", "node"),
+        make_machine(5, "frontend", "node")]).check_returncode()
+    deployment.start_roles()
+    deployment.start_bgp()
+    outside = deployment.namespace
+
+    with run_under_load(deployment, timing, fault_count=4) as declare_fault:
+        for name in deployment.list_names("frontend"):
+            check_direct_path(deployment, [name])
+
+        declare_fault()
+        deployment.processes["frontend-m3"].kill()
+        deployment.wait_for_next_hops({4, 5})
+        deployment.start_role("frontend-m3")
+        deployment.wait_for_next_hops({3, 4, 5})
+
+        declare_fault()
+        deployment.processes["frontend-m4"].send_signal(signal.SIGSTOP)
+        deployment.wait_for_next_hops({3, 5})
+        deployment.processes["frontend-m4"].send_signal(signal.SIGCONT)
+        deployment.wait_for_next_hops({3, 4, 5})
+
+        declare_fault()
+        outside.run_commands("ip link set vtep0-3 nomaster")  # Only BFD notices.
+        deployment.wait_for_next_hops({4, 5}, "vtep0")
+        outside.run_commands("ip link set vtep0-3 master vtep0")
+        deployment.wait_for_next_hops({3, 4, 5})
+
+        def count_tunnels(node: str) -> int:
+            tunnels = deployment.read_api("tunnel", "list")["tunnels"]
+            return sum(tunnel["node"] == node for tunnel in tunnels)
+
+        node = max(("node-m1", "node-m2"), key=count_tunnels)
+        assert count_tunnels(node) > 0
+        declare_fault()
+        outside.run_commands(f"ip link set wan0-{node[-1]} down")
+        wait_until(lambda: count_tunnels(node) == 0, "the tunnels leave the node without a carrier")
+        join_count = deployment.read_log(node).count("is active")
+
+        deployment.stop_role("frontend-m3")  # It is no fault, so it must lose nothing.
+        deployment.wait_for_next_hops({4, 5})
+
+        assert deployment.read_log(node).count("is active") == join_count
+        outside.run_commands(f"ip link set wan0-{node[-1]} up")
+        wait_until(lambda: deployment.read_log(node).count("is active") > join_count,
+                   "the node joins again")
+
+
+@pytest.mark.acceptance
+def test_previous_release_changes_over_to_the_direct_path(deployment: RoutedDeployment) -> None:
+    machines = [*(make_machine(number, "store", "controller", "node") for number in (1, 2, 3)),
+                make_machine(4, "frontend"), make_machine(5, "frontend", "node")]
+    deployment.inventory_fields = {
+        "frontend_groups": [{"gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1",
+                             "addressing": "keepalived"}], "mtu": 9000, "workers": 2}
+    deployment.executable = PREVIOUS_IPSECGW
+    deployment.generate_files(machines).check_returncode()
+    deployment.start_roles()
+    deployment.start_keepalived()
+
+    with run_under_load(deployment, Timing(has_limits=True)):
+        deployment.executable = IPSECGW
+        restart_in_turn(deployment, *ROLES)
+
+        deployment.inventory_fields["data_path"] = "direct"
+        deployment.generate_files(machines).check_returncode()
+        restart_in_turn(deployment, "frontend", "node")
+
+        check_direct_path(deployment, deployment.list_names("frontend"))
