@@ -13,7 +13,8 @@ constexpr std::string_view bpf_privileges =
 constexpr std::string_view packet_socket_privileges =
     "AmbientCapabilities=CAP_NET_RAW\n"
     "CapabilityBoundingSet=CAP_NET_RAW\n"
-    "RestrictAddressFamilies=AF_PACKET\n";
+    "RestrictAddressFamilies=AF_PACKET AF_XDP\n"
+    "LimitMEMLOCK=infinity\n";
 
 std::pair<std::filesystem::path, std::string> make_drop_in(std::string_view unit,
                                                            std::string_view directives) {
