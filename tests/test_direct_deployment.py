@@ -46,6 +46,8 @@ def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timin
     with run_under_load(deployment, timing, fault_count=4) as declare_fault:
         for name in deployment.list_names("frontend"):
             check_direct_path(deployment, [name])
+        for name in deployment.list_names("node"):
+            assert "without AF_XDP" not in deployment.read_log(name)
 
         declare_fault()
         deployment.processes["frontend-m3"].kill()
@@ -60,9 +62,9 @@ def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timin
         deployment.wait_for_next_hops({3, 4, 5})
 
         declare_fault()
-        outside.run_commands("ip link set vtep0-3 nomaster")  # Only BFD notices.
+        outside.run_commands("bridge link set dev vtep0-3 state disabled")  # Only BFD notices.
         deployment.wait_for_next_hops({4, 5}, "vtep0")
-        outside.run_commands("ip link set vtep0-3 master vtep0")
+        outside.run_commands("bridge link set dev vtep0-3 state forwarding")
         deployment.wait_for_next_hops({3, 4, 5})
 
         def count_tunnels(node: str) -> int:
@@ -72,15 +74,15 @@ def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timin
         node = max(("node-m1", "node-m2"), key=count_tunnels)
         assert count_tunnels(node) > 0
         declare_fault()
-        outside.run_commands(f"ip link set wan0-{node[-1]} down")
-        wait_until(lambda: count_tunnels(node) == 0, "the tunnels leave the node without a carrier")
+        outside.run_commands(f"bridge link set dev wan0-{node[-1]} state disabled")
+        wait_until(lambda: count_tunnels(node) == 0, "the tunnels leave the node without a router")
         join_count = deployment.read_log(node).count("is active")
 
         deployment.stop_role("frontend-m3")  # It is no fault, so it must lose nothing.
         deployment.wait_for_next_hops({4, 5})
 
         assert deployment.read_log(node).count("is active") == join_count
-        outside.run_commands(f"ip link set wan0-{node[-1]} up")
+        outside.run_commands(f"bridge link set dev wan0-{node[-1]} state forwarding")
         wait_until(lambda: deployment.read_log(node).count("is active") > join_count,
                    "the node joins again")
 

@@ -76,13 +76,13 @@ class RoutedDeployment(Deployment):
 
     def _create_machine(self, number: int) -> NetworkNamespace:
         machine = self._create_namespace()
-        machine.run_commands(f"sysctl --load {PACKAGING_DIRECTORY}/examples/sysctl.conf")
         self._connect_internal_link(machine, number)
         for interface, subnet in OUTSIDE_SUBNETS.items():
             machine.add_veth_pair(interface, self.namespace, f"{interface}-{number}")
             machine.configure_interface(interface, f"{subnet}.{FIRST_OUTSIDE_HOST + number}")
             self.namespace.run_commands(f"ip link set {interface}-{number} master {interface} up")
         machine.run_commands("ip route add default via 192.0.2.254")
+        machine.run_commands(f"sysctl --load {PACKAGING_DIRECTORY}/examples/sysctl.conf")
         return machine
 
     def read_unit_values(self, name: str, directive: str) -> list[str]:

@@ -10,11 +10,11 @@ constexpr std::string_view bpf_privileges =
     "AmbientCapabilities=CAP_BPF CAP_PERFMON CAP_NET_ADMIN\n"
     "CapabilityBoundingSet=CAP_BPF CAP_PERFMON CAP_NET_ADMIN\n"
     "SystemCallFilter=bpf\n";
+// An AF_XDP socket locks its frames in memory.
 constexpr std::string_view packet_socket_privileges =
-    "AmbientCapabilities=CAP_NET_RAW\n"
-    "CapabilityBoundingSet=CAP_NET_RAW\n"
-    "RestrictAddressFamilies=AF_PACKET AF_XDP\n"
-    "LimitMEMLOCK=infinity\n";
+    "AmbientCapabilities=CAP_NET_RAW CAP_IPC_LOCK\n"
+    "CapabilityBoundingSet=CAP_NET_RAW CAP_IPC_LOCK\n"
+    "RestrictAddressFamilies=AF_PACKET AF_XDP\n";
 
 std::pair<std::filesystem::path, std::string> make_drop_in(std::string_view unit,
                                                            std::string_view directives) {
