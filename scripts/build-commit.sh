@@ -12,5 +12,6 @@ if [[ ! -e $directory/commit-$2 ]]; then
   touch "$directory/commit-$2"
 fi
 cd "$directory"
+scripts/install-packages.sh build
 cmake --preset release
 cmake --build --preset release --target "${@:3}"
