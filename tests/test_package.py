@@ -14,7 +14,7 @@ from harness.process import REPOSITORY_DIRECTORY, TIMEOUT_SECONDS, run_command, 
 from harness.store import kill_processes
 from harness.timing import Timing
 
-UNITS = ("controller", "frontend", "frontend@2", "node", "store")
+UNITS = ("announce", "controller", "frontend", "frontend@2", "node", "store")
 AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
 
 
@@ -44,20 +44,35 @@ def test_manual_describes_every_command_group(root: Path) -> None:
         assert command in result.stdout
 
 
-def test_units_are_valid_and_confined(root: Path) -> None:
-    shutil.copytree("/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True,
-                    dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.wants"))
-    shutil.copy("/bin/systemd-tmpfiles", root / "usr/bin")
+def generate_example(root: Path, output_directory: Path) -> None:
+    run_command([root / "usr/bin/ipsecgw", "cluster", "generate", "--output-dir", output_directory,
+                 "--inventory", root / "usr/share/doc/ipsecgw/examples/inventory.yaml"])
+
+
+def check_units(root: Path, max_exposure: int) -> None:
     for unit in (f"ipsecgw-{name}.service" for name in UNITS):
         assert run_command(["systemd-analyze", "verify", "--root", root, "--man=no",
                             unit]).stderr == ""
         run_command(["systemd-analyze", "security", "--root", root, "--offline=yes",
-                     "--threshold=25", unit])
+                     f"--threshold={max_exposure}", unit])
+
+
+def test_units_are_valid_and_confined(root: Path, tmp_path: Path) -> None:
+    shutil.copytree("/lib/systemd/system", root / "usr/lib/systemd/system", symlinks=True,
+                    dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.wants"))
+    for program in ("/bin/systemd-tmpfiles", "/bin/ip", "/usr/sbin/birdc"):
+        shutil.copy(program, root / "usr/bin")
+    check_units(root, max_exposure=25)
+
+    generate_example(root, tmp_path)
+    for machine in ("e1", "n1"):
+        run_command(["cp", "-r", "--no-preserve=mode", f"{tmp_path}/machines/{machine}/systemd/.",
+                     root / "usr/lib/systemd/system"])
+    check_units(root, max_exposure=25)
 
 
 def test_each_role_can_read_only_its_own_secrets(root: Path, tmp_path: Path) -> None:
-    run_command([root / "usr/bin/ipsecgw", "cluster", "generate", "--output-dir", tmp_path,
-                 "--inventory", root / "usr/share/doc/ipsecgw/examples/inventory.yaml"])
+    generate_example(root, tmp_path)
     for machine in ("c1", "e1", "n1"):
         shutil.copytree(tmp_path / "machines" / machine, root / "etc/ipsecgw", dirs_exist_ok=True)
 

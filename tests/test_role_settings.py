@@ -81,7 +81,7 @@ def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) ->
     ({"node": {"wrokers": 2}}, "the node of machine 'n1': wrokers: unknown field"),
     ({"node": "fast"}, "node: expected an object"),
     ({"store": {"tls": "off"}}, "the store of machine 'c1': tls: expected an object"),
-    ({"frontend": {"edge": "xdp"}}, "the frontend of machine 'e1': xdp: needs peer_interface")])
+    ({"frontend": {}}, "the frontend of machine 'e1': peer_interfaces: is required")])
 def test_field_that_a_role_would_refuse_is_refused_at_once(tmp_path: Path, fields: Resource,
                                                            expected_error: str) -> None:
     result = generate_files(tmp_path, load_inventory() | fields)
@@ -121,10 +121,35 @@ def test_manual_edit_is_not_discarded(tmp_path: Path) -> None:
 
 
 def test_defaults_that_release_0_2_0_wrote_are_not_edits(tmp_path: Path) -> None:
-    generate_files(tmp_path, load_inventory()).check_returncode()
+    inventory = load_inventory()
+    del inventory["mtu"]
+    generate_files(tmp_path, inventory).check_returncode()
     edit_role_file(tmp_path, "e1", "frontend", {"mtu": 1500, "raw_esp": False})
 
+    generate_files(tmp_path, inventory).check_returncode()
+
+
+def test_return_to_the_relay_revokes_the_privileges(tmp_path: Path) -> None:
+    def count_privileged_units() -> int:
+        return sum("CAP_" in path.read_text() for path in tmp_path.glob("out/**/systemd/*/*"))
+
     generate_files(tmp_path, load_inventory()).check_returncode()
+    assert count_privileged_units() == 8
+    generate_files(tmp_path, load_inventory() | {"data_path": "relay"}).check_returncode()
+    assert count_privileged_units() == 0
+
+
+@pytest.mark.parametrize("group_fields, machine_fields, expected_error", [
+    ({"addressing": "local"}, {}, "frontend_groups[0].bgp: needs a group with `addressing: bgp`"),
+    ({"bgp": {"local_as": 1}}, {"router_as": 2}, "machines[3].bgp: needs peer_routers"),
+    ({}, {"tenant_routers": "fd00::1"}, "machines[3].bgp.tenant_routers: expected the IP version")])
+def test_invalid_bgp_section_is_refused(tmp_path: Path, group_fields: Resource,
+                                        machine_fields: Resource, expected_error: str) -> None:
+    inventory = load_inventory()
+    inventory["frontend_groups"][0] |= group_fields
+    inventory["machines"][3]["bgp"] = machine_fields
+
+    assert expected_error in generate_files(tmp_path, inventory).stderr
 
 
 def test_local_cluster_of_release_0_2_0_keeps_its_settings(new_cluster: Cluster) -> None:
