@@ -88,7 +88,6 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
           absl::AsciiStrToLower(reader.read_optional("group", parse_string).value_or("default")),
       .data_path = settings::data_path.read_value(reader),
       .uses_xdp_steering = settings::xdp_steering.read_value(reader),
-      .max_worker_packet_rate = settings::max_worker_packet_rate.read_value(reader),
       .batch_interval = settings::batch_interval.read_value(reader),
       .forwarder_core =
           reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),

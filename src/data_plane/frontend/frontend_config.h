@@ -42,7 +42,6 @@ struct FrontendConfig {
   // because XDP precedes GRO, so bulk traffic costs more, and an interface takes only one front
   // end. Turn it on for small packets on a card with native XDP. See journal/kernel-steering.md.
   bool uses_xdp_steering = false;
-  std::uint64_t max_worker_packet_rate = 0;  // Zero is unlimited.
   Duration batch_interval = default_batch_interval;
   std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
   std::size_t mtu = default_link_mtu;  // Of the internal network.

@@ -60,7 +60,6 @@ TEST(FrontendConfigTest, NamesTheInvalidField) {
       {"mtu", "575"},
       {"edge", "xdp"},
       {"peer_interfaces", "a b c d e f g h i j k l m n o p"},
-      {"xdp", "{mode: native}"},
       {"ike_endpoint", "192.0.2.1:0"},
       {"ike_endpoint", "'[::]:500'"},
       {"nat_t_endpoint", "192.0.2.1:500"},

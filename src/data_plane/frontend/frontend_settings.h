@@ -23,11 +23,4 @@ inline constexpr Setting<bool> xdp_steering{
     .description = "On the direct path, steer in the network card's driver. For small packets",
     .default_value = false};
 
-inline constexpr Setting<std::uint64_t> max_worker_packet_rate{
-    .path = "max_worker_packet_rate",
-    .type = setting_types::packet_rate,
-    .description = "On the direct path, a worker gets only committed packets beyond this rate",
-    .default_value = 1'000'000,
-    .range = {{1000, 100'000'000}}};
-
 }  // namespace ipsecgw::settings

@@ -103,8 +103,7 @@ struct TunnelLimits {
   X(no_route)                             \
   X(unknown_tunnel)                       \
   X(no_worker)                            \
-  X(worker_rate_limit)                    \
-  X(above_fair_share)
+  X(worker_rate_limit)
 
 #define IPSECGW_DECLARE_VERDICT(name) verdict_##name,
 enum SteeringVerdict {

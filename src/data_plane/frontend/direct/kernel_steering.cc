@@ -16,8 +16,11 @@ extern "C" const std::uint32_t steering_program_object_size;
 namespace ipsecgw {
 namespace {
 
-// With max_worker_packet_rate, it gives the bit rate at which aggregates use up a worker's budget.
-constexpr double budget_bits_per_packet = 40'000;
+// A worker's budget is what it gets from one front end before packets are compared with their
+// commitments. A larger pool has more front ends, each with a smaller part of a worker's traffic.
+constexpr double pool_budget_packet_rate = 4'000'000;
+constexpr double max_budget_packet_rate = 400'000;
+constexpr double budget_bits_per_packet = 8000;
 constexpr int max_retry_count = 1024;
 
 template <typename Value>
@@ -35,9 +38,7 @@ SteeringSide make_side(const Endpoint& endpoint, bool accepts_raw_esp) {
 
 SteeringProgramConfig make_program_config(const FrontendConfig& config,
                                           const Endpoint& link_endpoint) {
-  const auto packet_rate = static_cast<double>(config.max_worker_packet_rate);
   SteeringProgramConfig result{
-      .worker_cost = make_meter_cost(packet_rate, packet_rate * budget_bits_per_packet),
       .link_port = htons(link_endpoint.port),
       .is_link_ipv4 = link_endpoint.address.is_ipv4(),
       .sides = {make_side(config.edge.nat_t_endpoint, config.edge.accepts_raw_esp),
@@ -216,6 +217,14 @@ void KernelSteering::set_limits(TunnelIndex tunnel_index, const TunnelLimits* li
   for (const ClassLimit& limit : limits->classes) {
     if (limit.expiry_time > expiry_time) expiry_time = limit.expiry_time;
   }
+}
+
+void KernelSteering::add_worker(LinkMemberId worker, std::uint32_t slot, const Endpoint& endpoint) {
+  paths_.add_worker(worker, arrays_.workers.get_values<WorkerEntry>()[slot], endpoint);
+  const double packet_rate =
+      std::min(pool_budget_packet_rate / static_cast<double>(paths_.get_worker_count()),
+               max_budget_packet_rate);
+  get_config().worker_cost = make_meter_cost(packet_rate, packet_rate * budget_bits_per_packet);
 }
 
 void KernelSteering::set_target(TunnelIndex tunnel_index, std::uint32_t target) {

@@ -42,9 +42,7 @@ class KernelSteering final : public SteeringMirror {
   void set_commitment(TunnelIndex tunnel_index, const TunnelCommitment* commitment) override;
   void set_limits(TunnelIndex tunnel_index, const TunnelLimits* limits) override;
   void set_target(TunnelIndex tunnel_index, std::uint32_t target) override;
-  void add_worker(LinkMemberId worker, std::uint32_t slot, const Endpoint& endpoint) override {
-    paths_.add_worker(worker, arrays_.workers.get_values<WorkerEntry>()[slot], endpoint);
-  }
+  void add_worker(LinkMemberId worker, std::uint32_t slot, const Endpoint& endpoint) override;
   void remove_worker(LinkMemberId worker) override { paths_.remove_worker(worker); }
   void set_worker_kind(LinkMemberId worker, std::optional<ProbeResponseKind> kind) override {
     paths_.set_kind(worker, kind);

@@ -39,10 +39,8 @@ struct ProgramResult {
 
 // A base class, because the Forwarder needs its mirror at construction.
 struct SteeringMachine {
-  SteeringMachine(LinkMemberId frontend, std::string_view nat_t_endpoint,
-                  std::uint64_t max_worker_packet_rate)
+  SteeringMachine(LinkMemberId frontend, std::string_view nat_t_endpoint)
       : config{.uses_xdp_steering = true,
-               .max_worker_packet_rate = max_worker_packet_rate,
                .edge = {.nat_t_endpoint = make_endpoint(nat_t_endpoint),
                         .vxlan_endpoint = make_endpoint("198.51.100.1:4789"),
                         .accepts_raw_esp = true,
@@ -62,9 +60,8 @@ struct SteeringMachine {
 
 class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
  protected:
-  explicit KernelSteeringTest(std::string_view nat_t_endpoint = "192.0.2.1:4500",
-                              std::uint64_t max_worker_packet_rate = 0)
-      : SteeringMachine(make_link_member_id(frontend_id), nat_t_endpoint, max_worker_packet_rate),
+  explicit KernelSteeringTest(std::string_view nat_t_endpoint = "192.0.2.1:4500")
+      : SteeringMachine(make_link_member_id(frontend_id), nat_t_endpoint),
         ForwarderFixture(steering.get()) {}
 
   void SetUp() override {
@@ -147,10 +144,14 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
     return {};
   }
 
-  int count_steered_packets(ByteSpan packet, int packet_count) const {
-    int steered_count = 0;
-    while (packet_count-- > 0) steered_count += run_program(packet).action == Action::steered;
-    return steered_count;
+  int count_unmarked_packets(ByteSpan packet, int packet_count) const {
+    int unmarked_count = 0;
+    while (packet_count-- > 0) {
+      const auto [action, output] = run_program(packet);
+      unmarked_count +=
+          action == Action::steered && output[link_headers_size + 1] < steered_excess_flag;
+    }
+    return unmarked_count;
   }
 
   std::optional<DropReason> take_kernel_drop() {
@@ -400,11 +401,11 @@ TEST_F(KernelSteeringTest, AppliesTheRateLimitOfAWorker) {
   receive_segments(workers_[0]);
 
   const Bytes packet = make_vxlan_packet(make_tenant_payload("10.1.0.1:1"));
-  EXPECT_EQ(count_steered_packets(packet, 100), 1);
+  EXPECT_EQ(count_unmarked_packets(packet, 100), 1);
   EXPECT_THAT(steering->read_tunnel_drops(1), ElementsAre(Pair(DropReason::worker_rate_limit, 99)));
-  EXPECT_EQ(count_steered_packets(make_nat_t_packet(make_esp_packet(1)), 100), 100);
+  EXPECT_EQ(count_unmarked_packets(make_nat_t_packet(make_esp_packet(1)), 100), 100);
   steer_tunnel(make_tunnel_target(1, initial_epoch + 1, workers_[2].id));
-  EXPECT_EQ(count_steered_packets(packet, 100), 100);
+  EXPECT_EQ(count_unmarked_packets(packet, 100), 100);
 }
 
 TEST_F(KernelSteeringTest, CountsTheDropsOfANetwork) {
@@ -414,11 +415,9 @@ TEST_F(KernelSteeringTest, CountsTheDropsOfANetwork) {
               ElementsAre(Pair(DropReason::unknown_vtep, 1), Pair(DropReason::no_route, 1)));
 }
 
-struct KernelFloodTest : KernelSteeringTest {
-  KernelFloodTest() : KernelSteeringTest("192.0.2.1:4500", /*max_worker_packet_rate=*/1) {}
-};
-
-TEST_F(KernelFloodTest, PassesOnlyCommitmentsBeyondTheBudgetOfAWorker) {
+TEST_F(KernelSteeringTest, MarksAllButCommitmentsBeyondTheBudgetOfAWorker) {
+  const MemoryMapping program_config = steering->get_object().map_array(".data.config").value();
+  program_config.get_values<SteeringProgramConfig>()[0].worker_cost = make_meter_cost(1);
   proto::SteeringUpdate update = make_next_update();
   proto::SteeringTunnel& tunnel =
       add_tunnel(update, make_tunnel_target(1, initial_epoch, workers_[0].id), 100, "10.1.0.0/16");
@@ -431,17 +430,31 @@ TEST_F(KernelFloodTest, PassesOnlyCommitmentsBeyondTheBudgetOfAWorker) {
   int forged_count = 0;
   for (int index = 0; index < 2000; ++index) {
     const Endpoint source = make_endpoint(fmt::format("198.18.{}.{}:1", index / 250, index % 250));
-    forged_count += count_steered_packets(
+    forged_count += count_unmarked_packets(
         make_datagram_packet(source, config.edge.nat_t_endpoint, make_esp_packet(1)), 1);
   }
   const int flood_count =
-      count_steered_packets(make_vxlan_packet(make_tenant_payload("10.1.0.1:1")), 5000);
+      count_unmarked_packets(make_vxlan_packet(make_tenant_payload("10.1.0.1:1")), 5000);
 
   const double elapsed_seconds = to_seconds(Clock::now() - start_time);
   EXPECT_LE(forged_count, 2 + elapsed_seconds);
   EXPECT_GE(flood_count, 250);
   EXPECT_LE(flood_count, 270 + 1000 * elapsed_seconds);
-  EXPECT_EQ(count_steered_packets(make_nat_t_packet(make_esp_packet(1)), 250), 250);
+  EXPECT_EQ(count_unmarked_packets(make_nat_t_packet(make_esp_packet(1)), 250), 250);
+}
+
+TEST_F(KernelSteeringTest, IsIdleOnlyWhileAMapIsTooSmall) {
+  const Bytes packet = make_nat_t_packet(make_esp_packet(1));
+  const auto set_commitments = [&](TunnelIndex first, TunnelIndex last,
+                                   const TunnelCommitment* value) {
+    for (TunnelIndex index = first; index <= last; ++index) steering->set_commitment(index, value);
+    steering->set_lease(time_);
+    return run_program(packet).action;
+  };
+  const TunnelCommitment commitment;
+  EXPECT_EQ(set_commitments(1, 250'000, &commitment), Action::steered);
+  EXPECT_EQ(set_commitments(250'001, 263'000, &commitment), Action::ignored);
+  EXPECT_EQ(set_commitments(1000, 2000, nullptr), Action::steered);
 }
 
 struct KernelIpv6Test : KernelSteeringTest {

@@ -17,6 +17,7 @@ struct Frame {
 
   __u32 path;
   __u32 output_index;
+  __u32 is_excess;
 };
 
 static __always_inline __u64 sum_words(const __u32* words, int word_count) {
@@ -126,7 +127,8 @@ static __always_inline int write_encapsulation(const struct SteeringContext* con
   const __u32 index = packet->tunnel_index;
   const struct SteeredHeader steered = {
       .kind = packet->is_from_tenant ? tenant_kind : steered_kind_esp,
-      .tunnel_index = {index >> 16, index >> 8, index},
+      .tunnel_index = {index >> 16 | (frame->is_excess ? steered_excess_flag : 0), index >> 8,
+                       index},
       .counter = bpf_htonl(__sync_fetch_and_add(&worker->counter, 1)),
       .link_id = worker->link_id};
   return config.is_link_ipv4 ? write_headers(context, frame, &steered, worker, 1)

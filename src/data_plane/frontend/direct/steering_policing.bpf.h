@@ -4,9 +4,8 @@
 
 #include "steering_tables.bpf.h"
 
-enum { worker_burst_nanoseconds = 10000000 };
-// A worker discards that many segments of an aggregate in the time of one single packet.
-enum { segments_per_packet_cost = 4 };
+// It exceeds the step of the coarse clock.
+enum { worker_burst_nanoseconds = 20000000 };
 
 // Returns null if the kernel has no memory for it.
 static __always_inline struct SteeringAccount* open_account(__u32 key) {
@@ -29,6 +28,7 @@ static __always_inline int charge_commitment(__u32 account_key, __u32 side_index
 // Anyone can send ESP with a tunnel's SPI, so only that from its peer's address counts.
 static __always_inline int is_committed(const struct SteeringPacket* packet,
                                         struct MeterCharge charge) {
+  charge.time = bpf_ktime_get_ns();
   const __u32 tunnel_index = packet->tunnel_index;
   const __u32 side_index = packet->is_from_tenant & 1;
   const struct CommitmentEntry* entry = bpf_map_lookup_elem(&commitments, &tunnel_index);
@@ -39,25 +39,24 @@ static __always_inline int is_committed(const struct SteeringPacket* packet,
                             charge));
 }
 
-// Without overload, this touches only the worker's entry.
-static __always_inline enum SteeringVerdict police_packet(struct WorkerEntry* worker,
-                                                          const struct SteeringPacket* packet,
-                                                          struct MeterCharge charge) {
-  if (charge.time < worker->limit_expiry_time) {
-    const __u32 tunnel_index = packet->tunnel_index;
-    const struct TunnelLimits* entry = bpf_map_lookup_elem(&limits, &tunnel_index);
-    if (entry) {
-      struct SteeringAccount* account = open_account(tunnel_index);
-      if (account &&
-          apply_tunnel_limits(entry, account->limit_meters, packet, charge) != verdict_accepted) {
-        return verdict_worker_rate_limit;
-      }
-    }
-  }
-  const struct MeterCharge entry_charge = {
-      charge.time, 1 + charge.packet_count / segments_per_packet_cost, charge.byte_count};
-  return charge_meter(&worker->meter, config.worker_cost, worker_burst_nanoseconds, entry_charge) ||
-                 is_committed(packet, charge)
-             ? verdict_accepted
-             : verdict_above_fair_share;
+// In both functions, charge has the coarse time. Without overload they use only the worker's entry.
+static __always_inline enum SteeringVerdict apply_worker_limits(const struct WorkerEntry* worker,
+                                                                const struct SteeringPacket* packet,
+                                                                struct MeterCharge charge) {
+  if (charge.time >= worker->limit_expiry_time) return verdict_accepted;
+  const __u32 tunnel_index = packet->tunnel_index;
+  const struct TunnelLimits* entry = bpf_map_lookup_elem(&limits, &tunnel_index);
+  if (!entry) return verdict_accepted;
+  struct SteeringAccount* account = open_account(tunnel_index);
+  if (!account) return verdict_accepted;
+  charge.time = bpf_ktime_get_ns();
+  return apply_tunnel_limits(entry, account->limit_meters, packet, charge);
+}
+
+// Traffic within the worker's budget is too little to fill its queue, and so is not classified.
+static __always_inline int is_excess(struct WorkerEntry* worker,
+                                     const struct SteeringPacket* packet,
+                                     struct MeterCharge charge) {
+  return !charge_meter(&worker->meter, config.worker_cost, worker_burst_nanoseconds, charge) &&
+         !is_committed(packet, charge);
 }

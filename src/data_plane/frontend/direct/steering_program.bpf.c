@@ -178,8 +178,9 @@ static __always_inline enum Outcome forward_packet(const struct SteeringContext*
     return outcome_ignored;
   }
   const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size};
-  verdict = police_packet(worker, packet, charge);
+  verdict = apply_worker_limits(worker, packet, charge);
   if (verdict != verdict_accepted) return count_verdict(cpu, frame, packet, verdict);
+  frame->is_excess = is_excess(worker, packet, charge);
   const enum HeaderRoom room = add_header_room(context, frame);
   if (room == header_room_refused) return outcome_ignored;
   if (room == header_room_malformed || !write_encapsulation(context, frame, packet, worker)) {
@@ -195,7 +196,7 @@ static __always_inline enum Outcome steer_frame(const struct SteeringContext* co
                      : !parse_outer_headers(context, frame, 0, &packet)) {
     return outcome_ignored;
   }
-  const __s64 time = bpf_ktime_get_ns();
+  const __s64 time = bpf_ktime_get_coarse_ns();
   const __u32 cpu_index = bpf_get_smp_processor_id();
   struct SteeringCpuState* cpu = bpf_map_lookup_elem(&cpu_states, &cpu_index);
   if (time >= config.lease_expiry_time || !cpu) return outcome_ignored;

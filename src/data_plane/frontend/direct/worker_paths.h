@@ -21,6 +21,7 @@ class WorkerPaths {
   void set_kind(LinkMemberId worker, std::optional<ProbeResponseKind> kind);
 
   void update_paths(TimePoint current_time);
+  [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
 
  private:
   struct Worker {

@@ -11,6 +11,7 @@ enum {
 // Each has its own cache line.
 struct __attribute__((aligned(64))) ReceiveRingState {
   __u64 drop_count;
+  __u64 excess_drop_count;
   // Set by a reader that waits for the descriptor. The writer that clears it wakes the reader.
   __u32 needs_wake_up;
 };

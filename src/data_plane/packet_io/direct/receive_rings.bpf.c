@@ -12,6 +12,7 @@
 #include <bpf/bpf_helpers.h>
 
 #include "receive_ring_layout.h"
+#include "steered_header.h"
 
 enum { ipv4_fragment_mask = 0x3fff };  // More Fragments and the offset.
 enum { cache_line_size = 64 };
@@ -92,6 +93,15 @@ static __always_inline int append_record(void* ring, struct ReceiveRingState* st
   return 1;
 }
 
+static __always_inline int is_excess_without_room(void* ring, struct __sk_buff* packet,
+                                                  __u32 offset) {
+  __u8 header[2];
+  return bpf_skb_load_bytes(packet, offset, header, sizeof(header)) == 0 &&
+         header[0] >= steered_kind_esp && header[0] <= steered_kind_tenant_aggregate &&
+         (header[1] & steered_excess_flag) != 0 &&
+         2 * bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA) > bpf_ringbuf_query(ring, BPF_RB_RING_SIZE);
+}
+
 SEC("tc")
 int ipsecgw_receive(struct __sk_buff* packet) {
   const __u32 zero = 0;
@@ -124,8 +134,11 @@ int ipsecgw_receive(struct __sk_buff* packet) {
   record.receive_nanoseconds = bpf_ktime_get_ns();
   record.source_port = bpf_ntohs(udp.source);
   record.payload_size = size;
-  if (!append_record(ring, state, &record, packet, offset, size)) {
-    __sync_fetch_and_add(&state->drop_count, packet->gso_segs > 1 ? packet->gso_segs : 1);
+  const __u32 segment_count = packet->gso_segs > 1 ? packet->gso_segs : 1;
+  if (is_excess_without_room(ring, packet, offset)) {
+    __sync_fetch_and_add(&state->excess_drop_count, segment_count);
+  } else if (!append_record(ring, state, &record, packet, offset, size)) {
+    __sync_fetch_and_add(&state->drop_count, segment_count);
   }
   return TC_ACT_SHOT;
 }

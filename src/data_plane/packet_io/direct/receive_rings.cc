@@ -73,6 +73,9 @@ class RingInput final : public DatagramInput {
     const std::uint64_t drop_count = load_value(state_.drop_count);
     options_.drops->count_drop(DropReason::receive_buffer_full,
                                drop_count - std::exchange(drop_count_, drop_count));
+    const std::uint64_t excess_count = load_value(state_.excess_drop_count);
+    options_.drops->count_drop(DropReason::above_fair_share,
+                               excess_count - std::exchange(excess_drop_count_, excess_count));
 
     const std::uint64_t end_position = load_value(readable_.get_values<std::uint64_t>().front());
     const TimePoint read_time = Clock::now();
@@ -120,6 +123,7 @@ class RingInput final : public DatagramInput {
   MutableByteSpan data_;
   std::uint64_t position_ = 0;  // The end of the latest batch.
   std::uint64_t drop_count_ = 0;
+  std::uint64_t excess_drop_count_ = 0;
   Bytes copies_;  // Writable copies of the payloads that are not steered. It never reallocates.
   std::vector<ReceivedDatagram> datagrams_;
 };

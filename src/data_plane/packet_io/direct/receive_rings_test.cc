@@ -102,11 +102,23 @@ TEST_P(ReceiveRingsTest, SplitsAggregatesAsASocketDoes) {
 TEST_P(ReceiveRingsTest, CountsWhatAFullRingDrops) {
   constexpr std::size_t sent_count = 200;
   for (std::size_t index = 0; index < sent_count; ++index) {
-    send_payloads(*receiver_, {make_payload(1000, index)});
+    send_payloads(*receiver_, {Bytes(1000)});
   }
   const std::size_t received_count = receive_payloads(ring_, 1).size();
   EXPECT_THAT(received_count, testing::AllOf(testing::Gt(90), testing::Lt(128)));
   EXPECT_EQ(drops_.get_count(DropReason::receive_buffer_full), sent_count - received_count);
+}
+
+TEST_P(ReceiveRingsTest, KeepsHalfOfTheRingForCommittedPackets) {
+  Bytes payload = make_steered_payload(1000);
+  payload[1] = steered_excess_flag;
+  for (int count = 0; count < 200; ++count) send_payloads(*receiver_, {payload});
+  payload[1] = 0;
+  for (int count = 0; count < 40; ++count) send_payloads(*receiver_, {payload});
+
+  const std::vector<Bytes> payloads = receive_payloads(ring_, 1);
+  EXPECT_EQ(std::ranges::count(payloads, payload), 40);
+  EXPECT_EQ(drops_.get_count(DropReason::above_fair_share), 240 - payloads.size());
 }
 
 TEST_P(ReceiveRingsTest, WakesASleepingThreadWhichThenSleepsAgain) {

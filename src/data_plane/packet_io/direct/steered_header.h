@@ -17,9 +17,13 @@ enum SteeredKind {
   steered_kind_tenant_aggregate = 0x53,
 };
 
+// In the first byte of tunnel_index. The packet is above its tunnel's commitment, and so may not
+// use the second half of the worker's queue.
+enum { steered_excess_flag = 0x80 };
+
 struct SteeredHeader {
   __u8 kind;
-  __u8 tunnel_index[3];  // Big-endian.
+  __u8 tunnel_index[3];  // Big-endian, in the lower 20 bits.
   // Counts the packets of this link on all CPUs. It wraps, and never restarts under one link_id.
   // The segments of a GSO aggregate share one value.
   __be32 counter;

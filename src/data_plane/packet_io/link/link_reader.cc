@@ -54,11 +54,12 @@ Expected<SteeredPacket, DropReason> LinkReader::read_steered_datagram(
                           : link->steered_filter.accept_counter(counter);
   // ESP with a seen counter may be a further part of an aggregate. Its SA rejects duplicates.
   if (!is_new && !is_esp) return make_unexpected(DropReason::duplicate_segment);
-  return SteeredPacket{.sender = link->sender,
-                       .is_esp = is_esp,
-                       .tunnel_index = read_big_endian<std::uint32_t>(payload.data()) & 0xff'ffffU,
-                       .ip_packet = ip_packet,
-                       .segment_size = datagram.segment_size};
+  return SteeredPacket{
+      .sender = link->sender,
+      .is_esp = is_esp,
+      .tunnel_index = read_big_endian<std::uint32_t>(payload.data()) & max_tunnel_index,
+      .ip_packet = ip_packet,
+      .segment_size = datagram.segment_size};
 }
 
 Expected<void, DropReason> LinkReader::read_segment(const ReceivedDatagram& datagram) {
