@@ -70,6 +70,22 @@ TEST_F(MembershipJoinTest, RebalancesWitnessesAfterDomainsJoinOneByOne) {
   EXPECT_LE(get_max_ledger_count(), 4);
 }
 
+TEST_F(MembershipJoinTest, NodesComeToWitnessEachOther) {
+  for (std::size_t index = 0; index < 16; ++index) {
+    start_node(fmt::format("node-{}", index), fmt::format("rack-{}", index % 8));
+    loop.run_for(50ms);
+  }
+  loop.run_for(10s);
+  std::set<std::pair<std::string, std::string>> pairs;
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    for (const proto::Witness& witness : entry.record.witness_set().witnesses()) {
+      pairs.emplace(std::minmax(entry.record.node().name(), witness.name()));
+    }
+  }
+  EXPECT_GE(pairs.size(), 24);
+  EXPECT_LE(pairs.size(), 26);
+}
+
 TEST_F(MembershipJoinTest, StablePoolWritesNothingAndNeedsNoDirectives) {
   start_frontend("frontend");
   ASSERT_TRUE(start_pool(9, 5));

@@ -41,7 +41,7 @@ WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& r
     const auto unconfirmed = unconfirmed_records.find(owner);
     const proto::NodeRecord& record =
         unconfirmed == unconfirmed_records.end() ? entry.record : unconfirmed->second;
-    if (is_live(record)) adjust_ledger_counts(get_latest_set(record), 1);
+    if (is_live(record)) set_witnesses(get_incarnation(record), {}, get_latest_set(record));
   }
 }
 
@@ -55,12 +55,12 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   if (has_proposal(record) && has_same_members(latest, members)) return std::nullopt;
 
   add_members(members, constraints);
-  if (may_rebalance && has_same_members(latest, members)) replace_busy_member(members, constraints);
+  if (may_rebalance && has_same_members(latest, members))
+    replace_one_way_member(members, constraints);
   if (has_same_members(latest, members)) return std::nullopt;
 
   proto::WitnessSet proposal = make_witness_set(members);
-  adjust_ledger_counts(latest, -1);
-  adjust_ledger_counts(proposal, 1);
+  set_witnesses(get_incarnation(record), latest, proposal);
   if (has_same_members(record.witness_set(), members)) proposal.Clear();
   return proposal;
 }
@@ -122,12 +122,13 @@ std::optional<IncarnationId> WitnessPlanner::find_best_candidate(
     const Members& members, const Constraints& constraints) const {
   const bool is_third = members.size() + 1 == max_witness_count;
   std::optional<IncarnationId> best;
-  std::tuple<bool, bool, std::size_t> best_rank;
+  std::tuple<bool, bool, bool, std::size_t> best_rank;
   for (const auto& [incarnation, candidate] : candidates_) {
     if (!candidate.is_responsive) continue;
-    if (is_third && candidate.ledger_count >= max_third_witness_ledger_count) continue;
+    if (is_third && candidate.owners.size() >= max_third_witness_ledger_count) continue;
     const std::tuple rank{constraints.silent_witnesses.contains(incarnation),
-                          candidate.is_suspected, candidate.ledger_count};
+                          candidate.is_suspected, !is_mutual(incarnation, constraints),
+                          candidate.owners.size()};
     if ((!best || rank < best_rank) && is_compatible(candidate, members, constraints)) {
       best = incarnation;
       best_rank = rank;
@@ -144,25 +145,43 @@ void WitnessPlanner::add_members(Members& members, const Constraints& constraint
   }
 }
 
-void WitnessPlanner::replace_busy_member(Members& members, const Constraints& constraints) const {
-  for (IncarnationId& member : members) {
-    const std::size_t ledger_count = candidates_.at(member).ledger_count;
-    if (ledger_count <= max_witness_count) continue;
+bool WitnessPlanner::is_mutual(const IncarnationId& witness, const Constraints& constraints) const {
+  const auto owner = candidates_.find(to_incarnation_id(constraints.owner->incarnation()));
+  return owner != candidates_.end() && owner->second.owners.contains(witness);
+}
+
+// Each replacement adds a mutual pair, or else evens out the ledgers, so the replacements end.
+void WitnessPlanner::replace_one_way_member(Members& members,
+                                            const Constraints& constraints) const {
+  const auto count_ledgers = [this](const IncarnationId& witness) {
+    return candidates_.at(witness).owners.size();
+  };
+  Members busiest_first = members;
+  std::ranges::stable_sort(busiest_first, std::greater(), count_ledgers);
+  for (const IncarnationId& member : busiest_first) {
+    if (is_mutual(member, constraints)) continue;
     Members others = members;
     std::erase(others, member);
     const std::optional<IncarnationId> replacement = find_best_candidate(others, constraints);
     if (replacement && !candidates_.at(*replacement).is_suspected &&
-        candidates_.at(*replacement).ledger_count + 2 <= ledger_count) {
-      member = *replacement;
+        (is_mutual(*replacement, constraints) ||
+         count_ledgers(*replacement) + 2 <= count_ledgers(member))) {
+      std::ranges::replace(members, member, *replacement);
       return;
     }
   }
 }
 
-void WitnessPlanner::adjust_ledger_counts(const proto::WitnessSet& set, int delta) {
+void WitnessPlanner::set_witnesses(const IncarnationId& owner,
+                                   const proto::WitnessSet& previous_set,
+                                   const proto::WitnessSet& set) {
+  for (const proto::Witness& witness : previous_set.witnesses()) {
+    const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
+    if (candidate != candidates_.end()) candidate->second.owners.erase(owner);
+  }
   for (const proto::Witness& witness : set.witnesses()) {
     const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
-    if (candidate != candidates_.end()) candidate->second.ledger_count += delta;
+    if (candidate != candidates_.end()) candidate->second.owners.insert(owner);
   }
 }
 

@@ -3,6 +3,8 @@
 // With two or more failure domains besides the owner's, a set has up to three witnesses, each in
 // another of them. With one, it has up to three nodes of that domain. With none, it has up to three
 // nodes of the owner's domain, which survive the loss of a process but not of the domain.
+//
+// Nodes witness each other where they can, because one message then carries a round and an answer.
 #pragma once
 
 #include <map>
@@ -29,7 +31,8 @@ class WitnessPlanner {
 
   // Returns the new proposed_witness_set of a live owner, or nullopt to keep the record as it is.
   // A set of generation zero withdraws the proposal. Healthy witnesses stay, unless may_rebalance
-  // is set and another node has at least two ledgers fewer. status is the owner's latest.
+  // is set and another node has the owner as its witness, or at least two ledgers fewer. status is
+  // the owner's latest.
   [[nodiscard]] std::optional<proto::WitnessSet> plan_proposal(const proto::NodeRecord& record,
                                                                const proto::NodeStatus& status,
                                                                bool may_rebalance);
@@ -38,15 +41,15 @@ class WitnessPlanner {
                                         const proto::NodeStatus& status) const;
 
  private:
+  using Members = std::vector<IncarnationId>;
   // A live node that is not held down.
   struct Candidate {
     const proto::NodeDescriptor* node = nullptr;
-    std::size_t ledger_count = 0;
+    std::set<IncarnationId> owners;  // Those whose latest set names it.
     bool is_draining = false;
     bool is_responsive = false;
     bool is_suspected = false;
   };
-  using Members = std::vector<IncarnationId>;
   struct Constraints {
     const proto::NodeDescriptor* owner = nullptr;
     std::size_t other_domain_count = 0;
@@ -64,8 +67,10 @@ class WitnessPlanner {
   [[nodiscard]] std::optional<IncarnationId> find_best_candidate(
       const Members& members, const Constraints& constraints) const;
   void add_members(Members& members, const Constraints& constraints) const;
-  void replace_busy_member(Members& members, const Constraints& constraints) const;
-  void adjust_ledger_counts(const proto::WitnessSet& set, int delta);
+  [[nodiscard]] bool is_mutual(const IncarnationId& witness, const Constraints& constraints) const;
+  void replace_one_way_member(Members& members, const Constraints& constraints) const;
+  void set_witnesses(const IncarnationId& owner, const proto::WitnessSet& previous_set,
+                     const proto::WitnessSet& set);
   [[nodiscard]] proto::WitnessSet make_witness_set(const Members& members) const;
 
   Revision revision_;

@@ -2,6 +2,7 @@
 
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
+#include "data_plane/node/shared_ledger_port.h"
 #include "data_plane/node/worker_calibration.h"
 #include "data_plane/packet_io/direct/egress_monitor.h"
 #include "data_plane/packet_io/direct/ethernet_output.h"
@@ -32,6 +33,18 @@ constexpr Duration acknowledgement_delay = 200us;
 constexpr std::uint32_t link_ring_size = 32U << 20U;
 constexpr std::uint32_t ledger_ring_size = 2U << 20U;
 
+struct WorkerIntervals {
+  Duration batch;
+  Duration round;
+};
+
+// No front end's thread delays a packet on the direct path, so a worker can wake up less often. It
+// then sends a round each time.
+WorkerIntervals get_default_intervals(DataPath data_path) {
+  if (data_path == DataPath::direct) return {.batch = 500us, .round = 300us};
+  return {default_batch_interval, ReplicatorOptions().min_round_interval};
+}
+
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {
   WorkerCounters counters;
@@ -59,7 +72,7 @@ class DataPlane {
     const UdpSocketOptions socket_options{.local_endpoint = {config.address, 0}};
     UdpSocketOptions link_options = socket_options;
     link_options.kernel_buffer_size = link_kernel_buffer_size;
-    link_options.has_receive_timestamps = true;
+    link_options.has_receive_timestamps = config.data_path == DataPath::relay;
     link_options.accepts_steered_datagrams = true;
     link_options.accepts_zero_checksum = true;
     link_options.receive_message_count = link_messages_per_iteration;
@@ -77,14 +90,14 @@ class DataPlane {
             worker.edge_output,
             EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
       }
+      DatagramOutput* ledger_output = worker.ledger_socket.get();
+      if (index == 0) ledger_output = &shared_port_.emplace(*worker.ledger_socket);
       worker.host = std::make_unique<WorkerHost>(
-          WorkerContext{index, options_, *worker.link_socket, *worker.ledger_socket, random_,
+          WorkerContext{index, options_, *worker.link_socket, *ledger_output, random_,
                         worker.counters, worker.edge_output.get()});
     }
-    DropCounters& drops = workers_.front().counters.drops;
-    ASSIGN_OR_RETURN(witness_socket_, UdpSocket::open(socket_options, drops));
-    witness_ =
-        std::make_unique<WitnessHost>(options_, *witness_socket_, random_, drops, Clock::now());
+    witness_ = std::make_unique<WitnessHost>(options_, shared_port_->get_witness_output(), random_,
+                                             workers_.front().counters.drops, Clock::now());
     if (config.data_path == DataPath::direct) RETURN_IF_ERROR(open_rings(config.address));
     return {};
   }
@@ -99,22 +112,24 @@ class DataPlane {
       WitnessHost* witness = index == 0 ? witness_.get() : nullptr;
       add_input(*thread, *worker.link_socket,
                 std::bind_front(&WorkerHost::handle_link_datagrams, host));
-      if (witness != nullptr) {
-        add_input(*thread, *witness_socket_,
-                  std::bind_front(&WitnessHost::handle_datagrams, witness));
-      }
-      add_input(*thread, *worker.ledger_socket,
-                std::bind_front(&WorkerHost::handle_ledger_datagrams, host));
-      worker.thread->start(fmt::format("worker-{}", index), [=, &worker](TimePoint current_time) {
-        const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
-        const std::uint64_t previous_update_count = sent_updates.get_value();
-        const TimePoint deadline = host->run_iteration(current_time);
-        if (sent_updates.get_value() != previous_update_count) {
-          thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
-        }
-        if (witness == nullptr) return deadline;
-        return std::min(deadline, witness->run_iteration(current_time));
+      add_input(*thread, *worker.ledger_socket, [=, this](auto datagrams, TimePoint current_time) {
+        if (witness == nullptr) return host->handle_ledger_datagrams(datagrams, current_time);
+        const SharedLedgerPort::Recipients recipients = shared_port_->split_batch(datagrams);
+        witness->handle_datagrams(recipients.witness, current_time);
+        host->handle_ledger_datagrams(recipients.worker, current_time);
       });
+      worker.thread->start(
+          fmt::format("worker-{}", index), [=, this, &worker](TimePoint current_time) {
+            const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
+            const std::uint64_t previous_update_count = sent_updates.get_value();
+            const TimePoint deadline = host->run_iteration(current_time);
+            if (sent_updates.get_value() != previous_update_count) {
+              thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
+            }
+            if (witness == nullptr) return deadline;
+            shared_port_->send_batch({});
+            return std::min(deadline, witness->run_iteration(current_time));
+          });
     }
   }
 
@@ -135,7 +150,7 @@ class DataPlane {
       *endpoints.mutable_link() = to_proto(worker.link_socket->get_local_endpoint());
       *endpoints.mutable_ledger() = to_proto(worker.ledger_socket->get_local_endpoint());
     }
-    *descriptor.mutable_witness_endpoint() = to_proto(witness_socket_->get_local_endpoint());
+    *descriptor.mutable_witness_endpoint() = descriptor.workers(0).ledger();
   }
 
   [[nodiscard]] std::vector<HostBinding<WorkerHost>> bind_workers() const {
@@ -160,8 +175,7 @@ class DataPlane {
  private:
   Expected<void> open_rings(const IpAddress& address) {
     const auto get_port = [](const auto& socket) { return socket->get_local_endpoint().port; };
-    std::vector<ReceiveRingOptions> options{
-        {get_port(witness_socket_), ledger_ring_size, &workers_.front().counters.drops}};
+    std::vector<ReceiveRingOptions> options;
     for (WorkerThread& worker : workers_) {
       options.push_back({get_port(worker.link_socket), link_ring_size, &worker.counters.drops});
       options.push_back({get_port(worker.ledger_socket), ledger_ring_size, &worker.counters.drops});
@@ -185,7 +199,7 @@ class DataPlane {
   NodeOptions options_;
   SecureRandom random_;
   std::deque<WorkerThread> workers_;
-  std::unique_ptr<UdpSocket> witness_socket_;
+  std::optional<SharedLedgerPort> shared_port_;
   std::unique_ptr<WitnessHost> witness_;
   std::optional<ReceiveRings> rings_;  // On the direct path.
 };
@@ -230,9 +244,11 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
   config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
-  config.batch_interval = settings::batch_interval.read_value(reader);
+  const WorkerIntervals intervals = get_default_intervals(config.data_path);
+  config.batch_interval = settings::batch_interval.read_optional(reader).value_or(intervals.batch);
   config.ledger = {.failure_timeout = config.member.failure_timeout,
-                   .min_round_interval = settings::ledger_interval.read_value(reader)};
+                   .min_round_interval =
+                       settings::ledger_interval.read_optional(reader).value_or(intervals.round)};
   reader.read_optional("ledger_hedging", parse_boolean);  // From release 0.2.0. It has no effect.
   config.capacity = read_capacity_override(reader);
   RETURN_IF_ERROR(reader.get_status());

@@ -30,6 +30,13 @@ enum class NodeMessageKind : std::uint8_t {
   transfer_from_relay = 5,
 };
 
+// Reads only the kind, which the recipient then authenticates.
+[[nodiscard]] inline bool is_for_witness(ByteSpan datagram) {
+  if (datagram.size() < 2) return false;
+  const NodeMessageKind kind{datagram[1]};
+  return kind == NodeMessageKind::ledger_update || kind == NodeMessageKind::transfer_to_relay;
+}
+
 struct NodeAddress {
   IncarnationId incarnation;
   Endpoint endpoint;
