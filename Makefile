@@ -9,6 +9,7 @@ FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 TIDY_PLUGIN := build/skip_system_headers.so
 STEP_DURATIONS := build/test-durations.txt
+DATA_PATH_OPTION := $(if $(DATA_PATH),--data-path=$(DATA_PATH))
 PYTEST := $(AS_ROOT) $(PYTHON) -B -m pytest --numprocesses $$(($$(nproc) / 3))
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
@@ -150,10 +151,11 @@ interop: interop-build
 # Scenarios and the audit need only the two programs.
 acceptance: test-packages build \
   $(if $(findstring test_,$(or $(SCENARIOS),test_)),end-to-end-build previous-release bench-build)
-	cd tests && $(AS_ROOT) $(PYTHON) -B -m acceptance $(SCENARIOS)
+	cd tests && $(AS_ROOT) $(PYTHON) -B -m acceptance $(SCENARIOS) $(DATA_PATH_OPTION)
 
 audit: test-packages build
-	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit local $(if $(SEED),--seed $(SEED))
+	cd tests && $(AS_ROOT) $(PYTHON) -B -m audit local $(if $(SEED),--seed $(SEED)) \
+	  $(if $(DATA_PATH),-- $(DATA_PATH_OPTION))
 
 bench-build: build
 	scripts/install-packages.sh test bench

@@ -6,15 +6,32 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import Cluster, manage_cluster  # noqa: E402
+from harness.cluster import DATA_PATHS, Cluster, manage_cluster  # noqa: E402
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
 from harness.timing import Timing  # noqa: E402
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--data-path", action="append", choices=DATA_PATHS, help="(default: both)")
+
+
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    """Run a test on each data path if it or one of its fixtures has the parameter data_path."""
+    if "data_path" in metafunc.fixturenames:
+        metafunc.parametrize("data_path", metafunc.config.option.data_path or DATA_PATHS,
+                             scope="module")
 
 
 @pytest.fixture(params=["untimed", pytest.param("timed", marks=pytest.mark.acceptance)])
 def timing(request: pytest.FixtureRequest) -> Timing:
     """Runs a test without its wall-clock limits in `make test`, and with them in acceptance."""
     return Timing(has_limits=request.param == "timed")
+
+
+@pytest.fixture
+def resources() -> Iterator[contextlib.ExitStack]:
+    with contextlib.ExitStack() as stack:
+        yield stack
 
 
 @pytest.fixture
@@ -33,9 +50,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 @pytest.fixture(scope="module")
-def office_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[OfficeSite]:
+def office_site(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterator[OfficeSite]:
     with contextlib.ExitStack() as resources:
-        yield OfficeSite(tmp_path_factory.mktemp("site"), resources)
+        yield OfficeSite(tmp_path_factory.mktemp("site"), resources, data_path)
 
 
 @pytest.fixture

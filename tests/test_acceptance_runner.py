@@ -8,7 +8,7 @@ import pytest
 from acceptance.__main__ import PYTHON_MODULE, TESTS_DIRECTORY, Run, execute_run, plan_runs
 from acceptance.host_monitor import HostSample
 from acceptance.verdict import SAFETY_FIELDS, decide_verdict
-from harness.cluster import Resource
+from harness.cluster import DATA_PATHS, Resource
 from harness.process import run_command
 
 IDLE_HOST = HostSample(stolen_core_count=0, loop_seconds=2)
@@ -29,9 +29,12 @@ def test_only_external_causes_make_a_run_void(exit_status: int, report: Resource
     assert decide_verdict(exit_status, report, host, IDLE_HOST).outcome == expected_outcome
 
 
-def test_scenario_runs_three_times_on_new_seeds(tmp_path: Path) -> None:
-    runs = plan_runs("node_death", tmp_path) + plan_runs("node_death", tmp_path)
-    assert len({run.command[run.command.index("--seed") + 1] for run in runs}) == 6
+def test_scenario_runs_three_times_on_each_path_with_new_seeds(tmp_path: Path) -> None:
+    runs = plan_runs("node_death", tmp_path, DATA_PATHS)
+    assert [run.command[run.command.index("--data-path") + 1] for run in runs] == (
+        3 * ["relay"] + 3 * ["direct"])
+    runs += plan_runs("node_death", tmp_path, DATA_PATHS)
+    assert len({run.command[run.command.index("--seed") + 1] for run in runs}) == 12
 
 
 def test_failed_run_keeps_its_output_and_names_its_failures(tmp_path: Path) -> None:

@@ -1,31 +1,19 @@
-"""Both edge back ends over IPv4 and IPv6, raw ESP, and AF_XDP's routes and neighbors."""
+"""Both data paths over IPv4 and IPv6, raw ESP, and changes of routes and neighbors."""
 
 import contextlib
-import ctypes
-import json
-import os
 import signal
-import socket
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, scrape_metrics
-from harness.process import run_command, wait_until
-from harness.routed_site import VTEP_SUBNET, WAN_SUBNET, RoutedSite
+from harness.cluster import CLOUD_HOST, OFFICE_HOST, scrape_metrics
+from harness.routed_site import WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import build_udp_packet
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
 FRAGMENTED_PAYLOAD_SIZE = 3000
 
 for_each_ip_version = pytest.mark.parametrize("ip_version", [4, 6])
-
-
-@pytest.fixture
-def resources() -> Iterator[contextlib.ExitStack]:
-    with contextlib.ExitStack() as stack:
-        yield stack
 
 
 def kill_receiving_frontend(site: RoutedSite) -> None:
@@ -38,15 +26,15 @@ def kill_receiving_frontend(site: RoutedSite) -> None:
 
 
 @for_each_ip_version
-@pytest.mark.parametrize("edge", ["sockets", "xdp"])
-def test_raw_esp_survives_move_and_failures(tmp_path: Path, resources: contextlib.ExitStack,
-                                            edge: str, ip_version: int, timing: Timing) -> None:
-    site = RoutedSite(tmp_path, resources, ip_version, edge=edge, raw_esp="on")
+def test_raw_esp_survives_move_and_failures(
+        tmp_path: Path, resources: contextlib.ExitStack, data_path: str, ip_version: int,
+        timing: Timing) -> None:
+    site = RoutedSite(tmp_path, resources, ip_version, data_path=data_path, raw_esp="on")
     site.connect_peer(uses_raw_esp=True)
     for payload_size in (0, 1, 500, 1372, FRAGMENTED_PAYLOAD_SIZE):
         site.check_round_trip(payload_size)
-    if edge == "xdp":
-        with site.block_kernel_path():
+    if data_path == "direct":
+        with site.block_relay():
             site.check_round_trip()
     assert site.gateway.call_function(lambda: site.cluster.get_drop_count("replayed")) == 0, (
         "both front ends received a packet")
@@ -75,14 +63,14 @@ def test_udp_copy_of_raw_esp_does_not_redirect_tunnel(tmp_path: Path,
 
 
 @for_each_ip_version
-def test_xdp_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.ExitStack,
-                                          ip_version: int, timing: Timing) -> None:
-    site = RoutedSite(tmp_path, resources, ip_version, edge="xdp", raw_esp="on")
+def test_direct_path_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.ExitStack,
+                                                  ip_version: int, timing: Timing) -> None:
+    site = RoutedSite(tmp_path, resources, ip_version, data_path="direct", raw_esp="on")
     router, other_router = (site.make_address(WAN_SUBNET, host) for host in (2, 3))
     site.connect_peer()
     site.check_round_trip(FRAGMENTED_PAYLOAD_SIZE)
 
-    with site.block_kernel_path():
+    with site.block_relay():
         site.check_round_trip(1372)
 
         site.outside.run_commands("sysctl net.ipv4.conf.wan0.arp_notify=1",
@@ -101,44 +89,13 @@ def test_xdp_follows_routes_and_neighbors(tmp_path: Path, resources: contextlib.
     site.check_round_trip(1372)
 
 
-def test_only_queue_passes_to_sibling_and_program_leaves_with_it(
-        tmp_path: Path, resources: contextlib.ExitStack) -> None:
-    site = RoutedSite(tmp_path, resources, ip_version=4, queue_count=1, edge="xdp-generic")
-    command = [*site.gateway.command_prefix, "ip", "link"]
+def test_sibling_steers_after_front_end_dies(tmp_path: Path,
+                                             resources: contextlib.ExitStack) -> None:
+    site = RoutedSite(tmp_path, resources, ip_version=4, queue_count=1, data_path="direct")
     site.connect_peer()
     site.check_round_trip()
 
     kill_receiving_frontend(site)
-    with site.block_kernel_path():
-        assert "xdpgeneric" in run_command(command).stdout
 
-    kill_receiving_frontend(site)
-    wait_until(lambda: "xdp" not in run_command(command).stdout, "the program is detached")
-
-
-def test_frames_from_a_member_interface_take_the_sockets(tmp_path: Path,
-                                                         resources: contextlib.ExitStack) -> None:
-    """As a bond does, run an interface's XDP program on another with the same MAC address."""
-    site = RoutedSite(tmp_path, resources, ip_version=4, edge="xdp")
-    site.connect_peer()
-    with site.block_kernel_path():
+    with site.block_relay():
         site.check_round_trip()
-
-    command = [*site.gateway.command_prefix, "ip", "-json", "link", "show", "vtep0"]
-    master = json.loads(run_command(command).stdout)[0]
-    site.gateway.add_veth_pair("member0", site.outside, "member0")
-    site.gateway.run_commands(f"ip link set member0 address {master['address']} up",
-                              "sysctl net.ipv4.conf.all.rp_filter=0",
-                              "sysctl net.ipv4.conf.member0.rp_filter=0")
-    site.outside.run_commands("ip link set member0 up",
-                              f"ip route add {site.make_address(VTEP_SUBNET, 1)} dev member0")
-    libbpf = ctypes.CDLL("libbpf.so.1")
-    program = libbpf.bpf_prog_get_fd_by_id(master["xdp"]["prog"]["id"])
-    resources.callback(os.close, program)
-    assert site.gateway.call_function(
-        lambda: int(libbpf.bpf_xdp_attach(socket.if_nametoindex("member0"), program, 0, None))) == 0
-    site.check_round_trip()
-
-
-def test_xdp_is_refused_without_edge_addresses(new_cluster: Cluster) -> None:
-    assert "--gateway-address" in new_cluster.run_expecting_error("cluster up", edge="xdp")

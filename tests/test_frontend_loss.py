@@ -15,7 +15,7 @@ from harness.cluster import Cluster, Resource, make_tunnel_options, scrape_metri
 from harness.host_traffic import HostTraffic
 from harness.keepalived_site import FrontendMachine, KeepalivedSite
 from harness.loopback_site import LoopbackSite
-from harness.namespace_site import EDGES, NamespaceSite
+from harness.namespace_site import NamespaceSite
 from harness.process import run_command, wait_until
 from harness.strongswan import run_strongswan
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
@@ -55,12 +55,6 @@ PARTITIONS: dict[str, Callable[[FrontendMachine], None]] = {
 }
 
 
-@pytest.fixture
-def resources() -> Iterator[contextlib.ExitStack]:
-    with contextlib.ExitStack() as stack:
-        yield stack
-
-
 def count_peer_packets(site: NamespaceSite, frontend: Resource) -> float:
     metrics = site.gateway.call_function(lambda: scrape_metrics(frontend))
     return metrics['ipsecgw_frontend_received_packets_total{side="peer"}']
@@ -98,22 +92,20 @@ def check_tunnel_survives(site: NamespaceSite, timing: Timing) -> Iterator[HostT
 
 
 @pytest.mark.parametrize("inject_fault", PROCESS_FAULTS)
-@pytest.mark.parametrize("edge", EDGES)
 @pytest.mark.interop
 def test_sibling_on_same_machine_takes_over(
-        tmp_path: Path, resources: contextlib.ExitStack, inject_fault: ProcessFault, edge: str,
+        tmp_path: Path, resources: contextlib.ExitStack, inject_fault: ProcessFault, data_path: str,
         timing: Timing) -> None:
-    site = NamespaceSite(tmp_path, resources, edge)
+    site = NamespaceSite(tmp_path, resources, data_path)
 
     with check_tunnel_survives(site, timing):
         inject_fault(find_receiving_frontend(site)["pid"], resources)
 
 
-@pytest.mark.parametrize("edge", EDGES)
 @pytest.mark.interop
 def test_sibling_on_same_machine_takes_over_during_partition(
-        tmp_path: Path, resources: contextlib.ExitStack, edge: str, timing: Timing) -> None:
-    site = NamespaceSite(tmp_path, resources, edge)
+        tmp_path: Path, resources: contextlib.ExitStack, data_path: str, timing: Timing) -> None:
+    site = NamespaceSite(tmp_path, resources, data_path)
 
     with check_tunnel_survives(site, timing) as traffic:
         frontend = find_receiving_frontend(site)
@@ -148,13 +140,12 @@ def test_stall_of_whole_machine_kills_no_front_end(new_cluster: Cluster) -> None
         site.check_round_trip()
 
 
-@pytest.mark.parametrize("edge, inject_fault", [
-    *(("sockets", fault) for fault in PROCESS_FAULTS), ("xdp", stop_process)])
+@pytest.mark.parametrize("inject_fault", PROCESS_FAULTS)
 @pytest.mark.interop
 def test_keepalived_moves_addresses_from_failed_front_end(
-        tmp_path: Path, resources: contextlib.ExitStack, edge: str, inject_fault: ProcessFault,
+        tmp_path: Path, resources: contextlib.ExitStack, data_path: str, inject_fault: ProcessFault,
         timing: Timing) -> None:
-    site = KeepalivedSite(tmp_path, resources, edge)
+    site = KeepalivedSite(tmp_path, resources, data_path)
 
     with check_tunnel_survives(site, timing):
         active, standby = site.wait_for_roles()

@@ -1,4 +1,4 @@
-"""MTU, MSS, fragments, ICMP, hop limit, DSCP and ECN, on every edge and in every encapsulation."""
+"""MTU, MSS, fragments, ICMP, hop limit, DSCP and ECN, for each data path and encapsulation."""
 
 import contextlib
 import os
@@ -188,11 +188,10 @@ class ScapyTunnel:
 
 
 @pytest.mark.parametrize("outer_version", [4, 6])
-@pytest.mark.parametrize("edge", ["sockets", "xdp"])
-def test_field_case_12_large_packets_are_never_lost_silently(tmp_path: Path, edge: str,
+def test_field_case_12_large_packets_are_never_lost_silently(tmp_path: Path, data_path: str,
                                                              outer_version: int) -> None:
     with contextlib.ExitStack() as resources:
-        site = RoutedSite(tmp_path, resources, outer_version, edge=edge, raw_esp="on")
+        site = RoutedSite(tmp_path, resources, outer_version, data_path=data_path, raw_esp="on")
         tunnels = [ScapyTunnel(site, inner_version, uses_raw_esp)
                    for inner_version in (4, 6) for uses_raw_esp in (False, True)]
         for tunnel in tunnels:

@@ -116,10 +116,10 @@ class GuestOffice:
         return self._history
 
 
-def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path,
+def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path, data_path: str,
                                                               timing: Timing) -> None:
     with contextlib.ExitStack() as resources:
-        site = NamespaceSite(tmp_path, resources, raw_esp="on")
+        site = NamespaceSite(tmp_path, resources, data_path, raw_esp="on")
         site.office.run_commands("sysctl net.ipv4.ip_forward=1")
         site.gateway.run_commands(f"ip route add 198.18.0.0/16 via {DEVICE_ADDRESS}")
         offices = [GuestOffice(site, 1, KernelStrongSwan, peer_id="strongswan.example"),

@@ -22,11 +22,9 @@ def count_datagrams_from_tenants(site: NamespaceSite) -> int:
     return int(json.loads(output.stdout)[0]["stats64"]["tx"]["packets"])
 
 
-# A native XDP program on veth turns off the segmentation offload of the other end.
-@pytest.mark.parametrize("edge", ["sockets", "xdp-generic"])
-def test_tcp_aggregates_reach_the_office_after_arp(tmp_path: Path, edge: str) -> None:
+def test_tcp_aggregates_reach_the_office_after_arp(tmp_path: Path, data_path: str) -> None:
     with contextlib.ExitStack() as resources:
-        site = NamespaceSite(tmp_path, resources, edge)
+        site = NamespaceSite(tmp_path, resources, data_path)
         site.cloud.run_commands(f"ip link set vxlan0 mtu {DEFAULT_VXLAN_MTU}",
                                 f"ip route replace {OFFICE_PREFIX} dev vxlan0")
         site.cluster.run_json("tunnel create acme/office", **make_tunnel_options())
@@ -45,3 +43,4 @@ def test_tcp_aggregates_reach_the_office_after_arp(tmp_path: Path, edge: str) ->
         assert json.loads(output)["end"]["sum_received"]["bytes"] >= TRANSFER_SIZE
         assert count_datagrams_from_tenants(site) < TRANSFER_SIZE / DEFAULT_VXLAN_MTU, (
             "the kernel sent no aggregates, so segmentation was not tested")
+        site.check_data_path()

@@ -6,19 +6,17 @@ import json
 import math
 import os
 import socket
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, OFFICE_PREFIX, Cluster,
                              make_network_options, make_tunnel_options, scrape_metrics)
-from harness.delay_line import delay_route
+from harness.faults import inject_fault
 from harness.flood import run_flood
 from harness.ike_initiator import InitiatorConfig
 from harness.namespace import NetworkNamespace
-from harness.namespace_site import (DEVICE_ADDRESS, GATEWAY_ADDRESS, VTEP_ADDRESS, VXLAN_ADDRESS,
-                                    NamespaceSite)
+from harness.namespace_site import VTEP_ADDRESS, VXLAN_ADDRESS, NamespaceSite
 from harness.process import TIMEOUT_SECONDS, run_command, run_in_background, wait_until
 from harness.routed_site import VTEP_SUBNET, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import ScapyPeer, ScapyVtep, build_udp_packet
@@ -28,12 +26,6 @@ VXLAN_PORT, NAT_T_PORT = 4789, 4500
 SO_RCVBUFFORCE = 33
 FLOOD_PACKET = build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(1172))
 NOISY_TUNNEL_OPTIONS = {"peer_id": "noisy.example", "committed_rate": "1mbit"}
-
-
-@pytest.fixture
-def resources() -> Iterator[contextlib.ExitStack]:
-    with contextlib.ExitStack() as stack:
-        yield stack
 
 
 def add_noisy_tenant(site: RoutedSite, vtep_address: str,
@@ -86,13 +78,13 @@ def test_unreachable_neighbor_does_not_block_other_tenants(
 
 
 @pytest.mark.acceptance
-@pytest.mark.parametrize("edge", ["sockets", "xdp"])
 @pytest.mark.parametrize("ip_version", [4, 6])
 @pytest.mark.parametrize("side", ["tenant", "peer"])
 def test_kernel_drops_flood_and_spares_other_tenant(
-        tmp_path: Path, resources: contextlib.ExitStack, edge: str, ip_version: int,
+        tmp_path: Path, resources: contextlib.ExitStack, data_path: str, ip_version: int,
         side: str) -> None:
-    site = RoutedSite(tmp_path, resources, ip_version, queue_count=8, frontends=1, edge=edge)
+    site = RoutedSite(tmp_path, resources, ip_version, queue_count=8, frontends=1,
+                      data_path=data_path)
     site.connect_peer()
     peer, vtep = add_noisy_tenant(site, site.make_address(VTEP_SUBNET, 2))
     if side == "tenant":
@@ -102,12 +94,9 @@ def test_kernel_drops_flood_and_spares_other_tenant(
         source = peer.socket.getsockname()[0]
         datagram = site.peer.encrypt_packet(FLOOD_PACKET)[:-4]
         destination = (site.make_address(WAN_SUBNET, 1), NAT_T_PORT)
-    if edge == "xdp":
-        with site.block_kernel_path():
+    if data_path == "direct":
+        with site.block_relay():
             site.check_round_trip()
-        # Without a qdisc, veth's own ring of 256 frames would drop the senders' bursts.
-        site.outside.run_commands(*(f"tc qdisc add dev {interface} root mq"
-                                    for interface in ("wan0", "vtep0")))
 
     with contextlib.ExitStack() as floods:
         for _ in range(10):
@@ -143,10 +132,10 @@ def measure_goodput(site: NamespaceSite) -> float:
 
 
 @pytest.mark.acceptance
-def test_tcp_keeps_committed_rate_beside_flood(tmp_path: Path,
+def test_tcp_keeps_committed_rate_beside_flood(tmp_path: Path, data_path: str,
                                                resources: contextlib.ExitStack) -> None:
     committed_rate, flood_rate, flood_port_count = 100_000_000, 350_000, 8
-    site = NamespaceSite(tmp_path, resources)
+    site = NamespaceSite(tmp_path, resources, data_path)
     site.stop_captures()
     cluster = site.cluster
     cluster.run_json("tunnel create acme/office", **make_tunnel_options(
@@ -165,7 +154,7 @@ def test_tcp_keeps_committed_rate_beside_flood(tmp_path: Path,
     peer = ScapyPeer(peer_socket, tunnel, InitiatorConfig(
         tunnel["peer_id"], tunnel["gateway_id"], psk_path.read_text(), OFFICE_PREFIX, CLOUD_PREFIX))
 
-    resources.enter_context(delay_route(site.office, "wan0", GATEWAY_ADDRESS, DEVICE_ADDRESS, 0.03))
+    resources.enter_context(inject_fault(site.office, "delay", interface="wan0", delay="30ms"))
     config = cluster.run_text("tunnel device-config acme/office", device="strongswan")
     device = resources.enter_context(run_strongswan(site.office, config, tmp_path))
     wait_until(lambda: "INSTALLED" in device.run_swanctl("--list-sas"), "the tunnel is up")

@@ -53,16 +53,15 @@ class SmallMtuSite(RoutedSite):
         pytest.fail(f"{MAX_TRANSMISSION_COUNT} packets were lost without an ICMP error")
 
 
-@pytest.mark.parametrize("edge", ["sockets", "xdp"])
-def test_packets_without_df_cross_a_path_without_icmp(tmp_path: Path, edge: str) -> None:
+def test_packets_without_df_cross_a_path_without_icmp(tmp_path: Path, data_path: str) -> None:
     with contextlib.ExitStack() as resources:
-        site = SmallMtuSite(tmp_path, resources, ip_version=4, edge=edge, raw_esp="on")
+        site = SmallMtuSite(tmp_path, resources, ip_version=4, data_path=data_path, raw_esp="on")
         site.outside.drop_outgoing_packets("ip protocol icmp")
         site.insert_router(resources)
         for uses_raw_esp in (True, False):
             site.replace_tunnel()
             site.connect_peer(uses_raw_esp)
-            with site.block_kernel_path() if edge == "xdp" else contextlib.nullcontext():
+            with site.block_relay() if data_path == "direct" else contextlib.nullcontext():
                 for size in range(1330, 1439):
                     # Its outer packet has DF too, so the router drops it.
                     site.vtep.send_packet(LARGE_PACKET)
@@ -72,11 +71,10 @@ def test_packets_without_df_cross_a_path_without_icmp(tmp_path: Path, edge: str)
 
 
 @pytest.mark.parametrize("outer_version", [4, 6])
-@pytest.mark.parametrize("edge", ["sockets", "xdp"])
-def test_node_without_the_path_mtu_causes_no_lasting_loss(tmp_path: Path, edge: str,
+def test_node_without_the_path_mtu_causes_no_lasting_loss(tmp_path: Path, data_path: str,
                                                           outer_version: int) -> None:
     with contextlib.ExitStack() as resources:
-        site = SmallMtuSite(tmp_path, resources, outer_version, edge=edge, raw_esp="on")
+        site = SmallMtuSite(tmp_path, resources, outer_version, data_path=data_path, raw_esp="on")
         site.insert_router(resources)
         # The second tunnel of each pair is like the target of a move after a rekey: its node has
         # reports only for other SPIs, while the front end's kernel may know the path MTU.

@@ -32,9 +32,9 @@ def measure_goodput(site: NamespaceSite, client_options: str) -> float:
 
 @pytest.mark.parametrize("client_options", ["", "--reverse"], ids=["inbound", "outbound"])
 def test_tcp_reaches_peak_rate_and_no_more(tmp_path: Path, client_options: str,
-                                           timing: Timing) -> None:
+                                           data_path: str, timing: Timing) -> None:
     with contextlib.ExitStack() as resources:
-        site = NamespaceSite(tmp_path, resources)
+        site = NamespaceSite(tmp_path, resources, data_path)
         site.cluster.run_json(f"tunnel create {TUNNEL}", **make_tunnel_options(
             committed_rate="1mbit", peak_rate=PEAK_BITS_PER_SECOND))
         config = site.cluster.run_text(f"tunnel device-config {TUNNEL}", device="strongswan")

@@ -21,9 +21,9 @@ pytestmark = pytest.mark.interop
 
 
 @pytest.fixture
-def site(tmp_path: Path) -> Iterator[OfficeSite]:
+def site(tmp_path: Path, data_path: str) -> Iterator[OfficeSite]:
     with contextlib.ExitStack() as resources:
-        yield OfficeSite(tmp_path, resources)
+        yield OfficeSite(tmp_path, resources, data_path)
 
 
 def get_field(site: OfficeSite, show_command: str, name: str) -> str:

@@ -25,8 +25,8 @@ BRANCH_HOSTS = OFFICE_HOSTS[1:]  # The namespace of headquarters has these addre
 class RoutedNetwork:
     """The VM with index N is behind the VTEP with index N modulo 3."""
 
-    def __init__(self, directory: Path, resources: contextlib.ExitStack) -> None:
-        self.site = OfficeSite(directory, resources)
+    def __init__(self, directory: Path, resources: contextlib.ExitStack, data_path: str) -> None:
+        self.site = OfficeSite(directory, resources, data_path)
         self.cluster = self.site.cluster
         self._link_count = 0
         self.hypervisors = [self._add_hypervisor(index) for index in range(len(VTEP_ADDRESSES))]
@@ -89,9 +89,9 @@ class RoutedNetwork:
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[RoutedNetwork]:
+def network(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterator[RoutedNetwork]:
     with contextlib.ExitStack() as resources:
-        yield RoutedNetwork(tmp_path_factory.mktemp("site"), resources)
+        yield RoutedNetwork(tmp_path_factory.mktemp("site"), resources, data_path)
 
 
 @pytest.mark.interop

@@ -104,8 +104,9 @@ def test_demo_measures_every_promise(load_tool: LoadTool, timing: Timing) -> Non
 
 
 @pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])
-def test_small_scenario_passes(load_tool: LoadTool, path: Path, timing: Timing) -> None:
-    load_tool.run_command("run", path, *timing.get_arguments())
+def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
+                               timing: Timing) -> None:
+    load_tool.run_command("run", path, "--data-path", data_path, *timing.get_arguments())
     assert load_tool.read_report()["failures"] == []
 
 

@@ -48,9 +48,9 @@ def test_encapsulated_esp(office: Office) -> None:
     assert "sending keep alive" not in office.read_device_log()
 
 
-def test_raw_esp_and_its_ike_flow(tmp_path: Path) -> None:
+def test_raw_esp_and_its_ike_flow(tmp_path: Path, data_path: str) -> None:
     with contextlib.ExitStack() as resources:
-        site = OfficeSite(tmp_path, resources, raw_esp="on")
+        site = OfficeSite(tmp_path, resources, data_path, raw_esp="on")
         enable_firewall(site.office)
         office = Office(site, resources, psk_file=write_file(tmp_path / "psk", PSK))
         ike_socket = resources.enter_context(site.office.open_udp_socket())

@@ -11,7 +11,7 @@ import pytest
 
 from harness.cluster import make_tunnel_options
 from harness.host_traffic import HostTraffic
-from harness.namespace_site import EDGES, NamespaceSite
+from harness.namespace_site import NamespaceSite
 from harness.process import wait_until
 from harness.strongswan import run_strongswan
 from harness.timing import Timing
@@ -103,19 +103,15 @@ class LoadedTunnel:
             assert history.count_requests(exchange, is_from_gateway=True) == 0
         count_replays = functools.partial(self._site.cluster.get_drop_count, "replayed")
         assert self._site.gateway.call_function(count_replays) > 0, "no replay reached a node"
+        self._site.check_data_path()
         print(f"delivered_packet_count={len(history.delivered_packets)} "
               f"outbound_packet_count={len(history.outbound_esp)}")
 
 
 @pytest.fixture
-def edge() -> str:
-    return "sockets"
-
-
-@pytest.fixture
-def site(tmp_path: Path, edge: str) -> Iterator[NamespaceSite]:
+def site(tmp_path: Path, data_path: str) -> Iterator[NamespaceSite]:
     with contextlib.ExitStack() as resources:
-        yield NamespaceSite(tmp_path, resources, edge)
+        yield NamespaceSite(tmp_path, resources, data_path)
 
 
 def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSite,
@@ -145,7 +141,6 @@ def test_moves_with_rekeys_from_both_sides_then_node_failures(site: NamespaceSit
     assert min(sa_ages) > CHILD_LIFETIME_SECONDS / 2, "no lifetime explains a rekey"
 
 
-@pytest.mark.parametrize("edge", EDGES)
 def test_one_child_sa_lasts_through_moves_and_node_failures(site: NamespaceSite,
                                                             timing: Timing) -> None:
     tunnel = LoadedTunnel(site)

@@ -36,13 +36,14 @@ def wait_for_round_trip(site: RoutedSite, office_host: str, cloud_host: str) -> 
         wait_until(exchange_datagrams, f"{office_host} and {cloud_host} exchange datagrams")
 
 
-def test_dual_stack_tunnel_lasts_through_rekeys_a_move_and_a_node_kill(tmp_path: Path) -> None:
+def test_dual_stack_tunnel_lasts_through_rekeys_a_move_and_a_node_kill(
+        tmp_path: Path, data_path: str) -> None:
     def wait_for_traffic() -> None:
         for office_host, cloud_host in CLOUD_HOSTS.items():
             wait_for_round_trip(site, office_host, cloud_host)
 
     with contextlib.ExitStack() as resources:
-        site = RoutedSite(tmp_path, resources, ip_version=6)
+        site = RoutedSite(tmp_path, resources, ip_version=6, data_path=data_path)
         site.outside.run_commands(*(f"ip address add {host} dev lo" for host in CLOUD_HOSTS))
         site.create_tunnel(TUNNEL, peer_id=site.device_address, remote_prefix=",".join(CLOUD_HOSTS))
         config = site.cluster.run_text(f"tunnel device-config {TUNNEL}", device="strongswan")

@@ -100,9 +100,9 @@ class SuiteTunnel:
 
 
 @pytest.fixture
-def site(tmp_path: Path) -> Iterator[NamespaceSite]:
+def site(tmp_path: Path, data_path: str) -> Iterator[NamespaceSite]:
     with contextlib.ExitStack() as resources:
-        yield NamespaceSite(tmp_path, resources)
+        yield NamespaceSite(tmp_path, resources, data_path)
 
 
 def wait_for_replies(tunnels: list[SuiteTunnel]) -> None:

@@ -15,7 +15,7 @@ from xml.etree import ElementTree
 
 from acceptance.host_monitor import HostSample, monitor_host
 from acceptance.verdict import decide_verdict
-from harness.cluster import Resource
+from harness.cluster import DATA_PATHS, Resource
 from harness.process import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, run_command
 
 RUN_COUNT = 3  # Of each scenario and test module.
@@ -39,22 +39,28 @@ def list_test_modules() -> list[str]:
     return sorted({Path(line.partition("::")[0]).stem for line in lines if ".py::" in line})
 
 
-def plan_runs(name: str, output_directory: Path) -> list[Run]:
-    directory = output_directory / name
+def plan_runs(name: str, output_directory: Path, data_paths: Sequence[str]) -> list[Run]:
     if name == "audit":
-        return [Run(directory, [*PYTHON_MODULE, "audit", "local", "--output-dir", directory])]
-    if name not in list_scenarios():
-        directories = (Path(f"{directory}-{index + 1}") for index in range(RUN_COUNT))
-        return [Run(path, [*PYTEST, "--verbose", "-rP", f"--basetemp={path}/tmp",
-                           f"--junitxml={path}/junit.xml", TESTS_DIRECTORY / f"{name}.py"])
-                for path in directories]
+        directories = {path: output_directory / f"audit-{path}" for path in data_paths}
+        return [Run(directory, [*PYTHON_MODULE, "audit", "local", "--output-dir", directory,
+                                "--", "--data-path", data_path])
+                for data_path, directory in directories.items()]
     runs = []
-    for seed in random.sample(range(2**32), RUN_COUNT):
-        directory = output_directory / f"{name}-{seed}"
-        runs.append(Run(directory, [
-            BINARY_DIRECTORY / "ipsecgw-load", "run", SCENARIO_DIRECTORY / f"{name}.yaml",
-            "--seed", seed, "--report", directory / "report.json",
-            "--html", directory / "report.html", "--log-dir", directory / "logs"]))
+    if name not in list_scenarios():
+        for index in range(RUN_COUNT):
+            directory = output_directory / f"{name}-{index + 1}"
+            runs.append(Run(directory, [
+                *PYTEST, TESTS_DIRECTORY / f"{name}.py", "--verbose", "-rP",
+                f"--basetemp={directory}/tmp", f"--junitxml={directory}/junit.xml",
+                *(f"--data-path={data_path}" for data_path in data_paths)]))
+        return runs
+    for data_path in data_paths:
+        for seed in random.sample(range(2**32), RUN_COUNT):
+            directory = output_directory / f"{name}-{data_path}-{seed}"
+            runs.append(Run(directory, [
+                BINARY_DIRECTORY / "ipsecgw-load", "run", SCENARIO_DIRECTORY / f"{name}.yaml",
+                "--data-path", data_path, "--seed", seed, "--report", directory / "report.json",
+                "--html", directory / "report.html", "--log-dir", directory / "logs"]))
     return runs
 
 
@@ -90,6 +96,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="acceptance", description=__doc__)
     parser.add_argument("names", nargs="*", type=lambda text: Path(text).stem.lower(),
                         help="scenarios, test modules or `audit` (default: all)")
+    parser.add_argument("--data-path", type=str.lower, choices=DATA_PATHS, help="(default: both)")
     parser.add_argument("--output-dir", type=Path,
                         default=REPOSITORY_DIRECTORY / "build/acceptance",
                         help="gets a new subdirectory with reports and logs (default: %(default)s)")
@@ -109,9 +116,10 @@ def main() -> int:
     output_directory.chmod(0o755)  # `make` starts this program through sudo.
     print(f"Reports and logs: {output_directory}", flush=True)
     _, idle_host = monitor_host(lambda: time.sleep(2))
+    data_paths = [arguments.data_path] if arguments.data_path else DATA_PATHS
     results = []
     for name in arguments.names:
-        for run in plan_runs(name, output_directory):
+        for run in plan_runs(name, output_directory, data_paths):
             results.append(execute_run(run, idle_host))
             (output_directory / "summary.json").write_text(json.dumps(results, indent=2) + "\n")
     counts = collections.Counter(result["outcome"] for result in results)

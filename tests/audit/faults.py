@@ -10,17 +10,14 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-import yaml
-
-from audit.partition import partition_process
 from audit.record import OUTAGE_LIMIT_SECONDS, Episode
 from harness.cluster import Cluster
+from harness.faults import inject_fault
 from harness.namespace import NetworkNamespace
 from harness.process import TIMEOUT_SECONDS
 
 ROLES = ("node", "frontend", "controller", "store")
-# The sides of the process's packets that each kind of partition drops.
-PARTITION_SIDES = {"cut off": "sd", "block sends of": "s", "block receives of": "d"}
+PARTITION_DIRECTIONS = {"cut off": "both", "block sends of": "send", "block receives of": "receive"}
 # The node still exchanges packets with the front ends, but no witness learns its counters.
 LEDGER_PARTITION = "block ledger of"
 # It outlasts the limit of P3, so the repair cannot be what restores the tunnels.
@@ -50,8 +47,8 @@ class FaultInjector:
 
     def run_all_episodes(self, single_episode_count: int, overlapping_episode_count: int) -> None:
         """Kill, pause and cut off each role alone, between episodes of overlapping faults."""
-        single_faults = [(effect, role) for role in ROLES
-                         for effect in ("kill", "pause", self._random.choice([*PARTITION_SIDES]))]
+        single_faults = [(effect, role) for role in ROLES for effect
+                         in ("kill", "pause", self._random.choice([*PARTITION_DIRECTIONS]))]
         single_faults.append((LEDGER_PARTITION, "node"))
         plan = [*self._random.sample(single_faults, single_episode_count),
                 *[None] * overlapping_episode_count]
@@ -79,7 +76,7 @@ class FaultInjector:
         return next((member["name"] for member in members if member["state"] == "leader"), name)
 
     def _sample_overlapping_faults(self) -> list[Fault]:
-        return [Fault(self._random.choice(("kill", "pause") * 2 + (*PARTITION_SIDES,)), name,
+        return [Fault(self._random.choice(("kill", "pause") * 2 + (*PARTITION_DIRECTIONS,)), name,
                       self._random.uniform(0, 1), self._random.uniform(0.1, 1.5))
                 for name in self._random.sample([*self._processes], self._random.randint(3, 7))]
 
@@ -114,15 +111,8 @@ class FaultInjector:
     def _inject_fault(self, fault: Fault, report_start: Callable[[], None]) -> None:
         pid = self._processes[fault.process_name]["pid"]
         time.sleep(fault.delay)
-        if sides := PARTITION_SIDES.get(fault.effect):
-            partition_process(self._namespace, pid, sides, self._api_ports, fault.duration,
-                              report_start)
-            return
-        if fault.effect == LEDGER_PARTITION:
-            addresses = ",".join(yaml.safe_load(path.read_text())["address"] for path
-                                 in self._cluster.state_directory.glob("config/node-*.yaml"))
-            partition_process(self._namespace, pid, "s", self._api_ports, fault.duration,
-                              report_start, f"ip daddr {{{addresses}}}")
+        if fault.effect in PARTITION_DIRECTIONS or fault.effect == LEDGER_PARTITION:
+            self._partition_process(fault, report_start)
             return
         report_start()
         os.kill(pid, signal.SIGKILL if fault.effect == "kill" else signal.SIGSTOP)
@@ -130,3 +120,12 @@ class FaultInjector:
         if fault.effect == "pause":
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
+
+    def _partition_process(self, fault: Fault, report_start: Callable[[], None]) -> None:
+        roles = ["node"] if fault.effect == LEDGER_PARTITION else ROLES
+        peers = set(self._list_names(*roles)) - {fault.process_name}
+        report_start()
+        with inject_fault(self._namespace, "impair", state_dir=self._cluster.state_directory,
+                          process=fault.process_name, peer=",".join(peers), loss="100%",
+                          direction=PARTITION_DIRECTIONS.get(fault.effect, "send")):
+            time.sleep(fault.duration)

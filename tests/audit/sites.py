@@ -11,6 +11,7 @@ from audit.load_balancer import BalancedSocket, LoadBalancer
 from audit.record import CapturedDatagram
 from harness.capture import Capture
 from harness.cluster import manage_cluster
+from harness.faults import prepare_link_faults
 from harness.namespace_site import GATEWAY_ADDRESS, VTEP_ADDRESS, VXLAN_ADDRESS, NamespaceTopology
 from harness.process import Value
 from harness.traffic_history import NAT_T_PORT, VXLAN_PORT
@@ -56,6 +57,7 @@ class LocalSite(Site):
         topology.cloud.drop_outgoing_packets("ip protocol icmp")
         self.cluster = resources.enter_context(
             manage_cluster(state_directory, topology.gateway.command_prefix))
+        prepare_link_faults(topology.gateway, self.cluster)
         self.cluster.run_json(" ".join(["cluster up", *cluster_arguments]), nodes=6, controllers=3,
                               frontends=2, gateway_address=GATEWAY_ADDRESS,
                               vxlan_address=VXLAN_ADDRESS)

@@ -22,6 +22,7 @@ OFFICE_HOST = "10.1.0.1"
 CLOUD_PREFIX = "10.2.0.0/24"
 CLOUD_HOST = "10.2.0.1"
 ROUTER_MAC = "02:00:00:00:00:02"
+DATA_PATHS = ["relay", "direct"]
 
 Resource = dict[str, Any]
 

@@ -60,8 +60,8 @@ class FrontendMachine:
         cluster = self._site.cluster
         path = cluster.state_directory / "config" / f"{self._name}.yaml"
         config = cluster.read_role_config("frontend")
-        if "xdp" in config:
-            config["xdp"] = {"peer_interface": "wan0", "tenant_interface": "vtep0"}
+        if self._site.data_path == "direct":
+            config |= {"peer_interfaces": "wan0", "tenant_interfaces": "vtep0"}
         path.write_text(yaml.safe_dump(config | {
             "name": self._name, "failure_domain": self._name, "address": self._address,
             "metrics_endpoint": METRICS_ENDPOINT, "virtual_addresses": True}))
@@ -104,7 +104,20 @@ class KeepalivedSite(NamespaceSite):
         self.gateway.run_commands("ip link set br-internal0 address 02:00:00:00:01:01")
         self.gateway.configure_interface("br-internal0", CORE_ADDRESS)
         route_loopback_addresses(self.gateway)
+        if self.data_path == "direct":
+            self._connect_node_machines()
         self._machines = [FrontendMachine(self, host_number) for host_number in (11, 12)]
         wait_until(lambda: all(machine.passes_check("all_nodes") for machine in self._machines),
                    "both front ends reach every node")
         self.wait_for_roles()
+
+    def _connect_node_machines(self) -> None:
+        """Make the gateway namespace their router to the front ends, the office and the cloud."""
+        self.gateway.run_commands("sysctl net.ipv4.conf.br-internal0.forwarding=1")
+        for interface in ("wan0", "vtep0"):
+            self.gateway.configure_interface(f"br-{interface}", f"{SUBNETS[interface]}.254")
+        router = self.cluster.read_role_config("node")["controllers"][0].partition(":")[0]
+        command = f"ip route add {SUBNETS['internal0']}.0/24 via {router} dev internal0 onlink"
+        for process in self.cluster.list_processes().values():
+            if process["role"] == "node":
+                run_command(["nsenter", f"--net={process['network_namespace']}", *command.split()])

@@ -6,20 +6,22 @@
 """
 
 import contextlib
+import json
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from harness.capture import Capture
 from harness.cluster import (CLOUD_HOST, OFFICE_HOST, OFFICE_PREFIX, ROUTER_MAC,
                              make_network_options, manage_cluster)
 from harness.namespace import NetworkNamespace
+from harness.process import run_command
 from harness.traffic_history import TrafficHistory
 
 GATEWAY_ADDRESS, DEVICE_ADDRESS = "192.0.2.1", "192.0.2.2"
 VXLAN_ADDRESS, VTEP_ADDRESS = "198.51.100.1", "198.51.100.2"
-EDGES = ["sockets", "xdp"]
 REPLAY_INTERVAL_SECONDS = 0.02
 REPLAY_PACKET_COUNT = 20
 
@@ -43,15 +45,16 @@ class NamespaceSite(NamespaceTopology):
     """Has the network acme/prod, and no tunnel or device yet. resources releases everything."""
 
     def __init__(self, directory: Path, resources: contextlib.ExitStack,
-                 edge: str = "sockets", **cluster_options: object) -> None:
+                 data_path: str = "relay", **cluster_options: object) -> None:
         super().__init__(resources)
         self.directory = directory
-        self.edge = edge
+        self.data_path = data_path
         self._cluster_options = cluster_options
         self.cluster = resources.enter_context(
             manage_cluster(directory / "cluster", self.gateway.command_prefix))
         self._start_gateway()
         self._create_network()
+        self._count_relayed_packets()
 
         self._history = TrafficHistory({GATEWAY_ADDRESS, VXLAN_ADDRESS})
         self._wan_capture = Capture(self.office, "wan0", includes_outgoing=True)
@@ -69,6 +72,20 @@ class NamespaceSite(NamespaceTopology):
         for datagram in self._wan_capture.read_datagrams() + self._vtep_capture.read_datagrams():
             self._history.add_datagram(datagram)
         return self._history
+
+    def check_data_path(self) -> None:
+        """Require that the front ends' sockets have had most packets only on the relay."""
+        def run_json(command: str) -> Any:
+            return json.loads(run_command(self.gateway.command_prefix + command.split()).stdout)
+
+        for interface in ("wan0", "vtep0"):
+            [link] = run_json(f"ip -json -stats link show {interface}")
+            for direction in ("rx", "tx"):
+                listing = run_json(f"nft --json list counter inet relayed {interface}_{direction}")
+                relayed_count = listing["nftables"][-1]["counter"]["packets"]
+                total_count = link["stats64"][direction]["packets"]
+                assert (relayed_count > total_count / 2) == (self.data_path == "relay"), (
+                    f"{interface} {direction}: {relayed_count=} {total_count=}")
 
     @contextlib.contextmanager
     def replay_latest_packets(self) -> Iterator[None]:
@@ -92,9 +109,21 @@ class NamespaceSite(NamespaceTopology):
                 injection.result()
 
     def _start_gateway(self) -> None:
-        self.cluster.run_json("cluster up", nodes=6, controllers=3, frontends=2, edge=self.edge,
+        self.cluster.run_json("cluster up", nodes=6, controllers=3, frontends=2,
                               gateway_address=GATEWAY_ADDRESS, vxlan_address=VXLAN_ADDRESS,
-                              **self._cluster_options)
+                              data_path=self.data_path, **self._cluster_options)
+
+    def _count_relayed_packets(self) -> None:
+        commands = ["add table inet relayed"]
+        for direction, hook, selector in (("rx", "input", "iifname"), ("tx", "output", "oifname")):
+            commands.append(f"add chain inet relayed {hook} "
+                            f"{{ type filter hook {hook} priority 0 ; }}")
+            for interface in ("wan0", "vtep0"):
+                counter = f"{interface}_{direction}"
+                commands += [
+                    f"add counter inet relayed {counter}",
+                    f"add rule inet relayed {hook} {selector} {interface} counter name {counter}"]
+        self.gateway.run_commands("nft " + " ; ".join(commands))
 
     def _create_network(self) -> None:
         self.cluster.run_json("tenant create acme")

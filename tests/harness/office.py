@@ -51,8 +51,8 @@ class OfficeSite(NamespaceSite):
     """Has every one of OFFICE_HOSTS and CLOUD_HOSTS."""
 
     def __init__(self, directory: Path, resources: contextlib.ExitStack,
-                 edge: str = "sockets", **cluster_options: object) -> None:
-        super().__init__(directory, resources, edge, **cluster_options)
+                 data_path: str = "relay", **cluster_options: object) -> None:
+        super().__init__(directory, resources, data_path, **cluster_options)
         for host in OFFICE_HOSTS[1:]:
             self.office.run_commands(f"ip address add {host}/32 dev lo")
             self.cloud.run_commands(

@@ -89,13 +89,14 @@ class RoutedSite:
         self._set_socket_timeout(TIMEOUT_SECONDS)
 
     @contextlib.contextmanager
-    def block_kernel_path(self) -> Iterator[None]:
-        """Drop the edge's packets in netfilter, and wait until AF_XDP has started to bypass it."""
+    def block_relay(self) -> Iterator[None]:
+        """Drop the packets of the front ends' sockets, and wait until the direct path delivers."""
         self.gateway.run_commands("nft add table inet edge")
         for hook, selector in (("input", "iifname"), ("output", "oifname")):
             self.gateway.run_commands(
                 f"nft add chain inet edge {hook} {{ type filter hook {hook} priority 0 ; }}",
-                f"nft add rule inet edge {hook} {selector} != lo meta l4proto {{ udp, esp }} drop")
+                f"nft add rule inet edge {hook} {selector} {{ wan0, vtep0 }} "
+                "meta l4proto { udp, esp } drop")
         self.wait_for_delivery(TIMEOUT_SECONDS)
         yield
         self.gateway.run_commands("nft delete table inet edge")

@@ -1,6 +1,7 @@
 #include "fault/link_fault.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 #include <nftables/libnftables.h>
 
 #include <atomic>
@@ -52,6 +53,11 @@ Expected<void> run_nftables(const std::string& commands) {
   nft_ctx_buffer_error(context.get());
   if (nft_run_cmd_from_buffer(context.get(), commands.c_str()) == 0) return {};
   return make_error(ErrorCode::internal, "nftables: {}", nft_ctx_get_error_buffer(context.get()));
+}
+
+std::string make_table_name() {
+  static std::atomic<unsigned> table_count = 0;
+  return fmt::format("fault{}_{}", getpid(), ++table_count);
 }
 
 // The values by which nftables recognizes some processes, each as an anonymous set.
@@ -208,8 +214,7 @@ Expected<void> prepare_link_faults() { return run_nftables(make_marking_table())
 
 Expected<Repair> inject_link_fault(const LocalCluster& cluster, const LinkFault& fault,
                                    Processes processes, Processes peers) {
-  static std::atomic<unsigned> table_count = 0;
-  const std::string table = fmt::format("fault{}_{}", getpid(), ++table_count);
+  const std::string table = make_table_name();
   const std::vector<LinkSet> link_sets = list_link_sets(fault.direction, processes, peers);
   ASSIGN_OR_RETURN(const std::vector<LocalProcess> all_processes, cluster.list_processes());
 
@@ -232,6 +237,21 @@ Expected<Repair> inject_link_fault(const LocalCluster& cluster, const LinkFault&
     for (const Repair& repair : repairs) RETURN_IF_ERROR(repair());
     return {};
   });
+}
+
+Expected<Repair> delay_interface(const std::string& name, Duration delay) {
+  if (if_nametoindex(name.c_str()) == 0) return make_system_error("find the interface " + name);
+  ASSIGN_OR_RETURN(const std::shared_ptr<DelayLine> delay_line, DelayLine::start(delay));
+  const std::string table = "table netdev " + make_table_name();
+  RETURN_IF_ERROR(run_nftables(fmt::format(R"({} {{
+    chain output {{
+      type filter hook egress device "{}" priority filter
+      meta protocol ip meta mark != {} fwd to {}
+    }}
+  }})",
+                                           table, name, DelayLine::output_mark,
+                                           delay_line->get_device_name())));
+  return Repair([table, delay_line] { return run_nftables("delete " + table); });
 }
 
 }  // namespace ipsecgw::fault

@@ -44,4 +44,7 @@ struct LinkFault {
                                                  std::span<const LocalProcess> processes,
                                                  std::span<const LocalProcess> peers);
 
+// Delays the IPv4 packets that the interface sends.
+[[nodiscard]] Expected<Repair> delay_interface(const std::string& name, Duration delay);
+
 }  // namespace ipsecgw::fault

@@ -1,13 +1,34 @@
 #include "load/cpu_meter.h"
 
+#include <unistd.h>
+
 #include <ctime>
+#include <fstream>
 
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
 
 namespace ipsecgw::load {
+namespace {
 
-CpuMeter::CpuMeter() {
+Duration read_softirq_time() {
+  constexpr int softirq_column = 7;  // proc(5).
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  std::int64_t tick_count = 0;
+  for (int column = 1; column <= softirq_column; ++column) file >> tick_count;
+  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
+}
+
+}  // namespace
+
+CpuMeter::CpuMeter(std::span<const LocalProcess> processes) {
+  if (std::ranges::any_of(processes,
+                          [](const auto& process) { return process.machine.has_value(); })) {
+    last_softirq_time_ = read_softirq_time();
+    return;
+  }
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const Expected<pid_t> pid = IntegerParser<pid_t>()(entry.path().filename().native());
     if (pid && read_text_file(entry.path() / "comm").value_or("").starts_with("ksoftirqd/")) {
@@ -21,6 +42,9 @@ void CpuMeter::sample_processes(std::span<const LocalProcess> processes) {
     if (process.pid) sample_process(*process.pid, get_process_role_name(process.role));
   }
   for (const pid_t pid : ksoftirqd_pids_) sample_process(pid, "ksoftirqd");
+  if (!last_softirq_time_) return;
+  const Duration softirq_time = read_softirq_time();
+  cpu_times_["softirq"] += softirq_time - *std::exchange(last_softirq_time_, softirq_time);
 }
 
 void CpuMeter::sample_process(pid_t pid, std::string_view role) {

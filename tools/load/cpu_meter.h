@@ -10,9 +10,13 @@ namespace ipsecgw::load {
 // A process's CPU clock covers user and system time and the softirqs that its own sends raise,
 // unless the kernel has CONFIG_IRQ_TIME_ACCOUNTING. Softirqs that the kernel defers cannot be
 // attributed, so all of ksoftirqd's time is charged to the gateway.
+//
+// On the direct path, steering runs in the softirqs that the generator raises. So the whole
+// machine's softirq time is charged instead. That is an upper bound, which counts the softirqs of
+// the gateway's own sends twice.
 class CpuMeter {
  public:
-  CpuMeter();
+  explicit CpuMeter(std::span<const LocalProcess> processes);
 
   // A process that exits keeps the time of its last sample.
   void sample_processes(std::span<const LocalProcess> processes);
@@ -24,6 +28,7 @@ class CpuMeter {
   void sample_process(pid_t pid, std::string_view role);
 
   std::vector<pid_t> ksoftirqd_pids_;
+  std::optional<Duration> last_softirq_time_;  // Only on the direct path.
   std::map<pid_t, Duration> last_samples_;
   CpuTimes cpu_times_;
 };

@@ -8,6 +8,7 @@
 #include "load/concurrency.h"
 #include "load/demo.h"
 #include "load/deployment_arguments.h"
+#include "load/fault_commands.h"
 #include "load/part_record.h"
 #include "load/progress.h"
 #include "load/report.h"
@@ -258,12 +259,15 @@ int main(int argc, char** argv) {
                "ipsecgw-load");
   Arguments arguments;
   define_commands(app, arguments);
+  const CLI::App& fault_command = define_fault_command(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : invalid_input_exit_code;
   }
-  const ipsecgw::Expected<bool> has_passed = run_command(arguments);
+  const ipsecgw::Expected<bool> has_passed =
+      fault_command.parsed() ? run_fault_command(fault_command).map([] { return true; })
+                             : run_command(arguments);
   if (!has_passed) {
     print_progress("error: {}", has_passed.error().to_string());
     return invalid_input_exit_code;

@@ -36,7 +36,7 @@ class RunMonitor {
   const TimePoint start_time_;
   Duration sample_offset_{};  // From start_time_ to the time of the sample that is due next.
   Duration memory_sample_offset_{};
-  CpuMeter cpu_meter_;
+  CpuMeter cpu_meter_{context_.cluster.list_processes().value_or(std::vector<LocalProcess>())};
   TimePoint cpu_start_time_;
   TrafficSample last_sample_;
   TrafficSample last_printed_sample_;

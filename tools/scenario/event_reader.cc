@@ -159,32 +159,22 @@ Action read_signal_fault(const ActionFields& fields) {
   return fields.read_fault(Effect{});
 }
 
-Action read_link_fault(const ActionFields& fields, const fault::Impairment& impairment) {
+Action read_link_action(const ActionFields& fields, const fault::Impairment& impairment) {
   const auto read_peers = [&](FieldReader& reader) {
     return ActionFields{reader, fields.groups}.read_processes();
   };
-  const EnumParser<fault::LinkDirection> parse_direction{{"both", "send", "receive"}};
-  const EnumParser<fault::LinkTraffic> parse_traffic{{"all", "data", "control"}};
-  FieldReader& reader = fields.reader;
   const ProcessSelector all_processes{.role = std::nullopt, .selection = Selection::all};
-  return fields.read_fault(FailLinks{
-      reader.read_optional("peers", read_peers).value_or(all_processes),
-      {reader.read_optional("direction", parse_direction).value_or(fault::LinkDirection::both),
-       reader.read_optional("traffic", parse_traffic).value_or(fault::LinkTraffic::all),
-       impairment}});
+  return fields.read_fault(
+      FailLinks{fields.reader.read_optional("peers", read_peers).value_or(all_processes),
+                read_link_fault(fields.reader, impairment)});
 }
 
 Action read_partition(const ActionFields& fields) {
-  return read_link_fault(fields, {.loss_ratio = 1});
+  return read_link_action(fields, {.loss_ratio = 1});
 }
 
 Action read_impair(const ActionFields& fields) {
-  FieldReader& reader = fields.reader;
-  return read_link_fault(
-      fields, {reader.read_optional("loss", parse_ratio).value_or(0),
-               reader.read_optional("duplication", parse_ratio).value_or(0),
-               reader.read_optional("reordering", parse_ratio).value_or(0),
-               reader.read_optional("reordering_delay", DurationParser{0s, 1s}).value_or(2ms)});
+  return read_link_action(fields, read_impairment(fields.reader));
 }
 
 Action read_jump_clock(const ActionFields& fields) {
@@ -322,6 +312,21 @@ std::vector<Event> read_events(FieldReader& reader, const Scenario& scenario,
                       : std::nullopt});
     return earlier_events.back();
   });
+}
+
+fault::Impairment read_impairment(FieldReader& reader) {
+  return {reader.read_optional("loss", parse_ratio).value_or(0),
+          reader.read_optional("duplication", parse_ratio).value_or(0),
+          reader.read_optional("reordering", parse_ratio).value_or(0),
+          reader.read_optional("reordering_delay", DurationParser{0s, 1s}).value_or(2ms)};
+}
+
+fault::LinkFault read_link_fault(FieldReader& reader, const fault::Impairment& impairment) {
+  const EnumParser<fault::LinkDirection> parse_direction{{"both", "send", "receive"}};
+  const EnumParser<fault::LinkTraffic> parse_traffic{{"all", "data", "control"}};
+  return {reader.read_optional("direction", parse_direction).value_or(fault::LinkDirection::both),
+          reader.read_optional("traffic", parse_traffic).value_or(fault::LinkTraffic::all),
+          impairment};
 }
 
 }  // namespace ipsecgw::scenario

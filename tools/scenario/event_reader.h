@@ -8,4 +8,9 @@ namespace ipsecgw::scenario {
 [[nodiscard]] std::vector<Event> read_events(FieldReader& reader, const Scenario& scenario,
                                              std::span<const std::string_view> figure_names);
 
+// Each reads some fields of an impair event.
+[[nodiscard]] fault::Impairment read_impairment(FieldReader& reader);
+[[nodiscard]] fault::LinkFault read_link_fault(FieldReader& reader,
+                                               const fault::Impairment& impairment);
+
 }  // namespace ipsecgw::scenario

@@ -1,0 +1,139 @@
+"""Local clusters on the direct path: their links and namespaces, and faults on those links."""
+
+import contextlib
+import os
+import select
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster
+from harness.faults import inject_fault, prepare_link_faults
+from harness.loopback_site import LoopbackSite
+from harness.namespace import NetworkNamespace
+from harness.process import run_command, wait_until
+from harness.scapy_endpoints import build_udp_packet
+
+OPTIONS = {"data_path": "direct", "gateway_address": "127.1.0.1", "vxlan_address": "127.1.0.2",
+           "controllers": 1}
+SILENCE_SECONDS = 0.3
+OUTBOUND_PACKET = build_udp_packet(CLOUD_HOST, OFFICE_HOST, b"outbound")
+
+
+@pytest.fixture
+def namespace(resources: contextlib.ExitStack) -> NetworkNamespace:
+    return resources.enter_context(contextlib.closing(NetworkNamespace()))
+
+
+@pytest.fixture
+def cluster(tmp_path: Path, namespace: NetworkNamespace,
+            resources: contextlib.ExitStack) -> Cluster:
+    return resources.enter_context(manage_cluster(tmp_path / "cluster", namespace.command_prefix))
+
+
+def describe_network(namespace: NetworkNamespace) -> str:
+    script = "ip address; ip route show table all; sysctl -a -r 'forward|_local|rp_filter'"
+    return run_command([*namespace.command_prefix, "sh", "-c", script]).stdout
+
+
+def check_new_tunnel(namespace: NetworkNamespace, cluster: Cluster) -> None:
+    with namespace.call_function(lambda: LoopbackSite(cluster)) as site:
+        site.check_round_trip()
+
+
+def test_two_clusters_survive_crashes_and_leave_nothing(
+        tmp_path: Path, namespace: NetworkNamespace, cluster: Cluster) -> None:
+    namespace.run_commands("ip address add 192.0.2.1 dev lo",
+                           "sysctl net.ipv4.conf.all.rp_filter=1")
+    expected_network = describe_network(namespace)
+    cluster.run_json("cluster up", **OPTIONS, nodes=6, nodes_per_failure_domain=2)
+    with manage_cluster(tmp_path / "other", namespace.command_prefix) as other_cluster:
+        other_cluster.run_json("cluster up", **OPTIONS | {
+            "gateway_address": "192.0.2.1", "vxlan_address": "192.0.2.1"})
+        check_new_tunnel(namespace, other_cluster)
+    for names in (["node-1", "node-3", "node-4"], cluster.list_processes()):
+        for name in names:
+            cluster.signal_process(name, signal.SIGKILL)
+        wait_until(lambda: not cluster.list_processes().keys() & names, "the processes have exited")
+        cluster.run_json("cluster up")
+        check_new_tunnel(namespace, cluster)
+    machines = {Path(process["network_namespace"]) for process in cluster.list_processes().values()
+                if process["role"] == "node"}
+    assert len({path.readlink() for path in machines}) == 3
+
+    cluster.run_json("cluster down")
+
+    assert describe_network(namespace) == expected_network
+    assert not any(map(os.path.exists, machines))
+
+
+def test_autoscaler_adds_a_machine(cluster: Cluster) -> None:
+    cluster.run_json("cluster up", **OPTIONS, nodes=2, min_nodes=3, max_nodes=4)
+    wait_until(lambda: cluster.get_node_states().get("node-3") == "active", "node-3 is active")
+
+
+def test_front_ends_run_on_the_machines_of_nodes(namespace: NetworkNamespace,
+                                                 cluster: Cluster) -> None:
+    cluster.run_json("cluster up", frontend_placement="nodes", nodes=3, frontends=3, **OPTIONS | {
+        "gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1"})
+    processes = cluster.list_processes()
+    for field in ("network_namespace", "failure_domain"):
+        assert processes["frontend-2"][field] == processes["node-2"][field]
+    with namespace.call_function(lambda: LoopbackSite(cluster)) as site:
+        for number in (1, 2, 3):
+            cluster.run_json(f"tunnel move {site.tunnel_name}", to=f"node-{number}")
+            site.check_round_trip()
+
+
+def test_unusable_options_are_refused(namespace: NetworkNamespace, cluster: Cluster) -> None:
+    expected_network = describe_network(namespace)
+    assert "--gateway-address" in cluster.run_expecting_error("cluster up", data_path="direct")
+    assert "192.0.2.1" in cluster.run_expecting_error(
+        "cluster up", **OPTIONS | {"vxlan_address": "192.0.2.1"})
+    assert "must not be a local address" in cluster.run_expecting_error(
+        "cluster up", **OPTIONS, frontend_placement="nodes")
+    unprivileged_cluster = Cluster(cluster.state_directory,
+                                   [*namespace.command_prefix, "unshare", "--map-user=1000"])
+    assert "requires root" in unprivileged_cluster.run_expecting_error("cluster up", **OPTIONS)
+    assert describe_network(namespace) == expected_network
+
+
+def test_link_faults_affect_steered_and_directly_sent_packets(namespace: NetworkNamespace,
+                                                              cluster: Cluster) -> None:
+    def impair_links(**options: object) -> contextlib.AbstractContextManager[None]:
+        return inject_fault(namespace, "impair", state_dir=cluster.state_directory,
+                            process="node-1", peer="frontend-1", **options)
+
+    def count_drops(reason: str) -> int:
+        return namespace.call_function(lambda: cluster.get_drop_count(reason))
+
+    prepare_link_faults(namespace, cluster)
+    cluster.run_json("cluster up", **OPTIONS, frontends=1, failure_timeout="30s")
+    with namespace.call_function(lambda: LoopbackSite(cluster)) as site:
+        cluster.run_json(f"tunnel move {site.tunnel_name}", to="node-1")
+        namespace.run_commands(
+            "nft add table ip relay",
+            "nft add chain ip relay input { type filter hook input priority 0 ; }",
+            "nft add rule ip relay input ip daddr 127.1.0.0/30 drop",
+            "nft add rule ip relay input ip saddr 127.1.0.0/30 iif lo drop")
+        site.check_round_trip()
+
+        for direction in ("receive", "send"):
+            with impair_links(loss="100%", direction=direction):
+                site.vtep.send_packet(OUTBOUND_PACKET)
+                assert not select.select([site.peer.socket], [], [], SILENCE_SECONDS)[0]
+            site.check_round_trip()
+
+        with impair_links(reordering="100%", reordering_delay="500ms", direction="receive"):
+            send_time = time.monotonic()
+            site.vtep.send_packet(OUTBOUND_PACKET)
+            assert site.peer.receive_packet() == OUTBOUND_PACKET
+            assert time.monotonic() - send_time >= 0.5
+
+        assert count_drops("duplicate_segment") == 0
+        with impair_links(duplication="100%", direction="receive"):
+            site.check_round_trip()
+        site.check_round_trip()
+        wait_until(lambda: count_drops("duplicate_segment"), "the node has dropped a copy")
