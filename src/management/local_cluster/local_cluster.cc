@@ -137,9 +137,8 @@ Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOpt
   return manifest;
 }
 
-Expected<void> launch_member(const fs::path& directory, Manifest& manifest,
+Expected<void> launch_member(const fs::path& directory, const Manifest& manifest,
                              ProcessRecord& process) {
-  RETURN_IF_ERROR(prepare_machine(manifest, process));
   const ScopedCoreAffinity affinity(partition_cores(manifest.options).get_role_cores(process.role));
   return launch_process(directory, manifest, process);
 }
@@ -148,6 +147,7 @@ Expected<void> launch_member(const fs::path& directory, Manifest& manifest,
 Expected<void> launch_missing_processes(const fs::path& directory, Manifest& manifest,
                                         std::vector<ProcessRecord>& started_processes) {
   const TerminationSignalBlocker blocker;  // A process that is not recorded cannot be stopped.
+  std::vector<ProcessRecord*> missing_processes;
   for (ProcessRecord& process : manifest.processes) {
     if (process.is_running()) continue;
     // A node that the autoscaler had added returns too, because its tunnels need the capacity.
@@ -155,8 +155,13 @@ Expected<void> launch_missing_processes(const fs::path& directory, Manifest& man
                                process.number > manifest.options.node_count &&
                                process.identity.pid == 0;
     if (is_spare_node) continue;
-    RETURN_IF_ERROR(launch_member(directory, manifest, process));
-    started_processes.push_back(process);
+    // Starting nodes would compete with this for the kernel's lock of network interfaces.
+    RETURN_IF_ERROR(prepare_machine(manifest, process));
+    missing_processes.push_back(&process);
+  }
+  for (ProcessRecord* const process : missing_processes) {
+    RETURN_IF_ERROR(launch_member(directory, manifest, *process));
+    started_processes.push_back(*process);
   }
   return manifest.save(directory);
 }
@@ -164,7 +169,9 @@ Expected<void> launch_missing_processes(const fs::path& directory, Manifest& man
 Expected<LocalProcess> launch_and_record(const fs::path& directory, Manifest& manifest,
                                          ProcessRecord& process) {
   const TerminationSignalBlocker blocker;
-  const Expected<void> launch_status = launch_member(directory, manifest, process);
+  const Expected<void> launch_status = prepare_machine(manifest, process).and_then([&] {
+    return launch_member(directory, manifest, process);
+  });
   if (Expected<void> status = manifest.save(directory); !status) {
     RETURN_IF_ERROR(kill_process(process.identity, 0s));
     return make_unexpected(std::move(status.error()));
