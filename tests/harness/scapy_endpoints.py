@@ -6,6 +6,8 @@ the other end sent only if the gateway was exactly one hop.
 
 import os
 import socket
+import time
+from collections.abc import Iterator
 from typing import Any
 
 from scapy.layers.inet import IP, UDP
@@ -91,14 +93,15 @@ class ScapyPeer:
 
     def receive_packet(self) -> bytes:
         """Return the inner packet of the next ESP packet, whose ICV Scapy verifies."""
-        data = self._receive_datagram(self.esp_socket)
-        if (self.esp_socket.family, self.esp_socket.type) == (socket.AF_INET, socket.SOCK_RAW):
-            data = bytes(IP(data).payload)
-        packet = bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data)))
-        return increment_hop_limit(packet) if packet else self.receive_packet()  # Skips a dummy.
+        for data in self._receive_datagrams(self.esp_socket):
+            if (self.esp_socket.family, self.esp_socket.type) == (socket.AF_INET, socket.SOCK_RAW):
+                data = bytes(IP(data).payload)
+            if packet := bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data))):
+                break  # It is no dummy.
+        return increment_hop_limit(packet)
 
     def receive_ike_request(self) -> bytes:
-        return self._receive_datagram(self.socket).removeprefix(self._ike_prefix)
+        return next(self._receive_datagrams(self.socket)).removeprefix(self._ike_prefix)
 
     def check_round_trip(self, vtep: "ScapyVtep", payload_size: int, office_host: str = OFFICE_HOST,
                          cloud_host: str = CLOUD_HOST) -> None:
@@ -112,16 +115,19 @@ class ScapyPeer:
 
     def _send_ike_request(self, request: bytes) -> bytes:
         self.socket.send(self._ike_prefix + request)
-        response = self._receive_datagram(self.socket)
+        response = next(self._receive_datagrams(self.socket))
         self._responses.add(response)
         return response.removeprefix(self._ike_prefix)
 
-    def _receive_datagram(self, source: socket.socket) -> bytes:
+    def _receive_datagrams(self, source: socket.socket) -> Iterator[bytes]:
         """Skip keepalives and identical copies of IKE responses, as a device does."""
+        deadline = time.monotonic() + (source.gettimeout() or 0)
         while True:
             datagram = source.recv(MAX_DATAGRAM_SIZE)
             if datagram != NAT_KEEPALIVE and datagram not in self._responses:
-                return datagram
+                yield datagram
+            if time.monotonic() > deadline:
+                raise TimeoutError("only keepalives, dummy packets or copies arrived")
 
 
 class ScapyVtep:
