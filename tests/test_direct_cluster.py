@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import select
 import signal
 import time
 from pathlib import Path
@@ -13,12 +12,12 @@ from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster
 from harness.faults import inject_fault, prepare_link_faults
 from harness.loopback_site import LoopbackSite
 from harness.namespace import NetworkNamespace
-from harness.process import run_command, wait_until
+from harness.process import TIMEOUT_SECONDS, run_command, wait_until
 from harness.scapy_endpoints import build_udp_packet
 
 OPTIONS = {"data_path": "direct", "gateway_address": "127.1.0.1", "vxlan_address": "127.1.0.2",
            "controllers": 1}
-SILENCE_SECONDS = 0.3
+SILENCE_SECONDS = 1
 OUTBOUND_PACKET = build_udp_packet(CLOUD_HOST, OFFICE_HOST, b"outbound")
 
 
@@ -110,7 +109,7 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
         return namespace.call_function(lambda: cluster.get_drop_count(reason))
 
     prepare_link_faults(namespace, cluster)
-    cluster.run_json("cluster up", **OPTIONS, frontends=1, failure_timeout="30s")
+    cluster.run_json("cluster up", **OPTIONS, frontends=1, failure_timeout="4s")
     with namespace.call_function(lambda: LoopbackSite(cluster)) as site:
         cluster.run_json(f"tunnel move {site.tunnel_name}", to="node-1")
         namespace.run_commands(
@@ -123,7 +122,9 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
         for direction in ("receive", "send"):
             with impair_links(loss="100%", direction=direction):
                 site.vtep.send_packet(OUTBOUND_PACKET)
-                assert not select.select([site.peer.socket], [], [], SILENCE_SECONDS)[0]
+                site.peer.socket.settimeout(SILENCE_SECONDS)
+                pytest.raises(TimeoutError, site.peer.receive_packet)
+                site.peer.socket.settimeout(TIMEOUT_SECONDS)
             site.check_round_trip()
 
         with impair_links(reordering="100%", reordering_delay="500ms", direction="receive"):

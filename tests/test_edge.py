@@ -82,7 +82,11 @@ def test_direct_path_follows_routes_and_neighbors(tmp_path: Path, resources: con
             f"ip neighbor replace {router} dev wan0 lladdr 02:00:00:00:02:02",
             f"ip neighbor replace {other_router} dev wan0 lladdr 02:00:00:00:02:03")
         site.outside.run_commands("ip link set wan0 address 02:00:00:00:02:03")
-        site.set_device_route(f"via {other_router} mtu 1280")
+        site.set_device_route(f"via {other_router}")
+        next_hop = "169.254.0.1" if ip_version == 4 else "fe80::9"
+        for command in (f"neighbor add {next_hop} lladdr 02:69:67:00:00:01",
+                        f"route add {site.device_address} via {next_hop} onlink mtu 1280"):
+            site.cluster.run_on_node_machines(f"ip {command} dev edge0")
         site.wait_for_delivery(timing.get_timeout(OUTAGE_LIMIT_SECONDS))
 
     site.outside.run_commands("ip link set wan0 mtu 1280")

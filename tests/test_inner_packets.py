@@ -184,6 +184,9 @@ class ScapyTunnel:
                        else ICMP(type=3, code=4, nexthopmtu=mtu))
             quote = bytes(headers / (spi.to_bytes(4, "big") + bytes(PATH_MTU)))[:100]
             icmp_socket.sendto(bytes(message / quote), (gateway, 0))
+        if self._site.data_path == "direct":
+            # The nodes' router is this namespace. A separate one would not learn these MTUs.
+            self._site.gateway.run_commands("ip -6 route flush cache")
         return PATH_MTU - len(headers) - GCM_OVERHEAD
 
 

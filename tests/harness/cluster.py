@@ -78,6 +78,12 @@ class Cluster:
     def signal_process(self, name: str, signal_number: signal.Signals) -> None:
         os.kill(self.list_processes()[name]["pid"], signal_number)
 
+    def run_on_node_machines(self, command: str) -> None:
+        """Run command in the network namespace of each node of a cluster on the direct path."""
+        for process in self.list_processes().values():
+            if process["role"] == "node":
+                run_command(["nsenter", f"--net={process['network_namespace']}", *command.split()])
+
     def get_drop_count(self, reason: str) -> int:
         """Return the sum of one drop counter over the running nodes and front ends."""
         series = f'ipsecgw_dropped_packets_total{{reason="{reason}"}}'

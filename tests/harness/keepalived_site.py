@@ -117,7 +117,5 @@ class KeepalivedSite(NamespaceSite):
         for interface in ("wan0", "vtep0"):
             self.gateway.configure_interface(f"br-{interface}", f"{SUBNETS[interface]}.254")
         router = self.cluster.read_role_config("node")["controllers"][0].partition(":")[0]
-        command = f"ip route add {SUBNETS['internal0']}.0/24 via {router} dev internal0 onlink"
-        for process in self.cluster.list_processes().values():
-            if process["role"] == "node":
-                run_command(["nsenter", f"--net={process['network_namespace']}", *command.split()])
+        self.cluster.run_on_node_machines(
+            f"ip route add {SUBNETS['internal0']}.0/24 via {router} dev internal0 onlink")

@@ -26,9 +26,10 @@ class RoutedSite:
     """Has the tunnel acme/office, which connect_peer() establishes."""
 
     def __init__(self, directory: Path, resources: contextlib.ExitStack, ip_version: int,
-                 queue_count: int = 4, **cluster_options: object) -> None:
+                 queue_count: int = 4, data_path: str = "relay", **cluster_options: object) -> None:
         self._resources = resources
         self._ip_version = ip_version
+        self.data_path = data_path
         self.gateway, self.outside = (
             resources.enter_context(contextlib.closing(NetworkNamespace())) for _ in range(2))
         self._add_link("wan0", WAN_SUBNET, queue_count)
@@ -38,7 +39,8 @@ class RoutedSite:
         self.cluster = resources.enter_context(
             manage_cluster(directory / "cluster", self.gateway.command_prefix))
         self.cluster.run_json("cluster up", gateway_address=self.make_address(WAN_SUBNET, 1),
-                              vxlan_address=self.make_address(VTEP_SUBNET, 1), **cluster_options)
+                              vxlan_address=self.make_address(VTEP_SUBNET, 1), data_path=data_path,
+                              **cluster_options)
         self.cluster.run_json("tenant create acme")
         vtep_address = self.make_address(VTEP_SUBNET, 2)
         network = self.cluster.run_json("network create acme/prod", **make_network_options(
