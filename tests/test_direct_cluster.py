@@ -108,6 +108,17 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
     def count_drops(reason: str) -> int:
         return namespace.call_function(lambda: cluster.get_drop_count(reason))
 
+    def probe_tunnel() -> bool:
+        packet = build_udp_packet(CLOUD_HOST, OFFICE_HOST, os.urandom(8))
+        site.vtep.send_packet(packet)
+        site.peer.socket.settimeout(SILENCE_SECONDS)
+        try:
+            return packet in iter(site.peer.receive_packet, None)
+        except TimeoutError:
+            return False
+        finally:
+            site.peer.socket.settimeout(TIMEOUT_SECONDS)
+
     prepare_link_faults(namespace, cluster)
     cluster.run_json("cluster up", **OPTIONS, frontends=1, failure_timeout="4s")
     with namespace.call_function(lambda: LoopbackSite(cluster)) as site:
@@ -117,14 +128,11 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
             "nft add chain ip relay input { type filter hook input priority 0 ; }",
             "nft add rule ip relay input ip daddr 127.1.0.0/30 drop",
             "nft add rule ip relay input ip saddr 127.1.0.0/30 iif lo drop")
-        site.check_round_trip()
+        wait_until(probe_tunnel, "the front end steers to node-1")
 
         for direction in ("receive", "send"):
             with impair_links(loss="100%", direction=direction):
-                site.vtep.send_packet(OUTBOUND_PACKET)
-                site.peer.socket.settimeout(SILENCE_SECONDS)
-                pytest.raises(TimeoutError, site.peer.receive_packet)
-                site.peer.socket.settimeout(TIMEOUT_SECONDS)
+                assert not probe_tunnel(), direction
             site.check_round_trip()
 
         with impair_links(reordering="100%", reordering_delay="500ms", direction="receive"):

@@ -18,7 +18,6 @@ using Processes = std::span<const LocalProcess>;
 
 // Forwards to a device that does not exist. A drop on output would be reported to the sender.
 constexpr std::string_view discard_statement = "fwd to 2147483647";
-constexpr int discard_mark = DelayLine::output_mark + 1;
 
 // Marks each TCP connection with the group of its client. Its server is known by the port.
 std::string make_marking_table() {
@@ -38,7 +37,7 @@ std::string make_marking_table() {
       meta l4proto udp notrack
     }}
     chain machine_connections {{
-      type filter hook prerouting priority filter
+      type filter hook prerouting priority mangle
       iif != lo tcp flags & (syn | ack) == syn ct mark set ip id map {{{0}}}
     }}
   }})",
@@ -58,6 +57,30 @@ Expected<void> run_nftables(const std::string& commands) {
 std::string make_table_name() {
   static std::atomic<unsigned> table_count = 0;
   return fmt::format("fault{}_{}", getpid(), ++table_count);
+}
+
+// Routes what this namespace sends to machines through a veth pair back into it, and only then to
+// them. A packet that a steering program redirects straight to a link passes no netfilter hook.
+Expected<void> insert_router_hop() {
+  RETURN_IF_ERROR(run_ip_commands(R"(
+      link add hop0 mtu 65535 type veth peer hop1 mtu 65535 address 02:00:00:00:00:01
+      address add 127.16.255.1 dev hop0
+      address add 127.16.255.2 dev hop1
+      link set hop0 up
+      link set hop1 up
+      neighbor add 169.254.0.1 lladdr 02:00:00:00:00:01 dev hop0
+      route add 127.128.0.0/10 via 169.254.0.1 dev hop0 onlink src 127.16.255.1 table 1
+      rule add priority 1 iif lo table 1
+      rule add priority 2 table local
+      rule delete priority 0)"));
+  for (const std::string name :
+       {"hop0/route_localnet", "hop1/route_localnet", "hop1/accept_local", "hop1/forwarding"}) {
+    RETURN_IF_ERROR(set_network_sysctl("ipv4/conf/" + name, 1));
+  }
+  for (const std::string link : {"all", "default", "hop1"}) {
+    RETURN_IF_ERROR(set_network_sysctl("ipv4/conf/" + link + "/rp_filter", 0));
+  }
+  return {};
 }
 
 // The values by which nftables recognizes some processes, each as an anonymous set.
@@ -108,17 +131,16 @@ std::vector<LinkSet> list_link_sets(LinkDirection direction, Processes processes
   return {{processes, peers}, {peers, processes}};
 }
 
-std::string make_control_rules(const LinkFault& fault, const LinkSet& links,
-                               std::string_view statement) {
+std::string make_control_rules(const LinkFault& fault, const LinkSet& links) {
   if (fault.traffic == LinkTraffic::data) return "";
   const ProcessSets senders = make_process_sets(links.senders);
   const ProcessSets receivers = make_process_sets(links.receivers);
   return make_rule(fmt::format("ct direction original ct mark {} tcp dport {}", senders.group_ids,
                                receivers.server_ports),
-                   fault.impairment.loss_ratio, statement) +
+                   fault.impairment.loss_ratio, "drop") +
          make_rule(fmt::format("ct direction reply ct mark {} tcp sport {}", receivers.group_ids,
                                senders.server_ports),
-                   fault.impairment.loss_ratio, statement);
+                   fault.impairment.loss_ratio, "drop");
 }
 
 // delay_line may be null if fault neither duplicates nor reorders.
@@ -155,16 +177,15 @@ std::string make_edge_rules(const LinkFault& fault, const LinkSet& links, Proces
                    fault.impairment.loss_ratio, "drop");
 }
 
-// Applies fault to the datagrams that leave through devices of the calling thread's namespace. No
-// other netfilter hook sees a packet that one BPF program sends and another receives.
+// Applies fault to the datagrams that leave through devices of the calling thread's namespace. A
+// node's receive program takes them before any hook of the receiver.
 Expected<Repair> impair_devices(const LinkFault& fault, std::span<const LinkSet> link_sets,
                                 const std::set<std::string>& devices, const std::string& table) {
   std::shared_ptr<DelayLine> delay_line;
   if (fault.impairment.duplication_ratio > 0 || fault.impairment.reordering_ratio > 0) {
     ASSIGN_OR_RETURN(delay_line, DelayLine::start(fault.impairment.reordering_delay));
   }
-  std::string chains =
-      fmt::format("chain links {{\nmeta mark {} {}\n", discard_mark, discard_statement);
+  std::string chains = "chain links {\n";
   for (const LinkSet& links : link_sets) chains += make_data_rules(fault, links, delay_line.get());
   chains += "}\n";
   for (const std::string& device : devices) {
@@ -179,20 +200,13 @@ Expected<Repair> impair_devices(const LinkFault& fault, std::span<const LinkSet>
 // Applies fault to TCP connections, whose servers are all in this namespace, and to edge links.
 Expected<Repair> impair_router(const LinkFault& fault, std::span<const LinkSet> link_sets,
                                Processes all_processes, const std::string& table) {
-  std::string input_rules;
-  std::string output_rules;
-  std::string edge_rules;
+  std::string rules;
   for (const LinkSet& links : link_sets) {
-    input_rules += make_control_rules(fault, links, "drop");
-    output_rules += make_control_rules(fault, links, fmt::format("meta mark set {}", discard_mark));
-    edge_rules += make_edge_rules(fault, links, all_processes);
+    rules += make_control_rules(fault, links) + make_edge_rules(fault, links, all_processes);
   }
-  RETURN_IF_ERROR(run_nftables(fmt::format(R"(table ip {} {{
-    chain to_router {{ type filter hook input priority filter; {} }}
-    chain to_machines {{ type filter hook output priority filter; oif lo accept; {} }}
-    chain to_outside {{ type filter hook prerouting priority filter; {} }}
-  }})",
-                                           table, input_rules, output_rules, edge_rules)));
+  RETURN_IF_ERROR(run_nftables(fmt::format(
+      "table ip {} {{\nchain links {{\ntype filter hook prerouting priority filter\n{}}}\n}}",
+      table, rules)));
   return Repair([table] { return run_nftables("delete table ip " + table); });
 }
 
@@ -210,7 +224,10 @@ Expected<Repair> impair_machine(const LinkFault& fault, std::span<const LinkSet>
 
 }  // namespace
 
-Expected<void> prepare_link_faults() { return run_nftables(make_marking_table()); }
+Expected<void> prepare_link_faults() {
+  RETURN_IF_ERROR(insert_router_hop());
+  return run_nftables(make_marking_table());
+}
 
 Expected<Repair> inject_link_fault(const LocalCluster& cluster, const LinkFault& fault,
                                    Processes processes, Processes peers) {

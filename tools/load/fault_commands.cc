@@ -63,7 +63,8 @@ CLI::App& define_fault_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "fault", "Inject a fault into this network namespace until standard input ends");
   command.require_subcommand(1);
-  CLI::App& prepare = *command.add_subcommand("prepare", "Run this before the first `cluster up`");
+  CLI::App& prepare = *command.add_subcommand(
+      "prepare", "Dedicate this network namespace to a new cluster, and change its routes");
   prepare.add_option("--state-dir")->required();
 
   CLI::App& impair = *command.add_subcommand("impair", "Act as a scenario's impair event");
