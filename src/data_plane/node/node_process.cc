@@ -89,6 +89,8 @@ class DataPlane {
         ASSIGN_OR_RETURN(
             worker.edge_output,
             EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
+        worker.edge_output->set_pinned_destinations(
+            list_egress_destinations(config.egress_check_addresses));
       }
       DatagramOutput* ledger_output = worker.ledger_socket.get();
       if (index == 0) ledger_output = &shared_port_.emplace(*worker.ledger_socket);

@@ -29,7 +29,8 @@ void BpfObject::set_entry_count(const char* map_name, std::uint32_t entry_count)
 
 Expected<void> BpfObject::load_programs() {
   if (bpf_object__load(object_.get()) == 0) return {};
-  return make_system_error(fmt::format("load {}, which needs CAP_BPF and CAP_NET_ADMIN", name_));
+  return make_system_error(
+      fmt::format("load {}, which needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN", name_));
 }
 
 bpf_map* BpfObject::get_map(const char* map_name) const {

@@ -22,7 +22,7 @@ class BpfObject {
 
   // Call it before load_programs().
   void set_entry_count(const char* map_name, std::uint32_t entry_count);
-  // Creates the maps and loads the programs. It needs CAP_BPF and CAP_NET_ADMIN.
+  // Creates the maps and loads the programs. It needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN.
   [[nodiscard]] Expected<void> load_programs();
 
   [[nodiscard]] bpf_object* get_handle() const { return object_.get(); }

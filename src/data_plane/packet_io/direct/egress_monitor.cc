@@ -12,6 +12,12 @@ constexpr Duration warning_delay = 200ms;
 
 }  // namespace
 
+std::vector<IpAddress> list_egress_destinations(const std::vector<IpAddress>& checked_addresses) {
+  if (!checked_addresses.empty()) return checked_addresses;
+  // The dummy addresses of RFC 7600 and RFC 9780.
+  return {IpAddress::parse("192.0.0.8").value(), IpAddress::parse("100:0:0:1::1").value()};
+}
+
 Expected<std::unique_ptr<EgressMonitor>> EgressMonitor::start(
     EventLoop& loop, std::vector<IpAddress> checked_addresses, ChangeHandler handle_change) {
   std::unique_ptr<EgressMonitor> monitor(
@@ -49,11 +55,8 @@ std::string EgressMonitor::find_problem() {
     const CachedNeighbor* next_hop = next_hops_->find_route(unspecified, address).next_hop;
     return next_hop != nullptr && next_hop->link.has_value();
   };
-  // The dummy addresses of RFC 7600 and RFC 9780, which only a default route matches.
-  static const std::array dummy_addresses{IpAddress::parse("192.0.0.8").value(),
-                                          IpAddress::parse("100:0:0:1::1").value()};
   if (checked_addresses_.empty() &&
-      std::ranges::count_if(dummy_addresses, has_working_route) == 0) {
+      std::ranges::count_if(list_egress_destinations({}), has_working_route) == 0) {
     return "no default route has a reachable next hop, and egress_check_addresses is empty";
   }
   const auto failed = std::ranges::find_if_not(checked_addresses_, has_working_route);

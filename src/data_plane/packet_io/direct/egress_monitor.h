@@ -6,6 +6,10 @@
 
 namespace ipsecgw {
 
+// Returns checked_addresses or, if there is none, addresses that only the default routes match.
+[[nodiscard]] std::vector<IpAddress> list_egress_destinations(
+    const std::vector<IpAddress>& checked_addresses);
+
 // A route works if its interface has a carrier and its next hop is resolved. The destinations of
 // traffic do not count, because tenants choose them. Used on one event loop.
 class EgressMonitor {

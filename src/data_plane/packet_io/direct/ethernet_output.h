@@ -28,6 +28,11 @@ class EthernetOutput final : public EdgeOutput {
 
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override;
   bool flush_datagrams() override;
+  // The first packets of a fast tunnel could overflow while the kernel is slow to resolve a router.
+  void set_pinned_destinations(std::vector<IpAddress> destinations) {
+    next_hops_.set_pinned_destinations(std::move(destinations));
+  }
+
   bool is_operational() const override { return is_operational_; }
   // Thread-safe. It affects only is_operational().
   void set_operational(bool is_operational) { is_operational_ = is_operational; }

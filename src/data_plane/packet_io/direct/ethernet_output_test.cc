@@ -213,6 +213,17 @@ TEST_P(EthernetOutputTest, RequestsAFlushWhenTheNextHopIsResolved) {
   }
 }
 
+TEST_P(EthernetOutputTest, ResolvesAPinnedNextHopWithoutTraffic) {
+  NextHopTable table = NextHopTable::open([] {}).value();
+  table.set_pinned_destinations({get_address(2, 2)});
+
+  table.apply_updates(Clock::now());
+
+  run_on_node(fmt::format(
+      "timeout 20 sh -c 'until ip neighbor show {} | grep -q lladdr; do sleep 0.01; done'",
+      get_address(2, 2).to_string()));
+}
+
 TEST_P(EthernetOutputTest, SendsARunAsOnePacket) {
   std::vector<std::size_t> sizes(40, 1400);
   sizes.push_back(300);

@@ -40,6 +40,12 @@ bool NextHopTable::apply_updates(TimePoint current_time) {
     routes_.clear();
     next_hops_.clear();
   }
+  if (current_time >= pinned_lookup_time_) {
+    pinned_lookup_time_ = current_time + unresolved_retry_interval;
+    for (const IpAddress& destination : pinned_destinations_) {
+      std::ignore = find_route(destination.fill_host_bits(0, false), destination);
+    }
+  }
   if (!resolver_->has_updates()) return false;
   const NeighborResolver::Updates updates = resolver_->take_updates();
   if (updates.have_routes_changed) ++generation_;

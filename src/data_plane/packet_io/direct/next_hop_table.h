@@ -35,6 +35,11 @@ class NextHopTable {
   // Call it before each batch of lookups. Returns whether a route or a link may have changed.
   bool apply_updates(TimePoint current_time);
 
+  // Makes apply_updates() keep the next hops toward destinations resolved while they are unused.
+  void set_pinned_destinations(std::vector<IpAddress> destinations) {
+    pinned_destinations_ = std::move(destinations);
+  }
+
   void prefetch_route(const IpAddress& source, const IpAddress& destination) const {
     prefetch_table_entry(routes_, RouteKey{source, destination});
   }
@@ -62,6 +67,8 @@ class NextHopTable {
   absl::flat_hash_map<RouteKey, CachedRoute> routes_;
   absl::node_hash_map<NeighborKey, CachedNeighbor> next_hops_;
   std::mt19937 packet_id_generator_;
+  std::vector<IpAddress> pinned_destinations_;
+  TimePoint pinned_lookup_time_;
   TimePoint current_time_;
   std::uint32_t generation_ = 1;  // A route of another generation may be outdated.
   int query_budget_ = 0;

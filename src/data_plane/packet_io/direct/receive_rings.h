@@ -24,7 +24,7 @@ struct ReceiveRingOptions {
 // elsewhere, or in fragments, goes to the port's socket. UDP checksums are not verified.
 class ReceiveRings {
  public:
-  // Needs CAP_BPF and CAP_NET_ADMIN.
+  // Needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN.
   [[nodiscard]] static Expected<ReceiveRings> open(const IpAddress& address,
                                                    std::span<const ReceiveRingOptions> rings);
 

@@ -42,11 +42,6 @@ Expected<NetworkInterface> NetworkInterface::read(const std::string& name) {
   interface.mtu = mtu.ifr_mtu;
   ASSIGN_OR_RETURN(const ifreq flags, query_interface(name, SIOCGIFFLAGS));
   interface.is_running = (flags.ifr_flags & IFF_RUNNING) != 0;
-  // A driver that does not report channels has one queue.
-  ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
-  interface.queue_count = query_interface(name, SIOCETHTOOL, &channels)
-                              ? std::max(channels.combined_count + channels.rx_count, 1U)
-                              : 1;
   return interface;
 }
 

@@ -15,8 +15,7 @@ struct NetworkInterface {
   int index = 0;
   MacAddress mac_address;
   std::uint32_t mtu = 0;
-  std::uint32_t queue_count = 0;  // Of receive queues.
-  bool is_running = false;        // It is up and has a carrier.
+  bool is_running = false;  // It is up and has a carrier.
 };
 
 // Returns the name of the interface that has address.
