@@ -232,7 +232,7 @@ def test_backup_has_the_encrypted_keys(office: CertificateOffice) -> None:
     assert "PRIVATE KEY" not in path.read_text("latin-1") + cluster.run_text("tenant show acme")
     office.update_tenant(ca_certificates="", gateway_certificate="")
 
-    cluster.run_json(f"store restore {path}")
+    cluster.run_json(f"store restore {path}", revive="all")
 
     wait_for_new_generation(cluster)
     for config in (built_in_config, office.get_device_config()):

@@ -179,7 +179,7 @@ def test_restored_backup_has_endpoint_and_password(endpoint: RemoteEndpoint) -> 
     cluster.run_json(f"store backup {path}")
     cluster.run_json(f"user delete {laptop.user}")
 
-    cluster.run_json(f"store restore {path}")
+    cluster.run_json(f"store restore {path}", revive="all")
 
     wait_until(lambda: cluster.try_command(f"user show {laptop.user}"), "the user is restored")
     cluster.run_json("cluster up")  # Waits until the nodes have joined again.

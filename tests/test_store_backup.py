@@ -6,11 +6,15 @@ from pathlib import Path
 import pytest
 import yaml
 
+from bench.api_calls import ROUTE, USER, make_tunnel
+from harness.api import CheckedConnection
 from harness.cluster import Cluster
 from harness.loopback_site import LoopbackSite
+from harness.pki import create_authority, issue_credential
 from harness.process import run_command, wait_until
 from harness.store import (STORE_MEMBERS, kill_processes, list_tenant_names, make_etcdctl_command,
-                           read_log, reconnect_in_new_generation, require_lossless_tunnel)
+                           read_log, reconnect_in_new_generation, require_lossless_tunnel,
+                           wait_for_new_generation)
 
 INVALID_IKE_SPI = 4
 RESTORING_CLUSTER_RECORD = "\x01\x18\x01"  # Format version 1, and is_restoring.
@@ -34,6 +38,41 @@ def test_restore_keeps_configuration_and_discards_sas(new_cluster: Cluster, tmp_
     assert list(new_cluster.list_processes().values()) == processes
 
 
+def test_restore_keeps_later_revocations(new_cluster: Cluster, tmp_path: Path) -> None:
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    api, path, authority = CheckedConnection(new_cluster), "/v1/tenants/acme", create_authority("a")
+    api.call_api("POST", "/v1/tenants",
+                 {"name": "acme", "ca_certificates": authority.encode_certificate()})
+    api.call_api("POST", f"{path}/networks", {"name": "prod", "vni": 100, "routes": [ROUTE]})
+    for index, name in enumerate(("changed", "deleted")):
+        api.call_api("POST", f"{path}/tunnels", make_tunnel(name, f"10.1.{index}.0/24"))
+        api.call_api("POST", f"{path}/users", USER | {"name": name})
+    tokens = [api.call_api("POST", f"{path}/tokens", {"name": name})["token"]
+              for name in ("kept", "changed", "deleted", "replaced")]
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    api.call_api("PATCH", path, {"revocation_lists": authority.encode_revocation_list(
+        [issue_credential("device", authority)])})
+    api.call_api("PATCH", f"{path}/tunnels/changed", {"psk": "the second pre-shared key"})
+    api.call_api("PATCH", f"{path}/users/changed", {"password": "second password"})
+    api.call_api("PATCH", f"{path}/tokens/changed", {"is_read_only": True})
+    expected_export = new_cluster.run_json("export --secrets")
+    expected_export["users"][1]["is_revoked"] = True
+    for name in ("tunnels/deleted", "users/deleted", "tokens/deleted", "tokens/replaced"):
+        api.call_api("DELETE", f"{path}/{name}")
+    api.call_api("POST", f"{path}/tokens", {"name": "replaced"})
+    api.call_api("PATCH", f"{path}/tunnels/changed", {"mtu": 1300})
+    assert "'acme/deleted'" in new_cluster.run_expecting_error(f"store restore {tmp_path}/backup")
+    assert api.call_api("GET", f"{path}/tunnels/changed")["mtu"] == 1300
+
+    new_cluster.run_json(f"store restore {tmp_path}/backup", revive="tunnels")
+
+    wait_for_new_generation(new_cluster)
+    assert new_cluster.run_json("export --secrets") == expected_export
+    api = CheckedConnection(new_cluster)
+    for api.token, expected_status in zip(tokens, (200, 403, 401, 401)):
+        assert api.send_request("PATCH", path, {}).status == expected_status
+
+
 def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) -> None:
     new_cluster.run_json("cluster up")
     with LoopbackSite(new_cluster) as site:
@@ -41,9 +80,10 @@ def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) 
         kill_processes(new_cluster, *STORE_MEMBERS)
         shutil.rmtree(new_cluster.state_directory / "data")
         new_cluster.run_json("cluster up")
+        assert "--revive all" in new_cluster.run_expecting_error(f"store restore {tmp_path}/backup")
         assert not list_tenant_names(new_cluster)
 
-        new_cluster.run_json(f"store restore {tmp_path}/backup")
+        new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
 
         reconnect_in_new_generation(new_cluster, site)
 

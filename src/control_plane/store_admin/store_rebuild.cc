@@ -52,7 +52,11 @@ Expected<void> rebuild_store(const StoreConfig& config, StoreClient& client) {
       {"--data-dir=" + staging_directory.string(),
        fmt::format("--initial-cluster={}={}", config.local_member.name, format_store_url(endpoint)),
        fmt::format("--initial-cluster-token={}", SecureRandom().generate_integer<std::uint64_t>())},
-      [&] { return restore_backup(client, endpoint, backup); }));
+      [&] {
+        return restore_backup(
+            client, endpoint, backup,
+            [](const auto& whole_backup, const auto& /*stored*/) { return whole_backup; });
+      }));
   const std::filesystem::path member_directory = config.data_directory / "member";
   if (renameat2(AT_FDCWD, (staging_directory / "member").c_str(), AT_FDCWD,
                 member_directory.c_str(), RENAME_EXCHANGE) != 0) {

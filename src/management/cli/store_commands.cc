@@ -81,12 +81,20 @@ Expected<Output> back_up_store(StoreAccess& store, FieldReader& arguments) {
 
 Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
+  const auto revived =
+      arguments.read_optional("revive", EnumParser<RevivedCredentials>{{"none", "tunnels", "all"}});
+  RETURN_IF_ERROR(arguments.get_status());
   ASSIGN_OR_RETURN(const proto::Backup backup, read_backup_file(path));
   MasterKey master_key(store.config.master_key);
   RETURN_IF_ERROR(open_master_key(backup.cluster(), master_key));
   ASSIGN_OR_RETURN(const auto member,
                    store.client.find_quorum_member(store.config.store_endpoints));
-  RETURN_IF_ERROR(restore_backup(store.client, member, backup));
+  const auto filter_backup = [&](const proto::Backup& whole_backup,
+                                 const StoredCredentials& stored) {
+    return apply_revocations(whole_backup, stored, revived.value_or(RevivedCredentials::none),
+                             master_key);
+  };
+  RETURN_IF_ERROR(restore_backup(store.client, member, backup, filter_backup));
   fmt::print(stderr, "Restored. Every SA is discarded, so the devices must connect again.\n");
   return describe_backup(path, backup);
 }
@@ -162,6 +170,8 @@ CommandGroup make_store_commands() {
   const Parameter config{"--config", "FILE",
                          "A controller's YAML file, instead of a local cluster"};
   const Parameter file{"FILE", "", "The backup", Arity::required};
+  const Parameter revive{"--revive", "none|tunnels|all",
+                         "Accept the credentials of deleted tunnels, or all, from the backup"};
   const Parameter lost{"--lost", "MEMBER", "Regain a quorum without the data of these members",
                        Arity::optional_list};
   return {"store",
@@ -174,7 +184,7 @@ CommandGroup make_store_commands() {
             "monday.backup"},
            {"restore",
             "Replace the configuration with a backup, and discard every SA",
-            {file, config},
+            {file, revive, config},
             bind_store(restore_store),
             "monday.backup"},
            {"rotate-key",
