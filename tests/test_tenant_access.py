@@ -3,6 +3,8 @@
 import dataclasses
 import json
 import re
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -229,6 +231,21 @@ def test_rate_limit_affects_only_its_tenant(cluster: Cluster, acme: CheckedConne
     assert [tenant["name"] for tenant in tenants] == ["busy"]
 
 
+def test_concurrent_applies_stay_within_the_rate_limit(cluster: Cluster) -> None:
+    token = create_tenant(cluster, "batching").token
+    tunnels = [make_tunnel(f"office-{index}") | {"tenant": "batching"} for index in range(1000)]
+    connections = [CheckedConnection(cluster, token) for _ in range(8)]
+    start_time = time.monotonic()
+
+    with ThreadPoolExecutor(len(connections)) as executor:
+        statuses = list(executor.map(
+            lambda api: api.send_request("POST", "/v1/apply", {"tunnels": tunnels}).status,
+            connections))
+
+    assert set(statuses) == {200, 429}
+    assert (statuses.count(200) - 1) * len(tunnels) <= 50 * (10 + time.monotonic() - start_time)
+
+
 def test_backup_has_token_digests_and_audit_log(new_cluster: Cluster, tmp_path: Path) -> None:
     new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
     token = create_tenant(new_cluster, "acme").token
@@ -236,7 +253,7 @@ def test_backup_has_token_digests_and_audit_log(new_cluster: Cluster, tmp_path: 
     new_cluster.run_json(f"store backup {tmp_path}/backup")
     new_cluster.run_json("token delete acme/admin")
 
-    new_cluster.run_json(f"store restore {tmp_path}/backup")
+    new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
     new_cluster.run_json("cluster up")
 
     assert token.removeprefix("ipsecgw_").encode() not in (tmp_path / "backup").read_bytes()

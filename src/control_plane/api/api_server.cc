@@ -147,14 +147,20 @@ class HttpsApiServer final : public ApiServer {
     auto reservation = admit_request(limiter, client, declared_size, *exchange);
     if (!reservation) return;
     const auto charge_and_send = [limiter, client, exchange](HttpResponse response) {
-      limiter->charge_request(client, response.body.size() + response.rewritten_byte_count,
-                              response.change_count);
+      limiter->charge_request(client, response.body.size() + response.rewritten_byte_count);
       send_response(*exchange, std::move(response));
     };
     exchange->read_body(std::move(reservation), [=, this](std::string body) {
-      limiter->charge_request(client, body.size() - declared_size, /*change_count=*/0);
-      service_.handle_request(to_api_request(exchange->get_header(), std::move(body)),
-                              charge_and_send, principal.token_digest);
+      const std::size_t body_size = body.size();
+      limiter->charge_request(client, body_size - declared_size);
+      HttpRequest request = to_api_request(exchange->get_header(), std::move(body));
+      request.admit_changes = [=](std::size_t change_count) -> std::optional<HttpResponse> {
+        const Duration delay =
+            limiter->admit_changes(client, body_size, change_count, Clock::now());
+        if (delay == 0s) return std::nullopt;
+        return make_rate_limit_response(*limiter, delay);
+      };
+      service_.handle_request(std::move(request), charge_and_send, principal.token_digest);
     });
   }
 

@@ -82,7 +82,6 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
       body["dry_run_token"] = token;
     }
     HttpResponse response = make_json_response(HttpStatus::ok, body);
-    response.change_count = change_count_;
     response.rewritten_byte_count = rewritten_byte_count_;
     call_->send_response(std::move(response));
   }
@@ -149,7 +148,6 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
     }
     if (is_dry_run_) return;
     ++pending_count_;
-    ++change_count_;
     call_->submit_numbered_change(
         std::move(request), index,
         [job = shared_from_this(), index](const Expected<void>& outcome) {
@@ -173,7 +171,6 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   Json::array_t results_;
   std::set<std::pair<std::string, QualifiedName>> declared_names_;
   std::size_t next_index_ = 0;
-  std::size_t change_count_ = 0;
   std::size_t rewritten_byte_count_ = 0;
   std::size_t pending_count_ = 0;
   bool is_suspended_ = false;
@@ -191,6 +188,12 @@ Expected<void> apply_declarations(ApiCall& call) {
   RETURN_IF_ERROR(call.finish_reading());
   ASSIGN_OR_RETURN(auto declarations, read_declarations(std::move(call.raw_body)));
   RETURN_IF_ERROR(call.check_store_available());
+  if (!is_dry_run && call.request.admit_changes) {
+    if (auto refusal = call.request.admit_changes(declarations.size())) {
+      call.send_response(std::move(*refusal));
+      return {};
+    }
+  }
   ApiBackend& backend = call.backend;
   std::shared_ptr<DryRun> dry_run;
   if (token) {

@@ -29,12 +29,22 @@ Duration RequestRateLimiter::admit_request(const std::string& client, std::size_
   return 0s;
 }
 
-void RequestRateLimiter::charge_request(const std::string& client, std::size_t byte_count,
-                                        std::size_t change_count) {
+// A batch may exceed the burst, so it requires only that the client has no debt but for this body.
+Duration RequestRateLimiter::admit_changes(const std::string& client, std::size_t body_size,
+                                           std::size_t change_count, TimePoint current_time) {
+  const std::scoped_lock lock(mutex_);
+  RateLimiter& bucket = clients_.at(client).bucket;
+  if (bucket.get_available_time(0) - get_cost(bytes_per_request + body_size) > current_time) {
+    return bucket.get_available_time(get_cost(bytes_per_request).count()) - current_time;
+  }
+  bucket.charge_tokens(current_time, get_cost(change_count * bytes_per_request).count());
+  return 0s;
+}
+
+void RequestRateLimiter::charge_request(const std::string& client, std::size_t byte_count) {
   const std::scoped_lock lock(mutex_);
   ClientUsage& usage = clients_.at(client);
-  usage.bucket.charge_tokens(usage.admission_time,
-                             get_cost(byte_count + change_count * bytes_per_request).count());
+  usage.bucket.charge_tokens(usage.admission_time, get_cost(byte_count).count());
 }
 
 void RequestRateLimiter::finish_request(const std::string& client) {

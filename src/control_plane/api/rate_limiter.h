@@ -27,8 +27,11 @@ class RequestRateLimiter {
   // Returns zero and charges client, or returns how long client must wait.
   [[nodiscard]] Duration admit_request(const std::string& client, std::size_t body_size,
                                        TimePoint current_time);
-  // Adds to the cost of an unfinished request. Each of the changes of a batch counts as another.
-  void charge_request(const std::string& client, std::size_t byte_count, std::size_t change_count);
+  // As admit_request(), before an admitted request runs a batch. Each change counts as a request.
+  [[nodiscard]] Duration admit_changes(const std::string& client, std::size_t body_size,
+                                       std::size_t change_count, TimePoint current_time);
+  // Adds to the cost of an unfinished request.
+  void charge_request(const std::string& client, std::size_t byte_count);
   // Call it for each admitted request.
   void finish_request(const std::string& client);
 

@@ -33,7 +33,8 @@ TEST(RequestRateLimiterTest, ChargesLargeRequestsAndResponses) {
 
   EXPECT_EQ(count_admitted_requests(limiter, "acme", start_time, 9 * unit_size), 5);
   ASSERT_EQ(limiter.admit_request("globex", 0, start_time), 0s);
-  limiter.charge_request("globex", 9 * unit_size, /*change_count=*/50);
+  limiter.charge_request("globex", 9 * unit_size);
+  ASSERT_EQ(limiter.admit_changes("globex", 0, /*change_count=*/50, start_time), 0s);
   EXPECT_EQ(limiter.admit_request("globex", 0, start_time), 2200ms);
 }
 
@@ -44,6 +45,16 @@ TEST(RequestRateLimiterTest, LimitsConcurrentRequests) {
   EXPECT_GT(limiter.admit_request("acme", 0, start_time + 1h), 0s);
   limiter.finish_request("acme");
   EXPECT_EQ(limiter.admit_request("acme", 0, start_time + 1h), 0s);
+}
+
+TEST(RequestRateLimiterTest, AdmitsConcurrentBatchesOnlyAtTheRate) {
+  constexpr std::size_t body_size = 60 * RequestRateLimiter::bytes_per_request;
+  RequestRateLimiter limiter(/*request_rate=*/5, /*max_concurrent_count=*/2);
+  ASSERT_EQ(limiter.admit_request("acme", 0, start_time), 0s);
+  ASSERT_EQ(limiter.admit_request("acme", body_size, start_time), 0s);
+
+  EXPECT_EQ(limiter.admit_changes("acme", body_size, /*change_count=*/100, start_time), 0s);
+  EXPECT_EQ(limiter.admit_changes("acme", 0, /*change_count=*/100, start_time), 22600ms);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "shared/common/error.h"
@@ -34,6 +35,8 @@ inline constexpr std::size_t max_request_body_size = std::size_t{2} << 20U;
 inline constexpr const char* idempotency_key_header = "Idempotency-Key";
 inline constexpr const char* stale_header = "Ipsecgw-Stale";
 
+struct HttpResponse;
+
 // An absent header is an empty string.
 struct HttpRequest {
   std::string method;
@@ -43,6 +46,8 @@ struct HttpRequest {
   std::string body;
   std::string if_match;
   std::string if_none_match;
+  // Charges a batch to the client's rate limit, or returns the refusal. Null without a limit.
+  std::function<std::optional<HttpResponse>(std::size_t change_count)> admit_changes;
 };
 
 struct HttpResponse {
@@ -52,8 +57,7 @@ struct HttpResponse {
   bool is_stale = false;  // The server could not confirm that its copy of the store is current.
   std::string entity_tag;
   unsigned retry_after_seconds = 0;      // Only with too_many_requests.
-  std::size_t change_count = 0;          // Of a batch, for the rate limit. It is not sent.
-  std::size_t rewritten_byte_count = 0;  // Of the records that updates stored. Likewise.
+  std::size_t rewritten_byte_count = 0;  // Of updated records, for the rate limit. It is not sent.
   std::string_view file_type;            // If set, body is a dashboard file of this media type.
 
   [[nodiscard]] bool is_error() const { return status >= HttpStatus::bad_request; }
