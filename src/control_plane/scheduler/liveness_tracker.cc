@@ -14,6 +14,14 @@ LivenessTracker::LivenessTracker(ControllerContext& context)
 
 void LivenessTracker::record_message(const Member& sender) {
   const auto [iterator, is_new] = senders_.try_emplace(sender.incarnation);
+  if (is_new && sender.role == Role::controller) {
+    // The leases of a restarted controller's previous process must not count as held.
+    std::erase_if(senders_, [&](const auto& entry) {
+      const Member& member = entry.second.member;
+      return member.role == sender.role && member.name == sender.name &&
+             entry.first != sender.incarnation && entry.first != local_incarnation_;
+    });
+  }
   // A relay of release 0.2.0 omits the version.
   if (is_new || iterator->second.member.version.empty()) iterator->second.member = sender;
   iterator->second.last_message_time = loop_.get_time();

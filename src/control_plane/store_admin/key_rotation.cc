@@ -12,9 +12,8 @@ namespace ipsecgw {
 namespace {
 
 constexpr int max_pass_count = 20;
-// Just after a controller's restart, the store can still name its previous process as a lease
-// holder, or lack the new one's announcement.
-constexpr Duration restart_timeout = 5s;
+// A controller that has just stopped holds its leases until the others take them over.
+constexpr Duration takeover_timeout = 5s;
 constexpr Duration poll_interval = 250ms;
 
 Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
@@ -35,21 +34,25 @@ Expected<void> check_controllers_have_key(const ClusterState& state, const Store
       missing_count, holders.size());
 }
 
-// Returns the write of the cluster record if that is still to do, and otherwise those of secrets.
-Expected<std::vector<Transaction>> plan_pass(const ClusterState& state, const StoreUpdate& snapshot,
-                                             const SecretBytes& key_versions) {
+struct RotationPass {
+  std::vector<Transaction> transactions;
+  Expected<void> precondition;  // An error means that a controller may lack the new key.
+};
+
+// Plans the write of the cluster record if that is still to do, and otherwise those of secrets.
+Expected<RotationPass> plan_pass(const ClusterState& state, const StoreUpdate& snapshot,
+                                 const SecretBytes& key_versions) {
   SecureRandom random;
   MasterKey master_key(key_versions);
   const proto::ClusterRecord& cluster = *state.cluster.find_record("");
   RETURN_IF_ERROR(open_master_key(cluster, master_key));
   ASSIGN_OR_RETURN(const auto replacement, replace_master_key(cluster, key_versions, random));
   if (replacement.master_key_check() == cluster.master_key_check()) {
-    return plan_reencryption(state, master_key, random);
+    return RotationPass{plan_reencryption(state, master_key, random)};
   }
-  RETURN_IF_ERROR(check_controllers_have_key(state, snapshot, master_key));
-  std::vector<Transaction> transactions(1);
-  state.cluster.add_put(transactions.front(), "", replacement);
-  return transactions;
+  RotationPass pass{.precondition = check_controllers_have_key(state, snapshot, master_key)};
+  state.cluster.add_put(pass.transactions.emplace_back(), "", replacement);
+  return pass;
 }
 
 }  // namespace
@@ -57,19 +60,19 @@ Expected<std::vector<Transaction>> plan_pass(const ClusterState& state, const St
 Expected<std::size_t> rotate_master_key(StoreClient& client, const Endpoint& endpoint,
                                         const SecretBytes& key_versions) {
   std::size_t record_count = 0;
-  const auto restart_deadline = std::chrono::steady_clock::now() + restart_timeout;
+  const auto takeover_deadline = Clock::now() + takeover_timeout;
   for (int pass_count = 0; pass_count < max_pass_count;) {
     ClusterState state;
     ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
-    auto plan = plan_pass(state, snapshot, key_versions);
-    if (!plan && plan.error().code == ErrorCode::failed_precondition &&
-        std::chrono::steady_clock::now() < restart_deadline) {
+    ASSIGN_OR_RETURN(const RotationPass pass, plan_pass(state, snapshot, key_versions));
+    if (!pass.precondition && Clock::now() < takeover_deadline) {
       std::this_thread::sleep_for(poll_interval);
       continue;
     }
-    ASSIGN_OR_RETURN(const auto transactions, std::move(plan));
-    if (transactions.empty()) return record_count;
-    ASSIGN_OR_RETURN(const auto count, commit_in_batches(client, endpoint, state, transactions));
+    RETURN_IF_ERROR(pass.precondition);
+    if (pass.transactions.empty()) return record_count;
+    ASSIGN_OR_RETURN(const auto count,
+                     commit_in_batches(client, endpoint, state, pass.transactions));
     record_count += count;
     ++pass_count;
   }
