@@ -4,6 +4,7 @@
 #include "control_plane/api/entity_tag.h"
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/resource_json.h"
+#include "control_plane/store/cluster_record.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/crypto/hash.h"
 
@@ -12,9 +13,10 @@ namespace ipsecgw {
 ApiBackend::ApiBackend(ControllerContext& context, AdminClient& admin_client)
     : context(context),
       admin_client(admin_client),
-      request_id_key(context.master_key.derive_key("api-request-id")),
-      request_secret_key(context.master_key.derive_key("api-request-secret")),
-      entity_tag_key(context.master_key.derive_key("api-entity-tag")),
+      request_id_key(derive_permanent_key(context.state.cluster.find_record(""), context.master_key,
+                                          "api-request-id")),
+      entity_tag_key(derive_permanent_key(context.state.cluster.find_record(""), context.master_key,
+                                          "api-entity-tag")),
       cluster_reporter(context.state, admin_client.get_liveness(),
                        context.configured_controller_count),
       move_waiter(context),
@@ -43,6 +45,9 @@ Expected<void> ApiCall::send_json(const nlohmann::json& result) {
 Expected<void> ApiCall::send_resource() {
   RETURN_IF_ERROR(finish_reading());
   ASSIGN_OR_RETURN(const RecordMessage* record, find_record());
+  if (!creation_results.empty()) {
+    RETURN_IF_ERROR(resource_type->check_creation_results(*record, creation_results));
+  }
   ResourceFormatter formatter(*resource_type, select_visible_fields(*resource_type, principal),
                               backend.context);
   nlohmann::json& result = formatter.describe_resource(resource, *record);
@@ -110,7 +115,8 @@ Expected<void> ApiCall::check_store_available() const {
 }
 
 SecretBytes ApiCall::derive_request_secret(std::size_t change_index) {
-  return crypto::compute_hmac(crypto::HashAlgorithm::sha256, backend.request_secret_key,
+  return crypto::compute_hmac(crypto::HashAlgorithm::sha256,
+                              backend.context.master_key.derive_key("api-request-secret"),
                               {get_request_digest(), as_byte_span(std::to_string(change_index))});
 }
 

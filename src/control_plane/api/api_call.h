@@ -24,7 +24,6 @@ struct ApiBackend {
   ControllerContext& context;
   AdminClient& admin_client;
   SecretBytes request_id_key;
-  SecretBytes request_secret_key;
   SecretBytes entity_tag_key;
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};

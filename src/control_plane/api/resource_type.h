@@ -45,6 +45,9 @@ struct ResourceType {
   std::function<UpdateDraft(proto::AdminRequest&, const RecordMessage& current_record)>
       begin_update;
   std::function<void(proto::AdminRequest&, const QualifiedName&)> request_deletion;
+  // Required if a field is a creation result. Fails unless the results, which a repeated request
+  // has generated again, are those of the stored record.
+  Expected<void> (*check_creation_results)(const RecordMessage&, const nlohmann::json&) = nullptr;
 
   std::vector<ResourceAction> actions;
   // Applies to creation and deletion. A tenant can always read and update its resources.

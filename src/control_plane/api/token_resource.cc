@@ -29,6 +29,14 @@ std::string generate_token(Token& token, FieldInput& input) {
   return text;
 }
 
+// They differ after a rotation of the master key, or if the token was replaced.
+Expected<void> check_generated_token(const RecordMessage& record, const nlohmann::json& results) {
+  const auto& token = static_cast<const Token&>(record);
+  if (compute_token_digest(results.at("token").get<std::string>()) == token.digest()) return {};
+  return make_field_error(ErrorCode::already_exists, "name",
+                          "token '{}' exists, and its secret can no longer be shown", token.name());
+}
+
 FieldTable<Token> make_token_fields() {
   FieldTable<Token> fields;
   fields.add_setting({"is_read_only", FieldType::boolean, "Permits no change, and reads no secret",
@@ -75,6 +83,7 @@ ResourceType make_tenant_token_type() {
           .begin_creation = begin_creation,
           .begin_update = begin_update,
           .request_deletion = request_deletion,
+          .check_creation_results = check_generated_token,
           .is_declarative = false,
           .columns = {"is_read_only", "creation_time", "description"},
           .example_name = "acme/terraform",

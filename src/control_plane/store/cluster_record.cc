@@ -76,6 +76,17 @@ Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cl
   return replacement;
 }
 
+SecretBytes derive_permanent_key(const proto::ClusterRecord* cluster, const MasterKey& master_key,
+                                 std::string_view purpose) {
+  if (cluster == nullptr || cluster->encrypted_retired_keys().empty()) {
+    return master_key.derive_key(purpose);
+  }
+  // open_master_key() has decrypted it.
+  const std::string& first_key = cluster->encrypted_retired_keys(0);
+  return MasterKey(master_key.decrypt_secret(retired_key_context, first_key).value())
+      .derive_key(purpose);
+}
+
 StoreWrite make_key_announcement(std::string_view controller_name, const IncarnationId& incarnation,
                                  const MasterKey& master_key) {
   const auto proofs = master_key.derive_keys("announcement/" + incarnation.to_string());

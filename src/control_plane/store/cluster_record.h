@@ -35,4 +35,10 @@ void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
                                                const IncarnationId& incarnation,
                                                const MasterKey& master_key);
 
+// Returns derive_key() of the cluster's first master key, so that no rotation changes it. That key
+// may have leaked, so the result must protect no secret by itself. cluster may be null.
+[[nodiscard]] SecretBytes derive_permanent_key(const proto::ClusterRecord* cluster,
+                                               const MasterKey& master_key,
+                                               std::string_view purpose);
+
 }  // namespace ipsecgw

@@ -126,5 +126,15 @@ TEST_F(ReencryptionTest, RetiredKeysDecryptButDoNotOpenTheCluster) {
   EXPECT_EQ(new_key.derive_keys("ledger").size(), 1);
 }
 
+TEST_F(ReencryptionTest, PermanentKeyOutlivesEveryRotation) {
+  proto::ClusterRecord cluster;
+  set_master_key(cluster, old_key_, random_);
+  const SecretBytes expected_key = derive_permanent_key(&cluster, old_key_, "request");
+  cluster = replace_master_key(cluster, make_versions({1, 2}), random_).value();
+  cluster = replace_master_key(cluster, make_versions({2, 3}), random_).value();
+
+  EXPECT_EQ(derive_permanent_key(&cluster, MasterKey(make_versions({3})), "request"), expected_key);
+}
+
 }  // namespace
 }  // namespace ipsecgw
