@@ -99,11 +99,15 @@ def test_remote_access_is_applied_and_exported(cluster: Cluster, tmp_path: Path)
     exported_text = cluster.run_text("export remote --secrets")
     for command in ("user delete remote/alice", "endpoint delete remote/prod"):
         cluster.run_json(command)
-    path.write_text(exported_text)
+    export_path, token_path = tmp_path / "export.yaml", tmp_path / "token"
+    export_path.write_text(exported_text)
 
-    assert "password" not in exported_text
-    assert apply_file(cluster, path) == (2, 0, 3)
+    assert "second password" not in exported_text
+    assert apply_file(cluster, export_path) == (2, 0, 3)
     assert cluster.run_text("export remote --secrets") == exported_text
+    assert apply_file(cluster, path) == (0, 0, 5)  # The user has the declared password.
+    token_path.write_text(cluster.run_json("token create remote/admin")["token"])
+    assert "password" not in cluster.run_text("export remote --secrets", token_file=token_path)
 
 
 def test_pem_is_exported_as_block_and_survives_empty_file(cluster: Cluster, tmp_path: Path) -> None:

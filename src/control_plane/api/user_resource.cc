@@ -18,6 +18,7 @@ using enum FieldFlag;
 
 constexpr ListSizeRange network_count_range{1, 64};
 constexpr std::size_t min_password_size = 8;
+constexpr std::size_t password_hash_size = 16;
 // A revocation and the ends of all the user's sessions fit in one transaction.
 constexpr IntegerParser<std::uint32_t> parse_max_sessions{1, 32};
 
@@ -29,20 +30,34 @@ Expected<SecretBytes> parse_password(std::string_view password) {
                     password.size(), min_password_size);
 }
 
+// The error omits text, which is a secret.
+Expected<SecretBytes> parse_password_hash(std::string_view text) {
+  const std::optional<std::string> hash = parse_hex_digits(trim_whitespace(text));
+  if (hash && hash->size() == password_hash_size) return copy_to_secret(as_byte_span(*hash));
+  return make_error(ErrorCode::invalid_argument, "expected {} hexadecimal digits",
+                    2 * password_hash_size);
+}
+
+void set_password_hash(User& user, const SecretBytes& hash, FieldInput& input) {
+  if (input.body.has_field("password") && input.body.has_field("password_hash")) {
+    return input.body.reject_field("password_hash", "cannot be given together with password");
+  }
+  if (hash.empty()) return;
+  user.set_encrypted_password_hash(input.context.master_key.encrypt_secret(
+      get_password_context(user), hash, input.context.random));
+}
+
 void set_password(User& user, const std::string& password, FieldInput& input) {
   const Expected<SecretBytes> hash = parse_password(password);
   if (!hash) return input.body.reject_field("password", hash.error().message);
-  if (hash->empty()) return;
-  user.set_encrypted_password_hash(input.context.master_key.encrypt_secret(
-      get_password_context(user), *hash, input.context.random));
+  set_password_hash(user, *hash, input);
 }
 
-// Only for detecting a change. No response has it.
 Json get_password_hash(const User& user, const ControllerContext& context) {
   if (user.encrypted_password_hash().empty()) return nullptr;
   const auto hash =
       context.master_key.decrypt_secret(get_password_context(user), user.encrypted_password_hash());
-  return hash ? Json(*hash) : Json();
+  return hash ? Json(fmt::format("{:02x}", fmt::join(*hash, ""))) : Json();
 }
 
 Expected<std::string> parse_certificate_id(std::string_view text) {
@@ -63,6 +78,11 @@ FieldTable<User> make_user_fields() {
   fields.add_setting(
       {"password", FieldType::text, "For EAP-MSCHAPv2, or empty for none", secret | hashed},
       "encrypted_password_hash", parse_string, set_password, get_password_hash);
+  // A tenant's token cannot read it, because users reuse passwords and the hash is fast to search.
+  fields.add_setting(
+      {"password_hash", FieldType::text,
+       "The NT hash of the password, as an operator's export has it", secret | operator_read},
+      "encrypted_password_hash", parse_password_hash, set_password_hash, get_password_hash);
   fields.add_setting(
       {"certificate_id", FieldType::text,
        "The subject or an alternative name of the user's certificate, or empty for none", nullable,

@@ -184,8 +184,9 @@ Output describe_changes(Resources resources, const std::vector<Json>& results,
 std::optional<std::string_view> describe_missing_secret(const DeclaredResource& resource) {
   const Json& body = resource.body;
   if (resource.type->noun == "user" && !body.contains("password") &&
-      !body.contains("certificate_id")) {
-    return "cannot sign in until it gets a password, which no export has";
+      !body.contains("password_hash") && !body.contains("certificate_id")) {
+    return "cannot sign in until it gets a password; an operator's `export --secrets` has the old "
+           "one";
   }
   if (resource.type->noun == "tunnel" && body.contains("gateway_id") && !body.contains("psk") &&
       !body.contains("psk_hex") && body.value("authentication", Json()) != "certificate") {
