@@ -74,7 +74,7 @@ Duration ControllerMonitor::get_silence_duration(const IncarnationId& controller
 
 void ControllerMonitor::check_store() {
   store_check_start_time_ = liveness_.get_observed_time();
-  context_.store.synchronize_watch(scope_.bind_callback([this](bool is_synchronized) {
+  context_.store.probe_watch(scope_.bind_callback([this](bool is_synchronized) {
     is_store_reachable_ = is_synchronized;
     store_check_start_time_.reset();
     store_check_timer_.start_once(store_check_interval, [this] { check_store(); });

@@ -83,7 +83,16 @@ class EtcdStore final : public Store {
   }
 
   void synchronize_watch(SynchronizeCallback callback) override {
-    IPSECGW_CHECK(watcher_, "start_watch() must precede synchronize_watch()");
+    probe_watch([this, callback = std::move(callback)](bool is_synchronized) {
+      if (!is_synchronized) return callback(false);
+      unverified_reads_.push_back(
+          {watcher_->get_revision(), loop_.get_time() + read_timeout, callback});
+      settle_unverified_reads();
+    });
+  }
+
+  void probe_watch(SynchronizeCallback callback) override {
+    IPSECGW_CHECK(watcher_, "start_watch() must precede a read");
     queued_reads_.push_back(std::move(callback));
     schedule_flush();
   }
@@ -112,6 +121,12 @@ class EtcdStore final : public Store {
     std::vector<SynchronizeCallback> callbacks;
     std::optional<Revision> revision;
     Attempts attempts;
+  };
+
+  struct UnverifiedRead {
+    Revision revision = 0;
+    TimePoint deadline;
+    SynchronizeCallback callback;
   };
 
   void track_cluster_record(const StoreUpdate& update) {
@@ -257,6 +272,29 @@ class EtcdStore final : public Store {
     schedule_flush();
   }
 
+  void settle_unverified_reads() {
+    const TimePoint current_time = loop_.get_time();
+    while (!unverified_reads_.empty()) {
+      const bool is_verified =
+          unverified_reads_.front().revision <= watcher_->get_verified_revision();
+      if (!is_verified && current_time < unverified_reads_.front().deadline) break;
+      const SynchronizeCallback callback = std::move(unverified_reads_.front().callback);
+      unverified_reads_.pop_front();
+      callback(is_verified);
+    }
+    const bool is_awaited = !unverified_reads_.empty() && !is_verifying_;
+    if (watcher_->get_verified_revision() == watcher_->get_revision() ||
+        (!is_awaited && current_time < next_verification_time_)) {
+      return;
+    }
+    is_verifying_ = true;
+    next_verification_time_ = current_time + retry_interval;
+    watcher_->verify_events(watcher_->get_member_index(), [this] {
+      is_verifying_ = false;
+      settle_unverified_reads();
+    });
+  }
+
   // Returns the index of the member to call.
   std::size_t start_attempt(Attempts& attempts) {
     attempts.retry_time = loop_.get_time() + retry_interval;
@@ -294,6 +332,7 @@ class EtcdStore final : public Store {
     } else if (prepare_retry(read_->attempts)) {
       send_read();
     }
+    settle_unverified_reads();
   }
 
   void log_timeout() {
@@ -313,7 +352,10 @@ class EtcdStore final : public Store {
   std::array<std::unique_ptr<PendingBatch>, slot_count> slots_;
   std::vector<SynchronizeCallback> queued_reads_;
   std::unique_ptr<PendingRead> read_;
-  std::string cluster_record_;  // Its value at the revision of the watch.
+  std::list<UnverifiedRead> unverified_reads_;
+  bool is_verifying_ = false;
+  TimePoint next_verification_time_;  // For a retry, and for users of the mirror that do not read.
+  std::string cluster_record_;        // Its value at the revision of the watch.
   bool is_full_ = false;
   std::string standby_reason_;
   TimePoint last_read_time_;

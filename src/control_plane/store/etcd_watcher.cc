@@ -11,7 +11,6 @@ namespace etcd = proto::etcd;
 constexpr int max_failed_member_count = 2;
 constexpr int max_timeout_exponent = 7;
 constexpr Duration retry_delay = 20ms;
-constexpr Duration verification_interval = 250ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
 const std::string zero_key(1, '\0');
@@ -31,10 +30,8 @@ EtcdWatcher::EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_
       connection_(connection),
       member_index_(member_index),
       handler_(std::move(handler)),
-      retry_timer_(loop),
-      verification_timer_(loop) {
+      retry_timer_(loop) {
   request_snapshot_page(zero_key);
-  schedule_verification();
 }
 
 void EtcdWatcher::replace_silent_member(Duration timeout) {
@@ -141,45 +138,43 @@ void EtcdWatcher::handle_watch_response(etcd::WatchResponse& response) {
   }
 }
 
-void EtcdWatcher::schedule_verification() {
-  verification_timer_.start_once(verification_interval, [this] { check_for_compaction(); });
-}
-
 // A stream whose next revision is exactly the compacted one continues without that revision's
 // deletions. While verified_revision_ is readable, no later revision has been compacted.
-void EtcdWatcher::check_for_compaction() {
-  if (partial_snapshot_ || verified_revision_ == revision_) return schedule_verification();
+void EtcdWatcher::verify_events(std::size_t member_index, Task on_success) {
+  if (partial_snapshot_) return;
   etcd::RangeRequest request;
   request.set_key(zero_key);
   request.set_revision(verified_revision_);
-  connection_.call_range(member_index_, request,
-                         [this, revision = revision_](const auto& response) {
-                           if (!response && response.error().code == ErrorCode::not_found)
-                             return compare_key_count();
-                           if (response)
-                             verified_revision_ = std::max(verified_revision_, revision);
-                           schedule_verification();
-                         });
+  const auto handle_response = [this, member_index, on_success = std::move(on_success),
+                                revision = revision_](const auto& response) {
+    if (response) {
+      verified_revision_ = std::max(verified_revision_, revision);
+      on_success();
+    } else if (response.error().code == ErrorCode::not_found) {
+      compare_key_count(member_index, on_success);
+    }
+  };
+  connection_.call_range(member_index, request, handle_response);
 }
 
 // etcd visits every key to count them, so this runs only if a deletion may have been omitted.
-void EtcdWatcher::compare_key_count() {
+void EtcdWatcher::compare_key_count(std::size_t member_index, Task on_success) {
   etcd::RangeRequest request;
   request.set_key(zero_key);
   request.set_range_end(zero_key);
   request.set_revision(revision_);
   request.set_count_only(true);
-  const auto handle_response = [this, revision = revision_,
+  const auto handle_response = [this, on_success = std::move(on_success), revision = revision_,
                                 key_count = std::ssize(mod_revisions_)](const auto& response) {
-    schedule_verification();
-    if (!response || revision <= verified_revision_) return;
-    if (response->count() != key_count) {
+    if (!response) return;
+    if (revision > verified_revision_ && response->count() != key_count) {
       return reload_snapshot(
           fmt::format("the store has {} keys, expected {}", response->count(), key_count));
     }
-    verified_revision_ = revision;
+    verified_revision_ = std::max(verified_revision_, revision);
+    on_success();
   };
-  connection_.call_range(member_index_, request, handle_response);
+  connection_.call_range(member_index, request, handle_response);
 }
 
 void EtcdWatcher::deliver_update(const StoreUpdate& update, bool is_snapshot) {

@@ -30,6 +30,12 @@ class EtcdWatcher {
   // Takes the result of a linearizable read.
   void record_store_revision(Revision revision) { is_store_ahead_ = revision > revision_; }
 
+  // The updates up to this revision lack no event.
+  [[nodiscard]] Revision get_verified_revision() const { return verified_revision_; }
+  // Raises get_verified_revision() to at least the current get_revision(), and calls on_success. If
+  // an event was omitted, it loads a snapshot instead. If a call fails, it does nothing.
+  void verify_events(std::size_t member_index, Task on_success);
+
  private:
   void reload_snapshot(std::string_view reason);
   void request_snapshot_page(const std::string& first_key);
@@ -38,9 +44,7 @@ class EtcdWatcher {
   [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
   void start_stream();
   void handle_watch_response(proto::etcd::WatchResponse& response);
-  void schedule_verification();
-  void check_for_compaction();
-  void compare_key_count();
+  void compare_key_count(std::size_t member_index, Task on_success);
   void deliver_update(const StoreUpdate& update, bool is_snapshot);
 
   EventLoop& loop_;
@@ -54,9 +58,8 @@ class EtcdWatcher {
   bool is_store_ahead_ = false;   // By a read since the stream started.
   int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.
   TimePoint last_progress_time_;
-  Revision verified_revision_ = 0;  // No event up to this revision was omitted.
+  Revision verified_revision_ = 0;
   Timer retry_timer_;
-  Timer verification_timer_;
 };
 
 }  // namespace ipsecgw

@@ -85,7 +85,7 @@ class OmittedEventsTest : public testing::Test {
   }
 
   void answer_as_compacted_at_revision_6(std::int64_t key_count) {
-    loop_.run_for(1s);
+    watcher_.verify_events(0, [this] { is_verified_ = true; });
     ASSERT_EQ(connection_.range_request.revision(), 5);
     std::exchange(connection_.range_callback, {})(make_error(ErrorCode::not_found, "compacted"));
     ASSERT_TRUE(connection_.range_request.count_only());
@@ -98,6 +98,7 @@ class OmittedEventsTest : public testing::Test {
 
   VirtualEventLoop loop_;
   FakeConnection connection_;
+  bool is_verified_ = false;
   std::vector<std::string> changes_;
   EtcdWatcher watcher_{
       loop_, connection_, 0, [this](const StoreUpdate& update, bool /*is_snapshot*/) {
@@ -121,11 +122,14 @@ TEST_F(OmittedEventsTest, ReloadsInsteadOfDeliveringTheRevisionAfterAGap) {
 TEST_F(OmittedEventsTest, ReloadsIfTheCompactedRevisionLacksADeletion) {
   send_tenant_puts({6});
   answer_as_compacted_at_revision_6(/*key_count=*/1);
+  EXPECT_FALSE(is_verified_);
+  EXPECT_EQ(watcher_.get_verified_revision(), 5);
 
   ASSERT_TRUE(connection_.range_callback);
   connection_.answer_range(6, {{"tenant", 6}});
 
   EXPECT_THAT(changes_, testing::ElementsAre("6 put tenant", "6 delete token"));
+  EXPECT_EQ(watcher_.get_verified_revision(), 6);
 }
 
 TEST_F(OmittedEventsTest, DoesNotReloadIfTheCompactionOmittedNothing) {
@@ -133,6 +137,8 @@ TEST_F(OmittedEventsTest, DoesNotReloadIfTheCompactionOmittedNothing) {
   answer_as_compacted_at_revision_6(/*key_count=*/2);
 
   EXPECT_FALSE(connection_.range_callback);
+  EXPECT_TRUE(is_verified_);
+  EXPECT_EQ(watcher_.get_verified_revision(), 6);
 }
 
 TEST(EtcdWatcherTest, WaitsForASlowResponseOnlyWhileTheStoreIsAhead) {

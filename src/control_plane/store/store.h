@@ -86,6 +86,8 @@ class Store {
   // Reports true once the watch handler has seen everything that was committed before this call,
   // or false if the store does not answer.
   virtual void synchronize_watch(SynchronizeCallback callback) = 0;
+  // The same in one round trip less, for a caller that reads nothing: a deletion may be missing.
+  virtual void probe_watch(SynchronizeCallback callback) { synchronize_watch(std::move(callback)); }
 
   [[nodiscard]] virtual StoreDiagnosis get_diagnosis() const { return {}; }
 };
