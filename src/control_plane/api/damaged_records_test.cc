@@ -40,6 +40,22 @@ TEST_F(DamagedConfigurationTest, RunningSchedulerRestoresThePreviousValue) {
   }
 }
 
+TEST_F(DamagedConfigurationTest, RecordThatTheSchedulerCannotRestoreIsCreatedAgain) {
+  MemoryStoreClient& store = control_plane.get_controller(0).store;
+  store.set_watch_coalescing(true);
+  store.set_watch_stalled(true);
+  control_plane.put_raw_value(state.tunnels.get_condition(office_index_).key, "damaged");
+  control_plane.put_raw_value(state.tokens.get_condition({"acme", "admin"}).key, "damaged");
+  loop.run_for(10ms);
+  store.set_watch_stalled(false);
+  loop.run_for(1s);
+  ASSERT_EQ(send_request("GET", office_path).status, HttpStatus::not_found);
+
+  EXPECT_EQ(send_request("POST", tunnels_path, make_tunnel()).status, HttpStatus::created);
+  EXPECT_EQ(send_request("POST", "/v1/tenants/acme/tokens", {{"name", "admin"}}).status,
+            HttpStatus::created);
+}
+
 TEST_F(DamagedConfigurationTest, EveryRecordInTurnLeavesTheApiWorking) {
   int tenant_count = 0;
   for (const StoreEvent& event : control_plane.get_snapshot().events) {
