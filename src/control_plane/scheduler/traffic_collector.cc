@@ -65,12 +65,27 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   proto::TrafficReport report;
   for (const std::string& serialized_report : response.reports()) {
     if (number == source.get_received_number() + 1) {
+      if (!report.ParseFromString(serialized_report)) report.Clear();
+      if (!prepare_usage_accounts(report)) break;  // The next request asks for it again.
       source.unstored_serials.push_back(++serial_);
-      if (report.ParseFromString(serialized_report)) add_report(owner, number, report);
+      add_report(owner, number, report);
     }
     ++number;
   }
   if (!is_writing_) write_oldest_chunks();
+}
+
+bool TrafficCollector::prepare_usage_accounts(const proto::TrafficReport& report) {
+  const UnixHour hour = to_unix_hour(context_.loop.get_wall_time());
+  for (const proto::TunnelTraffic& increment : report.tunnels()) {
+    Chunk& chunk = load_chunk(increment.tunnel_index() / traffic_chunk_size);
+    if (chunk.usage.set_hour(hour)) {
+      mark_changed(chunk);
+      chunk.first_unstored_serial = 0;  // It is written next.
+    }
+    if (chunk.usage.is_nearly_full()) return false;
+  }
+  return true;
 }
 
 // A report is sorted by tunnel index, so each chunk's increments are adjacent.
@@ -94,7 +109,6 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
 
 void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
                                      WallTime time) const {
-  if (chunk.usage.set_hour(to_unix_hour(time))) chunk.first_unstored_serial = 0;  // Written next.
   proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
   const bool has_totals =
       totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid();

@@ -52,6 +52,8 @@ class TrafficCollector {
     }
   };
 
+  // Opens the current hour in the chunks of report, and returns whether each has room for it.
+  [[nodiscard]] bool prepare_usage_accounts(const proto::TrafficReport& report);
   void add_report(const OwnerId& owner, std::uint64_t number, const proto::TrafficReport& report);
   void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, WallTime time) const;
   [[nodiscard]] bool is_present(const proto::TunnelTraffic& traffic) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control_plane/store/traffic_records.h"
+#include "shared/capacity/tunnel_traffic.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -12,7 +13,6 @@ namespace {
 constexpr std::size_t accounts_per_change = 8;
 // With the longest names, this many accounts, their rows and the totals fit one transaction.
 constexpr std::size_t max_account_count = traffic_chunk_size + 256;
-constexpr std::size_t early_closing_account_count = traffic_chunk_size + 128;
 
 auto get_key(const auto& message) {
   return std::pair(message.tunnel_index(), message.tunnel_uid());
@@ -37,8 +37,8 @@ UsageAccounts::UsageAccounts(const ClusterState& state, std::uint32_t chunk_key)
 
 // While the store lacks the previous hour, the open one continues.
 bool UsageAccounts::set_hour(UnixHour hour) {
-  const bool is_nearly_full = accounts_.size() >= early_closing_account_count;
-  if ((hour == hour_ && !is_nearly_full) || !is_closing_stored()) return false;
+  const bool needs_room = is_nearly_full();
+  if ((hour == hour_ && !needs_room) || !is_closing_stored()) return false;
   const UnixHour closed_hour = std::exchange(hour_, hour);
   if (accounts_.empty()) return false;
   closed_key_ = {closed_hour, chunk_key_, ++closed_hour_count_};
@@ -49,11 +49,15 @@ bool UsageAccounts::set_hour(UnixHour hour) {
     if (!is_idle) append_usage_row(closed_record_, row);
     *account->record.mutable_baseline()->mutable_counters() = account->totals;
     const auto key = get_key(account->record);
-    if (is_idle || (is_nearly_full && find_tunnel(state_, key.first, key.second) == nullptr)) {
+    if (is_idle || (needs_room && find_tunnel(state_, key.first, key.second) == nullptr)) {
       accounts_.erase(key);
     }
   }
   return true;
+}
+
+bool UsageAccounts::is_nearly_full() const {
+  return accounts_.size() + max_report_tunnel_count >= max_account_count;
 }
 
 void UsageAccounts::add_increment(const proto::TunnelTraffic& increment,
@@ -63,6 +67,7 @@ void UsageAccounts::add_increment(const proto::TunnelTraffic& increment,
   auto entry = accounts_.find(get_key(increment));
   if (entry == accounts_.end()) {
     if (tunnel == nullptr || !has_packets(counters)) return;
+    // Only a node of release 0.2.0 sends a report that is large enough for this.
     if (accounts_.size() >= max_account_count) {
       return log_warning(
           "omitting usage of tunnel {tenant}/{tunnel}: {} accounts wait for the store",

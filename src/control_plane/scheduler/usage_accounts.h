@@ -14,6 +14,8 @@ class UsageAccounts {
   // Closes the usage so far if hour is another one, or if deleted tunnels' accounts are too many.
   // Returns whether it has, and that must be written soon.
   bool set_hour(UnixHour hour);
+  // Whether another report might not fit. set_hour() makes room once its last closing is stored.
+  [[nodiscard]] bool is_nearly_full() const;
 
   // tunnel may be null if it has an account. previous_totals exclude increment.
   void add_increment(const proto::TunnelTraffic& increment, const proto::TunnelRecord* tunnel,

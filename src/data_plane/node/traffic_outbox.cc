@@ -37,7 +37,7 @@ proto::TrafficResponse TrafficOutbox::take_response() {
   response.set_stored_number(stored_number_);
   response.set_first_number(sent_number_ + 1);
   std::size_t size = 0;
-  while (size < max_response_size && (sent_number_ < get_last_number() || close_report())) {
+  while (size < max_response_size && (sent_number_ < get_last_number() || close_reports())) {
     const std::string& report = reports_[sent_number_++ - stored_number_];
     response.add_reports(report);
     size += report.size();
@@ -45,11 +45,15 @@ proto::TrafficResponse TrafficOutbox::take_response() {
   return response;
 }
 
-bool TrafficOutbox::close_report() {
+bool TrafficOutbox::close_reports() {
   if (open_sums_.empty() || unstored_size_ > max_unstored_size) return false;
-  proto::TrafficReport report;
-  for (auto& [key, sum] : std::exchange(open_sums_, {})) *report.add_tunnels() = std::move(sum);
-  unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
+  while (!open_sums_.empty()) {
+    proto::TrafficReport report;
+    while (!open_sums_.empty() && report.tunnels_size() < max_report_tunnel_count) {
+      *report.add_tunnels() = std::move(open_sums_.extract(open_sums_.begin()).mapped());
+    }
+    unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
+  }
   return true;
 }
 

@@ -27,7 +27,7 @@ class TrafficOutbox {
  private:
   [[nodiscard]] std::uint64_t get_last_number() const { return stored_number_ + reports_.size(); }
   // Returns whether it has appended open_sums_ to reports_.
-  bool close_report();
+  bool close_reports();
 
   std::map<std::pair<TunnelIndex, std::uint64_t>, proto::TunnelTraffic> open_sums_;
   std::deque<std::string> reports_;  // The first has the number stored_number_ + 1.

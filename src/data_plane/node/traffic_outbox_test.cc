@@ -183,6 +183,23 @@ TEST_F(TrafficTotalsTest, IgnoreAResentReportOfADeletedOwner) {
   EXPECT_EQ(get_totals(1).inbound_packets(), 101);
 }
 
+TEST_F(TrafficTotalsTest, UsageHasEveryTunnelOfAChunkThatWasReplacedBetweenTwoWrites) {
+  constexpr int tunnel_count = 3000;
+  start_cluster(/*node_count=*/2, /*tunnel_count=*/0);
+  for (int uid = 1; uid <= tunnel_count; ++uid) {
+    put_tunnel(/*index=*/1, uid);
+    count_packets(nodes_[uid % 2], /*index=*/1, uid, /*count=*/1);
+  }
+  wait_until_stored();
+  loop_.run_for(1h + 1min);
+
+  int row_count = 0;
+  for (const auto& [key, entry] : state_.usage.get_entries()) {
+    row_count += entry.record.row_offsets_size();
+  }
+  EXPECT_EQ(row_count, tunnel_count);
+}
+
 TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
   constexpr TunnelIndex tunnel_count = 60'000;
   constexpr std::uint64_t packet_count = 1'000'000'000;
@@ -198,20 +215,30 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
     }
     ++write_count;
   });
-  for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
-    count_packets(nodes_[index % nodes_.size()], index, /*uid=*/index, packet_count);
-  }
+  // Returns its duration in seconds.
+  const auto run_pass = [&] {
+    byte_count = usage_byte_count = write_count = 0;
+    for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+      count_packets(nodes_[index % nodes_.size()], index, /*uid=*/index, packet_count);
+    }
+    const TimePoint start_time = loop_.get_time();
+    wait_until_stored();
+    const std::int64_t seconds = (loop_.get_time() - start_time) / 1s;
+    EXPECT_LE(seconds, 40);
+    return seconds;
+  };
 
-  const TimePoint start_time = loop_.get_time();
-  wait_until_stored();
-
-  const std::int64_t seconds = (loop_.get_time() - start_time) / 1s;
-  EXPECT_LE(seconds, 40);
+  // The first pass of an hour also writes the usage accounts.
+  std::int64_t seconds = run_pass();
+  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + 2);
   EXPECT_LE(usage_byte_count / seconds, TrafficCollector::max_usage_bytes_per_second);
   EXPECT_LE((byte_count - usage_byte_count) / seconds,
             TrafficCollector::max_written_bytes_per_second);
-  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + 2);
   EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), packet_count);
+
+  seconds = run_pass();
+  EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
+  EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), 2 * packet_count);
 }
 
 }  // namespace

@@ -4,6 +4,9 @@
 
 namespace ipsecgw {
 
+// The scheduler accepts a TrafficReport only while it has room for this many new usage accounts.
+inline constexpr int max_report_tunnel_count = 128;
+
 // Adds the packets, bytes and drops of increment to total.
 void add_traffic(proto::TunnelTraffic& total, const proto::TunnelTraffic& increment);
 
