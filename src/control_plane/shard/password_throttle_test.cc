@@ -47,5 +47,28 @@ TEST_F(PasswordThrottleTest, LimitsOneSourceOverAllUsersOfEndpoint) {
   EXPECT_EQ(exhaust_attempts(0, "203.0.113.9", /*endpoint_uid=*/2), 50);
 }
 
+TEST_F(PasswordThrottleTest, SourcesOfTenNetworksCannotLockUserOutOfAnother) {
+  for (int minute = 0; minute < 600; ++minute) {
+    current_time += 1min;
+    for (int network = 0; network < 10; ++network) {
+      exhaust_attempts(7, fmt::format("10.{}.0.{}", network, minute % 256));
+    }
+  }
+  EXPECT_EQ(exhaust_attempts(7, "203.0.113.9"), 2);
+}
+
+TEST_F(PasswordThrottleTest, LimitsOneUserOverAllNetworks) {
+  const auto exhaust_networks = [this] {
+    int count = 0;
+    for (int network = 0; network < 5000; ++network) {
+      count += exhaust_attempts(7, fmt::format("fd00:{:x}::1", network));
+    }
+    return count;
+  };
+  EXPECT_LE(exhaust_networks(), 20 + 512);
+  current_time += 4h;
+  EXPECT_LE(exhaust_networks(), 20 + 256);
+}
+
 }  // namespace
 }  // namespace ipsecgw
