@@ -233,6 +233,30 @@ TEST_F(MembershipFailureTest, PacesEvictionOfManyDomainsButNotOfTheFirst) {
   EXPECT_EQ(count_evictions(), 15);
 }
 
+TEST_F(MembershipFailureTest, FrontendsThatReportAWholePoolEvictNobody) {
+  start_frontend("frontend-0");
+  start_frontend("frontend-1");
+  ASSERT_TRUE(start_pool(30, 10));
+  std::vector<OwnerId> owners;
+  for (const auto& [name, node] : nodes)
+    report_from_frontends(owners.emplace_back(node->get_owner()));
+  loop.run_for(10s);
+  for (const OwnerId& owner : owners) EXPECT_TRUE(state.is_owner_active(owner));
+  EXPECT_EQ(state.frontends.get_entries().size(), 2U);
+}
+
+TEST_F(MembershipFailureTest, DomainThatReportsSeveralDomainsEvictsNoNode) {
+  start_frontend("frontend-0", "edge-0");
+  start_frontend("frontend-1", "edge-0");
+  Frontend& other_frontend = start_frontend("frontend-2", "edge-1");
+  ASSERT_TRUE(start_pool(4, 4));
+  const std::array owners{place_tunnel("node-0"), nodes["node-1"]->get_owner()};
+  for (const OwnerId& owner : owners) report_from_frontends(owner);
+  other_frontend.status.clear_silent_owners();
+  loop.run_for(5s);
+  for (const OwnerId& owner : owners) EXPECT_TRUE(state.is_owner_active(owner));
+}
+
 TEST_F(MembershipFailureTest, IsolatedSchedulerRemovesNoMember) {
   start_frontend("local-frontend", controller.transport->get_local_member().failure_domain);
   start_frontend("frontend");

@@ -42,10 +42,10 @@ enum class Reachability {
   cut_off,
 };
 
-// Returns the reachability of each vertex. A set counts as larger first by its whole failure
-// domains, because the pool's reserve covers one domain, and then by its members. The search is
-// greedy, since an exact one is NP-hard. Its time is that of a scan of the graph for each excluded
-// domain.
+// Returns the reachability of each vertex. A set counts as larger first by its whole sites and
+// failure domains, because the pool's reserve covers one domain, and then by its members. The
+// search is greedy, since an exact one is NP-hard. Its time is that of a scan of the graph for each
+// excluded domain.
 [[nodiscard]] std::vector<Reachability> find_connected_set(const ReachabilityGraph& graph);
 
 }  // namespace ipsecgw
