@@ -177,3 +177,20 @@ def test_max_peak_rate_limits_new_resources(cluster: Cluster, operator: CheckedC
                                      (operator, tenant_path, {"max_peak_rate": "19M"})):
         assert "max_peak_rate is" in connection.send_request("PATCH", target, body).body["detail"]
     assert tenant.send_request("PATCH", tenant_path, {"max_peak_rate": "1G"}).status == 403
+
+
+@pytest.mark.parametrize("limited, other, vni",
+                         [("tunnels", "endpoints", 9250), ("endpoints", "tunnels", 9251)])
+def test_new_resource_inherits_an_operators_peak_rate(cluster: Cluster, operator: CheckedConnection,
+                                                      limited: str, other: str, vni: int) -> None:
+    tenant = create_tenant(cluster, f"inheriting-{vni}", vni)
+    path = f"/v1/tenants/inheriting-{vni}"
+    operator.call_api("POST", f"{path}/{limited}", make_body(limited) | {"peak_rate": "20M"})
+
+    assert tenant.call_api("POST", f"{path}/{other}", make_body(other))["peak_rate"] == 20_000_000
+    for rate, expected_status in (("unlimited", 400), ("21M", 400), ("9M", 200), ("20M", 200)):
+        response = tenant.send_request("PATCH", f"{path}/{other}/prod", {"peak_rate": rate})
+        assert response.status == expected_status
+    tenant.call_api("DELETE", f"{path}/{other}/prod")
+    body = make_body(other) | {"peak_rate": "unlimited"}
+    assert "20 Mbit/s" in tenant.send_request("POST", f"{path}/{other}", body).body["detail"]

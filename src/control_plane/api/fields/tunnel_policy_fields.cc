@@ -1,6 +1,7 @@
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 
 #include "control_plane/api/fields/outbound_rate_fields.h"
+#include "control_plane/api/fields/peak_rate_field.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "control_plane/placement/shared_commitment.h"
@@ -23,31 +24,6 @@ void set_packet_rate(Tunnel& tunnel, std::uint64_t rate) {
   tunnel.mutable_committed_rate()->set_packets_per_second(rate);
 }
 
-bool is_peak_rate_locked(const Tunnel& tunnel) {
-  const std::uint64_t rate = tunnel.peak_bits_per_second();
-  return rate != 0 && rate != tunnel.tenant_peak_bits_per_second();
-}
-
-// Returns the tunnel that input updates, or the template of the endpoint that it updates.
-const Tunnel& get_current_tunnel(const FieldInput& input) {
-  if (input.current_record == nullptr) return Tunnel::default_instance();
-  const auto* endpoint = dynamic_cast<const proto::RemoteEndpointRecord*>(input.current_record);
-  return endpoint != nullptr ? endpoint->tunnel_template()
-                             : static_cast<const Tunnel&>(*input.current_record);
-}
-
-void set_peak_rate(Tunnel& tunnel, std::optional<std::uint64_t> rate, FieldInput& input) {
-  const Tunnel& current = get_current_tunnel(input);
-  tunnel.set_peak_bits_per_second(rate.value_or(0));
-  if (!input.principal.is_operator() && !is_peak_rate_locked(current)) {
-    tunnel.set_tenant_peak_bits_per_second(rate.value_or(0));
-  }
-  // A scheduler of release 0.2.0 refuses an update with this path.
-  if (tunnel.tenant_peak_bits_per_second() != current.tenant_peak_bits_per_second()) {
-    input.further_paths.emplace_back("tenant_peak_bits_per_second");
-  }
-}
-
 void add_rate_fields(FieldTable<Tunnel>& fields) {
   fields.add_setting(
       {"committed_rate", FieldType::bit_rate, "Guaranteed bit rate in each direction",
@@ -66,16 +42,7 @@ void add_rate_fields(FieldTable<Tunnel>& fields) {
     return get_default_packet_rate(tunnel.committed_rate().bits_per_second());
   });
   add_outbound_rate_fields(fields, FieldFlag::none);
-  fields.add_setting({"peak_rate", FieldType::bit_rate,
-                      "Highest bit rate in each direction, or unlimited", FieldFlag::nullable},
-                     "peak_bits_per_second", parse_limit<parse_committed_rate>, set_peak_rate,
-                     [](const Tunnel& tunnel) {
-                       return make_nullable(tunnel.peak_bits_per_second() != 0,
-                                            tunnel.peak_bits_per_second());
-                     });
-  fields.add_lock(
-      {"is_peak_rate_locked", FieldType::boolean, "Whether an operator has set peak_rate"},
-      is_peak_rate_locked);
+  add_peak_rate_field(fields);
 }
 
 // Adds PROTOCOL_ciphers, PROTOCOL_hashes and PROTOCOL_groups. widest has every supported algorithm.
