@@ -10,6 +10,7 @@ add_custom_target(manual
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME programs)
 install(TARGETS ipsecgw ipsecgw-load DESTINATION bin)
 install(TARGETS ipsecgw-clock-offset DESTINATION lib/ipsecgw)
+install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ipsecgw.conf)
 install(FILES ${generated}/ipsecgw.1.gz DESTINATION share/man/man1)
 install(FILES ${generated}/ipsecgw.bash DESTINATION share/bash-completion/completions)
 install(FILES ${generated}/_ipsecgw DESTINATION share/zsh/vendor-completions)
@@ -22,7 +23,6 @@ install(PROGRAMS announce-addresses.sh ../deploy/keepalived/check-frontend.sh
         DESTINATION lib/ipsecgw)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME ipsecgw.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME ipsecgw.conf)
-install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ipsecgw.conf)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "ipsecgw maintainers <maintainers@ipsecgw.example>")
