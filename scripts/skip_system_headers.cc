@@ -9,6 +9,17 @@ namespace {
 
 using clang::ast_matchers::MatchFinder;
 
+// Appends the classes that declaration declares at namespace scope.
+void collect_classes(clang::Decl* declaration, std::vector<clang::CXXRecordDecl*>& classes) {
+  if (declaration->getKind() == clang::Decl::CXXRecord) {
+    classes.push_back(llvm::cast<clang::CXXRecordDecl>(declaration));
+  } else if (llvm::isa<clang::NamespaceDecl, clang::LinkageSpecDecl>(declaration)) {
+    for (clang::Decl* member : llvm::cast<clang::DeclContext>(declaration)->decls()) {
+      collect_classes(member, classes);
+    }
+  }
+}
+
 class SkipSystemHeaders : public clang::tidy::ClangTidyCheck {
  public:
   using ClangTidyCheck::ClangTidyCheck;
@@ -20,11 +31,20 @@ class SkipSystemHeaders : public clang::tidy::ClangTidyCheck {
 
   void check(const MatchFinder::MatchResult& result) override {
     std::vector<clang::Decl*> declarations;
+    std::vector<clang::CXXRecordDecl*> own_classes;
+    std::vector<clang::CXXRecordDecl*> library_classes;
     for (clang::Decl* declaration : result.Context->getTranslationUnitDecl()->decls()) {
-      if (!result.SourceManager->isInSystemHeader(declaration->getLocation())) {
-        declarations.push_back(declaration);
-      }
+      const bool is_in_library = result.SourceManager->isInSystemHeader(declaration->getLocation());
+      collect_classes(declaration, is_in_library ? library_classes : own_classes);
+      if (!is_in_library) declarations.push_back(declaration);
     }
+    // bugprone-forward-declaration-namespace compares an undefined class with those of its name.
+    llvm::erase_if(own_classes, [](const auto* record) { return record->hasDefinition(); });
+    llvm::copy_if(library_classes, std::back_inserter(declarations), [&](const auto* record) {
+      return llvm::any_of(own_classes, [&](const auto* own_class) {
+        return own_class->getDeclName() == record->getDeclName();
+      });
+    });
     result.Context->setTraversalScope(declarations);
   }
 };
