@@ -282,7 +282,14 @@ std::vector<std::string> find_unmet_bounds(const std::vector<Figure>& figures,
                                      kind, bound.value));
     }
   };
-  check_bounds(minimums, std::greater_equal(), is_rate, "minimum");
+  // A minimum of loss shows that the run had overload, which needs the generator's whole rate.
+  const auto needs_speed = [&](std::string_view name) {
+    return is_rate(name) ||
+           (name == "loss_ratio" &&
+            std::ranges::find(figures, "generator_sent_ratio", &Figure::name)->value <
+                min_sent_share);
+  };
+  check_bounds(minimums, std::greater_equal(), needs_speed, "minimum");
   check_bounds(maximums, std::less_equal(), is_duration, "maximum");
   return messages;
 }

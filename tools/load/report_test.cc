@@ -134,5 +134,14 @@ TEST_F(ReportTest, UntimedRunChecksSafetyLossAndOtherBounds) {
   EXPECT_EQ(make_report().at("failures").size(), 10U);
 }
 
+TEST_F(ReportTest, UntimedRunRequiresOverloadOnlyAtTheWholeRate) {
+  time_limits_ = checker::TimeLimits::ignored;
+  scenario_.minimums = {{"loss_ratio", 0.1}};
+  EXPECT_EQ(make_report().at("has_passed"), false);
+
+  ++record_.generator.statistics.skipped_packet_count;
+  EXPECT_EQ(make_report().at("has_passed"), true);
+}
+
 }  // namespace
 }  // namespace ipsecgw::load
