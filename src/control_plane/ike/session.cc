@@ -187,14 +187,14 @@ std::vector<const proto::CertificatePath*> Session::list_peer_certificates() con
 std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy) const {
   std::vector<proto::ChildSaParameters> children;
   children.reserve(state_.children.size());
+  const ChildSelectors allowed =
+      policy != nullptr ? get_policy_selectors(*policy) : ChildSelectors();
   for (const ChildSa& child : state_.children) {
     if (child.is_discarded()) continue;
     proto::ChildSaParameters& parameters = children.emplace_back();
-    encode_child_parameters(child,
-                            policy != nullptr
-                                ? child.selectors.narrow_to(get_policy_selectors(*policy))
-                                : child.selectors,
-                            parameters);
+    encode_child_parameters(
+        child, policy != nullptr ? child.selectors.narrow_to(allowed) : child.selectors,
+        parameters);
     parameters.set_is_outbound_enabled(state_.is_outbound_enabled(child));
   }
   return children;

@@ -1,5 +1,7 @@
 #include "control_plane/ike/encoding/traffic_selector.h"
 
+#include <absl/numeric/int128.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -47,15 +49,44 @@ bool is_subset(const SelectorList& inner, const SelectorList& outer) {
                              [&](const auto& element) { return is_within_any(element, outer); });
 }
 
+// A selector's addresses as integers, without their family. They rule out most of the pairs of two
+// long lists faster than a comparison of the selectors.
+struct NumericRange {
+  explicit NumericRange(const TrafficSelector& selector)
+      : first(to_integer(selector.first_address)), last(to_integer(selector.last_address)) {}
+
+  static absl::uint128 to_integer(const IpAddress& address) {
+    absl::uint128 value = 0;
+    for (const std::uint8_t byte : address.get_bytes()) value = value << 8 | byte;
+    return value;
+  }
+  [[nodiscard]] bool overlaps(const NumericRange& other) const {
+    return first <= other.last && other.first <= last;
+  }
+
+  absl::uint128 first;
+  absl::uint128 last;
+};
+
 SelectorList narrow_list(const SelectorList& offered, const SelectorList& allowed) {
+  const std::vector<NumericRange> allowed_ranges(allowed.begin(), allowed.end());
   SelectorList narrowed;
+  std::vector<NumericRange> narrowed_ranges;  // Also of selectors that a later one has absorbed.
   for (const TrafficSelector& offered_selector : offered) {
-    for (const TrafficSelector& allowed_selector : allowed) {
-      const auto common = intersect_selectors(offered_selector, allowed_selector);
-      if (!common || is_within_any(*common, narrowed)) continue;
-      std::erase_if(narrowed, [&](const auto& element) { return is_subset(element, *common); });
+    const NumericRange offered_range(offered_selector);
+    for (std::size_t index = 0; index < allowed.size(); ++index) {
+      if (!offered_range.overlaps(allowed_ranges[index])) continue;
+      const auto common = intersect_selectors(offered_selector, allowed[index]);
+      if (!common) continue;
+      const NumericRange range(*common);
+      if (std::ranges::any_of(narrowed_ranges,
+                              [&](const auto& other) { return range.overlaps(other); })) {
+        if (is_within_any(*common, narrowed)) continue;
+        std::erase_if(narrowed, [&](const auto& element) { return is_subset(element, *common); });
+      }
       if (narrowed.size() == ChildSelectors::max_list_size) return narrowed;
       narrowed.push_back(*common);
+      narrowed_ranges.push_back(range);
     }
   }
   return narrowed;
