@@ -59,24 +59,24 @@ class Device(ike.IkeInitiator):
         raise TimeoutError(f"no response to {MAX_TRANSMISSION_COUNT} transmissions")
 
 
-class Laptop(Device):
-    """Signs in with a P-256 certificate. host is then its leased address."""
+class CertificateDevice(Device):
+    """Authenticates with a P-256 certificate."""
 
     def __init__(self, config: ike.InitiatorConfig, udp_socket: socket.socket,
-                 credential: Credential) -> None:
-        super().__init__(config, udp_socket, host="")
+                 credential: Credential, host: str = "") -> None:
+        super().__init__(config, udp_socket, host)
         self._credential = credential
 
-    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
+    def _list_auth_payloads(self, inbound_spi: bytes) -> ike.Payloads:
         certificate = self._credential.certificate.public_bytes(Encoding.DER)
-        message = yield self._encrypt_message(ike.IKE_AUTH, [
-            *self._list_auth_payloads(inbound_spi),
-            (PayloadType.CERT, bytes([X509_ENCODING]) + certificate),
-            (PayloadType.CP, struct.pack("!B3xH2x", CFG_REQUEST, INTERNAL_IP4_ADDRESS))])
+        return [*super()._list_auth_payloads(inbound_spi),
+                (PayloadType.CERT, bytes([X509_ENCODING]) + certificate)]
+
+    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
+        message = yield self._encrypt_message(ike.IKE_AUTH, self._list_auth_payloads(inbound_spi))
         response = self._decrypt_message(message)
         if PayloadType.SA not in response:
             raise PermissionError(f"IKE_AUTH failed with {response[PayloadType.NOTIFY].hex()}")
-        self.host = socket.inet_ntoa(response[PayloadType.CP][8:12])
         return response
 
     def _encode_auth(self, signed_octets: bytes) -> bytes:
@@ -85,3 +85,16 @@ class Laptop(Device):
         signature = decode_dss_signature(key.sign(signed_octets, ec.ECDSA(hashes.SHA256())))
         return struct.pack("!B3x32s32s", AUTH_ECDSA_P256,
                            *(value.to_bytes(32, "big") for value in signature))
+
+
+class Laptop(CertificateDevice):
+    """After its sign-in, host is its leased address."""
+
+    def _list_auth_payloads(self, inbound_spi: bytes) -> ike.Payloads:
+        return [*super()._list_auth_payloads(inbound_spi),
+                (PayloadType.CP, struct.pack("!B3xH2x", CFG_REQUEST, INTERNAL_IP4_ADDRESS))]
+
+    def _exchange_auth(self, inbound_spi: bytes) -> Generator[bytes, bytes, dict[int, bytes]]:
+        response = yield from super()._exchange_auth(inbound_spi)
+        self.host = socket.inet_ntoa(response[PayloadType.CP][8:12])
+        return response
