@@ -19,7 +19,7 @@ struct SaCounters {
   // The source of the packet with the highest number. Port 0 means the endpoint that IKE uses.
   Endpoint observed_peer;
   ReplayWindow window;
-  // False after a failover, because the ledger has no byte counts, or a move from release 0.1.0.
+  // False after a failover, because the ledger has no byte counts.
   bool are_byte_counts_exact = true;
 
   [[nodiscard]] proto::ReleasedCounters export_counters(SaId sa_id) const;
