@@ -302,7 +302,7 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   EXPECT_EQ(cluster["scheduler"], scheduler.name);
   EXPECT_EQ(cluster["ready_node_count"], 3);
 
-  loop.run_for(LivenessTracker::silence_timeout);
+  loop.run_for(LivenessTracker::min_silence_timeout);
   cluster = get_json("/v1/cluster");
   EXPECT_EQ(cluster["is_ready"], false);
   EXPECT_EQ(cluster["leased_shard_count"], 0);

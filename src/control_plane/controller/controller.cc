@@ -13,7 +13,7 @@ Controller::Controller(ControllerContext& context, const LeaseOptions& options,
       lease_manager_(context, options, *this),
       shard_host_(context, std::bind_front(&AdminClient::submit_request, &admin_client_)),
       steering_publisher_(context),
-      admin_client_(context, pool_options) {
+      admin_client_(context, pool_options, options.failure_timeout) {
   context.transport.set_message_handler(
       scope_.bind_callback(std::bind_front(&MessageBacklog::handle_message, &backlog_)));
 }

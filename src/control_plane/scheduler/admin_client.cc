@@ -13,10 +13,11 @@ Duration get_retry_interval(const proto::ControlMessage& message) {
 
 }  // namespace
 
-AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options)
+AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options,
+                         Duration failure_timeout)
     : context_(context),
       pool_options_(pool_options),
-      liveness_(context),
+      liveness_(context, failure_timeout),
       responses_(context.state, [this](const proto::AdminResponse& response) {
         complete_request(to_request_id(response.request_id()), to_outcome(response));
       }) {}

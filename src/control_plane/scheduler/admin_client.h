@@ -18,7 +18,8 @@ class AdminClient {
   static constexpr Duration request_timeout = 5s;
 
   // Must not be called from a listener of context.state.
-  explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {});
+  explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {},
+                       Duration failure_timeout = {});
 
   // Pass it every message that the controller receives, heartbeats included: each shows that its
   // sender is live.

@@ -1,13 +1,17 @@
 #include "control_plane/scheduler/liveness_tracker.h"
 
+#include "shared/common/liveness_timings.h"
+
 namespace ipsecgw {
 
-LivenessTracker::LivenessTracker(ControllerContext& context)
+LivenessTracker::LivenessTracker(ControllerContext& context, Duration failure_timeout)
     : loop_(context.loop),
+      silence_timeout_(
+          std::max(min_silence_timeout, LivenessTimings(failure_timeout).node_control_timeout)),
       local_incarnation_(context.transport.get_local_member().incarnation),
       expiry_timer_(context.loop) {
   record_message(context.transport.get_local_member());
-  expiry_timer_.start_periodic(silence_timeout, [this] {
+  expiry_timer_.start_periodic(silence_timeout_, [this] {
     std::erase_if(senders_, [this](const auto& entry) { return !is_live(entry.first); });
   });
 }
@@ -31,7 +35,7 @@ bool LivenessTracker::is_live(const IncarnationId& incarnation) const {
   if (incarnation == local_incarnation_) return true;
   const auto iterator = senders_.find(incarnation);
   return iterator != senders_.end() &&
-         loop_.get_time() - iterator->second.last_message_time < silence_timeout;
+         loop_.get_time() - iterator->second.last_message_time < silence_timeout_;
 }
 
 std::vector<Member> LivenessTracker::list_live_controllers() const {

@@ -12,9 +12,9 @@ namespace ipsecgw {
 // live member from the record of a dead one. No eviction or takeover depends on it.
 class LivenessTracker {
  public:
-  static constexpr Duration silence_timeout = 2s;
+  static constexpr Duration min_silence_timeout = 2s;
 
-  explicit LivenessTracker(ControllerContext& context);
+  LivenessTracker(ControllerContext& context, Duration failure_timeout);
 
   void record_message(const Member& sender);
 
@@ -31,6 +31,7 @@ class LivenessTracker {
   };
 
   EventLoop& loop_;
+  Duration silence_timeout_;
   IncarnationId local_incarnation_;
   std::map<IncarnationId, Sender> senders_;
   Timer expiry_timer_;

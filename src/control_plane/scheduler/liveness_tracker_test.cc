@@ -8,12 +8,12 @@
 namespace ipsecgw {
 namespace {
 
-TEST(LivenessTrackerTest, RestartedControllerReplacesItsPreviousProcess) {
+TEST(LivenessTrackerTest, ProcessIsLiveUntilItIsReplacedOrMissesThreeStatuses) {
   VirtualEventLoop loop;
   MemoryStore store;
   MemoryNetwork network;
   TestController controller(loop, store, network, /*seed=*/1);
-  LivenessTracker tracker(controller.context);
+  LivenessTracker tracker(controller.context, /*failure_timeout=*/5s);
   const auto start_controller = [&](const std::string& name) {
     Member member{IncarnationId::generate(controller.random)};
     member.role = Role::controller;
@@ -26,7 +26,10 @@ TEST(LivenessTrackerTest, RestartedControllerReplacesItsPreviousProcess) {
 
   EXPECT_TRUE(tracker.is_live(start_controller("restarted")));
   EXPECT_FALSE(tracker.is_live(predecessor));
+  loop.run_for(14s);
   EXPECT_TRUE(tracker.is_live(other));
+  loop.run_for(1s);
+  EXPECT_FALSE(tracker.is_live(other));
 }
 
 }  // namespace
