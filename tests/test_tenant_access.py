@@ -237,10 +237,11 @@ def test_concurrent_applies_stay_within_the_rate_limit(cluster: Cluster) -> None
     connections = [CheckedConnection(cluster, token) for _ in range(8)]
     start_time = time.monotonic()
 
+    def send_batch(connection: CheckedConnection) -> int:
+        return connection.send_request("POST", "/v1/apply", {"tunnels": tunnels}).status
+
     with ThreadPoolExecutor(len(connections)) as executor:
-        statuses = list(executor.map(
-            lambda api: api.send_request("POST", "/v1/apply", {"tunnels": tunnels}).status,
-            connections))
+        statuses = list(executor.map(send_batch, connections))
 
     assert set(statuses) == {200, 429}
     assert (statuses.count(200) - 1) * len(tunnels) <= 50 * (10 + time.monotonic() - start_time)

@@ -120,7 +120,10 @@ class LargeTenant:
 
     def list_updates(self) -> list[Update]:
         """The network alternates between the most routes and the most selectors."""
-        return [update for variant in range(1, 4) for update in (
+        return [update for variant in range(1, 4) for update in self._make_updates(variant)]
+
+    def _make_updates(self, variant: int) -> list[Update]:
+        return [
             (f"{TENANT_PATH}/networks/prod", {"routes": self._make_routes(ROUTE_COUNT, variant)}),
             (TENANT_PATH, self._trust_settings),
             (f"{TENANT_PATH}/endpoints/prod", {"address_pools": make_pools(variant)}),
@@ -129,7 +132,7 @@ class LargeTenant:
             (f"{TENANT_PATH}/tunnels/office-0",
              {"remote_prefixes": make_remote_prefixes(0, variant)}),
             (f"{TENANT_PATH}/users/user-{USER_COUNT - 1}",
-             {"certificate_id": f"variant-{variant}.example"}))]
+             {"certificate_id": f"variant-{variant}.example"})]
 
     def send_traffic(self, stop_event: threading.Event) -> None:
         for device, packet in itertools.cycle(zip(self._devices, self._packets)):
