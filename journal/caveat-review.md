@@ -4,7 +4,7 @@
 
 Release 0.2.0 had answered several faults with a sentence in the manual. So each "Limits" section and each caveat in the text of `docs/` was
 reread with one question: is it a wrong result, a loss or a leak under default settings? The known gaps of the latest changes got the same
-question. The verdicts come from reading, and no open fault was reproduced for this review.
+question. The verdicts come from reading, and a row says so if its fault was reproduced.
 
 A clear refusal past a stated limit is not a fault. Nor is a missing feature, a cost in time, or the effect of a setting that is off by default.
 
@@ -25,40 +25,37 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A group had no limit until the scheduler had seen one of its front ends | Wrong result: commitments that nothing carries (P5) | Such a group [admits nothing](frontend-admission.md). `FrontendGroupTest` |
 | Calibration ignored the interface's speed | Wrong result (P5) where the link is slower than the CPU | A reported speed [bounds the capacity](frontend-admission.md). `test_interface_speed.py` |
 | After a stall, the flood filter overestimated flows | Loss (P5) for a flooding tunnel, and over twice the true count in `above_fair_share` | Estimates [allow for stalls and GRO](flood-filter.md#commitments-on-a-host-that-stalls). `FloodLimiterTest` |
+| A restore brought back revoked tokens, users, keys and CRLs | Leak | The store's [credentials win](store-restore.md#revocations), and what it lacks is refused. `test_store_backup.py` |
+| `apply` was charged to the rate limit after it ran | Leak: 16 concurrent requests tested 16,000 guesses of another tenant's key | It is [charged first](shared-credentials.md). `test_tenant_access.py` |
+| A partition between sites of several failure domains evicted members of both | Loss that the gateway causes. Reproduced in 204 of 500 random graphs | The rule [infers the sites](eviction-rule.md#sites). `ReachabilityGraphTest` |
+| Without `max_peak_rate`, a tenant could create an uncapped tunnel beside a capped one | Wrong result | A token cannot exceed the highest rate that its tenant has. A limit at the highest locked rate was rejected: it adds nothing, because the tenant can use its faster tunnel. `test_preserved_settings.py` |
+| An export omitted users' passwords | Loss when a cluster is rebuilt from it | An operator's has their hashes, and only an operator can rebuild a cluster. Ciphertexts were rejected, because the new cluster has another master key. `test_apply.py` |
+| A chunk with 1,280 usage accounts omitted new ones | Loss. Reproduced: 568 of 3,000 tunnels had no usage | A report has at most 128 tunnels, and waits on its node until its chunks have room. `TrafficTotalsTest` |
+| A deletion that etcd omits from a watch was noticed 250 ms late | Leak: a revoked token worked that long | Each read [waits for the verification](watch-gaps.md). `OmittedEventsTest` |
+| After a damaged record, a creation could fail with "already exists" | Wrong result: the scheduler's model still had the record | The scheduler renews its lease, and so loads the store again. `DamagedConfigurationTest` |
+| Two strangers' addresses could lock a user out of every new address | Loss of service. Reproduced | Each of 256 groups of networks has exempt attempts. That doubles the sustained rate of guesses to two a minute, and raises their burst from 20 to 532. `PasswordThrottleTest` |
+| Unreachable VTEPs filled the neighbor table, and `make install` left the socket buffers small | Loss for other tenants | Both kinds of installation have the kernel settings, now with a million neighbors. Not reproduced, because those limits are global to a host |
+| An `Idempotency-Key` did not outlive a key rotation | Wrong result: a repeat ran again | Request IDs use the cluster's first key. A token's secret must not, because that key may have leaked, so such a repeat fails with `already_exists`. `ReencryptionTest` |
 
 ## Faults that remain open
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
-| A handshake stalls if its controller and the backup both die | Loss of service until the device starts again | The other [cases](handshake-backups.md) are a controller without a lease, and a sign-in above 16 KiB |
-| `apply` is charged to the rate limit after it runs | Leak: one request can test many guesses of another tenant's key | The sustained rate stays below that of IKE |
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
 | A front end's calibration has a fixed allowance for waking local receivers | Wrong result (P3, P5): `frontend_loss.yaml` [fails on an idle host](frontend-admission.md#the-factor-does-not-hold-on-an-idle-host) | Capacity must follow the running cost |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |
 | The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. A rule outlasts its flood by tens of milliseconds, or by a stall of the front end | A socket filter has no state and no clock |
 | A flood from a tunnel that commits over half of a front end overflows its queue at first | Loss (P5) for other tenants, for about 300 ms in virtual time | Its burst allowance and sampling margin leave little capacity to drain the queue |
 | On a badly overloaded host, forgeries from a peer's own address can exhaust its failure budget | Loss (P5) of that tunnel's inbound packets | [Probably](flood-filter.md#commitments-on-a-host-that-stalls) a stall turns them into a burst |
-| Unreachable VTEPs take entries in the kernel's neighbor table, 1,024 by default | Loss for other tenants once it is full | The operator must raise `gc_thresh3` |
-| Without the package's `net.core.rmem_max` or `CAP_NET_ADMIN`, the start of a flood overflows the queue | Loss, for milliseconds | The package sets the value, and `make install` does not |
 | ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |
-| An IPv6 path that drops ICMP loses large packets | Loss that no counter shows | The tenant must set `mtu`. The gateway does not probe the path |
-| An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | Nothing steers around such a link |
-| A partition between sites of several failure domains each may evict members of both | Loss that the gateway causes | The rule knows no level above the failure domain |
 | Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out, or with `addressing: local`, which has no probes | Probes to outside targets |
-| Twenty wrong passwords lock out a user who is at a new address | Loss of service that a stranger can cause | The same limit bounds guessing. A certificate still works |
 | Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. [No rule gives both](unverified-addresses.md) |
-| An export omits users' passwords | Loss when a cluster is rebuilt from an export | `apply` only warns. An export of the hashes would let tokens read them. A backup has them |
-| Without `max_peak_rate`, a tenant can create an uncapped tunnel beside a capped one | Wrong result for an operator who caps only the tunnel | The quota has no default |
-| A restore brings back the backup's tokens | Leak: a later revocation is undone, as for users, keys and CRLs | Nothing outside the store records revocations. They must be repeated |
 | A chunk of traffic totals that is cut to exactly one byte reads as empty | Loss without an alert | Indistinguishable while 0.2.0's records must be read |
 | Unstored audit entries are in one controller's memory, up to 1,000 per tenant | Loss if it dies during the outage, or past that limit | Only its log has them, from at most 5 s after the call |
 | Totals and usage omit a failed node's last 3 s, and more if the scheduler fails too | Loss of counts, always in the tenant's favor | The ledger would have to carry the counts |
-| A chunk with 1,280 usage accounts omits new ones until its next write | Loss of usage, with a warning. It takes 128 new tunnels in one chunk between two writes | Reports should wait on their nodes |
 | A tunnel's `drops` omit those of front ends, such as `worker_rate_limit` | Wrong result: under a sustained excess the count is too low | Front ends report nothing per tunnel |
-| A deletion that etcd omits from a watch is noticed about 250 ms late | Leak: a revoked token can work that long, after a compaction on a slow watch | Reads do not wait for the comparison of key counts |
 | Above 500 TLS handshakes a second from one address, that address's new connections fail. etcd's ports have no limit | Loss of access for clients behind the same NAT | Clients cannot be told apart before the handshake. etcd is on the trusted network |
-| After a damaged record, a creation can fail with "already exists" | Wrong result, if the scheduler could not restore the record | The scheduler must be restarted |
-| During an upgrade, `ETag` can differ between releases. An `Idempotency-Key` does not outlive a key rotation | Wrong result: a spurious 412, or a repeat that is executed again | Both last only for that procedure |
+| An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | A lower threshold is no fix. An eviction costs an outage and the failure reserve, and cures nothing if the whole network loses 3%, as in `chaos.yaml`. It needs a comparison between members, and so loss rates in their reports |
 
 ## Not faults
 
@@ -85,5 +82,9 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A summary selector admits sources that no route has | They are in the same tenant's network, and `selectors` narrows it |
 | A failover forgets byte counts, and may forget the path MTU | It costs a rekey, or one more ICMP message |
 | `overcommit`, `vxlan_gro`, generic XDP, turning off `raw_esp` | Off by default |
+| A handshake starts again if its controller and the backup both die | Two faults within one handshake, and no acknowledged state is lost. Any number of copies has such a case, and [each costs](handshake-backups.md) every flood's share again |
+| A stranger in the user's own group of networks, or in all 256, can lock out a new address | Before the check, the user cannot be told from a guesser there. So any bound on guesses refuses both |
+| An IPv6 path that drops ICMP loses large packets | The path loses them, against RFC 4890, and does so for any sender. Fragmenting every packet at 1,280 bytes would break the paths that drop fragments. Probing (RFC 8899) is a missing feature |
+| `ETag` can differ between releases, and changes when a secret is encrypted again | A 412 changes nothing and asks for a new read, and a tag never matches wrongly. Release 0.2.0 hashes fields that it does not know in another order |
 | Absent features, deviations from the RFCs, and untested devices | Stated in `compatibility.md` |
 | What the simulator, the load generator and ThreadSanitizer do not cover | Limits of the evidence, not of the gateway |

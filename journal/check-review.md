@@ -8,10 +8,8 @@ versions. It ran only the two tests that it repaired. So it says what the checks
 
 | Check | Before | Now | Reason |
 |---|---|---|---|
-| `ReachTheStoreWithinItsBudgetAtFullScale` | All writes within 128 KiB/s | Totals within 128 KiB/s, and usage within another 256 KiB/s | With one budget, a pass took 44 s against the test's 40 s. See `usage-records.md` |
-| `PacesEvictionOfManyDomainsButNotOfTheFirst` | Of 30 reported nodes, 6 are evicted at 1.1 s | Of 15, 6 are evicted at 0.9 s and all at 1.1 s | The new eviction rule paces less. The front ends' reports alone can now evict half of the pool in about a second |
-| `DomainThatAccusesSeveralDomainsNeedsConfirmation` | Front ends of one domain that report two nodes evict neither for 5 s | Their report evicts no node for 0.7 s | The old behavior lost those front ends' share. The rule now evicts them, or the nodes if the group has no other front end. Both have tests |
-| clang-tidy | Walks library headers | Skips them | Speed. `bugprone-forward-declaration-namespace` no longer sees libraries' classes |
+| `ReachTheStoreWithinItsBudgetAtFullScale` | All writes within 128 KiB/s | The same, but in the first pass of an hour, usage has another 256 KiB/s | Usage records are new, and with one budget that pass took 44 s against the test's 40 s. See `usage-records.md` |
+| `PacesEvictionOfManyDomainsButNotOfTheFirst` | Of 30 reported nodes, 6 are evicted at 1.1 s | Of 15, 6 are evicted at 0.9 s and all at 1.1 s | The new eviction rule paces less. The front ends' reports alone can now evict half of the pool in about a second. Those nodes get no packets, so pacing would only lengthen their outage |
 
 ## Weaker checks that were restored
 
@@ -22,6 +20,10 @@ versions. It ran only the two tests that it repaired. So it says what the checks
 | Simulator seeds with overlapping faults | New kinds of fault took a sixth of them | 3,600 and 120,000 seeds give the former numbers |
 | Revocation in the untimed audit | Traffic after a revocation was never a violation | It is one, 5 s after the usual deadline |
 | Void runs of `make acceptance` | Steal time could void a safety violation of the audit, or a renegotiation | Both fail. A failed pytest module can still be void, and its failures are printed |
+| `ReachTheStoreWithinItsBudgetAtFullScale` | No pass had one budget for all writes | A second pass has the former limits of 128 KiB/s and 40 s |
+| `PacesEvictionOfManyDomainsButNotOfTheFirst` | Its input of 30 reported nodes was gone | `FrontendsThatReportAWholePoolEvictNobody` has it, and allows no eviction |
+| `DomainThatAccusesSeveralDomainsNeedsConfirmation` | Reports from one domain evicted no node for 0.7 s, not 5 s | `DomainThatReportsSeveralDomainsEvictsNoNode` requires 5 s while another front end reaches the nodes. Without one, they carry nothing and are evicted |
+| clang-tidy | `bugprone-forward-declaration-namespace` did not see libraries' classes | The plugin keeps those that have the name of an undefined class |
 
 ## All other changes
 

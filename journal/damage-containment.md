@@ -28,6 +28,7 @@ Each substitute is a state that the code already handled.
 - A **network** has no tenant or front-end group. Only the tenant of its tunnels may take the VNI again, because of P6.
 
 The scheduler is the only writer of configuration, so it stores the previous value again if it saw the revision before the damage.
+Otherwise it raises its lease's epoch, so that a new scheduler loads the store as it is.
 
 ## Limits
 

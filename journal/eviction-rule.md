@@ -36,10 +36,23 @@ These definitions of "largest" were compared on paper, and only the last was bui
 | Their product | Right for a partition, but a search has to remove all of a site's front ends in one step, and they report at different times. |
 | Most whole failure domains, then most members | It matches the reserve, which is one domain, and every partial view of a partition has a one-sided answer. |
 
-Its weakness is a site of several failure domains, which it cannot see as one.
-
 A dead node must not wait for the reports to settle, so confirmation from two domains still evicts at once. Only kept members confirm.
 An owner's reports of silent witnesses are not edges, or a stalled witness thread would evict a node whose workers forward.
+
+## Sites
+
+With several failure domains in each site, the greedy search removed the domains with front ends on both sides first. A `site` setting would not help
+under default settings. But a partition breaks only links between the two sites, so the domains form a bipartite graph, and each side is one more
+candidate for exclusion. In 500 random partitions of two sites with four domains each, evicting one excluded member at a time:
+
+| Rule | Partitions with evictions on both sides |
+|---|---|
+| Domains only | 204 |
+| Sides, unless one has a node that is down and no reported member that also reports | 4 |
+| Sides, if any reporter is a front end or is itself reported. A group counts as down only if all its members are | 0 |
+
+The condition exists because two dead nodes and their witnesses can be bipartite too. Until the first mutual report arrives, a node that two domains
+report cannot be told from a dead one, so it is evicted at once on either side. It has lost its quorum, so it forwards nothing inbound anyway.
 
 ## Loss
 

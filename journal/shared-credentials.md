@@ -13,7 +13,8 @@ removing one match turned a refusal into a wrong delivery.
 | Mark both when a scheduler loads them | Chosen. The marks precede every later change in the commit queue, and only a tunnel's own new key or `peer_id` clears its mark. |
 
 A refusal tells the caller that its guess is another tenant's key. So does IKE. Each API guess is an audited change, charged at 50
-a second per controller, also inside `apply`. One source address gets 2,048 half-open SAs per 30 s from each controller, which is
+a second per controller, also inside `apply`. An `apply` is charged before it runs, and is refused while the tenant is in debt, so the
+burst is at most 1,500. Pacing its changes was rejected, because 1,000 would outlast the client's timeout. One source address gets 2,048 half-open SAs per 30 s from each controller, which is
 68 a second, and needs no token. A tenant's dry run loads only its own tunnels, so it tests nothing.
 
 Duplicates within one tenant stay allowed: one device with two tunnels is an ordinary design, and no packet leaves the tenant. A

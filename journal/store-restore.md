@@ -36,3 +36,21 @@ Generations are random, so two of them have no order. A node follows the control
 | For half a second after a repair, changes were still refused for the polled alarm. | While the alarm is set, each synchronization reads it again. |
 | The first draft parsed the cluster record with its format byte, so any write of it would have ended the generation. | One function decodes it. |
 | After a whole-cluster crash and a start with 3 of 8 nodes, traffic returned after about 12 s, because the absent witnesses might only be paused. | If every live node joined under the current scheduler, a former node's ledger is lost after 5 failure timeouts, not 30. Traffic returned within 5 s. |
+
+## Revocations
+
+A restore brought back tokens, users, keys and CRLs that had been revoked since the backup. Three tests even required that.
+
+| Option | Verdict |
+|---|---|
+| A log of revocations outside the store | A second replicated store, which is lost in the same disaster |
+| Replay the audit log | It is trimmed, and has no values |
+| Never restore a credential | Every device would need a new key after each restore |
+| Disable a tunnel that the store lacks | After the loss of every disk, the restore would succeed and connect nobody |
+| Take credentials from the store that is being replaced, and refuse a tunnel or tenant that it lacks | Chosen |
+
+A token is kept only if both have it, so a restore also removes one that an intruder created. The first transaction used to empty the store. It now
+leaves the four tables with credentials, or a repeat of an interrupted restore would know no revocation. They are read again after that
+transaction, which fences the controllers.
+
+Tunnels and users are matched by uid. A tenant has none, so one that was deleted and created again counts as the same.

@@ -26,6 +26,7 @@ is lost only if a tunnel is deleted and the scheduler fails before the tunnel's 
 Two things went wrong at first. Accounts shared the totals' 128 KiB/s, which made the first pass over 60,000 tunnels take 44 s against a
 limit of 40, so they have their own 256 KiB/s, used in about one pass an hour. And a tenant reuses its released indexes, so its ended
 sessions all fall into one chunk, which would have outgrown a transaction. A chunk now closes early at 1,152 accounts.
+It can close only once between two writes, so further reports wait on their nodes. Each has at most 128 tunnels, or it might never fit.
 
 ## Size
 

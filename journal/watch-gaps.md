@@ -31,6 +31,7 @@ A revision without its deletions is consecutive, so it needs more:
 | Store the number of deletions in the batch's slot key | Not known when the batch is built: it depends on each transaction's outcome. |
 | Reload whenever a compaction passes the last verified revision | `store repair` compacts the latest revision, so it would make every controller reload at once. |
 | Compare the number of keys periodically | etcd visits every key to count them. |
-| Read one key at the last verified revision every 250 ms, and compare the number of keys only if it is compacted | Chosen. An idle store costs nothing. |
+| Read one key at the last verified revision after each linearizable read, and compare the number of keys only if it is compacted | Chosen. An idle store costs nothing. |
 
-The last case is thus repaired after it happens: for about 250 ms, the controller's copy still has the deleted record.
+That check first ran on a timer, so a revoked token could work for 250 ms. A read now completes only once its revision is verified, which costs a
+second round trip if the store has changed. One request cannot do both, because the compaction may come between its response and the watch's event.
