@@ -40,8 +40,9 @@ class InstalledSaSet {
   // Newest first.
   [[nodiscard]] std::span<const Child> get_children() const { return children_; }
   [[nodiscard]] bool is_empty() const { return children_.empty(); }
-  [[nodiscard]] IpAddress get_peer_address() const {
-    return is_empty() ? IpAddress() : children_.front().sa->get_peer().address;
+  [[nodiscard]] const IpAddress& get_peer_address() const {
+    static constexpr IpAddress unspecified_address;
+    return is_empty() ? unspecified_address : children_.front().sa->get_peer().address;
   }
   // Of the newest SA.
   [[nodiscard]] proto::EspCipher get_cipher() const { return cipher_; }

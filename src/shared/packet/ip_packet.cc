@@ -16,8 +16,6 @@ constexpr std::uint8_t ip_protocol_udp_lite = 136;
 constexpr std::uint16_t ipv6_fragment_offset_mask = 0xfff8;
 constexpr std::uint32_t ipv6_extension_unit = 8;
 
-constexpr auto malformed_packet = tl::unexpected(DropReason::malformed_ip_packet);
-
 void read_ports(ByteSpan input, IpPacketInfo& info) {
   if (info.total_size - info.header_size < 2 * sizeof(std::uint16_t)) return;
   const std::uint8_t* message = &input[info.header_size];
@@ -44,24 +42,24 @@ void read_ports(ByteSpan input, IpPacketInfo& info) {
   info.has_ports = true;
 }
 
-Expected<IpPacketInfo, DropReason> parse_ipv4_packet(ByteSpan input) {
+// Each parse function fills info in place, and returns false if the packet is malformed.
+bool parse_ipv4_packet(ByteSpan input, IpPacketInfo& info) {
   const auto fragment_field = read_big_endian<std::uint16_t>(&input[6]);
-  IpPacketInfo info{
-      .source = IpAddress::read_ipv4(&input[12]),
-      .destination = IpAddress::read_ipv4(&input[16]),
-      .protocol = input[9],
-      .is_fragment = (fragment_field & (ipv4_more_fragments_flag | ipv4_fragment_offset_mask)) != 0,
-      .fragment_offset = static_cast<std::uint16_t>((fragment_field & ipv4_fragment_offset_mask) *
-                                                    fragment_offset_unit),
-      .fragment_id = read_big_endian<std::uint16_t>(&input[4]),
-      .header_size = (input[0] & 0x0fU) * 4,
-      .total_size = read_big_endian<std::uint16_t>(&input[2])};
+  info.source = IpAddress::read_ipv4(&input[12]);
+  info.destination = IpAddress::read_ipv4(&input[16]);
+  info.protocol = input[9];
+  info.is_fragment = (fragment_field & (ipv4_more_fragments_flag | ipv4_fragment_offset_mask)) != 0;
+  info.fragment_offset = static_cast<std::uint16_t>((fragment_field & ipv4_fragment_offset_mask) *
+                                                    fragment_offset_unit);
+  info.fragment_id = read_big_endian<std::uint16_t>(&input[4]);
+  info.header_size = (input[0] & 0x0fU) * 4;
+  info.total_size = read_big_endian<std::uint16_t>(&input[2]);
   if (info.header_size < ipv4_header_size || info.header_size > info.total_size ||
       info.total_size > input.size()) {
-    return malformed_packet;
+    return false;
   }
   if (info.fragment_offset == 0) read_ports(input, info);
-  return info;
+  return true;
 }
 
 bool is_extension_header(std::uint8_t protocol) {
@@ -69,39 +67,43 @@ bool is_extension_header(std::uint8_t protocol) {
          protocol == ipv6_fragment_header || protocol == ipv6_destination_options;
 }
 
-Expected<IpPacketInfo, DropReason> parse_ipv6_packet(ByteSpan input) {
-  IpPacketInfo info{.source = IpAddress::read_ipv6(&input[8]),
-                    .destination = IpAddress::read_ipv6(&input[24]),
-                    .protocol = input[6],
-                    .header_size = ipv6_header_size};
+bool parse_ipv6_packet(ByteSpan input, IpPacketInfo& info) {
+  info.source = IpAddress::read_ipv6(&input[8]);
+  info.destination = IpAddress::read_ipv6(&input[24]);
+  info.protocol = input[6];
+  info.header_size = ipv6_header_size;
   info.total_size = info.header_size + read_big_endian<std::uint16_t>(&input[4]);
-  if (info.total_size > input.size()) return malformed_packet;
+  if (info.total_size > input.size()) return false;
 
   while (is_extension_header(info.protocol)) {
-    if (info.header_size + ipv6_extension_unit > info.total_size) return malformed_packet;
+    if (info.header_size + ipv6_extension_unit > info.total_size) return false;
     const std::uint8_t* header = &input[info.header_size];
     const bool is_fragment_header = info.protocol == ipv6_fragment_header;
     info.protocol = header[0];
     info.header_size += ipv6_extension_unit * (is_fragment_header ? 1 : header[1] + 1);
-    if (info.header_size > info.total_size) return malformed_packet;
+    if (info.header_size > info.total_size) return false;
     if (is_fragment_header) {
       info.is_fragment = true;
       info.fragment_offset = read_big_endian<std::uint16_t>(header + 2) & ipv6_fragment_offset_mask;
       info.fragment_id = read_big_endian<std::uint32_t>(header + 4);
       // Only the first fragment has the remaining headers.
-      if (info.fragment_offset != 0) return info;
+      if (info.fragment_offset != 0) return true;
     }
   }
   read_ports(input, info);
-  return info;
+  return true;
 }
 
 }  // namespace
 
 Expected<IpPacketInfo, DropReason> parse_ip_packet(ByteSpan input) {
-  if (input.size() >= ipv4_header_size && input[0] >> 4U == 4) return parse_ipv4_packet(input);
-  if (input.size() >= ipv6_header_size && input[0] >> 4U == 6) return parse_ipv6_packet(input);
-  return malformed_packet;
+  Expected<IpPacketInfo, DropReason> info;
+  const bool is_ipv4 = input.size() >= ipv4_header_size && input[0] >> 4U == 4;
+  const bool is_ipv6 = input.size() >= ipv6_header_size && input[0] >> 4U == 6;
+  if (!(is_ipv4 ? parse_ipv4_packet(input, *info) : is_ipv6 && parse_ipv6_packet(input, *info))) {
+    info = make_unexpected(DropReason::malformed_ip_packet);
+  }
+  return info;
 }
 
 void write_ip_header(MutableByteSpan packet, const IpHeader& header) {

@@ -8,32 +8,30 @@ namespace {
 // RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
 constexpr std::uint16_t dynamic_port_prefix = 0xc000;
 
-Expected<Endpoint, DropReason> select_source(const OutputHeader& header) {
-  const GroupEndpoints& group = *header.egress.group;
-  if (header.source_port == GatewayPort::vxlan) {
-    return Endpoint{group.vxlan.address,
-                    static_cast<std::uint16_t>(dynamic_port_prefix | header.flow_hash)};
-  }
-  if (header.source_port == GatewayPort::ike) return group.ike;
-  if (header.destination.port != raw_esp_port) return group.nat_t;
-  if (!group.accepts_raw_esp) return make_unexpected(DropReason::raw_esp_disabled);
-  return Endpoint{group.nat_t.address, raw_esp_port};
+bool can_send(const GroupEndpoints& group, const OutputHeader& header) {
+  return header.destination.port != raw_esp_port || group.accepts_raw_esp;
+}
+
+EdgeHeader make_edge_header(const GroupEndpoints& group, const OutputHeader& header) {
+  const bool is_vxlan = header.source_port == GatewayPort::vxlan;
+  const Endpoint& peer_side = header.source_port == GatewayPort::ike ? group.ike : group.nat_t;
+  EdgeHeader result{.source = is_vxlan ? group.vxlan : peer_side,
+                    .destination = header.destination,
+                    .ds_field = header.ds_field,
+                    .allows_fragmentation = header.allows_fragmentation,
+                    .path_mtu = header.path_mtu};
+  if (is_vxlan) result.source.port = dynamic_port_prefix | header.flow_hash;
+  if (header.destination.port == raw_esp_port) result.source.port = raw_esp_port;
+  return result;
 }
 
 }  // namespace
 
 Expected<MutableByteSpan, DropReason> DirectAdapter::reserve_datagram(const OutputHeader& header,
                                                                       std::size_t payload_size) {
-  ASSIGN_OR_RETURN(const Endpoint& source, select_source(header));
-  if (source.address.get_family() != header.destination.address.get_family()) {
-    return make_unexpected(DropReason::send_failed);
-  }
-  return edge_.reserve_datagram({.source = source,
-                                 .destination = header.destination,
-                                 .ds_field = header.ds_field,
-                                 .allows_fragmentation = header.allows_fragmentation,
-                                 .path_mtu = header.path_mtu},
-                                payload_size);
+  const GroupEndpoints& group = *header.egress.group;
+  if (!can_send(group, header)) return make_unexpected(DropReason::raw_esp_disabled);
+  return edge_.reserve_datagram(make_edge_header(group, header), payload_size);
 }
 
 bool DirectAdapter::write_barrier(const Egress& /*egress*/, const OutputBarrier& barrier) {

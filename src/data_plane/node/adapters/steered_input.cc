@@ -15,7 +15,7 @@ namespace {
 
 // A steering program passes on no fragment, option or extension header. The stated length is too
 // large in a TCP segment that was cut from an aggregate on the way.
-Expected<Packet, DropReason> remove_outer_headers(const SteeredPacket& steered) {
+Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Packet& packet) {
   const ByteSpan bytes = steered.ip_packet;
   const bool is_ipv4 = is_ipv4_packet(bytes);
   const std::size_t ip_header_size = is_ipv4 ? ipv4_header_size : ipv6_header_size;
@@ -28,16 +28,20 @@ Expected<Packet, DropReason> remove_outer_headers(const SteeredPacket& steered) 
       bytes[is_ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)] == ip_protocol_udp;
   const std::size_t payload_offset = ip_header_size + (is_udp ? udp_header_size : 0);
   if (size < payload_offset) return make_unexpected(DropReason::malformed_ip_packet);
-  return Packet{
-      .bytes = bytes.first(size).subspan(payload_offset),
-      .ingress = steered.sender,
-      .tunnel_index = steered.tunnel_index,
-      .source = {is_ipv4 ? IpAddress::read_ipv4(&bytes[offsetof(iphdr, saddr)])
-                         : IpAddress::read_ipv6(&bytes[offsetof(ip6_hdr, ip6_src)]),
-                 is_udp ? read_big_endian<std::uint16_t>(&bytes[ip_header_size]) : raw_esp_port},
-      .is_esp = steered.is_esp,
-      .has_vtep_source = !steered.is_esp,
-      .outer_ecn = static_cast<std::uint8_t>(get_ds_field(bytes) & ecn_mask)};
+  packet.bytes = bytes.first(size).subspan(payload_offset);
+  packet.ingress = steered.sender;
+  packet.tunnel_index = steered.tunnel_index;
+  if (is_ipv4) {
+    packet.source.address = IpAddress::read_ipv4(&bytes[offsetof(iphdr, saddr)]);
+  } else {
+    packet.source.address = IpAddress::read_ipv6(&bytes[offsetof(ip6_hdr, ip6_src)]);
+  }
+  packet.source.port =
+      is_udp ? read_big_endian<std::uint16_t>(&bytes[ip_header_size]) : raw_esp_port;
+  packet.is_esp = steered.is_esp;
+  packet.has_vtep_source = !steered.is_esp;
+  packet.outer_ecn = get_ds_field(bytes) & ecn_mask;
+  return {};
 }
 
 // Whether the aggregate is one inner packet, as a kernel VTEP sends TCP, and not many datagrams.
@@ -61,49 +65,56 @@ std::span<Packet> SteeredInput::read_datagrams(std::span<const ReceivedDatagram>
   packets_.clear();
   rewritten_packets_.clear_packets();
   for (const ReceivedDatagram& datagram : datagrams) {
-    if (const Verdict verdict = read_datagram(datagram); !verdict)
-      drops_.count_drop(verdict.error());
+    const auto steered = link_.read_steered_datagram(datagram);
+    if (!steered) {
+      drops_.count_drop(steered.error());
+    } else if (const Verdict verdict = remove_outer_headers(*steered, packets_.emplace_back());
+               !verdict) {
+      drop_last_packet(verdict.error());
+    } else if (steered->segment_size != 0) {
+      split_last_packet(steered->segment_size);
+    } else if (!steered->is_esp) {
+      decapsulate_last_packet(/*tcp_mss=*/0);
+    }
   }
   return packets_;
 }
 
-SteeredInput::Verdict SteeredInput::read_datagram(const ReceivedDatagram& datagram) {
-  ASSIGN_OR_RETURN(const SteeredPacket& steered, link_.read_steered_datagram(datagram));
-  ASSIGN_OR_RETURN(const Packet& packet, remove_outer_headers(steered));
-  ByteSpan payload = packet.bytes;
-  const std::size_t segment_size = steered.segment_size;
-  if (segment_size == 0 || (!steered.is_esp && is_inner_aggregate(payload, segment_size))) {
-    add_segment(packet, payload, /*tcp_mss=*/segment_size);
-    return {};
-  }
-  for (; payload.size() > segment_size; payload = payload.subspan(segment_size)) {
-    add_segment(packet, payload.first(segment_size), /*tcp_mss=*/0);
-  }
-  add_segment(packet, payload, /*tcp_mss=*/0);
-  return {};
+void SteeredInput::drop_last_packet(DropReason reason) {
+  packets_.pop_back();
+  drops_.count_drop(reason);
 }
 
-void SteeredInput::add_segment(const Packet& packet, ByteSpan segment, std::size_t tcp_mss) {
-  if (packet.is_esp) {
-    packets_.emplace_back(packet).bytes = segment;
-  } else if (const Verdict verdict = add_vxlan_datagram(packet, segment, tcp_mss); !verdict) {
-    drops_.count_drop(verdict.error());
+void SteeredInput::split_last_packet(std::size_t segment_size) {
+  const Packet aggregate = packets_.back();
+  if (!aggregate.is_esp && is_inner_aggregate(aggregate.bytes, segment_size)) {
+    return decapsulate_last_packet(/*tcp_mss=*/segment_size);
+  }
+  packets_.pop_back();
+  for (std::size_t offset = 0; offset < aggregate.bytes.size(); offset += segment_size) {
+    packets_.emplace_back(aggregate).bytes =
+        aggregate.bytes.subspan(offset, std::min(segment_size, aggregate.bytes.size() - offset));
+    if (!aggregate.is_esp) decapsulate_last_packet(/*tcp_mss=*/0);
   }
 }
 
-SteeredInput::Verdict SteeredInput::add_vxlan_datagram(Packet packet, ByteSpan datagram,
-                                                       std::size_t tcp_mss) {
-  ASSIGN_OR_RETURN(const VxlanHeaders& headers, parse_vxlan_headers(datagram));
-  const ByteSpan frame_payload = datagram.subspan(vxlan_headers_size);
-  ASSIGN_OR_RETURN(const IpPacketInfo& info, parse_routed_packet(headers, frame_payload));
-  packet.bytes = frame_payload.first(info.total_size);
-  packet.vni = headers.vni;
-  if (can_change_inner_ecn(packet.outer_ecn) ||
-      detect_offload(packet.bytes, info) != PendingOffload::none) {
-    return add_rewritten_packet(packet, info, tcp_mss);
+void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
+  Packet& packet = packets_.back();
+  const auto headers = parse_vxlan_headers(packet.bytes);
+  if (!headers) return drop_last_packet(headers.error());
+  const ByteSpan frame_payload = packet.bytes.subspan(vxlan_headers_size);
+  const auto info = parse_routed_packet(*headers, frame_payload);
+  if (!info) return drop_last_packet(info.error());
+  packet.bytes = frame_payload.first(info->total_size);
+  packet.vni = headers->vni;
+  if (!can_change_inner_ecn(packet.outer_ecn) &&
+      detect_offload(packet.bytes, *info) == PendingOffload::none) {
+    return;
   }
-  packets_.emplace_back(packet).outer_ecn = ecn_not_ect;
-  return {};
+  const Packet original = packet;
+  packets_.pop_back();
+  const Verdict verdict = add_rewritten_packet(original, *info, tcp_mss);
+  if (!verdict) drops_.count_drop(verdict.error());
 }
 
 SteeredInput::Verdict SteeredInput::add_rewritten_packet(Packet packet, const IpPacketInfo& info,
@@ -125,9 +136,8 @@ SteeredInput::Verdict SteeredInput::add_rewritten_packet(Packet packet, const Ip
     copy_bytes(bytes, copy);
     if (has_offload) complete_checksum(copy, info);
   }
-  const std::uint8_t outer_ecn = std::exchange(packet.outer_ecn, ecn_not_ect);
   for (const auto& [copy] : rewritten_packets_.get_packets().subspan(first_index)) {
-    RETURN_IF_ERROR(decapsulate_ecn(copy, outer_ecn));
+    RETURN_IF_ERROR(decapsulate_ecn(copy, packet.outer_ecn));
     packets_.emplace_back(packet).bytes = copy;
   }
   return {};

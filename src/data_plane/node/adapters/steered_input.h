@@ -22,10 +22,11 @@ class SteeredInput {
  private:
   using Verdict = Expected<void, DropReason>;
 
-  Verdict read_datagram(const ReceivedDatagram& datagram);
-  // Each takes what the outer headers say in packet.
-  void add_segment(const Packet& packet, ByteSpan segment, std::size_t tcp_mss);
-  Verdict add_vxlan_datagram(Packet packet, ByteSpan datagram, std::size_t tcp_mss);
+  // A packet is built in its element of packets_, because copying a structure right after writing
+  // its fields stalls the CPU. See journal/node-packet-path.md.
+  void drop_last_packet(DropReason reason);
+  void split_last_packet(std::size_t segment_size);
+  void decapsulate_last_packet(std::size_t tcp_mss);
   Verdict add_rewritten_packet(Packet packet, const IpPacketInfo& info, std::size_t tcp_mss);
 
   LinkPort& link_;

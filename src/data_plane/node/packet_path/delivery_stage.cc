@@ -39,15 +39,14 @@ Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunn
                                  .source_mac = tunnel.settings.gateway_mac,
                                  .ether_type = get_ether_type(info.destination.get_family())});
   const ByteSpan packet = datagram.subspan(vxlan_headers_size);
+  OutputHeader& header = open_batch_.commit_packet(datagram.size()).header;
+  header.egress = tunnel.egress.get_egress();
+  header.destination = next_hop->vtep;
+  header.source_port = GatewayPort::vxlan;
   // A tenant's DSCP must not select a class of the provider's network.
-  const auto ecn = static_cast<std::uint8_t>(get_ds_field(packet) & ecn_mask);
-  open_batch_.commit_packet({{.egress = tunnel.egress.get_egress(),
-                              .destination = next_hop->vtep,
-                              .source_port = GatewayPort::vxlan,
-                              .ds_field = ecn,
-                              .allows_fragmentation = allows_outer_fragmentation(packet),
-                              .flow_hash = hash_inner_flow(info)}},
-                            datagram.size());
+  header.ds_field = get_ds_field(packet) & ecn_mask;
+  header.allows_fragmentation = allows_outer_fragmentation(packet);
+  header.flow_hash = hash_inner_flow(info);
   return {};
 }
 

@@ -26,17 +26,19 @@ class PacketBuffer {
     return free_space_.first(max_size);
   }
 
-  // Appends entry, with the first size bytes of the reserved space as its bytes.
-  void commit_packet(const Entry& entry, std::size_t size) {
-    entries_.emplace_back(entry).bytes = free_space_.first(size);
+  // Appends and returns an entry whose bytes are the first size bytes of the reserved space.
+  Entry& commit_packet(std::size_t size) {
+    Entry& entry = entries_.emplace_back();
+    entry.bytes = free_space_.first(size);
     free_space_ = free_space_.subspan(size);
     used_size_ += size;
+    return entry;
   }
 
   // Does both, and returns the uninitialized bytes.
   [[nodiscard]] MutableByteSpan append_packet(std::size_t size, const Entry& entry = {}) {
     const MutableByteSpan bytes = reserve_packet(size);
-    commit_packet(entry, size);
+    (commit_packet(size) = entry).bytes = bytes;
     return bytes;
   }
 

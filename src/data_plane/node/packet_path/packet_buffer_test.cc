@@ -13,7 +13,7 @@ TEST(PacketBufferTest, KeepsPayloadsAcrossChunksAndAfterReuse) {
     for (std::uint8_t value = 0; value < 100; ++value) {
       std::ranges::copy(expected_payloads.emplace_back(payload_size, value),
                         buffer.reserve_packet(payload_size + 100).begin());
-      buffer.commit_packet({}, payload_size);
+      buffer.commit_packet(payload_size);
     }
     std::vector<Bytes> payloads;
     for (const auto& [payload] : buffer.get_packets()) {
