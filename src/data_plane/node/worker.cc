@@ -10,6 +10,8 @@ namespace {
 
 // A transmit ring of 256 full-sized packets lasts 120 microseconds at 25 Gbit/s.
 constexpr Duration flush_retry_interval = 50us;
+// Of a steered VXLAN datagram with IPv4 and TCP inside.
+constexpr std::size_t headers_size = 106;
 
 std::unique_ptr<PacketOutput> create_output(EdgeOutput* edge_output, LinkPort& link) {
   if (edge_output == nullptr) return std::make_unique<RelayAdapter>(link);
@@ -51,6 +53,7 @@ void Worker::handle_directive(const proto::NodeDirective& directive, TimePoint c
 
 void Worker::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
                                    TimePoint current_time) {
+  for (const ReceivedDatagram& datagram : datagrams) prefetch_bytes(datagram.payload, headers_size);
   while (!datagrams.empty()) {
     const bool is_steered = has_steered_header(datagrams.front().payload);
     const auto end = std::ranges::find(

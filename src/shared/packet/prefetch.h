@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
+#include <span>
 
 namespace ipsecgw {
 
@@ -16,6 +19,11 @@ inline void prefetch_range(const void* first, const void* last) {
   }
   __builtin_prefetch(last);
   keep_prefetches();
+}
+
+// Starts loading the first max_size bytes.
+inline void prefetch_bytes(std::span<const std::uint8_t> bytes, std::size_t max_size) {
+  if (!bytes.empty()) prefetch_range(bytes.data(), &bytes[std::min(bytes.size(), max_size) - 1]);
 }
 
 // Starts loading what an Abseil hash table reads to find key.

@@ -7,6 +7,7 @@
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_forwarding.h"
 #include "shared/packet/offload.h"
+#include "shared/packet/prefetch.h"
 #include "shared/packet/tcp_header.h"
 #include "shared/packet/vxlan.h"
 
@@ -91,6 +92,9 @@ void SteeredInput::split_last_packet(std::size_t segment_size) {
     return decapsulate_last_packet(/*tcp_mss=*/segment_size);
   }
   packets_.pop_back();
+  for (std::size_t offset = 0; offset < aggregate.bytes.size(); offset += segment_size) {
+    prefetch_bytes(aggregate.bytes.subspan(offset), vxlan_headers_size + ipv6_header_size);
+  }
   for (std::size_t offset = 0; offset < aggregate.bytes.size(); offset += segment_size) {
     packets_.emplace_back(aggregate).bytes =
         aggregate.bytes.subspan(offset, std::min(segment_size, aggregate.bytes.size() - offset));

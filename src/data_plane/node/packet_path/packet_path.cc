@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t prefetch_distance = 2;
 
 void prefetch_sa(const HostedTunnel& tunnel, const Packet& packet) {
+  constexpr std::size_t ethernet_mtu = 1500;
+  prefetch_bytes(packet.bytes, ethernet_mtu);
   if (tunnel.sas.is_empty()) return;
   __builtin_prefetch(tunnel.meters.tenant.get());
   if (!packet.is_esp) {
