@@ -22,7 +22,7 @@ struct CachedPathMtu {
 };
 
 // Each member is the state of one component of the worker, and only that component changes it.
-struct HostedTunnel {
+struct alignas(64) HostedTunnel {
   // Whether packets are encrypted and decrypted here.
   [[nodiscard]] bool is_forwarding() const {
     return ownership.get_phase() == OwnershipPhase::active && !drain.has_stopped();
@@ -35,7 +35,7 @@ struct HostedTunnel {
   // Starts loading what every packet reads.
   void prefetch_state() const {
     prefetch_range(this, &drain);
-    prefetch_range(&meters, &meters.classes);
+    prefetch_range(&meters, &meters.tenant);
   }
 
   const TunnelIndex index;

@@ -30,7 +30,7 @@ bool TunnelTable::visit_next_tunnels(TunnelIndex& cursor,
   for (int count = 0; position != tunnels_.end(); ++position, ++count) {
     if (count == max_tunnels_per_step) return false;
     cursor = position->first;
-    visit_tunnel(position->second);
+    visit_tunnel(*position->second);
   }
   cursor = 0;
   return true;
@@ -48,10 +48,11 @@ HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelS
                       .meters = {.index = index},
                       .uid = spec.tunnel_uid()};
   fences_.erase(index);
-  const auto [position, is_new] = tunnels_.emplace(index, std::move(tunnel));
+  const auto [position, is_new] =
+      tunnels_.emplace(index, tunnel_pool_.create_object<HostedTunnel>(std::move(tunnel)));
   IPSECGW_CHECK(is_new, "tunnel_index={} is already held", index);
-  lookup_table_[index] = &position->second;
-  return position->second;
+  lookup_table_[index] = position->second.get();
+  return *position->second;
 }
 
 void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {

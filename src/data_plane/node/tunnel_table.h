@@ -72,7 +72,8 @@ class TunnelTable {
   CapacityModel measured_capacity_;
   TenantTable tenants_;  // It outlives tunnels_, which own the entries.
   HugePagePool sa_pool_{sizeof(InstalledSa)};
-  std::map<TunnelIndex, HostedTunnel> tunnels_;
+  HugePagePool tunnel_pool_{sizeof(HostedTunnel)};
+  std::map<TunnelIndex, HugePagePool::Pointer<HostedTunnel>> tunnels_;
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
   absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
   std::deque<PendingDeletion> pending_deletions_;

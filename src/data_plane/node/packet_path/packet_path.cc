@@ -8,10 +8,14 @@ namespace {
 // A packet takes about as long as a load from memory, and the keys of more packets than this would
 // exceed the number of cache misses that a core keeps in flight.
 constexpr std::size_t prefetch_distance = 2;
+constexpr std::size_t max_prefetch_size = 1500;
+
+bool is_same_run(const Packet& previous_packet, const Packet& packet) {
+  return packet.tunnel_index == previous_packet.tunnel_index &&
+         packet.is_esp == previous_packet.is_esp;
+}
 
 void prefetch_sa(const HostedTunnel& tunnel, const Packet& packet) {
-  constexpr std::size_t ethernet_mtu = 1500;
-  prefetch_bytes(packet.bytes, ethernet_mtu);
   if (tunnel.sas.is_empty()) return;
   __builtin_prefetch(tunnel.meters.tenant.get());
   if (!packet.is_esp) {
@@ -64,10 +68,15 @@ void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_ti
   context_.current_time = current_time;
   context_.path_mtus.advance_time(current_time);
   classify_packets(packets);
-  for (std::size_t index = 0; index < batch_.size() + prefetch_distance; ++index) {
-    if (index < batch_.size()) prefetch_sa(*batch_[index].tunnel, *batch_[index].packet);
-    if (index < prefetch_distance) continue;
-    const auto [packet, tunnel] = batch_[index - prefetch_distance];
+  // Each step loads one packet's tunnel, an earlier one's SA, and processes a still earlier one.
+  for (std::size_t step = 0; step < batch_.size() + 2 * prefetch_distance; ++step) {
+    if (step < batch_.size() && batch_[step].starts_run) batch_[step].tunnel->prefetch_state();
+    if (const std::size_t index = step - prefetch_distance; index < batch_.size()) {
+      prefetch_bytes(batch_[index].packet->bytes, max_prefetch_size);
+      if (batch_[index].starts_run) prefetch_sa(*batch_[index].tunnel, *batch_[index].packet);
+    }
+    if (step < 2 * prefetch_distance) continue;
+    const auto [packet, tunnel, starts_run] = batch_[step - 2 * prefetch_distance];
     admit_packet(*tunnel, *packet);
     if (decryption_.is_full()) finish_cbc_packets();
   }
@@ -76,18 +85,21 @@ void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_ti
 }
 
 void PacketPath::classify_packets(std::span<Packet> packets) {
-  for (Packet& packet : packets) {
+  for (std::optional<TunnelIndex> previous_index; Packet & packet : packets) {
     const std::optional<esp::Header> header = esp::parse_header(packet.bytes);
     if (packet.is_esp && header) packet.tunnel_index = get_tunnel_index(header->spi);
-    tunnels_.prefetch_lookup(packet.tunnel_index);
+    if (std::exchange(previous_index, packet.tunnel_index) != packet.tunnel_index) {
+      tunnels_.prefetch_lookup(packet.tunnel_index);
+    }
   }
   batch_.clear();
   for (Packet& packet : packets) {
     if (packet.is_esp && packet.bytes.size() < esp::Header::size) {
       context_.counters.drops.count_drop(DropReason::malformed_esp);
+    } else if (!batch_.empty() && is_same_run(*batch_.back().packet, packet)) {
+      batch_.emplace_back(&packet, batch_.back().tunnel, /*starts_run=*/false);
     } else if (HostedTunnel* tunnel = tunnels_.find_tunnel(packet.tunnel_index)) {
-      tunnel->prefetch_state();
-      batch_.push_back({&packet, tunnel});
+      batch_.emplace_back(&packet, tunnel, /*starts_run=*/true);
     } else {
       context_.counters.drops.count_drop(DropReason::unknown_tunnel);
     }

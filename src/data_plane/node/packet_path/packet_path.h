@@ -64,6 +64,7 @@ class PacketPath {
   struct ClassifiedPacket {
     Packet* packet;
     HostedTunnel* tunnel;
+    bool starts_run;  // The previous packet has another tunnel or direction.
   };
 
   void classify_packets(std::span<Packet> packets);
