@@ -7,13 +7,6 @@ namespace {
 
 constexpr std::uint16_t max_port = 65535;
 
-__uint128_t to_integer(const IpAddress& address) {
-  const std::uint8_t* bytes = address.get_bytes().data();
-  if (address.is_ipv4()) return read_big_endian<std::uint32_t>(bytes);
-  return (__uint128_t{read_big_endian<std::uint64_t>(bytes)} << 64) |
-         read_big_endian<std::uint64_t>(bytes + 8);
-}
-
 bool matches_opaque_port(const IpPacketInfo& packet, bool is_destination) {
   // A fragment must not overlap the first 16 bytes of a transport header (RFC 4301, section 7.2).
   if (!packet.has_ports) return packet.fragment_offset != fragment_offset_unit;
@@ -26,18 +19,16 @@ bool matches_opaque_port(const IpPacketInfo& packet, bool is_destination) {
 }  // namespace
 
 SelectorMatcher::Selector::Selector(const proto::TrafficSelector& selector)
-    : first_address(to_integer(to_ip_address(selector.first_address()))),
-      last_address(to_integer(to_ip_address(selector.last_address()))),
-      family(to_ip_address(selector.first_address()).get_family()),
+    : addresses(to_ip_address(selector.first_address()), to_ip_address(selector.last_address())),
       ip_protocol(static_cast<std::uint8_t>(selector.ip_protocol())),
       first_port(static_cast<std::uint16_t>(selector.first_port())),
       last_port(static_cast<std::uint16_t>(selector.last_port())) {}
 
-bool SelectorMatcher::Selector::matches_endpoint(const IpPacketInfo& packet,
-                                                 const IpAddress& address, std::uint16_t port,
-                                                 bool is_destination) const {
-  const __uint128_t value = to_integer(address);
-  if (family != address.get_family() || value < first_address || value > last_address) return false;
+inline bool SelectorMatcher::Selector::matches_endpoint(const IpPacketInfo& packet,
+                                                        const IpAddress& address,
+                                                        std::uint16_t port,
+                                                        bool is_destination) const {
+  if (!addresses.contains(address)) return false;
   if (ip_protocol != 0 && ip_protocol != packet.protocol) return false;
   // RFC 7296, section 3.13.1: ANY is 0-65535 and includes OPAQUE, which is 65535-0.
   if (first_port == 0 && last_port == max_port) return true;

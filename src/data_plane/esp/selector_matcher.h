@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "proto/types.pb.h"
+#include "shared/packet/address_range.h"
 #include "shared/packet/ip_packet.h"
 
 namespace ipsecgw::esp {
@@ -30,9 +31,7 @@ class SelectorMatcher {
     [[nodiscard]] bool matches_endpoint(const IpPacketInfo& packet, const IpAddress& address,
                                         std::uint16_t port, bool is_destination) const;
 
-    __uint128_t first_address;  // Numeric, so that a range check is two comparisons.
-    __uint128_t last_address;
-    AddressFamily family;
+    NumericAddressRange addresses;
     std::uint8_t ip_protocol;
     std::uint16_t first_port;
     std::uint16_t last_port;

@@ -20,7 +20,7 @@ TenantRoutes::TenantRoutes(const proto::NetworkRecord& network, SharedRoutes tab
     if (network.routes_size() > 1) {
       table.insert_prefix(prefix, {next_hop});
     } else {
-      only_route_ = Route{prefix.address, prefix.get_last_address(), next_hop};
+      only_route_ = Route{{prefix.address, prefix.get_last_address()}, next_hop};
     }
   }
   if (!table.is_empty()) {

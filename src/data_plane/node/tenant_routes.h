@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "shared/packet/address_range.h"
 #include "shared/packet/route_table.h"
 
 namespace ipsecgw {
@@ -43,8 +44,7 @@ class TenantRoutes {
   // Returns the next hop of the longest prefix that contains destination, or null.
   [[nodiscard]] const NextHop* find_next_hop(const IpAddress& destination) const {
     if (!only_route_) return find_next_hop_in_table(destination);
-    const bool is_match =
-        only_route_->first_address <= destination && destination <= only_route_->last_address;
+    const bool is_match = only_route_->destinations.contains(destination);
     return is_match ? &only_route_->next_hop : nullptr;
   }
 
@@ -62,8 +62,7 @@ class TenantRoutes {
 
  private:
   struct Route {
-    IpAddress first_address;
-    IpAddress last_address;
+    NumericAddressRange destinations;
     NextHop next_hop;
   };
 
