@@ -44,9 +44,11 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
         LeaseOptions{options.controller_count, failure_timeout});
   };
   const auto create_frontend = [this, failure_timeout](Process& process) {
+    const DataPath data_path = sample_data_path();
     return std::make_unique<FrontendProgram>(
         process, network, edge,
-        ForwarderConfig{IncarnationId::generate(sampler), options.node.mtu, failure_timeout});
+        ForwarderConfig{IncarnationId::generate(sampler), options.node.mtu, failure_timeout},
+        data_path);
   };
   const auto get_next_domain = [this] {
     return fmt::format("domain{}", processes_.size() % options.domain_count);
@@ -68,6 +70,9 @@ NodeProcess& Cluster::add_node(std::string name, std::string failure_domain) {
     MemoryNodeConfig config{.address = process.get_address(),
                             .worker_count = options.workers_per_node,
                             .options = options.node};
+    if (sample_data_path() == DataPath::direct) {
+      config.edge_interface = edge.open_node_interface(process.get_address());
+    }
     config.descriptor.set_name(process.get_name());
     config.descriptor.set_failure_domain(process.get_failure_domain());
     config.descriptor.mutable_capacity()->set_bits_per_second(options.node_bits_per_second);
@@ -75,6 +80,14 @@ NodeProcess& Cluster::add_node(std::string name, std::string failure_domain) {
     return std::make_unique<MemoryNode>(process, network.get_control_network(),
                                         network.get_datagram_network(), sampler, config);
   });
+}
+
+DataPath Cluster::sample_data_path() {
+  if (options.direct_path_ratio == 0 || !sampler.sample_bool(options.direct_path_ratio)) {
+    return DataPath::relay;
+  }
+  trace.count_event("processes on the direct path");
+  return DataPath::direct;
 }
 
 void Cluster::submit_request(proto::AdminRequest request, AdminClient::Callback callback) {

@@ -19,6 +19,8 @@ struct ClusterOptions {
   bool has_virtual_addresses = false;  // Otherwise the front ends are behind a load balancer.
   std::size_t node_count = 4;
   std::size_t workers_per_node = 1;
+  // The probability that a front end or node uses the direct path. Each start samples it again.
+  double direct_path_ratio = 0;
   // Each role's processes are in consecutive failure domains, modulo this count.
   std::size_t domain_count = 4;
   std::uint64_t node_bits_per_second = 10'000'000'000;
@@ -80,6 +82,7 @@ class Cluster {
   template <typename RoleProcess>
   RoleProcess& add_process(std::deque<RoleProcess>& role_processes, std::string name,
                            std::string failure_domain, typename RoleProcess::Factory factory);
+  [[nodiscard]] DataPath sample_data_path();
   void send_request(const std::shared_ptr<PendingRequest>& pending);
 
   std::vector<Process*> processes_;

@@ -8,22 +8,31 @@ namespace {
 constexpr Duration load_balancer_check_interval = 300ms;
 constexpr Duration keepalived_check_interval = 1s;
 
+// Consecutive datagrams of one flow form a burst.
+void send_bursts(EdgeRouter& router, const IpAddress& host, std::vector<EdgeDatagram> datagrams) {
+  std::vector<EdgeDatagram> burst;
+  for (EdgeDatagram& datagram : datagrams) {
+    if (!burst.empty() &&
+        (burst[0].source != datagram.source || burst[0].destination != datagram.destination)) {
+      router.send_burst(host, std::exchange(burst, {}));
+    }
+    burst.push_back(std::move(datagram));
+  }
+  if (!burst.empty()) router.send_burst(host, std::move(burst));
+}
+
 class RouterOutput final : public DatagramOutput {
  public:
   RouterOutput(EdgeRouter& router, const IpAddress& host, const Endpoint& source)
       : router_(router), host_(host), source_(source) {}
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {
-    std::vector<EdgeDatagram> burst;
+    std::vector<EdgeDatagram> copies;
     for (const OutgoingDatagram& datagram : datagrams) {
       const Endpoint source{datagram.source_address.value_or(source_.address), source_.port};
-      if (!burst.empty() &&
-          (burst[0].source != source || burst[0].destination != datagram.destination)) {
-        router_.send_burst(host_, std::exchange(burst, {}));
-      }
-      burst.push_back({source, datagram.destination, copy_datagram(datagram).payload});
+      copies.push_back({source, datagram.destination, copy_datagram(datagram).payload});
     }
-    if (!burst.empty()) router_.send_burst(host_, std::move(burst));
+    send_bursts(router_, host_, std::move(copies));
   }
 
  private:
@@ -88,6 +97,19 @@ std::shared_ptr<void> EdgeRouter::announce_frontend(Process& frontend, const Hea
 std::unique_ptr<DatagramOutput> EdgeRouter::open_output(const IpAddress& host,
                                                         const Endpoint& source) {
   return std::make_unique<RouterOutput>(*this, host, source);
+}
+
+std::shared_ptr<MemoryEdgeInterface> EdgeRouter::open_node_interface(const IpAddress& host) {
+  auto interface = std::make_shared<MemoryEdgeInterface>();
+  interface->send_datagrams = [this, host](std::vector<SentEdgeDatagram> sent_datagrams) {
+    std::vector<EdgeDatagram> datagrams;
+    datagrams.reserve(sent_datagrams.size());
+    for (auto& [header, payload] : sent_datagrams) {
+      datagrams.push_back({header.source, header.destination, std::move(payload)});
+    }
+    send_bursts(*this, host, std::move(datagrams));
+  };
+  return interface;
 }
 
 void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> datagrams) {

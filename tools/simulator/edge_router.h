@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data_plane/frontend/health_checks.h"
+#include "data_plane/node/testing/memory_edge_output.h"
 #include "data_plane/steering/edge_probes.h"
 #include "peer/environment.h"
 #include "simulator/network.h"
@@ -51,6 +52,8 @@ class EdgeRouter {
   // host is the internal address of a front end, or external_address.
   [[nodiscard]] std::unique_ptr<DatagramOutput> open_output(const IpAddress& host,
                                                             const Endpoint& source);
+  // For a node on the direct path, whose internal address is host.
+  [[nodiscard]] std::shared_ptr<MemoryEdgeInterface> open_node_interface(const IpAddress& host);
   // datagrams is not empty, has one destination, and is routed, lost or delayed as a whole.
   void send_burst(const IpAddress& host, std::vector<EdgeDatagram> datagrams);
 

@@ -3,9 +3,17 @@
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::simulator {
+namespace {
+
+ForwarderConfig add_mirror(ForwarderConfig config, SteeringMirror* mirror) {
+  config.mirror = mirror;
+  return config;
+}
+
+}  // namespace
 
 FrontendProgram::FrontendProgram(Process& process, Network& network, EdgeRouter& edge,
-                                 const ForwarderConfig& config)
+                                 const ForwarderConfig& config, DataPath data_path)
     : process_(process),
       edge_(edge),
       link_endpoint_{.address = process.get_address(), .port = 2000},
@@ -14,7 +22,11 @@ FrontendProgram::FrontendProgram(Process& process, Network& network, EdgeRouter&
       ike_output_(edge.open_output(process.get_address(), edge.get_gateway().ike)),
       nat_t_output_(edge.open_output(process.get_address(), edge.get_gateway().nat_t)),
       vxlan_output_(edge.open_output(process.get_address(), edge.get_gateway().vxlan)),
-      forwarder_(config, *link_socket_, counters_, process.get_time()),
+      steering_program_(data_path == DataPath::direct
+                            ? std::make_unique<SteeringProgram>(config.incarnation, *link_socket_)
+                            : nullptr),
+      forwarder_(add_mirror(config, steering_program_.get()), *link_socket_, counters_,
+                 process.get_time()),
       transport_(network.get_control_network().create_transport(
           process,
           {config.incarnation, Role::frontend, process.get_name(), process.get_failure_domain()})),
@@ -57,6 +69,27 @@ void FrontendProgram::handle_link_datagrams(std::span<const ReceivedDatagram> da
 }
 
 void FrontendProgram::handle_edge_datagrams(std::span<const ReceivedDatagram> datagrams) {
+  std::vector<ReceivedDatagram> unsteered_datagrams;
+  for (const ReceivedDatagram& datagram : datagrams) {
+    if (!steer_datagram(datagram)) unsteered_datagrams.push_back(datagram);
+  }
+  if (!unsteered_datagrams.empty()) relay_datagrams(unsteered_datagrams);
+}
+
+bool FrontendProgram::steer_datagram(const ReceivedDatagram& datagram) {
+  const bool is_from_tenant = datagram.destination == edge_.get_gateway().vxlan;
+  if (!steering_program_ ||
+      !(is_from_tenant || datagram.destination == edge_.get_gateway().nat_t) ||
+      !steering_program_->steer_datagram(forwarder_.get_table(), datagram, is_from_tenant)) {
+    return false;
+  }
+  (is_from_tenant ? counters_.received_from_tenants : counters_.received_from_peers).increment();
+  (is_from_tenant ? counters_.steered_from_tenants : counters_.steered_from_peers).increment();
+  forwarder_.record_edge_traffic(is_from_tenant ? tenant_side_index : peer_side_index);
+  return true;
+}
+
+void FrontendProgram::relay_datagrams(std::span<const ReceivedDatagram> datagrams) {
   PacketRouter& router = forwarder_.get_packet_router();
   const Endpoint& destination = datagrams.front().destination;
   if (destination.port == edge_.get_gateway().ike.port) {

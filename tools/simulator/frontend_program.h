@@ -1,9 +1,11 @@
 #pragma once
 
 #include "data_plane/frontend/frontend_policy.h"
+#include "data_plane/packet_io/data_path.h"
 #include "data_plane/steering/forwarder.h"
 #include "data_plane/steering/frontend_control.h"
 #include "simulator/edge_router.h"
+#include "simulator/steering_program.h"
 
 namespace ipsecgw::simulator {
 
@@ -14,7 +16,7 @@ class FrontendProgram {
  public:
   // Every reference but config must outlive this object.
   FrontendProgram(Process& process, Network& network, EdgeRouter& edge,
-                  const ForwarderConfig& config);
+                  const ForwarderConfig& config, DataPath data_path);
 
   [[nodiscard]] const IncarnationId& get_incarnation() const {
     return transport_->get_local_member().incarnation;
@@ -27,6 +29,8 @@ class FrontendProgram {
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
   void handle_link_datagrams(std::span<const ReceivedDatagram> datagrams);
   void handle_edge_datagrams(std::span<const ReceivedDatagram> datagrams);
+  [[nodiscard]] bool steer_datagram(const ReceivedDatagram& datagram);
+  void relay_datagrams(std::span<const ReceivedDatagram> datagrams);
   void handle_message(const Member& sender, const proto::ControlMessage& message);
   void handle_status(const ForwarderEvents& events);
   void finish_iteration();
@@ -40,6 +44,7 @@ class FrontendProgram {
   std::unique_ptr<DatagramOutput> nat_t_output_;
   std::unique_ptr<DatagramOutput> vxlan_output_;
   std::shared_ptr<void> announcement_;
+  std::unique_ptr<SteeringProgram> steering_program_;  // Null on the relay.
   Forwarder forwarder_;
   std::unique_ptr<Transport> transport_;
   FrontendControl control_;

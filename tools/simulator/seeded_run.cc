@@ -30,6 +30,7 @@ ClusterOptions sample_cluster_options(std::uint64_t seed, bool is_redundant) {
   options.link_latency = sampler.sample_log_uniform(20us, 2ms);
   options.store_latency = sampler.sample_log_uniform(200us, 10ms);
   options.jitter = sampler.sample_value<Duration>({0s, 50us, 2ms});
+  options.direct_path_ratio = sampler.sample_value({0.0, 0.5, 1.0});
   return options;
 }
 
