@@ -86,7 +86,7 @@ DataPath Cluster::sample_data_path() {
   if (options.direct_path_ratio == 0 || !sampler.sample_bool(options.direct_path_ratio)) {
     return DataPath::relay;
   }
-  trace.count_event("processes on the direct path");
+  trace.count_event("direct-path processes");
   return DataPath::direct;
 }
 

@@ -172,7 +172,7 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
   enforcer_.finish_iteration(current_time);
   rate_limits_.send_limits(current_time);
   reporter_.scan_tunnels(current_time);
-  const auto [barriers, has_unsent_output] = output_->flush_output();
+  const auto [barriers, has_unsent_output] = packets_.flush_output();
   for (const OutputBarrier& barrier : barriers) handle_barrier(barrier, current_time);
   load_meter_.scan_tunnels(current_time);
   demand_meter_.scan_tunnels(current_time);

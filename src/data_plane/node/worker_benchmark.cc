@@ -48,6 +48,8 @@ class DiscardingOutput final : public DatagramOutput, public EdgeOutput {
   MutableByteSpan reserve_datagram(const EdgeHeader& /*header*/, std::size_t size) override {
     return payloads_.append_packet(size);
   }
+  void queue_datagram(const EdgeHeader& /*header*/, MutableByteSpan /*payload*/,
+                      bool /*has_headroom*/) override {}
   bool flush_datagrams() override {
     payloads_.clear_packets();
     return true;

@@ -68,6 +68,8 @@ class LedgerReplicator {
   [[nodiscard]] LedgerRound get_required_round() const {
     return closed_round_ + (entries_.has_changes() ? 1 : 0);
   }
+  // Returns the last round that further changes cannot join.
+  [[nodiscard]] LedgerRound get_closed_round() const { return closed_round_; }
   // Advances in handle_acknowledgement(), send_updates() and set_witnesses().
   [[nodiscard]] LedgerRound get_committed_round() const { return committed_round_; }
 

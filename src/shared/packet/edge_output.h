@@ -17,16 +17,24 @@ struct EdgeHeader {
   bool operator==(const EdgeHeader&) const = default;
 };
 
-// Datagrams with the same source address and destination leave in the order of their reservation.
+// Datagrams with the same source address and destination leave in the order of these calls.
 // It never blocks: it counts and drops a datagram that cannot be sent. Not thread-safe.
 class EdgeOutput {
  public:
+  // For the headers of a frame.
+  static constexpr std::size_t headroom_size = 72;
+
   virtual ~EdgeOutput() = default;
 
   // Queues a datagram and returns its uninitialized payload, which the caller may write until
   // flush_datagrams().
   [[nodiscard]] virtual MutableByteSpan reserve_datagram(const EdgeHeader& header,
                                                          std::size_t payload_size) = 0;
+  // Queues a datagram whose payload the caller keeps until flush_datagrams(). With has_headroom,
+  // the headroom_size bytes before it may be overwritten, and it is not copied. Nor is one that
+  // directly follows the previous payload of its GSO run.
+  virtual void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                              bool has_headroom) = 0;
   // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
   // interface has left some queued, for which the caller must call it again soon.
   virtual bool flush_datagrams() = 0;

@@ -8,11 +8,12 @@ namespace {
 // RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
 constexpr std::uint16_t dynamic_port_prefix = 0xc000;
 
-bool can_send(const GroupEndpoints& group, const OutputHeader& header) {
-  return header.destination.port != raw_esp_port || group.accepts_raw_esp;
+bool can_send(const OutputHeader& header) {
+  return header.destination.port != raw_esp_port || header.egress.group->accepts_raw_esp;
 }
 
-EdgeHeader make_edge_header(const GroupEndpoints& group, const OutputHeader& header) {
+EdgeHeader make_edge_header(const OutputHeader& header) {
+  const GroupEndpoints& group = *header.egress.group;
   const bool is_vxlan = header.source_port == GatewayPort::vxlan;
   const Endpoint& peer_side = header.source_port == GatewayPort::ike ? group.ike : group.nat_t;
   EdgeHeader result{.source = is_vxlan ? group.vxlan : peer_side,
@@ -29,9 +30,16 @@ EdgeHeader make_edge_header(const GroupEndpoints& group, const OutputHeader& hea
 
 Expected<MutableByteSpan, DropReason> DirectAdapter::reserve_datagram(const OutputHeader& header,
                                                                       std::size_t payload_size) {
-  const GroupEndpoints& group = *header.egress.group;
-  if (!can_send(group, header)) return make_unexpected(DropReason::raw_esp_disabled);
-  return edge_.reserve_datagram(make_edge_header(group, header), payload_size);
+  if (!can_send(header)) return make_unexpected(DropReason::raw_esp_disabled);
+  return edge_.reserve_datagram(make_edge_header(header), payload_size);
+}
+
+Expected<void, DropReason> DirectAdapter::queue_datagram(const OutputHeader& header,
+                                                         MutableByteSpan payload,
+                                                         bool has_headroom) {
+  if (!can_send(header)) return make_unexpected(DropReason::raw_esp_disabled);
+  edge_.queue_datagram(make_edge_header(header), payload, has_headroom);
+  return {};
 }
 
 bool DirectAdapter::write_barrier(const Egress& /*egress*/, const OutputBarrier& barrier) {

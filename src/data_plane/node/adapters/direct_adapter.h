@@ -14,6 +14,8 @@ class DirectAdapter final : public PacketOutput {
 
   Expected<MutableByteSpan, DropReason> reserve_datagram(const OutputHeader& header,
                                                          std::size_t payload_size) override;
+  Expected<void, DropReason> queue_datagram(const OutputHeader& header, MutableByteSpan payload,
+                                            bool has_headroom) override;
   bool write_barrier(const Egress& egress, const OutputBarrier& barrier) override;
   Expected<void, DropReason> return_packet(FrontendId frontend, const Packet& packet) override {
     return relay_.return_packet(frontend, packet);

@@ -1,5 +1,7 @@
 #include "data_plane/node/adapters/relay_adapter.h"
 
+#include "shared/packet/copy_bytes.h"
+
 namespace ipsecgw {
 
 static_assert(max_worker_packet_size == max_steered_packet_size);
@@ -16,6 +18,14 @@ Expected<MutableByteSpan, DropReason> RelayAdapter::reserve_datagram(const Outpu
        .allows_fragmentation = header.allows_fragmentation,
        .uses_ike_port = header.source_port == GatewayPort::ike},
       payload_size);
+}
+
+Expected<void, DropReason> RelayAdapter::queue_datagram(const OutputHeader& header,
+                                                        MutableByteSpan payload,
+                                                        bool /*has_headroom*/) {
+  ASSIGN_OR_RETURN(const MutableByteSpan& copy, reserve_datagram(header, payload.size()));
+  copy_bytes(payload, copy);
+  return {};
 }
 
 bool RelayAdapter::write_barrier(const Egress& egress, const OutputBarrier& barrier) {

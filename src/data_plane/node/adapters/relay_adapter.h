@@ -25,13 +25,15 @@ namespace ipsecgw {
 
 // Sends through the egress front end. A barrier is an echo request, and it is the echo response on
 // the link that completes it, not a flush.
-class RelayAdapter : public PacketOutput {
+class RelayAdapter final : public PacketOutput {
  public:
   // link must outlive this object.
   explicit RelayAdapter(LinkPort& link) : link_(link) {}
 
   Expected<MutableByteSpan, DropReason> reserve_datagram(const OutputHeader& header,
                                                          std::size_t payload_size) override;
+  Expected<void, DropReason> queue_datagram(const OutputHeader& header, MutableByteSpan payload,
+                                            bool has_headroom) override;
   bool write_barrier(const Egress& egress, const OutputBarrier& barrier) override;
   Expected<void, DropReason> return_packet(FrontendId frontend, const Packet& packet) override;
   FlushResult flush_output() override;

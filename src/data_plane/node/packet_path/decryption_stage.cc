@@ -35,10 +35,10 @@ void DecryptionStage::finish_deferred_packets(ResultHandler handle_result) {
 
 PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
                                           const Packet& packet, const esp::ExpectedIcv* icv) {
-  ASSIGN_OR_RETURN(
-      const esp::InnerPacket& inner_packet,
-      sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
-                        delivery_.reserve_packet(packet.bytes.size()), icv, context_.ledger));
+  ASSIGN_OR_RETURN(const esp::InnerPacket& inner_packet,
+                   sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
+                                     delivery_.reserve_packet(tunnel, packet.bytes.size()), icv,
+                                     context_.ledger));
   tunnel.peer.record_received_packet();
   const auto& [bytes, info] = inner_packet;
   if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index)) {

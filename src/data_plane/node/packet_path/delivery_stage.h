@@ -17,7 +17,7 @@ class DeliveryStage {
     return closed_byte_count_ + open_batch_.get_byte_count() >= max_byte_count;
   }
   // Returns space for an IP packet, which is valid until the next call of any method.
-  [[nodiscard]] MutableByteSpan reserve_packet(std::size_t max_size);
+  [[nodiscard]] MutableByteSpan reserve_packet(const HostedTunnel& tunnel, std::size_t max_size);
   // Delivers the packet at the start of the reserved space, which info describes.
   [[nodiscard]] Expected<void, DropReason> commit_packet(const HostedTunnel& tunnel,
                                                          const IpPacketInfo& info);
@@ -26,10 +26,8 @@ class DeliveryStage {
   // Writes barrier to the output after every packet that has been committed so far.
   void add_barrier(const Egress& egress, const OutputBarrier& barrier);
 
-  // Makes what was added since the last call wait for the ledger's required round.
-  void close_batch();
-  // Writes the batches whose rounds have committed to the output, in order.
-  void send_committed_batches();
+  // Adds the batches whose rounds have committed to the output, in order, and flushes it.
+  [[nodiscard]] PacketOutput::FlushResult flush_output();
   [[nodiscard]] std::size_t get_packet_count() const;
 
  private:
@@ -38,18 +36,28 @@ class DeliveryStage {
 
   struct Datagram {
     OutputHeader header;
-    ByteSpan bytes;
+    MutableByteSpan bytes;
+    bool has_headroom = false;
   };
+  // Consecutive packets with one key probably form a GSO run, so no headroom separates them.
+  using RunKey = std::pair<TunnelIndex, std::size_t>;
+  // The end of a chunk ends a run.
+  using DatagramBuffer = PacketBuffer<Datagram, std::size_t{64} << 10U>;
   struct Batch {
     LedgerRound round = 0;
-    PacketBuffer<Datagram> datagrams;
+    DatagramBuffer datagrams;
     std::optional<std::pair<Egress, OutputBarrier>> barrier;  // Follows the datagrams.
   };
 
-  Batch& append_closed_batch();
+  Batch& close_batch();
+  void recycle_first_batch();
 
   StageContext& context_;
-  PacketBuffer<Datagram> open_batch_;
+  DatagramBuffer open_batch_;
+  LedgerRound open_batch_round_ = 0;
+  RunKey last_key_;  // Of the last packet in open_batch_.
+  RunKey reserved_key_;
+  std::size_t reserved_headroom_size_ = 0;
   std::list<Batch> closed_batches_;
   std::list<Batch> spare_batches_;  // Most recently used first, because it is still cached.
   std::size_t closed_byte_count_ = 0;

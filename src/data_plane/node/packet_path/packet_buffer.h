@@ -17,7 +17,7 @@ struct BufferedBytes {
 // Packets in order. Entry::bytes is the span of a packet, and the buffer owns that memory. It
 // allocates only to exceed an earlier size. It grows by chunks and copies no packet, because page
 // faults are most of the cost of a backlog.
-template <typename Entry = BufferedBytes>
+template <typename Entry = BufferedBytes, std::size_t MinChunkSize = 1>
 class PacketBuffer {
  public:
   // Returns space for the next packet, which is valid until the next call.
@@ -30,9 +30,17 @@ class PacketBuffer {
   Entry& commit_packet(std::size_t size) {
     Entry& entry = entries_.emplace_back();
     entry.bytes = free_space_.first(size);
+    skip_bytes(size);
+    return entry;
+  }
+  // Leaves the first size bytes of the reserved space unused.
+  void skip_bytes(std::size_t size) {
     free_space_ = free_space_.subspan(size);
     used_size_ += size;
-    return entry;
+  }
+  // A reservation of up to this size directly follows the last packet.
+  [[nodiscard]] std::size_t get_contiguous_size() const {
+    return is_empty() ? 0 : free_space_.size();
   }
 
   // Does both, and returns the uninitialized bytes.
@@ -75,8 +83,8 @@ class PacketBuffer {
 
   void open_next_chunk(std::size_t min_size) {
     if (open_chunk_count_ == chunks_.size()) {
-      const std::size_t size =
-          std::max(std::bit_ceil(min_size), std::min(std::bit_ceil(used_size_), max_chunk_size));
+      const std::size_t size = std::max({MinChunkSize, std::bit_ceil(min_size),
+                                         std::min(std::bit_ceil(used_size_), max_chunk_size)});
       chunks_.push_back({std::make_unique_for_overwrite<std::uint8_t[]>(size), size});
     }
     const Chunk& chunk = chunks_[open_chunk_count_++];

@@ -51,6 +51,10 @@ class PacketOutput {
   // Returns the uninitialized UDP payload, which the caller may write until flush_output().
   [[nodiscard]] virtual Expected<MutableByteSpan, DropReason> reserve_datagram(
       const OutputHeader& header, std::size_t payload_size) = 0;
+  // As EdgeOutput::queue_datagram(): the caller keeps payload until flush_output().
+  [[nodiscard]] virtual Expected<void, DropReason> queue_datagram(const OutputHeader& header,
+                                                                  MutableByteSpan payload,
+                                                                  bool has_headroom) = 0;
   // Returns false if egress is gone, in which case barrier will not complete.
   virtual bool write_barrier(const Egress& egress, const OutputBarrier& barrier) = 0;
   // Has frontend steer packet again.

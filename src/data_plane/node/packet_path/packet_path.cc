@@ -81,7 +81,6 @@ void PacketPath::process_packets(std::span<Packet> packets, TimePoint current_ti
     if (decryption_.is_full()) finish_cbc_packets();
   }
   finish_cbc_packets();
-  delivery_.close_batch();
 }
 
 void PacketPath::classify_packets(std::span<Packet> packets) {
@@ -142,7 +141,6 @@ void PacketPath::readmit_packets(TunnelIndex index, std::span<const Packet> pack
     }
   }
   finish_cbc_packets();
-  delivery_.close_batch();
 }
 
 PacketResult PacketPath::dispatch_packet(HostedTunnel& tunnel, const Packet& packet) {
@@ -211,7 +209,6 @@ void PacketPath::resume_unless_acquiring(TunnelIndex index) {
 
 void PacketPath::handle_commit() {
   while (const auto index = encryption_.pop_unblocked_tunnel()) resume_unless_acquiring(*index);
-  delivery_.send_committed_batches();
 }
 
 void PacketPath::finish_egress_switch(TunnelIndex index) {

@@ -41,9 +41,11 @@ class PacketPath {
   // reports is a list of PathMtuReport.
   void add_path_mtu_reports(ByteSpan reports) { context_.path_mtus.add_reports(reports); }
 
-  // Sends what waited for the rounds that have committed. Call it before any further packet is
-  // processed, or that packet could overtake them.
+  // Encrypts what waited for sequence numbers that have committed. Call it before any further
+  // packet is processed, or that packet could overtake them.
   void handle_commit();
+  // Sends all output but the plaintext whose marks have yet to commit.
+  [[nodiscard]] PacketOutput::FlushResult flush_output() { return delivery_.flush_output(); }
   // A barrier with egress_switch_epoch has completed.
   void finish_egress_switch(TunnelIndex index);
   // Call it in each iteration, and by get_deadline(), which may be in the past.

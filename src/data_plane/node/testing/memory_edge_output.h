@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "shared/packet/copy_bytes.h"
 #include "shared/packet/edge_output.h"
 
 namespace ipsecgw {
@@ -27,7 +28,15 @@ class MemoryEdgeOutput final : public EdgeOutput {
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override {
     return datagrams_.emplace_back(SentEdgeDatagram{header, Bytes(payload_size)}).payload;
   }
+  void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                      bool has_headroom) override {
+    if (has_headroom) std::fill_n(payload.data() - headroom_size, headroom_size, 0);
+    queued_payloads_.emplace_back(reserve_datagram(header, payload.size()), payload);
+  }
   bool flush_datagrams() override {
+    for (const auto& [copy, payload] : std::exchange(queued_payloads_, {})) {
+      copy_bytes(payload, copy);
+    }
     if (!datagrams_.empty() && !interface_->is_busy) {
       interface_->send_datagrams(std::exchange(datagrams_, {}));
     }
@@ -38,6 +47,8 @@ class MemoryEdgeOutput final : public EdgeOutput {
  private:
   std::shared_ptr<const MemoryEdgeInterface> interface_;
   std::vector<SentEdgeDatagram> datagrams_;
+  // They are read as late as the interface permits.
+  std::vector<std::pair<MutableByteSpan, ByteSpan>> queued_payloads_;
 };
 
 }  // namespace ipsecgw

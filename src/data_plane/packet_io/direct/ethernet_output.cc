@@ -23,10 +23,20 @@ Expected<std::unique_ptr<EthernetOutput>> EthernetOutput::open(bool allows_xdp,
 MutableByteSpan EthernetOutput::reserve_datagram(const EdgeHeader& header,
                                                  std::size_t payload_size) {
   const MutableByteSpan payload = writer_.reserve_datagram(header, payload_size);
+  prefetch_new_route(header);
+  return payload;
+}
+
+void EthernetOutput::queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                                    bool has_headroom) {
+  writer_.queue_datagram(header, payload, has_headroom);
+  prefetch_new_route(header);
+}
+
+void EthernetOutput::prefetch_new_route(const EdgeHeader& header) {
   if (writer_.get_runs().back().datagram_count == 1) {
     next_hops_.prefetch_route(header.source.address, header.destination.address);
   }
-  return payload;
 }
 
 bool EthernetOutput::flush_datagrams() {

@@ -27,6 +27,8 @@ class EthernetOutput final : public EdgeOutput {
       : allows_xdp_(allows_xdp), next_hops_(std::move(next_hops)), drops_(drops) {}
 
   MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override;
+  void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                      bool has_headroom) override;
   bool flush_datagrams() override;
   // The first packets of a fast tunnel could overflow while the kernel is slow to resolve a router.
   void set_pinned_destinations(std::vector<IpAddress> destinations) {
@@ -47,6 +49,7 @@ class EthernetOutput final : public EdgeOutput {
   };
 
   void select_mechanisms(TimePoint current_time);
+  void prefetch_new_route(const EdgeHeader& header);
   // Queues or drops run, or else returns its unresolved next hop.
   const CachedNeighbor* route_run(const DatagramRun& run);
   InterfaceSender* find_sender(int interface_index);

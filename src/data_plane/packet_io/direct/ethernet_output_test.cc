@@ -188,6 +188,22 @@ class EthernetOutputTest : public testing::TestWithParam<AddressFamily> {
 INSTANTIATE_TEST_SUITE_P(Families, EthernetOutputTest,
                          testing::Values(AddressFamily::ipv4, AddressFamily::ipv6));
 
+TEST_P(EthernetOutputTest, SendsFromTheCallersMemoryAndOverwritesOnlyHeadroom) {
+  Bytes memory(10'000);
+  MutableByteSpan free_space = memory;
+  std::vector<Bytes> expected;
+  // The fourth cannot join the run before it, and has no headroom for a run of its own.
+  for (const std::size_t size : {500, 500, 100, 500, 500, 300}) {
+    const bool has_headroom = expected.empty() || size == 300;
+    if (has_headroom) free_space = free_space.subspan(EdgeOutput::headroom_size);
+    copy_bytes(expected.emplace_back(make_payload(size, expected.size())), free_space);
+    output_->queue_datagram(header_, free_space.first(size), has_headroom);
+    free_space = free_space.subspan(size);
+  }
+  expected.push_back(reserve_payloads(header_, {300}).front());
+  EXPECT_TRUE(receive_payloads(*udp_socket_, expected.size()) == expected);
+}
+
 TEST_P(EthernetOutputTest, DeliversTheFirstDatagramsInOrderWithValidChecksums) {
   run_on_node("ethtool -K out1 tx off >/dev/null");
   header_.ds_field = 0xba;

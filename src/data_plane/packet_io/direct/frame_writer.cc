@@ -139,16 +139,33 @@ OutgoingFrame write_unfragmented_frame(const DatagramRun& run, const EthernetLin
 }  // namespace
 
 MutableByteSpan FrameWriter::reserve_datagram(const EdgeHeader& header, std::size_t payload_size) {
-  if (runs_.empty() || !can_extend_run(runs_.back(), header, payload_size) ||
-      payload_size > free_space_.size()) {
-    return runs_.emplace_back(DatagramRun{header, allocate_payload(payload_size), payload_size})
-        .payloads;
+  if (payload_size <= free_space_.size() &&
+      extend_last_run(header, free_space_.data(), payload_size)) {
+    return std::exchange(free_space_, free_space_.subspan(payload_size)).first(payload_size);
   }
+  return runs_.emplace_back(DatagramRun{header, allocate_payload(payload_size), payload_size})
+      .payloads;
+}
+
+void FrameWriter::queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                                 bool has_headroom) {
+  if (has_headroom) {
+    runs_.push_back({header, payload, payload.size()});
+  } else if (!extend_last_run(header, payload.data(), payload.size())) {
+    copy_bytes(payload, reserve_datagram(header, payload.size()));
+  }
+}
+
+bool FrameWriter::extend_last_run(const EdgeHeader& header, const std::uint8_t* position,
+                                  std::size_t size) {
+  if (runs_.empty()) return false;
   DatagramRun& run = runs_.back();
-  run.payloads = {run.payloads.data(), run.payloads.size() + payload_size};
+  if (std::to_address(run.payloads.end()) != position || !can_extend_run(run, header, size)) {
+    return false;
+  }
+  run.payloads = {run.payloads.data(), run.payloads.size() + size};
   ++run.datagram_count;
-  free_space_ = free_space_.subspan(payload_size);
-  return run.payloads.last(payload_size);
+  return true;
 }
 
 MutableByteSpan FrameWriter::allocate_payload(std::size_t size) {

@@ -13,6 +13,7 @@ namespace ipsecgw {
 struct DatagramRun {
   // The OffloadHeader, and the headers of Ethernet, IPv6 and UDP.
   static constexpr std::size_t headroom_size = sizeof(OffloadHeader) + 14 + 40 + 8;
+  static_assert(headroom_size == EdgeOutput::headroom_size);
 
   EdgeHeader header;
   MutableByteSpan payloads;      // Concatenated, after headroom_size writable bytes.
@@ -28,6 +29,8 @@ class FrameWriter {
   // Extends the last run or starts one, and returns the uninitialized payload.
   [[nodiscard]] MutableByteSpan reserve_datagram(const EdgeHeader& header,
                                                  std::size_t payload_size);
+  // As EdgeOutput::queue_datagram().
+  void queue_datagram(const EdgeHeader& header, MutableByteSpan payload, bool has_headroom);
   [[nodiscard]] std::span<const DatagramRun> get_runs() const { return runs_; }
   void clear_runs();
 
@@ -37,6 +40,8 @@ class FrameWriter {
                     std::uint32_t& packet_id, FrameHandler handle_frame);
 
  private:
+  // Returns false unless the payload at position can join the last run.
+  bool extend_last_run(const EdgeHeader& header, const std::uint8_t* position, std::size_t size);
   // Returns size bytes that follow DatagramRun::headroom_size others.
   MutableByteSpan allocate_payload(std::size_t size);
   void write_fragments(const DatagramRun& datagram, const EthernetLink& link,
