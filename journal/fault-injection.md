@@ -14,7 +14,28 @@ cluster, etcd included, with no injection code in the gateway.
 | A cgroup per process | Changes the host outside the namespace, and survives a killed run. |
 | A group ID per process | Chosen for TCP: nftables copies it into the connection's mark. It needs root. |
 
-Packets are dropped in the input hook, because a drop in the output hook is reported to the sender.
+## Where packets are dropped
+
+A drop in the output hook is reported to the sender, so 0.2.0 dropped in the input hook. On the direct path a node's receive
+program takes datagrams at tc ingress, before any hook of the receiver.
+
+| Option | Result |
+|---|---|
+| The input hook of the node's namespace | Sees no datagram. |
+| The `netdev` egress hook of the link, with `fwd` to an absent device as a silent drop | Works for what sockets send. The partition scenario passed with it, because probes were cut and the tunnels failed over. A test that expects one particular packet to be lost then got 5 of 5: the kernel sets `nf_skip_egress` on a packet that tc redirects. |
+| An impairment program at tc egress | Not built. Each attachment waits for an RCU grace period, so a fault would reach 400 links one by one, and the relay's faults would need Linux 6.6. |
+| The egress hook, after a veth pair that leads back into the same namespace | Chosen. The kernel's forwarding clears the flag, and all TCP passes the prerouting hook. It costs one more hop, only in runs with link faults. |
+
+The router cannot read the group of a socket in another namespace, so a rule there writes it into the IP ID of each SYN.
+
+A node's own output to peers is dropped only if the fault covers its links to every front end, as the relay would lose it. It is never duplicated or
+reordered, because the checker would charge that to the gateway.
+
+## One injector
+
+The audit had its own partitions, which polled `/proc` for a process's sockets every 30 ms, so a new connection worked until the next poll. A test
+had its own delay line. Both now call `ipsecgw-load fault`. The audit's peers and checks remain separate code. The two load balancers remain too:
+each selects the destination inside its own sender, and a shared one would add a forwarding process to every measured packet.
 
 ## Delaying packets
 

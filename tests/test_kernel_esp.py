@@ -148,6 +148,7 @@ def test_each_peer_lasts_through_rekeys_moves_and_a_node_kill(tmp_path: Path, da
                 office.traffic.wait_for_replies()
 
         site.read_history().check_safety()
+        site.check_data_path()
         for office in offices:
             office.check_path_mtu_discovery()
             office.check_promises(timing)

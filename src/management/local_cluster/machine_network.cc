@@ -8,6 +8,7 @@
 #include "management/local_cluster/network_namespace.h"
 #include "shared/common/file.h"
 #include "shared/common/random.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw {
 namespace {
@@ -64,6 +65,16 @@ Expected<int> find_edge_mtu(const Manifest& manifest) {
   return std::min(mtu, max_veth_mtu);
 }
 
+// Each worker of a machine needs a transmit queue for its AF_XDP socket. Machine 1 has the most.
+std::uint64_t count_edge_queues(const Manifest& manifest) {
+  constexpr std::uint64_t max_queue_count = 4096;
+  const auto node_count = std::ranges::count_if(manifest.processes, [&](const auto& process) {
+    return process.role == ProcessRole::node && manifest.get_machine_number(process) == 1U;
+  });
+  const std::string worker_count = manifest.options.settings.get_text("workers").value_or("1");
+  return std::min(node_count * parse_count(worker_count).value(), max_queue_count);
+}
+
 Expected<void> set_link_sysctl(std::string_view link, std::string_view name, int value) {
   return set_network_sysctl(fmt::format("ipv4/conf/{}/{}", link, name), value);
 }
@@ -80,10 +91,12 @@ Expected<void> create_router_links(const Manifest& manifest, const LocalMachine&
         link, get_link_group(manifest), router_mac, mtu, peer, machine_mac, holder_pid,
         manifest.internal_address.to_string());
   };
-  RETURN_IF_ERROR(
-      run_ip_commands(format_commands(machine.internal_link, "internal0",
-                                      manifest.options.settings.get_text("mtu").value_or("")) +
-                      format_commands(machine.edge_link, "edge0", manifest.network.edge_mtu)));
+  RETURN_IF_ERROR(run_ip_commands(
+      format_commands(machine.internal_link, "internal0",
+                      manifest.options.settings.get_text("mtu").value_or("")) +
+      format_commands(machine.edge_link,
+                      fmt::format("edge0 numtxqueues {}", count_edge_queues(manifest)),
+                      manifest.network.edge_mtu)));
   for (const std::string& link : {machine.internal_link, machine.edge_link}) {
     RETURN_IF_ERROR(set_link_sysctl(link, "route_localnet", 1));
     RETURN_IF_ERROR(set_link_sysctl(link, "forwarding", 1));
