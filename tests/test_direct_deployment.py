@@ -8,19 +8,28 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import IPSECGW
-from harness.procedures import PREVIOUS_IPSECGW, ROLES, restart_in_turn, run_under_load
+from harness.procedures import PREVIOUS_IPSECGW, restart_in_turn, run_under_load
 from harness.process import wait_until
 from harness.routed_deployment import RoutedDeployment, make_machine
 from harness.timing import Timing
 
 STEERED_METRIC = "ipsecgw_frontend_steered_packets_total"
 RELAYED_METRIC = "ipsecgw_frontend_sent_packets_total"
+MACHINES = [make_machine(1, "store", "controller", "node"), make_machine(2, "node"),
+            make_machine(3, "frontend"), make_machine(4, "frontend", "node"),
+            make_machine(5, "frontend", "node")]
 
 
 @pytest.fixture
 def deployment(tmp_path: Path) -> Iterator[RoutedDeployment]:
     with contextlib.ExitStack() as stack:
         yield RoutedDeployment(tmp_path, stack, machine_count=5)
+
+
+def start_with_bgp(deployment: RoutedDeployment) -> None:
+    deployment.generate_files(MACHINES).check_returncode()
+    deployment.start_roles()
+    deployment.start_bgp()
 
 
 def check_direct_path(deployment: RoutedDeployment, frontends: list[str]) -> None:
@@ -35,12 +44,7 @@ def check_direct_path(deployment: RoutedDeployment, frontends: list[str]) -> Non
 
 
 def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timing: Timing) -> None:
-    deployment.generate_files([
-        make_machine(1, "store", "controller", "node"), make_machine(2, "node"),
-        make_machine(3, "frontend"), make_machine(4, "frontend", "node"),
-        make_machine(5, "frontend", "node")]).check_returncode()
-    deployment.start_roles()
-    deployment.start_bgp()
+    start_with_bgp(deployment)
     outside = deployment.namespace
 
     with run_under_load(deployment, timing, fault_count=4) as declare_fault:
@@ -99,12 +103,31 @@ def test_previous_release_changes_over_to_the_direct_path(deployment: RoutedDepl
     deployment.start_roles()
     deployment.start_keepalived()
 
-    with run_under_load(deployment, Timing(has_limits=True)):
+    with run_under_load(deployment, Timing(has_limits=True), fault_count=4) as declare_fault:
+        def restart_data_plane() -> None:
+            for name in deployment.list_names("frontend"):
+                declare_fault()  # VRRP leaves the addresses without a holder for its skew time.
+                restart_in_turn(deployment, name)
+            restart_in_turn(deployment, "node")
+
         deployment.executable = IPSECGW
-        restart_in_turn(deployment, *ROLES)
+        restart_in_turn(deployment, "store", "controller")
+        restart_data_plane()
 
         deployment.inventory_fields["data_path"] = "direct"
         deployment.generate_files(machines).check_returncode()
-        restart_in_turn(deployment, "frontend", "node")
+        restart_data_plane()
 
         check_direct_path(deployment, deployment.list_names("frontend"))
+
+
+@pytest.mark.acceptance
+def test_changing_the_data_path_behind_ecmp_loses_nothing(deployment: RoutedDeployment) -> None:
+    start_with_bgp(deployment)
+    with run_under_load(deployment, Timing(has_limits=True)):
+        for data_path, roles in (("relay", ("node", "frontend")), ("direct", ("frontend", "node"))):
+            deployment.inventory_fields["data_path"] = data_path
+            deployment.generate_files(MACHINES).check_returncode()
+            restart_in_turn(deployment, *roles)
+        check_direct_path(deployment, deployment.list_names("frontend"))
+    assert "0 in faults, 0 around moves, 0 elsewhere" in deployment.read_log("load")

@@ -109,6 +109,9 @@ class Deployment:
                 and all(sorted(member["name"] for member in cluster[f"{role}s"])
                         == self.list_names(role) for role in ("controller", "frontend")))
 
+    def wait_until_routable(self, name: str) -> None:
+        """Wait until what holds the group's addresses could send to the front end name."""
+
     def _remove_store_data(self) -> None:
         for path in self.directory.glob("out/machines/*/data"):
             shutil.rmtree(path)  # etcd preallocates 128 MB.

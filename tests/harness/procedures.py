@@ -107,6 +107,8 @@ def start_again(deployment: Deployment, name: str) -> None:
     if name.startswith("node"):
         deployment.run_json("node", "undrain", name, *deployment.api_options)
     wait_until_healthy(deployment)
+    if name.startswith("frontend"):
+        deployment.wait_until_routable(name)
 
 
 def restart_in_turn(deployment: Deployment, *roles: str) -> None:

@@ -155,6 +155,14 @@ class RoutedDeployment(Deployment):
                                for interface in interfaces or OUTSIDE_SUBNETS),
                    f"the next hops are the machines {numbers}")
 
+    def wait_until_routable(self, name: str) -> None:
+        if self.inventory_fields["frontend_groups"][0]["addressing"] == "bgp":
+            self.wait_for_next_hops(set(map(get_machine_number, self.list_names("frontend"))))
+            return
+        log_name = name.replace("frontend", "keepalived")
+        wait_until(lambda: re.findall(r"(\w+) STATE", self.read_log(log_name))[-1:] != ["FAULT"],
+                   f"{log_name} leaves the state FAULT")
+
     def sum_metric(self, name: str, metric: str) -> float:
         endpoint = yaml.safe_load(self.get_config_path(name).read_text())["metrics_endpoint"]
         text = run_command([*self.machines[get_machine_number(name)].command_prefix, "curl",
