@@ -149,3 +149,19 @@ The second rows offer four times the configured `capacity`. Those runs violated 
 - A merged report's `setups_per_second` assumes that the parts connect at the same time. They start when their own creations end,
   up to 7 s apart, so it overstates the rate.
 - A front end does not notice that its link is full.
+
+## The direct path
+
+That network passes a packet whose source is another machine's address. So the group advertised two controllers' addresses, nodes sent
+from those, and the generator played the load balancer. Its interfaces are not Ethernet, so each front end and node ran behind a veth.
+
+There were 3 controllers, 2 front ends and 1,000 tunnels. Each run drained one node and then destroyed another's machine. The last two
+also moved a tunnel with 10,000 packets/s and a 32-packet window 20 times. All three passed without a renegotiation.
+
+| Nodes | Packets/s | Moves | Lost in moves | Outage, ms | p50 delay, ms |
+|---|---|---|---|---|---|
+| 8 | 10,000 | 129 | 0 | 308 | 3.4 |
+| 7 | 16,000 | 170 | 0 | 306 | 5.1 |
+| 6 | 16,000 | 193 | 0 | 291 | 3.9 |
+
+All paths had about the same delay, so these runs do not show whether unequal paths need a guard time in a move.
