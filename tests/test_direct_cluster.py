@@ -53,9 +53,9 @@ def test_two_clusters_survive_crashes_and_leave_nothing(
             "gateway_address": "192.0.2.1", "vxlan_address": "192.0.2.1"})
         check_new_tunnel(namespace, other_cluster)
     for names in (["node-1", "node-3", "node-4"], cluster.list_processes()):
+        processes = cluster.list_processes()
         for name in names:
-            cluster.signal_process(name, signal.SIGKILL)
-        wait_until(lambda: not cluster.list_processes().keys() & names, "the processes have exited")
+            os.kill(processes[name]["pid"], signal.SIGKILL)
         cluster.run_json("cluster up")
         check_new_tunnel(namespace, cluster)
     machines = {Path(process["network_namespace"]) for process in cluster.list_processes().values()

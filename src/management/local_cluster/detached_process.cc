@@ -15,12 +15,19 @@
 namespace ipsecgw {
 namespace {
 
-Expected<std::string> read_start_time(pid_t pid) {
-  ASSIGN_OR_RETURN(const std::string boot_id, read_text_file("/proc/sys/kernel/random/boot_id"));
+// number is that of proc(5), and above 2.
+Expected<std::uint64_t> read_status_field(pid_t pid, std::size_t number) {
   ASSIGN_OR_RETURN(const std::string status, read_text_file(fmt::format("/proc/{}/stat", pid)));
-  // proc(5): field 2 is the command name, which may contain spaces, and field 22 is the start time.
+  // Field 2 is the command name, which may contain spaces.
   const std::vector<std::string> fields = absl::StrSplit(status.substr(status.rfind(')')), ' ');
-  return fmt::format("{}/{}", trim_whitespace(boot_id), fields.at(22 - 2));
+  return std::stoull(fields.at(number - 2));
+}
+
+Expected<std::string> read_start_time(pid_t pid) {
+  constexpr std::size_t start_time_field = 22;
+  ASSIGN_OR_RETURN(const std::string boot_id, read_text_file("/proc/sys/kernel/random/boot_id"));
+  ASSIGN_OR_RETURN(const std::uint64_t tick_count, read_status_field(pid, start_time_field));
+  return fmt::format("{}/{}", trim_whitespace(boot_id), tick_count);
 }
 
 }  // namespace
@@ -66,6 +73,17 @@ bool is_running(const ProcessIdentity& identity) {
   // open() fails only for a process that exists.
   const Expected<ProcessHandle> handle = ProcessHandle::open(identity);
   return !handle || handle->is_running();
+}
+
+bool is_exiting(const ProcessIdentity& identity) {
+  constexpr std::size_t flags_field = 9;
+  constexpr std::size_t pending_signals_field = 31;
+  constexpr std::uint64_t exit_flags = 0x404;  // PF_SIGNALED and PF_EXITING.
+  const auto has_any_bit = [&](std::size_t field, std::uint64_t mask) {
+    return (read_status_field(identity.pid, field).value_or(0) & mask) != 0;
+  };
+  return is_running(identity) && (has_any_bit(pending_signals_field, 1U << (SIGKILL - 1U)) ||
+                                  has_any_bit(flags_field, exit_flags));
 }
 
 Expected<void> kill_process(const ProcessIdentity& identity, Duration grace_period) {

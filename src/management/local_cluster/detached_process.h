@@ -44,6 +44,8 @@ class ProcessHandle {
 };
 
 [[nodiscard]] bool is_running(const ProcessIdentity& identity);
+// A process that has attached BPF programs can take seconds to exit, even after SIGKILL.
+[[nodiscard]] bool is_exiting(const ProcessIdentity& identity);
 
 // Kills the process unless it exits within grace_period, and waits for its exit.
 [[nodiscard]] Expected<void> kill_process(const ProcessIdentity& identity, Duration grace_period);

@@ -120,6 +120,7 @@ Expected<Manifest> plan_cluster(const fs::path& directory, const LocalClusterOpt
   ASSIGN_OR_RETURN(Manifest manifest, is_new ? Manifest::create() : std::move(stored));
   bool has_running_frontend = false;
   for (const ProcessRecord& process : manifest.processes) {
+    if (is_exiting(process.identity)) RETURN_IF_ERROR(kill_process(process.identity, 0s));
     if (!process.is_running()) continue;
     if (options != manifest.options) {
       return make_error(ErrorCode::failed_precondition,
