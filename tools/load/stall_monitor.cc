@@ -24,7 +24,7 @@ void watch_cpu(const std::stop_token& stop_token, int cpu_index,
                const std::shared_ptr<checker::StallLog>& log) {
   cpu_set_t cpus{};
   CPU_SET(cpu_index, &cpus);
-  IPSECGW_CHECK(sched_setaffinity(0, sizeof(cpus), &cpus) == 0, "cannot use CPU {}", cpu_index);
+  if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) return;  // It has left the process's cpuset.
   std::ifstream schedstat("/proc/thread-self/schedstat");
   Duration run_queue_time = read_run_queue_time(schedstat);
   // A kernel without schedstat cannot tell a stall from load, and then nothing is excused.
