@@ -165,11 +165,13 @@ def test_field_case_10_gateway_follows_a_nat_and_not_a_replay(office: Office) ->
         office.namespace.configure_interface("wan0", address)
     office.connect_device(**NO_RESTART)
 
+    # nftables updates a UDP checksum even if it is zero, as that of a node's ESP packets is.
     for address, port in [(DEVICE_ADDRESS, 61000), ("192.0.2.3", 62000)]:
         with office.namespace.open_udp_socket() as replayer, filter_device_packets(
                 office, output=[f"udp sport 4500 ip saddr set {address} udp sport set {port}"],
                 prerouting=["udp dport 4500 drop", f"ip daddr {address} udp dport {port} "
-                            f"ip daddr set {DEVICE_ADDRESS} udp dport set 4500"]):
+                            f"ip daddr set {DEVICE_ADDRESS} udp dport set 4500 "
+                            "udp checksum set 0"]):
             replayer.bind(("192.0.2.4", 0))
             for _ in office.iterate_placements():
                 office.wait_for_paths()
