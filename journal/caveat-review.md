@@ -56,6 +56,7 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | A tunnel's `drops` omit those of front ends, such as `worker_rate_limit` | Wrong result: under a sustained excess the count is too low | Front ends report nothing per tunnel |
 | Above 500 TLS handshakes a second from one address, that address's new connections fail. etcd's ports have no limit | Loss of access for clients behind the same NAT | Clients cannot be told apart before the handshake. etcd is on the trusted network |
 | An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | A lower threshold is no fix. An eviction costs an outage and the failure reserve, and cures nothing if the whole network loses 3%, as in `chaos.yaml`. It needs a comparison between members, and so loss rates in their reports |
+| A device moves by MOBIKE after it has answered the gateway's IKE rekey, and the controller dies before that answer | Loss of the session, seen in `test_roaming.py` | The rekey is repeated only to the old address. A request on the proposed SPI should redirect it |
 
 ## Not faults
 

@@ -56,7 +56,7 @@ None sets a capacity, and `make acceptance` runs each three times. Test modules 
 | `frontend_loss` | No refusal, under 80 tunnels, under 99.9% of any commitment, an outage over 1 s | Two front ends, so it does not test uneven hashing |
 | `noisy_neighbor` | A flood under twice the read rate, under 99.9% of any other commitment | The read rate is that of a bare socket for each front end |
 | `site_partition` | An outage of 3 s, any loss in the second fault, a drain that ends before it | Delays under 250 ms in the second fault pass. No bound shows that the first fault took effect |
-| `test_large_tenant` | Any loss, a p99 of 20 ms, an eviction, an outage of 1 s, too few applied updates | The limits are split between two tenants. The one with 64 prefixes a tunnel has no connected device, and neither has traffic or laptops |
+| `test_large_tenant` | Any loss, a p99 of 20 ms, an eviction, an outage of 1 s, too few applied updates | Only 8 of the tenant's 1,000 tunnels have the most SAs. Its traffic is inbound, and its devices ignore the gateway's requests |
 | `test_noisy_neighbor`, TCP | Under 90% of the commitment, a flood under 99% of 350 kpps, a round trip under 30 ms | It enlarges strongSwan's receive buffer, without which TCP misses the rate even with no flood |
 | `test_interrupted_handshake` | 10 s, or a second IKE_SA_INIT | |
 

@@ -63,11 +63,25 @@ the check of an endpoint. The repeats came every 100 ms, so a slow scheduler got
 
 In one run each, the controllers grew to 0.9-1.0 GB with 0.2.0 and to 0.26-0.45 GB now, while about 47 networks grew to 10,000 routes.
 
+## One tenant at every limit
+
+The test now has one tenant, with 1,000 connected tunnels of 319 selectors each, 1,024 laptops and inbound traffic. Eight tunnels have three IKE SAs
+with 100 child SAs and 1,024 selectors each. All 1,000 would take about two hours to connect, because their writes are paced.
+
+The other tenants lost no packet. But the scheduler lost its lease, and the tenant's changes timed out.
+
+| Change | Effect |
+|---|---|
+| Narrowing compares selectors as integers first. It had been 24% of the event loop | Its gain was not measured. The lease was still lost, also on quiet cores |
+| After a low-priority task that overran its slice, its queue waits as long. The watch had got one event for each update of 10,000 routes | The lease stayed in two of two runs |
+
+Those runs had 18 quiet cores and two of the eight full tunnels. The p99 delay was 6.4 and 4.1 ms, and the outage 337 and 519 ms.
+
 ## What remains
 
 - A network is one record, so a single route change rewrites and parses all of it. The API's rate limit charges those bytes.
 - A packet is matched against a tunnel's selectors one by one, up to 1,024 for each IKE SA.
-- The turns between tenants and the worker's count of selectors are reasoned. The load generator's devices reach 129 selectors.
+- That tenant keeps each controller's event loop busy. Only the first step of a fan-out is paced, and not the writes and commands that follow it.
 
 ## The resulting bounds
 

@@ -29,7 +29,11 @@ void LowPriorityQueue::run_slice() {
     entries_.pop_front();
     last_slice_time_ = loop_.get_time();
   } while (!entries_.empty() && last_slice_time_ < end_time);
-  if (!entries_.empty()) post_slice();
+  if (entries_.empty()) return;
+  // Other work gets one event for each slice, so it would fall behind a series of long tasks.
+  const Duration overrun = last_slice_time_ - end_time;
+  if (overrun <= slice_duration) return post_slice();
+  loop_.post_delayed_task(overrun, scope_.bind_callback([this] { run_slice(); }));
 }
 
 }  // namespace ipsecgw

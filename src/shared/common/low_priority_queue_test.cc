@@ -18,8 +18,10 @@ class WorkingEventLoop final : public EventLoop {
   [[nodiscard]] TimePoint get_time() const override { return current_time_; }
   [[nodiscard]] WallTime get_wall_time() const override { return {}; }
   void post_task(Task task) override { tasks_.push_back(std::move(task)); }
-  void post_delayed_task(Duration /*delay*/, Task /*task*/) override { ADD_FAILURE(); }
+  void post_delayed_task(Duration delay, Task /*task*/) override { delays.push_back(delay); }
   void post_background_task(Task /*work*/, Task /*completion*/) override { ADD_FAILURE(); }
+
+  std::vector<Duration> delays;  // Their tasks never run.
 
  private:
   TimePoint current_time_{1h};
@@ -65,6 +67,16 @@ TEST_F(LowPriorityQueueTest, TenSecondBacklogDelaysAnOrdinaryTaskByOneSlice) {
 
   EXPECT_EQ(latency, LowPriorityQueue::slice_duration);
   EXPECT_EQ(finished_count_, backlog_count);
+}
+
+TEST_F(LowPriorityQueueTest, WaitsForAsLongAsATaskHasOverrunItsSlice) {
+  queue_.post_task([this] { loop_.spend_time(100ms); });
+  post_backlog();
+
+  loop_.run_all_tasks();
+
+  EXPECT_EQ(finished_count_, 0);
+  EXPECT_THAT(loop_.delays, testing::ElementsAre(100ms - LowPriorityQueue::slice_duration));
 }
 
 TEST_F(LowPriorityQueueTest, BacklogDoesNotStarveAnotherQueue) {
