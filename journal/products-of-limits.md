@@ -76,6 +76,7 @@ The other tenants lost no packet. But the scheduler lost its lease, and the tena
 | After a low-priority task that overran its slice, its queue waits as long. The watch had got one event for each update of 10,000 routes | The lease stayed in two of two runs |
 
 Those runs had 18 quiet cores and two of the eight full tunnels. The p99 delay was 6.4 and 4.1 ms, and the outage 337 and 519 ms.
+With all eight, on 32 cores with a load average of about 90, the lease was still lost and changes timed out.
 
 ## What remains
 
