@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -30,18 +31,35 @@ def measure_goodput(site: NamespaceSite, client_options: str) -> float:
     return float(report["end"]["sum_received"]["bits_per_second"])
 
 
+@pytest.fixture(name="site")
+def start_site(tmp_path: Path, resources: contextlib.ExitStack, data_path: str) -> NamespaceSite:
+    site = NamespaceSite(tmp_path, resources, data_path)
+    site.cluster.run_json(f"tunnel create {TUNNEL}", **make_tunnel_options(
+        committed_rate="1mbit", peak_rate=PEAK_BITS_PER_SECOND))
+    config = site.cluster.run_text(f"tunnel device-config {TUNNEL}", device="strongswan")
+    device = resources.enter_context(run_strongswan(site.office, config, tmp_path))
+    wait_until(lambda: "INSTALLED" in device.run_swanctl("--list-sas"), "the tunnel is up")
+    return site
+
+
 @pytest.mark.parametrize("client_options", ["", "--reverse"], ids=["inbound", "outbound"])
-def test_tcp_reaches_peak_rate_and_no_more(tmp_path: Path, client_options: str,
-                                           data_path: str, timing: Timing) -> None:
-    with contextlib.ExitStack() as resources:
-        site = NamespaceSite(tmp_path, resources, data_path)
-        site.cluster.run_json(f"tunnel create {TUNNEL}", **make_tunnel_options(
-            committed_rate="1mbit", peak_rate=PEAK_BITS_PER_SECOND))
-        config = site.cluster.run_text(f"tunnel device-config {TUNNEL}", device="strongswan")
-        device = resources.enter_context(run_strongswan(site.office, config, tmp_path))
-        wait_until(lambda: "INSTALLED" in device.run_swanctl("--list-sas"), "the tunnel is up")
-        ratio = measure_goodput(site, client_options) / PEAK_BITS_PER_SECOND
-        print(f"goodput_ratio={ratio:.3f}")
-        assert 0 < ratio <= 1.05
-        if timing.has_limits:
-            assert ratio >= 0.9
+def test_tcp_reaches_peak_rate_and_no_more(site: NamespaceSite, client_options: str,
+                                           timing: Timing) -> None:
+    ratio = measure_goodput(site, client_options) / PEAK_BITS_PER_SECOND
+    print(f"goodput_ratio={ratio:.3f}")
+    assert 0 < ratio <= 1.05
+    if timing.has_limits:
+        assert ratio >= 0.9
+
+
+def test_expedited_voice_passes_beside_eight_tcp_streams(site: NamespaceSite) -> None:
+    """An echo reply has the DSCP of its request, so the pings are voice in both directions."""
+    packet_count = 1200
+    log_path = site.directory / "ping.log"
+    ping = f"ping -q -Q 0xb8 -s 172 -i 0.004 -c {packet_count} -I {OFFICE_HOST} {CLOUD_HOST}"
+    with run_in_background(site.office.command_prefix + ping.split(), log_path):
+        assert measure_goodput(site, "--parallel 8 --bidir") <= 1.05 * PEAK_BITS_PER_SECOND
+        wait_until(lambda: "received" in log_path.read_text(), "ping ends")
+    lost_count = packet_count - int(re.findall(r"(\d+) received", log_path.read_text())[0])
+    print(f"lost_count={lost_count}")
+    assert lost_count < 0.001 * packet_count

@@ -25,24 +25,25 @@ void RateEnforcer::set_packet_path(ClassMeters& meters, LinkMemberId ingress,
       !congested_frontends_.contains(ingress) && !congested_frontends_.contains(egress);
 }
 
-bool RateEnforcer::charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                                std::size_t inner_size, TimePoint arrival_time) {
+bool RateEnforcer::charge_share(TunnelMeters& meters, MeteredPacket inner_packet,
+                                TimePoint arrival_time) {
+  const auto [traffic_class, is_expedited, inner_size] = inner_packet;
   meters.get_excess(traffic_class).offered.add_packet(inner_size);
   ShareMeters& share = meters.tenant->get_share(traffic_class);
   share.peak.charge_packet(arrival_time, inner_size);
-  if (!share.committed.has_credit(arrival_time)) return false;
+  if (!share.committed.has_credit(arrival_time, is_expedited)) return false;
   share.committed.charge_packet(arrival_time, inner_size);
   return true;
 }
 
 Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& meters,
-                                                              proto::TrafficClass traffic_class,
-                                                              std::size_t size) {
+                                                              MeteredPacket packet) {
+  const auto [traffic_class, is_expedited, size] = packet;
   DirectionMeters& direction = meters.get_direction(traffic_class);
   ClassMeters& class_meters = meters.classes[traffic_class];
   const auto drop_packet = [&](DropReason reason) {
     if (!std::exchange(class_meters.has_drops, true)) {
-      newly_shed_classes_.emplace_back(meters.index, traffic_class);
+      newly_shed_classes_.emplace_back(meters.index, packet.traffic_class);
     }
     overload_end_time_ = std::max(overload_end_time_, arrival_time_ + overload_timeout);
     return make_unexpected(reason);
@@ -50,12 +51,14 @@ Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& mete
   if (!class_meters.failure_budget.has_credit(arrival_time_)) {
     return drop_packet(DropReason::failure_budget_exhausted);
   }
-  if (!is_within_peak_rates(meters, traffic_class, size)) {
+  if (!check_peak_rates(meters, packet)) {
     return drop_packet(DropReason::above_peak_rate);
   }
   TenantMeters& tenant = *meters.tenant;
-  if (direction.committed.has_credit(arrival_time_) || class_meters.is_path_uncongested ||
-      (tenant.has_share && tenant.get_share(traffic_class).committed.has_credit(arrival_time_)) ||
+  if (direction.committed.has_credit(arrival_time_, is_expedited) ||
+      class_meters.is_path_uncongested ||
+      (tenant.has_share &&
+       tenant.get_share(traffic_class).committed.has_credit(arrival_time_, is_expedited)) ||
       fair_share_.has_credit(tenant.usage, arrival_time_)) {
     return {};
   }

@@ -12,6 +12,12 @@ namespace ipsecgw {
 
 using TunnelClass = std::pair<TunnelIndex, proto::TrafficClass>;
 
+struct MeteredPacket {
+  proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_OUTBOUND;
+  bool is_expedited = false;
+  std::size_t size = 0;
+};
+
 // Without overload it drops only traffic above a peak rate. Sans-I/O and not thread-safe.
 //
 // Buckets run on the time at which packets reached the socket, so a stall of the thread does not
@@ -26,41 +32,48 @@ class RateEnforcer {
   // a packet that passes no congested thread would relieve none.
   void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
 
-  // Charges no bucket. Once an admitted packet is processed, call one of the next two methods.
+  // Charges no bucket. Once an admitted packet is processed, call one of the charge methods.
   [[nodiscard]] Expected<void, DropReason> admit_packet(TunnelMeters& meters,
-                                                        proto::TrafficClass traffic_class,
-                                                        std::size_t size) {
+                                                        MeteredPacket packet) {
     arrival_time_ += arrival_interval_;
-    work_ += meters.cost.get_cost(size);
+    work_ += meters.cost.get_cost(packet.size);
     if (is_overloaded()) [[unlikely]]
-      return admit_under_overload(meters, traffic_class, size);
-    return check_peak_rates(meters, traffic_class, size);
+      return admit_under_overload(meters, packet);
+    // Only its decryption shows for certain whether ESP is expedited.
+    packet.is_expedited |= packet.traffic_class != proto::TRAFFIC_CLASS_OUTBOUND;
+    return check_peak_rates(meters, packet);
   }
-  // ESP that has waited has not been charged, so it must pass this check again.
+  // Admitted ESP must pass this check again as plaintext. The tenant's peak rate spares what is
+  // within the tunnel's own commitment.
   [[nodiscard]] Expected<void, DropReason> check_peak_rates(TunnelMeters& meters,
-                                                            proto::TrafficClass traffic_class,
-                                                            std::size_t size) const {
-    if (is_within_peak_rates(meters, traffic_class, size)) return {};
+                                                            MeteredPacket packet) const {
+    const auto [traffic_class, is_expedited, size] = packet;
+    const DirectionMeters& direction = meters.get_direction(traffic_class);
+    if (direction.peak.has_credit(arrival_time_, is_expedited)) {
+      if (direction.committed.has_credit(arrival_time_, is_expedited) ||
+          !meters.tenant->has_share ||
+          meters.tenant->get_share(traffic_class).peak.has_credit(arrival_time_, is_expedited)) {
+        return {};
+      }
+      meters.get_excess(traffic_class).capped.add_packet(size);
+    }
     return make_unexpected(DropReason::above_peak_rate);
   }
   // Of the packet that was admitted last.
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
 
   // A packet that has waited is charged as of its arrival_time, so a backlog is not a burst.
-  void charge_packet(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                     std::size_t inner_size, TimePoint arrival_time) {
+  void charge_packet(TunnelMeters& meters, MeteredPacket inner_packet, TimePoint arrival_time) {
+    const auto [traffic_class, is_expedited, size] = inner_packet;
     DirectionMeters& direction = meters.get_direction(traffic_class);
-    direction.offered.add_packet(inner_size);
-    direction.peak.charge_packet(arrival_time, inner_size);
-    const double work = meters.cost.get_cost(inner_size);
+    direction.offered.add_packet(size);
+    direction.peak.charge_packet(arrival_time, size);
+    const double work = meters.cost.get_cost(size);
     forwarded_work_ += work;
-    if (direction.committed.has_credit(arrival_time)) {
-      direction.committed.charge_packet(arrival_time, inner_size);
-      return;
+    if (direction.committed.has_credit(arrival_time, is_expedited)) {
+      return direction.committed.charge_packet(arrival_time, size);
     }
-    if (meters.tenant->has_share && charge_share(meters, traffic_class, inner_size, arrival_time)) {
-      return;
-    }
+    if (meters.tenant->has_share && charge_share(meters, inner_packet, arrival_time)) return;
     if (!is_overloaded() || !meters.classes[traffic_class].is_path_uncongested) {
       fair_share_.charge_work(meters.tenant->usage, work, arrival_time);
     }
@@ -84,24 +97,11 @@ class RateEnforcer {
   [[nodiscard]] bool is_overloaded() const { return fair_share_.is_limited(); }
 
  private:
-  // The tenant's peak rate spares what is within the tunnel's own commitment.
-  [[nodiscard]] bool is_within_peak_rates(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                                          std::size_t size) const {
-    const DirectionMeters& direction = meters.get_direction(traffic_class);
-    if (!direction.peak.has_credit(arrival_time_)) return false;
-    if (direction.committed.has_credit(arrival_time_) || !meters.tenant->has_share ||
-        meters.tenant->get_share(traffic_class).peak.has_credit(arrival_time_)) {
-      return true;
-    }
-    meters.get_excess(traffic_class).capped.add_packet(size);
-    return false;
-  }
   // Returns whether the packet is within the tenant's share of its commitment.
-  [[nodiscard]] static bool charge_share(TunnelMeters& meters, proto::TrafficClass traffic_class,
-                                         std::size_t inner_size, TimePoint arrival_time);
+  [[nodiscard]] static bool charge_share(TunnelMeters& meters, MeteredPacket inner_packet,
+                                         TimePoint arrival_time);
   [[nodiscard]] Expected<void, DropReason> admit_under_overload(TunnelMeters& meters,
-                                                                proto::TrafficClass traffic_class,
-                                                                std::size_t size);
+                                                                MeteredPacket packet);
 
   TimePoint arrival_time_;
   Duration arrival_interval_{};

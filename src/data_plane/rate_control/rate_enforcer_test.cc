@@ -21,6 +21,7 @@ class RateEnforcerTest : public testing::Test {
     proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_FROM_PEER;
     bool is_forged = false;
     LinkMemberId frontend{};
+    bool is_expedited = false;
     double due_count = 0;
     double forwarded_count = 0;
     double dropped_count = 0;
@@ -113,7 +114,8 @@ class RateEnforcerTest : public testing::Test {
       enforcer_.set_packet_path(source.meters.classes[source.traffic_class], source.frontend,
                                 source.frontend);
     }
-    if (!enforcer_.admit_packet(source.meters, source.traffic_class, packet_size)) {
+    const MeteredPacket packet{source.traffic_class, source.is_expedited, packet_size};
+    if (!enforcer_.admit_packet(source.meters, packet)) {
       ++source.dropped_count;
       return forwarding_cost_ / 50;
     }
@@ -121,8 +123,11 @@ class RateEnforcerTest : public testing::Test {
       enforcer_.charge_failure(source.meters, source.traffic_class, packet_size);
       return forwarding_cost_ / 2;
     }
-    enforcer_.charge_packet(source.meters, source.traffic_class, packet_size,
-                            enforcer_.get_arrival_time());
+    if (!enforcer_.check_peak_rates(source.meters, packet)) {
+      ++source.dropped_count;
+      return forwarding_cost_ / 2;
+    }
+    enforcer_.charge_packet(source.meters, packet, enforcer_.get_arrival_time());
     ++source.forwarded_count;
     return forwarding_cost_;
   }
@@ -201,6 +206,31 @@ TEST_F(RateEnforcerTest, PolicesPeakRateInEachDirection) {
   run_for(4s);
   EXPECT_NEAR(inbound.forwarded_count, 1000 * to_seconds(4s + RateMeter::burst_duration), 3);
   EXPECT_EQ(outbound.dropped_count, 0);
+}
+
+TEST_F(RateEnforcerTest, ExpeditedPacketsGoFirstWithinThePeakRate) {
+  TunnelMeters& tunnel = add_tunnel("a", 10, /*peak_packet_rate=*/1000);
+  const Source& voice =
+      add_source({.meters = tunnel, .packets_per_second = 700, .is_expedited = true});
+  const Source& bulk = add_source({tunnel, 5000});
+  const Source& marked_flood = add_source({.meters = tunnel,
+                                           .packets_per_second = 5000,
+                                           .traffic_class = proto::TRAFFIC_CLASS_OUTBOUND,
+                                           .is_expedited = true});
+  run_for(4s);
+  EXPECT_EQ(voice.dropped_count, 0);
+  EXPECT_NEAR(voice.forwarded_count + bulk.forwarded_count, 4250, 3);
+  EXPECT_NEAR(marked_flood.forwarded_count, 4500, 3);
+}
+
+TEST_F(RateEnforcerTest, ExpeditedPacketsGetTheCommitmentOfAFloodingTunnel) {
+  TunnelMeters& tunnel = add_tunnel("a", 1000);
+  const Source& voice =
+      add_source({.meters = tunnel, .packets_per_second = 900, .is_expedited = true});
+  const Source& flood = add_source({tunnel, 3 * worker_packet_rate});
+  run_for(2s);
+  EXPECT_EQ(voice.dropped_count, 0);
+  EXPECT_GT(flood.dropped_count, flood.forwarded_count);
 }
 
 TEST_F(RateEnforcerTest, FloodGetsOnlySpareCapacity) {

@@ -23,8 +23,11 @@ class RateMeter {
     nanoseconds_per_packet_ = get_interval(rate.packets_per_second);
   }
 
-  [[nodiscard]] bool has_credit(TimePoint time) const {
-    return std::max(bytes_charged_until_, packets_charged_until_) <= time;
+  // An expedited packet may overdraw the buckets by their depth. The others then wait until that
+  // debt is repaid, so it goes first and the total rate stays the same.
+  [[nodiscard]] bool has_credit(TimePoint time, bool is_expedited = false) const {
+    return std::max(bytes_charged_until_, packets_charged_until_) <=
+           (is_expedited ? time + burst_duration : time);
   }
 
   void charge_packet(TimePoint time, std::size_t size) {

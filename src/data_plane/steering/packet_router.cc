@@ -165,11 +165,11 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
       read_big_endian<Spi>(payload.data()) == 0) {
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/true, current_time);
   }
-  const auto ecn = static_cast<std::uint8_t>(datagram.ds_field & ecn_mask);
-  return steer_esp_packet(
-      {{.type = LinkRecordType::esp_packet, .endpoint = datagram.source, .ds_field = ecn},
-       /*sender=*/{},
-       payload});
+  return steer_esp_packet({{.type = LinkRecordType::esp_packet,
+                            .endpoint = datagram.source,
+                            .ds_field = datagram.ds_field},
+                           /*sender=*/{},
+                           payload});
 }
 
 PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram& datagram) {

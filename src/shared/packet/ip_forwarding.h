@@ -14,6 +14,11 @@ inline constexpr std::uint8_t ecn_ect_0 = 2;
 inline constexpr std::uint8_t ecn_ce = 3;
 
 [[nodiscard]] constexpr bool has_dscp(std::uint8_t ds_field) { return ds_field > ecn_mask; }
+// Expedited forwarding (RFC 3246), as voice uses it.
+inline constexpr std::uint8_t ds_field_expedited = 46U << 2U;
+[[nodiscard]] constexpr bool is_expedited_forwarding(std::uint8_t ds_field) {
+  return (ds_field | ecn_mask) == (ds_field_expedited | ecn_mask);
+}
 
 inline constexpr std::size_t ipv4_ttl_offset = 8;
 inline constexpr std::size_t ipv6_hop_limit_offset = 7;

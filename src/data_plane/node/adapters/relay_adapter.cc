@@ -45,7 +45,7 @@ Expected<void, DropReason> RelayAdapter::return_packet(FrontendId frontend, cons
        .endpoint = packet.is_esp ? packet.source : Endpoint(),
        .tunnel_index = packet.tunnel_index,
        .vni = packet.vni,
-       .ds_field = packet.is_esp ? packet.outer_ecn : std::uint8_t{0},
+       .ds_field = packet.is_esp ? packet.outer_ds_field : std::uint8_t{0},
        .is_from_aggregate = packet.is_from_aggregate},
       packet.bytes);
   return {};

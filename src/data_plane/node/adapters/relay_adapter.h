@@ -20,7 +20,7 @@ namespace ipsecgw {
           .is_esp = record.type == LinkRecordType::esp_packet,
           .is_from_aggregate = record.is_from_aggregate,
           .is_forwarded = record.is_forwarded,
-          .outer_ecn = record.ds_field};
+          .outer_ds_field = record.ds_field};
 }
 
 // Sends through the egress front end. A barrier is an echo request, and it is the echo response on

@@ -41,7 +41,7 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
       is_udp ? read_big_endian<std::uint16_t>(&bytes[ip_header_size]) : raw_esp_port;
   packet.is_esp = steered.is_esp;
   packet.has_vtep_source = !steered.is_esp;
-  packet.outer_ecn = get_ds_field(bytes) & ecn_mask;
+  packet.outer_ds_field = get_ds_field(bytes);
   return {};
 }
 
@@ -111,7 +111,7 @@ void SteeredInput::decapsulate_last_packet(std::size_t tcp_mss) {
   if (!info) return drop_last_packet(info.error());
   packet.bytes = frame_payload.first(info->total_size);
   packet.vni = headers->vni;
-  if (!can_change_inner_ecn(packet.outer_ecn) &&
+  if (!can_change_inner_ecn(packet.outer_ds_field) &&
       detect_offload(packet.bytes, *info) == PendingOffload::none) {
     return;
   }
@@ -141,7 +141,7 @@ SteeredInput::Verdict SteeredInput::add_rewritten_packet(Packet packet, const Ip
     if (has_offload) complete_checksum(copy, info);
   }
   for (const auto& [copy] : rewritten_packets_.get_packets().subspan(first_index)) {
-    RETURN_IF_ERROR(decapsulate_ecn(copy, packet.outer_ecn));
+    RETURN_IF_ERROR(decapsulate_ecn(copy, packet.outer_ds_field));
     packets_.emplace_back(packet).bytes = copy;
   }
   return {};

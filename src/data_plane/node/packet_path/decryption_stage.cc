@@ -5,7 +5,7 @@
 
 namespace ipsecgw {
 
-PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, const Packet& packet) {
+PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, Packet& packet) {
   const esp::Header header = *esp::parse_header(packet.bytes);
   InstalledSa* sa = tunnel.sas.find_inbound_sa(header.spi);
   if (sa == nullptr) {
@@ -27,24 +27,27 @@ PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, const Packet&
 }
 
 void DecryptionStage::finish_deferred_packets(ResultHandler handle_result) {
-  for (const auto& [packet, tunnel, sa, icv] :
+  for (auto& [packet, tunnel, sa, icv] :
        std::span(deferred_packets_).first(std::exchange(deferred_count_, 0))) {
     handle_result(*tunnel, packet, open_packet(*tunnel, *sa, packet, &icv));
   }
 }
 
-PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
-                                          const Packet& packet, const esp::ExpectedIcv* icv) {
+PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
+                                          const esp::ExpectedIcv* icv) {
   ASSIGN_OR_RETURN(const esp::InnerPacket& inner_packet,
                    sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
                                      delivery_.reserve_packet(tunnel, packet.bytes.size()), icv,
                                      context_.ledger));
   tunnel.peer.record_received_packet();
   const auto& [bytes, info] = inner_packet;
+  packet.is_expedited = is_expedited_forwarding(get_ds_field(bytes));
+  RETURN_IF_ERROR(context_.enforcer.check_peak_rates(
+      tunnel.meters, {proto::TRAFFIC_CLASS_FROM_PEER, packet.is_expedited, bytes.size()}));
   if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index)) {
     return make_unexpected(DropReason::selector_mismatch);
   }
-  RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ecn));
+  RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ds_field));
   if (is_tcp_syn(bytes, info)) [[unlikely]] {
     clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa));
   }

@@ -5,7 +5,7 @@
 namespace ipsecgw {
 
 // Turns ESP into plaintext for the delivery stage: replay check, cipher, replay check, the ledger's
-// mark, selectors, hop limit and MTU.
+// mark, selectors, peak rates, hop limit and MTU.
 class DecryptionStage {
  public:
   using ResultHandler = absl::FunctionRef<void(HostedTunnel&, const Packet&, const PacketResult&)>;
@@ -16,7 +16,7 @@ class DecryptionStage {
 
   // tunnel is forwarding and has an egress, and !is_full(). An AES-CBC packet is deferred: its
   // bytes must stay valid until finish_deferred_packets(), which gives its result.
-  [[nodiscard]] PacketResult decrypt_packet(HostedTunnel& tunnel, const Packet& packet);
+  [[nodiscard]] PacketResult decrypt_packet(HostedTunnel& tunnel, Packet& packet);
   [[nodiscard]] bool is_full() const { return deferred_count_ == deferred_packets_.size(); }
   // Requires that the context's CBC jobs have run.
   void finish_deferred_packets(ResultHandler handle_result);
@@ -28,12 +28,12 @@ class DecryptionStage {
     InstalledSa* sa = nullptr;
     esp::ExpectedIcv icv;
   };
-  // Twice the lanes of AVX-512. A tunnel can exceed its budgets by this many packets, because they
+  // Twice the lanes of AVX-512. A tunnel can exceed its share by this many packets, because they
   // are charged after their verification.
   static constexpr std::size_t max_deferred_count = 32;
 
-  [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa,
-                                         const Packet& packet, const esp::ExpectedIcv* icv);
+  [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
+                                         const esp::ExpectedIcv* icv);
   // Returns nullopt if packet is to be delivered whole, and otherwise disposes of it.
   [[nodiscard]] std::optional<PacketResult> enforce_limits(HostedTunnel& tunnel,
                                                            const esp::InnerPacket& packet);

@@ -23,7 +23,8 @@ struct Packet {
   bool has_vtep_source = false;    // The relay checks the VTEP and does not pass it on.
   bool is_from_aggregate = false;  // Cut from a TCP aggregate, so it may be cut again.
   bool is_forwarded = false;       // The tunnel's previous worker has returned it.
-  std::uint8_t outer_ecn = 0;      // Of ESP. That of a tenant packet is already merged.
+  bool is_expedited = false;       // Set by its admission, and for ESP corrected by its decryption.
+  std::uint8_t outer_ds_field = 0;  // Of ESP. A tenant packet has its ECN merged.
 };
 
 }  // namespace ipsecgw

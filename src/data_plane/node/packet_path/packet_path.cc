@@ -26,11 +26,9 @@ void prefetch_sa(const HostedTunnel& tunnel, const Packet& packet) {
   }
 }
 
-proto::TrafficClass get_traffic_class(const HostedTunnel& tunnel, const Packet& packet) {
-  if (!packet.is_esp) return proto::TRAFFIC_CLASS_OUTBOUND;
-  return packet.source.address == tunnel.sas.get_peer_address()
-             ? proto::TRAFFIC_CLASS_FROM_PEER
-             : proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS;
+std::uint8_t get_visible_ds_field(const Packet& packet) {
+  if (packet.is_esp) return packet.outer_ds_field;
+  return packet.bytes.size() < ipv4_header_size ? 0 : get_ds_field(packet.bytes);
 }
 
 // A front end with a stale table may name the index of another tenant's tunnel. Such a packet must
@@ -110,12 +108,13 @@ void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
     const auto check = check_tenant_network(tunnel, packet);
     if (!check) return context_.counters.drops.count_drop(check.error());
   }
-  const proto::TrafficClass traffic_class = get_traffic_class(tunnel, packet);
+  packet.is_expedited = is_expedited_forwarding(get_visible_ds_field(packet));
+  const MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
   if (enforcer_.is_overloaded()) [[unlikely]] {
-    enforcer_.set_packet_path(tunnel.meters.classes[traffic_class], packet.ingress,
+    enforcer_.set_packet_path(tunnel.meters.classes[metered_packet.traffic_class], packet.ingress,
                               tunnel.egress.select_frontend().value_or(packet.ingress));
   }
-  const auto admission = enforcer_.admit_packet(tunnel.meters, traffic_class, packet.bytes.size());
+  const auto admission = enforcer_.admit_packet(tunnel.meters, metered_packet);
   if (!admission) return context_.count_drop(tunnel, admission.error());
   packet.arrival_time = enforcer_.get_arrival_time();
   if (context_.queues.has_backlog(tunnel.index)) [[unlikely]] {
@@ -128,22 +127,19 @@ void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
 // A tenant packet was charged when it arrived. ESP is charged now that it can be authenticated.
 void PacketPath::readmit_packets(TunnelIndex index, std::span<const Packet> packets) {
   HostedTunnel& tunnel = *tunnels_.find_tunnel(index);
-  for (const Packet& packet : packets) {
-    if (!packet.is_esp) {
-      const PacketResult result = dispatch_packet(tunnel, packet);
-      if (!result) context_.count_drop(tunnel, result.error());
-    } else if (const auto admission = enforcer_.check_peak_rates(
-                   tunnel.meters, get_traffic_class(tunnel, packet), packet.bytes.size())) {
-      charge_result(tunnel, packet, dispatch_packet(tunnel, packet));
-      if (decryption_.is_full()) finish_cbc_packets();
-    } else {
-      context_.count_drop(tunnel, admission.error());
+  for (Packet packet : packets) {
+    const PacketResult result = dispatch_packet(tunnel, packet);
+    if (packet.is_esp) {
+      charge_result(tunnel, packet, result);
+    } else if (!result) {
+      context_.count_drop(tunnel, result.error());
     }
+    if (decryption_.is_full()) finish_cbc_packets();
   }
   finish_cbc_packets();
 }
 
-PacketResult PacketPath::dispatch_packet(HostedTunnel& tunnel, const Packet& packet) {
+PacketResult PacketPath::dispatch_packet(HostedTunnel& tunnel, Packet& packet) {
   if (packet.bytes.size() > max_worker_packet_size) {
     return make_unexpected(DropReason::packet_too_large);
   }
@@ -175,18 +171,21 @@ PacketResult PacketPath::return_late_packet(const HostedTunnel& tunnel, const Pa
 
 void PacketPath::charge_result(HostedTunnel& tunnel, const Packet& packet,
                                const PacketResult& result) {
-  const proto::TrafficClass traffic_class = get_traffic_class(tunnel, packet);
+  MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
   if (!result) [[unlikely]] {
     context_.count_drop(tunnel, result.error());
     if (is_unauthenticated(result.error())) {
-      return enforcer_.charge_failure(tunnel.meters, traffic_class, packet.bytes.size());
+      return enforcer_.charge_failure(tunnel.meters, metered_packet.traffic_class,
+                                      metered_packet.size);
     }
     // A flood that the tunnel's own ends cause is charged although it is not delivered. ESP that
     // was dropped before its decryption is not known to be theirs.
     if (packet.is_esp && !is_authenticated(result.error())) return;
   }
-  const std::size_t size = result.value_or(packet.bytes.size());
-  if (size != 0) enforcer_.charge_packet(tunnel.meters, traffic_class, size, packet.arrival_time);
+  metered_packet.size = result.value_or(metered_packet.size);
+  if (metered_packet.size != 0) {
+    enforcer_.charge_packet(tunnel.meters, metered_packet, packet.arrival_time);
+  }
 }
 
 // An ICMP error about a deferred packet adds a further job.

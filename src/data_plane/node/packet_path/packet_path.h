@@ -26,7 +26,7 @@ class PacketPath {
   // Every argument must outlive this object.
   PacketPath(TunnelTable& tunnels, LedgerReplicator& ledger, PacketOutput& output,
              RateEnforcer& enforcer, WorkerCounters& counters)
-      : tunnels_(tunnels), enforcer_(enforcer), context_{ledger, output, counters} {}
+      : tunnels_(tunnels), enforcer_(enforcer), context_{ledger, output, enforcer, counters} {}
   PacketPath(const PacketPath&) = delete;
   PacketPath& operator=(const PacketPath&) = delete;
   // Counts the packets that still wait as dropped.
@@ -72,7 +72,7 @@ class PacketPath {
   void classify_packets(std::span<Packet> packets);
   void admit_packet(HostedTunnel& tunnel, Packet& packet);
   void readmit_packets(TunnelIndex index, std::span<const Packet> packets);
-  [[nodiscard]] PacketResult dispatch_packet(HostedTunnel& tunnel, const Packet& packet);
+  [[nodiscard]] PacketResult dispatch_packet(HostedTunnel& tunnel, Packet& packet);
   [[nodiscard]] PacketResult pause_packet(HostedTunnel& tunnel, const Packet& packet);
   [[nodiscard]] PacketResult return_late_packet(const HostedTunnel& tunnel, const Packet& packet);
   void charge_result(HostedTunnel& tunnel, const Packet& packet, const PacketResult& result);

@@ -144,6 +144,24 @@ TEST_P(PacketPathTest, CountsEachRefusedPacketUnderItsReason) {
   }
 }
 
+TEST_P(PacketPathTest, InnerExpeditedMarkPassesAnExhaustedPeakRate) {
+  command.mutable_spec()->set_peak_bits_per_second(make_inbound_packet(0).size() * 8 * 40);
+  place_tunnel(worker);
+  const auto mark_expedited = [](Bytes packet) {
+    packet[1] = ds_field_expedited;
+    return packet;
+  };
+  for (PacketId id = 1; id <= 30; ++id) {
+    send_inbound(id);
+    send_outbound(id);
+  }
+  send_esp(31, mark_expedited(make_inbound_packet(31)));
+  frontends[1].steer_packet(make_tenant_record(), mark_expedited(make_outbound_packet(31)));
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 31));
+  ASSERT_THAT(collect_sent_packets(), SizeIs(12));
+  EXPECT_EQ(collect_sent_packets().back().id, 31);
+}
+
 TEST_P(PacketPathTest, HoldsInboundPacketsUntilTheirMarkCommits) {
   place_tunnel(worker);
   isolate_from_nodes(0);

@@ -5,6 +5,7 @@
 #include "data_plane/node/packet_path/path_mtu_table.h"
 #include "data_plane/node/packet_path/tunnel_queues.h"
 #include "data_plane/node/worker_counters.h"
+#include "data_plane/rate_control/rate_enforcer.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_forwarding.h"
 
@@ -12,6 +13,17 @@ namespace ipsecgw {
 
 // The inner size for which the tunnel is charged. It is 0 for ESP that is not authenticated yet.
 using PacketResult = Expected<std::size_t, DropReason>;
+
+[[nodiscard]] inline MeteredPacket to_metered_packet(const HostedTunnel& tunnel,
+                                                     const Packet& packet) {
+  proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_OUTBOUND;
+  if (packet.is_esp) {
+    traffic_class = packet.source.address == tunnel.sas.get_peer_address()
+                        ? proto::TRAFFIC_CLASS_FROM_PEER
+                        : proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS;
+  }
+  return {traffic_class, packet.is_expedited, packet.bytes.size()};
+}
 
 // Whether routers may fragment the outer packet, which copies DF (RFC 4301, section 8.1). An IPv6
 // host cannot be asked to send less than min_ipv6_mtu.
@@ -44,6 +56,7 @@ struct StageContext {
 
   LedgerReplicator& ledger;
   PacketOutput& output;
+  const RateEnforcer& enforcer;
   WorkerCounters& counters;
   TunnelQueues queues;
   PathMtuTable path_mtus;

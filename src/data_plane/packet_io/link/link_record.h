@@ -49,7 +49,7 @@ struct LinkRecord {
   TunnelIndex tunnel_index = 0;
   Vni vni = 0;
   Epoch epoch = 0;
-  // DSCP and ECN of the outer header of a peer_datagram or vtep_datagram. ECN of an esp_packet.
+  // DSCP and ECN of the outer header of an esp_packet, peer_datagram or vtep_datagram.
   std::uint8_t ds_field = 0;
   // The front end cut this tenant_packet from a TCP aggregate, so its size is not its sender's.
   bool is_from_aggregate = false;
