@@ -14,7 +14,7 @@ class Case:
 
     shape: str = "mixed"
     tunnels: int = 8000
-    packet_rate: int = 200_000
+    packet_rate: int = 400_000
     # If not empty, packet_rate is a share of the load at which this case was measured just before.
     load_of: str = ""
     load_percent: int = 100
@@ -65,7 +65,7 @@ class Case:
 
 
 MIXED = Case(data_path="direct", frontends=2, queues=2, napi_cores=4, coalescing_us=150)
-BULK = replace(MIXED, shape="bulk", gso=1, queues=1, napi_cores=2, packet_rate=400_000)
+BULK = replace(MIXED, shape="bulk", gso=1, queues=1, napi_cores=2, packet_rate=800_000)
 FAN_OUT = replace(MIXED, nodes=16, worker_cores=8, load_of="mixed", search="down")
 RELAY = Case(queues=4, napi_cores=4, packet_rate=100_000)
 # A competitor has the tunnels of one node.

@@ -1,11 +1,15 @@
 """A whole cluster of this gateway: front ends, nodes, three controllers and three store members."""
 
 import json
+import time
 
 from bench.affinity import find_threads
 from bench.gateway import Gateway
 from bench.testbed import GATEWAY_ADDRESS, PEER_RANGE, VTEP_RANGE, VXLAN_ADDRESS, Interface, Testbed
 from harness.cluster import manage_cluster
+
+# After the last node has joined, the scheduler needs this long to make the witness sets mutual.
+SETTLING_SECONDS = 10
 
 
 class Ipsecgw(Gateway):
@@ -24,6 +28,7 @@ class Ipsecgw(Gateway):
         status = self.cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,
                                        frontends=case.frontends, gateway_address=GATEWAY_ADDRESS,
                                        vxlan_address=VXLAN_ADDRESS, **options)
+        self.settled_time = time.monotonic() + SETTLING_SECONDS
         self.process_roles = {process["pid"]: process["role"] for process in status["processes"]}
         self.edge_threads = find_threads(self.process_roles, "forwarder")
         self.worker_threads = find_threads(self.process_roles, "worker")
@@ -37,6 +42,10 @@ class Ipsecgw(Gateway):
             self.ingress_links_by_node = node_links
 
     def finish_setup(self) -> None:
+        self._add_routes()
+        time.sleep(max(0, self.settled_time - time.monotonic()))
+
+    def _add_routes(self) -> None:
         """Add routes of five prefix lengths to each network."""
         prefixes = [f"10.{64 + index // 256}.{index % 256}.0/{24 + index % 5}"
                     for index in range(self.testbed.case.routes - 1)]

@@ -6,11 +6,14 @@ from dataclasses import replace
 from bench.measurement import Measurement
 
 PROBE_SECONDS = 0.7
-RISE_FACTOR = 1.6
-SATURATED_SHARE = 0.8  # Of the offered packets. A stall of the machine rarely costs as many.
-FALL_FACTOR = 0.9
+RISE_FACTOR = 1.25
+# A gateway is saturated at this loss or median delay, which a stall of the machine rarely causes.
+SATURATED_LOSS_RATIO = 0.01
+SATURATED_DELAY_US = 2000
+FALL_FACTOR = 0.92
 MAX_RATE_COUNT = 14
-OVERLOAD_FACTOR = 1.5
+MAX_STOLEN_CORES = 0.5
+MAX_VOID_TRIAL_COUNT = 8
 
 
 class LoadSearch:
@@ -19,35 +22,55 @@ class LoadSearch:
         self._run_trial = run_trial
         self._seconds = seconds
         self._trials: list[Measurement] = []
+        self._void_trial_count = 0
 
-    def find_saturation_rate(self, first_rate: float) -> float:
-        """Raise the load until the deliveries fall behind it, and return their highest rate."""
-        rate = first_rate
-        while self._add_trial(rate, PROBE_SECONDS).packets_per_second > SATURATED_SHARE * rate:
-            rate *= RISE_FACTOR
-        saturation_rate = max(trial.packets_per_second for trial in self._trials)
-        assert saturation_rate > 0, "the gateway delivered no packet"
-        return saturation_rate
+    def find_highest_counted_load(self, first_rate: float) -> Measurement:
+        """The rise ends at the first queue or loss, because rate limits outlast an overload."""
+        def is_saturated(trial: Measurement) -> bool:
+            return (not trial.report["is_valid"]
+                    or trial.report["loss_ratio"] > SATURATED_LOSS_RATIO
+                    or bool(trial.report["p50_delay_us"] > SATURATED_DELAY_US))
+
+        return self.lower_until_counted(FALL_FACTOR * self._raise_until(first_rate, is_saturated))
 
     def lower_until_counted(self, first_rate: float) -> Measurement:
         """Return the trial at the highest load that meets every condition, or else the last."""
         rate = first_rate
         for _ in range(MAX_RATE_COUNT - 1):
-            if not any(self._add_trial(rate, seconds).unmet_conditions
+            if not any(self._test_load(rate, seconds, lambda trial: bool(trial.unmet_conditions))
                        for seconds in (PROBE_SECONDS, self._seconds)):
                 return self._attach_other_trials(self._trials[-1])
             rate *= FALL_FACTOR
         return self._attach_other_trials(self._add_trial(rate, self._seconds))
 
-    def find_best_efficiency(self, saturation_rate: float) -> Measurement:
-        """Return the better of two trials, whatever their loss and delay.
+    def find_best_efficiency(self, first_rate: float) -> Measurement:
+        """Return the better of the trials at and above saturation, whatever their loss and delay.
 
         Below saturation a gateway that polls wastes its core, and above it any gateway wastes time
         on packets that it drops.
         """
-        trials = [self._add_trial(factor * saturation_rate, self._seconds)
-                  for factor in (1, OVERLOAD_FACTOR)]
+        rate = self._raise_until(
+            first_rate, lambda trial: RISE_FACTOR * trial.packets_per_second < trial.offered_rate)
+        trials = [self._add_trial(factor * rate, self._seconds) for factor in (1, RISE_FACTOR)]
         return self._attach_other_trials(max(trials, key=Measurement.compute_efficiency))
+
+    def _raise_until(self, rate: float, is_saturated: Callable[[Measurement], bool]) -> float:
+        """Return the highest rate that the gateway delivered."""
+        while not self._test_load(rate, PROBE_SECONDS, is_saturated):
+            rate *= RISE_FACTOR
+        delivered_rate = max(trial.packets_per_second for trial in self._trials)
+        assert delivered_rate > 0, "the gateway delivered no packet"
+        return delivered_rate
+
+    def _test_load(self, rate: float, seconds: float,
+                   has_failed: Callable[[Measurement], bool]) -> bool:
+        """Return whether a trial fails. A failure during which the host stole time is void."""
+        while has_failed(trial := self._add_trial(rate, seconds)):
+            if (trial.cpu.stolen_cores <= MAX_STOLEN_CORES
+                    or self._void_trial_count == MAX_VOID_TRIAL_COUNT):
+                return True
+            self._void_trial_count += 1
+        return False
 
     def _add_trial(self, rate: float, seconds: float) -> Measurement:
         self._trials.append(self._run_trial(round(rate), seconds))

@@ -47,6 +47,5 @@ def run_case(case: Case, seed: int, report_trial: Callable[[Measurement], None],
         search = LoadSearch(run_trial, case.seconds)
         if case.search == "down":
             return search.lower_until_counted(case.packet_rate)
-        saturation_rate = search.find_saturation_rate(case.packet_rate)
-        return (search.lower_until_counted(saturation_rate) if case.system == "ipsecgw"
-                else search.find_best_efficiency(saturation_rate))
+        return (search.find_highest_counted_load(case.packet_rate) if case.system == "ipsecgw"
+                else search.find_best_efficiency(case.packet_rate))

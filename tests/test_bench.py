@@ -44,10 +44,15 @@ def test_run_that_misses_a_condition_counts_as_zero() -> None:
     assert ratios["bulk_vs_dpdk"] is None
 
 
-def make_search(capacity: int, max_counted_rate: float) -> LoadSearch:
+def make_search(capacity: int, max_counted_rate: float, stalled_trial_count: int = 0) -> LoadSearch:
+    stolen_cores = iter([2] * stalled_trial_count)
+
     def run_trial(rate: int, seconds: float) -> Measurement:
-        return Measurement(min(rate, capacity), CpuUsage({"node": 1}), rate, {"seconds": seconds},
-                           ["delay"] if rate > max_counted_rate else [])
+        cpu = CpuUsage({"node": 1}, next(stolen_cores, 0))
+        report = {"seconds": seconds, "is_valid": True, "p50_delay_us": 900,
+                  "loss_ratio": max(0, 1 - capacity / rate)}
+        return Measurement(min(rate, capacity), cpu, rate, report,
+                           ["delay"] if rate > max_counted_rate or cpu.stolen_cores else [])
 
     return LoadSearch(run_trial, seconds=3)
 
@@ -55,19 +60,25 @@ def make_search(capacity: int, max_counted_rate: float) -> LoadSearch:
 @pytest.mark.parametrize("capacity", [3000, 250_000, 9_000_000])
 def test_search_finds_highest_counted_load_of_any_machine(capacity: int) -> None:
     search = make_search(capacity, max_counted_rate=0.6 * capacity)
-    run = search.lower_until_counted(search.find_saturation_rate(200_000))
+    run = search.find_highest_counted_load(200_000)
     assert 0.54 * capacity <= run.offered_rate <= 0.6 * capacity
     assert run.report["seconds"] == 3 and not run.unmet_conditions
-    assert capacity in [trial.offered_rate for trial in run.other_trials]
+    assert capacity in [trial.packets_per_second for trial in run.other_trials]
 
 
 def test_search_reports_that_no_load_counts() -> None:
     assert make_search(1000, 0).lower_until_counted(1000).unmet_conditions == ["delay"]
 
 
+def test_search_repeats_a_few_void_trials() -> None:
+    run = make_search(1000, 1000, stalled_trial_count=3).lower_until_counted(1000)
+    assert run.offered_rate == 1000 and len(run.other_trials) == 4
+    assert make_search(1000, 1000, stalled_trial_count=99).lower_until_counted(900).unmet_conditions
+
+
 def test_competitor_is_measured_at_saturation_whatever_its_delay() -> None:
     search = make_search(700_000, 0)
-    run = search.find_best_efficiency(search.find_saturation_rate(2000))
+    run = search.find_best_efficiency(2000)
     assert run.packets_per_second == 700_000
 
 
