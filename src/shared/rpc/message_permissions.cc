@@ -15,6 +15,7 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
       return sender_role == Role::node;
     case Message::kFrontendStatus:
     case Message::kEdgeReport:
+    case Message::kPathCheckResponse:
     case Message::kSteerAcknowledgement:
     case Message::kSteeringSubscription:
       return sender_role == Role::frontend;
