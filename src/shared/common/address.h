@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <compare>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -49,6 +50,11 @@ class IpAddress {
   [[nodiscard]] std::string to_string() const;
 
   auto operator<=>(const IpAddress&) const = default;
+  // The compiler inlines this memcmp, but not that of the defaulted operator.
+  bool operator==(const IpAddress& other) const {
+    return family_ == other.family_ &&
+           std::memcmp(bytes_.data(), other.bytes_.data(), ipv6_size) == 0;
+  }
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const IpAddress& address) {
     return Hash::combine(std::move(hash), address.family_, address.bytes_);
