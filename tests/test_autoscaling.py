@@ -4,8 +4,9 @@ import contextlib
 import signal
 from pathlib import Path
 
-from harness.cluster import Cluster, make_network_options, make_tunnel_options
-from harness.process import wait_until
+from harness.cluster import Cluster, make_network_options, make_tunnel_options, manage_cluster
+from harness.namespace import NetworkNamespace
+from harness.process import run_command, wait_until
 
 
 def list_command_lines(cluster: Cluster) -> list[bytes]:
@@ -47,6 +48,27 @@ def test_pool_follows_commitments_across_a_scheduler_failure(new_cluster: Cluste
     wait_until(lambda: count_nodes(cluster) == 3, "the pool shrinks")
     wait_until(lambda: list(cluster.get_node_states().values()) == ["active"] * 3,
                "the stopped node leaves the list")
+
+
+def test_frontends_on_nodes_machines_follow_the_pool(tmp_path: Path) -> None:
+    with (contextlib.closing(NetworkNamespace()) as hub,
+          manage_cluster(tmp_path, hub.command_prefix) as cluster):
+        def has_frontends(count: int) -> bool:
+            route = run_command(hub.command_prefix + "ip route show table local 192.0.2.1".split())
+            states = [entry["state"] for entry in cluster.run_json("frontend list")["frontends"]]
+            return states == ["active"] * count and route.stdout.count("nexthop") == count
+
+        cluster.run_json("cluster up", data_path="direct", frontend_placement="nodes", frontends=2,
+                         gateway_address="192.0.2.1", vxlan_address="192.0.2.2", controllers=1,
+                         nodes=2, max_nodes=3, node_rate="10M", scale_in_delay="1s")
+        cluster.run_json("tenant create acme", committed_rate="9M")
+        cluster.run_json("network create acme/prod", **make_network_options(vtep="192.0.2.9"))
+        wait_until(lambda: has_frontends(3), "a third front end starts")
+        assert [entry["committed"] for entry in cluster.run_json("frontend list")["frontends"]] == [
+            {"rate": 4_500_000, "packet_rate": 1125}] * 3
+
+        cluster.run_json("tenant update acme", committed_rate="none")
+        wait_until(lambda: has_frontends(2), "the third front end stops, and is not missed")
 
 
 def test_down_leaves_nothing_while_a_node_starts(new_cluster: Cluster) -> None:

@@ -68,9 +68,11 @@ Json describe_version(const LivenessTracker& liveness, const IncarnationId& inca
 }  // namespace
 
 ClusterReporter::ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+                                 const FrontendUsageTracker& frontend_usage,
                                  std::size_t configured_controller_count)
     : state_(state),
       liveness_(liveness),
+      frontend_usage_(frontend_usage),
       references_(state),
       redundancy_(state, configured_controller_count) {
   const auto on_change = [this](TunnelIndex index, const auto*... /*entries*/) {
@@ -109,12 +111,16 @@ std::vector<NodeUsage> ClusterReporter::list_node_usages() const {
     for (const proto::OwnerLoad& load : record->owners()) loads[to_owner_id(load.owner())] = &load;
   }
   std::vector<NodeUsage> usages;
-  for (const auto& [name, summary] : summarize_nodes()) {
+  const Rate shared_rate = frontend_usage_.sum_shared_commitments();
+  const NodeSummaries summaries = summarize_nodes();
+  for (const auto& [name, summary] : summaries) {
     const proto::NodeDescriptor& node = summary.latest->record.node();
     NodeUsage usage{node.name(), node.failure_domain(), get_state(summary),
                     summary.usage.tunnel_count};
+    const CapacityModel capacity = CapacityModel::from_node(node);
     usage.committed_utilization =
-        summary.usage.committed.get_utilization(CapacityModel::from_node(node)) /
+        (summary.usage.committed.get_utilization(capacity) +
+         shared_rate.get_utilization(capacity) / static_cast<double>(summaries.size())) /
         std::max(node.workers_size(), 1);
     if (const auto load = loads.find(summary.latest_owner); load != loads.end()) {
       usage.utilization = load->second->utilization();

@@ -1,15 +1,21 @@
 // The JSON forms of nodes and of the cluster.
 #pragma once
 
+#include <cmath>
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
 #include "control_plane/api/redundancy_reporter.h"
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/placement/reservation.h"
+#include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
 
 namespace ipsecgw {
+
+[[nodiscard]] inline double round_utilization(double value) {
+  return std::round(value * 1e4) / 1e4;
+}
 
 // A utilization is a fraction of the capacity of all the node's workers.
 struct NodeUsage {
@@ -25,8 +31,9 @@ struct NodeUsage {
 // Keeps running totals for each node, so no report visits the tunnels.
 class ClusterReporter {
  public:
-  // state and liveness must outlive this object.
+  // The references must outlive this object.
   ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+                  const FrontendUsageTracker& frontend_usage,
                   std::size_t configured_controller_count);
 
   [[nodiscard]] nlohmann::json list_nodes() const;
@@ -76,6 +83,7 @@ class ClusterReporter {
 
   const ClusterState& state_;
   const LivenessTracker& liveness_;
+  const FrontendUsageTracker& frontend_usage_;
   OwnerReferences references_;
   RedundancyReporter redundancy_;
   absl::flat_hash_map<TunnelIndex, CountedTunnel> counted_tunnels_;

@@ -15,8 +15,6 @@ using enum FieldType;
 
 constexpr std::size_t max_listed_target_count = 8;
 
-double round_utilization(double value) { return std::round(value * 1e4) / 1e4; }
-
 Json to_nullable_text(const std::string& value) { return value.empty() ? Json() : Json(value); }
 
 Expected<void> get_identity(ApiCall& call) {
@@ -56,7 +54,9 @@ FieldSpec make_pool_spec() {
        {"state", text, "As in a Node"},
        {"failure_domain", text, "Its machine or rack"},
        {"tunnel_count", integer, "Tunnels that it holds"},
-       {"committed_utilization", number, "Its tunnels' commitments as a fraction of its capacity"},
+       {"committed_utilization", number,
+        "Its tunnels' commitments and an even part of the shared ones, as a fraction of its "
+        "capacity"},
        {"utilization", number, "Offered traffic as a fraction of its capacity"},
        specs.back()}));
   return make_schema_spec("Pool", std::move(specs));

@@ -116,8 +116,8 @@ void add_settings(FieldTable<Network>& fields) {
       },
       [](const Network& network) { return format_prefixes(network.selectors()); });
   fields.add_setting(
-      {"frontend_group", FieldType::text, "Front ends that carry its traffic", immutable | filter,
-       "NAME", "default"},
+      {"frontend_group", FieldType::text, "Front ends that carry its traffic",
+       operator_write | filter, "NAME", "default"},
       "frontend_group", parse_resource_name,
       [](Network& network, const std::string& group) { network.set_frontend_group(group); },
       &Network::frontend_group);

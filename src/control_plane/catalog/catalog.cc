@@ -193,7 +193,9 @@ Expected<Change> Catalog::create_network(const proto::NetworkRecord& network) {
   return change;
 }
 
-Expected<Change> Catalog::update_network(const proto::UpdateNetworkRequest& request) {
+Expected<Change> Catalog::update_network(
+    const proto::UpdateNetworkRequest& request,
+    absl::FunctionRef<Expected<void>(const proto::NetworkRecord&)> admit_group) {
   ASSIGN_OR_RETURN(const Vni vni, find_vni({request.network().tenant(), request.network().name()}));
   const Network& network = networks_.at(vni);
   ASSIGN_OR_RETURN(const proto::NetworkRecord record,
@@ -205,6 +207,8 @@ Expected<Change> Catalog::update_network(const proto::UpdateNetworkRequest& requ
                             "{} is also a remote prefix of a tunnel of the network",
                             to_ip_prefix(route.prefix()).to_string());
   }
+  if (record.frontend_group() != network.record.frontend_group())
+    RETURN_IF_ERROR(admit_group(record));
   load_network(record);
   Change change;
   state_.networks.add_put(change.transaction, vni, record);
@@ -408,6 +412,13 @@ bool Catalog::is_vni_available(Vni vni, const std::string& tenant) const {
   return network->second.record.tenant().empty() &&
          (tunnels.empty() || tunnels.begin()->second->tenant() == tenant) &&
          (endpoint == nullptr || endpoint->tenant() == tenant);
+}
+
+std::set<TunnelIndex> Catalog::list_tunnel_indexes(Vni vni) const {
+  std::set<TunnelIndex> indexes;
+  for (const auto& [prefix, tunnel] : networks_.at(vni).tunnels_by_remote_prefix)
+    indexes.insert(tunnel->index());
+  return indexes;
 }
 
 Expected<Vni> Catalog::find_vni(const QualifiedName& name) const {

@@ -43,7 +43,10 @@ class Catalog {
                                                SharedAdmission admit_commitment);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
-  [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
+  // admit_group takes the new record if its frontend_group differs. It is the last check.
+  [[nodiscard]] Expected<Change> update_network(
+      const proto::UpdateNetworkRequest& request,
+      absl::FunctionRef<Expected<void>(const proto::NetworkRecord&)> admit_group);
   [[nodiscard]] Expected<Change> delete_network(const QualifiedName& name);
 
   // Checks request and returns the complete record. Admission comes between this call and
@@ -67,6 +70,7 @@ class Catalog {
   [[nodiscard]] const proto::NetworkRecord& get_network(Vni vni) const {
     return networks_.at(vni).record;
   }
+  [[nodiscard]] std::set<TunnelIndex> list_tunnel_indexes(Vni vni) const;
   [[nodiscard]] Expected<Vni> find_vni(const QualifiedName& name) const;
   // Checks an endpoint against the routes and site-to-site tunnels of its network.
   [[nodiscard]] Expected<void> check_endpoint(const proto::RemoteEndpointRecord& endpoint) const;

@@ -3,6 +3,26 @@
 #include "shared/common/log.h"
 
 namespace ipsecgw {
+namespace {
+
+Metric make_frontend_metric(const FrontendUsageTracker& tracker) {
+  std::map<std::pair<std::string, std::string>, double> maximums;
+  for (const auto& [name, usage] : tracker.list_usages()) {
+    for (const auto& [kind, value] : {std::pair("committed", usage.committed_utilization),
+                                      std::pair("measured", usage.utilization)}) {
+      double& maximum = maximums[{usage.record->group().name(), kind}];
+      maximum = std::max(maximum, value);
+    }
+  }
+  Metric metric{"ipsecgw_controller_frontend_utilization",
+                "The highest committed_utilization or utilization of a group's front ends.",
+                MetricType::gauge};
+  for (const auto& [key, value] : maximums)
+    metric.samples.push_back({{{"group", key.first}, {"kind", key.second}}, value});
+  return metric;
+}
+
+}  // namespace
 
 Controller::Controller(ControllerContext& context, const LeaseOptions& options,
                        const PoolOptions& pool_options, Provisioner* provisioner)
@@ -37,6 +57,7 @@ std::vector<Metric> Controller::collect_metrics() const {
             context_.state.get_revision());
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
             context_.state.count_damaged_records());
+  metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
   return metrics;
 }
 

@@ -36,6 +36,23 @@ interface Pool extends PoolSample {
   nodes: PoolNode[];
 }
 
+interface Frontend {
+  name: string;
+  group: string | null;
+  state: string;
+  committed_utilization: number;
+  utilization: number;
+}
+
+interface Tenant {
+  committed_rate: number | null;
+  outbound_committed_rate: number | null;
+  peak_rate: number | null;
+  extra_rate: number | null;
+  extra_rate_from: string | null;
+  extra_rate_until: string | null;
+}
+
 interface Transfer {
   number: number;
   kind: "move" | "failover";
@@ -59,6 +76,7 @@ interface Tunnel {
   gateway_id: string;
   gateway_address: string | null;
   committed_rate: number;
+  outbound_committed_rate: number | null;
   peak_rate: number | null;
   node?: string | null;
   fallback_node?: string | null;

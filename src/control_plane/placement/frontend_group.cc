@@ -1,55 +1,44 @@
 #include "control_plane/placement/frontend_group.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <set>
 
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
-namespace {
 
-using Members = std::map<IncarnationId, proto::FrontendRecord>;
-
-// Flows are divided equally between the machines that have the addresses, and then between each
-// machine's front ends. Returns the inverse of the largest share, or zero if all are lost.
-std::size_t count_shares(const Members& members,
-                         absl::FunctionRef<bool(const proto::FrontendRecord&)> is_lost) {
+std::size_t count_shares_after_failure(const FrontendRecords& members) {
   // A restarted front end briefly has two records under one name.
   std::map<std::string_view, std::set<std::string_view>> names_by_machine;
+  using Losses = std::map<std::string_view, std::size_t>;  // Front ends, by machine.
+  std::map<std::string_view, Losses> losses_by_domain;
   bool has_virtual_addresses = false;
   for (const auto& [incarnation, member] : members) {
     has_virtual_addresses |= member.has_virtual_addresses();
-    if (!is_lost(member)) names_by_machine[member.link_endpoint().address()].insert(member.name());
+    const std::string& machine = member.link_endpoint().address();
+    if (names_by_machine[machine].insert(member.name()).second)
+      ++losses_by_domain[member.failure_domain()][machine];
   }
-  if (names_by_machine.empty()) return 0;
   std::size_t min_name_count = members.size();
-  for (const auto& [address, names] : names_by_machine) {
+  for (const auto& [machine, names] : names_by_machine)
     min_name_count = std::min(min_name_count, names.size());
-  }
-  return min_name_count * (has_virtual_addresses ? 1 : names_by_machine.size());
-}
 
-// A failure removes one front end or one failure domain. No reserve covers the loss of all.
-std::size_t count_shares_after_failure(const Members& members) {
   std::size_t min_count = members.size();
-  for (const auto& entry : members) {
-    const proto::FrontendRecord& failed = entry.second;
-    const auto is_never_lost = [](const auto& /*member*/) { return false; };
-    const auto has_name = [&](const auto& member) { return member.name() == failed.name(); };
-    const auto has_domain = [&](const auto& member) {
-      return member.failure_domain() == failed.failure_domain();
-    };
-    for (const std::size_t count :
-         {count_shares(members, is_never_lost), count_shares(members, has_name),
-          count_shares(members, has_domain)}) {
-      if (count > 0) min_count = std::min(min_count, count);
+  const auto count_shares = [&](const Losses& losses) {
+    std::size_t machine_count = names_by_machine.size();
+    std::size_t name_count = min_name_count;
+    for (const auto& [machine, lost_count] : losses) {
+      const std::size_t remaining_count = names_by_machine.at(machine).size() - lost_count;
+      if (remaining_count == 0) --machine_count;
+      if (remaining_count > 0) name_count = std::min(name_count, remaining_count);
     }
-  }
+    if (machine_count == 0) return;
+    min_count = std::min(min_count, name_count * (has_virtual_addresses ? 1 : machine_count));
+  };
+  count_shares({});
+  for (const auto& [machine, names] : names_by_machine) count_shares({{machine, 1}});
+  for (const auto& [domain, losses] : losses_by_domain) count_shares(losses);
   return min_count;
 }
-
-}  // namespace
 
 void FrontendGroup::add_frontend(const proto::FrontendRecord& record) {
   members_[to_incarnation_id(record.incarnation())] = record;

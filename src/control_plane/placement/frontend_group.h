@@ -14,6 +14,13 @@
 
 namespace ipsecgw {
 
+using FrontendRecords = std::map<IncarnationId, proto::FrontendRecord>;
+
+// Flows are divided equally between the machines that have the addresses, and then between each
+// machine's front ends. Returns the inverse of the largest share after the loss of any one front
+// end or failure domain. No reserve covers the loss of all.
+[[nodiscard]] std::size_t count_shares_after_failure(const FrontendRecords& members);
+
 // Hashes select a tunnel's front ends: the routers' for its input, and the nodes' for its output.
 // So any tunnel may be on the weakest front end, and some front ends get more than the mean.
 class FrontendGroup {
@@ -26,6 +33,7 @@ class FrontendGroup {
   // A group that loses its last front end keeps the capacity of that one.
   void remove_frontend(const proto::FrontendRecord& record);
   [[nodiscard]] std::size_t get_frontend_count() const { return members_.size(); }
+  [[nodiscard]] const auto& get_frontends() const { return members_; }
 
   // rate is the total of flow_count equal flows. A tunnel is one flow.
   void add_commitment(const Rate& rate, std::uint32_t flow_count = 1);
@@ -36,6 +44,8 @@ class FrontendGroup {
   // front end has no known limit.
   [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
                                   const Rate& headroom = {}, std::uint32_t flow_count = 1) const;
+  // Of the front end for which it is highest.
+  [[nodiscard]] double get_utilization(const Rate& rate) const;
 
  private:
   void update_capacity();
@@ -44,10 +54,8 @@ class FrontendGroup {
                  double count) const {
     utilizations.add_items(get_utilization(rate) / flow_count, count * flow_count);
   }
-  // Of the front end for which it is highest.
-  [[nodiscard]] double get_utilization(const Rate& rate) const;
 
-  std::map<IncarnationId, proto::FrontendRecord> members_;
+  FrontendRecords members_;
   Rate total_commitment_;
   // By bit rate, packet rate and flow count.
   absl::btree_map<std::array<std::uint64_t, 3>, std::uint32_t> commitment_counts_;

@@ -14,6 +14,7 @@ class FrontendGroups {
   // Each treats an unknown name as a group without front ends or commitments.
   [[nodiscard]] FrontendGroup& get_group(const std::string& name) { return groups_[name]; }
   [[nodiscard]] const FrontendGroup& get_group(const std::string& name) const;
+  [[nodiscard]] const auto& get_groups() const { return groups_; }
 
   // Returns the group that prefers each node. The groups share the nodes in proportion to their
   // front ends, and a change of either reassigns few nodes. Every name is empty if there is only

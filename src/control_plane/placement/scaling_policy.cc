@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "control_plane/placement/colocated_frontends.h"
+
 namespace ipsecgw {
 
 PoolSummary summarize_pool(const NodePool& pool) {
@@ -76,6 +78,7 @@ std::set<std::string> select_surplus_nodes(const NodePool& pool, std::size_t cou
   }
   std::set<std::string> names;
   NodePool::CountsByDomain selected_counts;
+  RemainingFrontends frontends(pool);
   while (names.size() < count && !candidates.empty()) {
     const auto best = std::ranges::max_element(candidates, {}, [&](const PoolNode* node) {
       const WorkerReservation& total = node->total;
@@ -83,8 +86,10 @@ std::set<std::string> select_surplus_nodes(const NodePool& pool, std::size_t cou
                        -total.get_load_utilization() -
                            total.get_assigned().get_utilization(total.get_capacity()));
     });
-    names.insert((*best)->name);
-    ++selected_counts[(*best)->domain];
+    if (frontends.remove_machine(**best)) {
+      names.insert((*best)->name);
+      ++selected_counts[(*best)->domain];
+    }
     candidates.erase(best);
   }
   return names;

@@ -22,8 +22,10 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
         complete_request(to_request_id(response.request_id()), to_outcome(response));
       }) {}
 
-void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& /*message*/) {
+void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
   liveness_.record_message(sender);
+  if (message.has_frontend_status())
+    frontend_usage_.handle_status(sender.incarnation, message.frontend_status());
 }
 
 void AdminClient::submit_request(proto::AdminRequest request, Callback callback) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
 #include "control_plane/scheduler/response_index.h"
 #include "control_plane/store/controller_context.h"
@@ -32,6 +33,7 @@ class AdminClient {
   void submit_request(proto::AdminRequest request, Callback callback);
 
   [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
+  [[nodiscard]] const FrontendUsageTracker& get_frontend_usage() const { return frontend_usage_; }
   // The options by which the scheduler admits commitments.
   [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
 
@@ -51,6 +53,7 @@ class AdminClient {
   ControllerContext& context_;
   PoolOptions pool_options_;
   LivenessTracker liveness_;
+  FrontendUsageTracker frontend_usage_{context_};
   std::map<RequestId, PendingRequest> pending_requests_;
   CallbackScope scope_;
   ResponseIndex responses_;

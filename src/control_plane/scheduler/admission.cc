@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/admission.h"
 
+#include "control_plane/placement/colocated_frontends.h"
 #include "control_plane/placement/scaling_policy.h"
 #include "control_plane/placement/shortage.h"
 #include "shared/common/units.h"
@@ -51,7 +52,7 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
 
 Expected<void> check_frontend_group(const NodePool& pool, const std::string& name,
                                     const Rate& previous_rate, const Rate& rate,
-                                    std::uint32_t flow_count = 1) {
+                                    ShortageHandler handle_shortage, std::uint32_t flow_count = 1) {
   const FrontendGroup& group = pool.get_frontend_groups().get_group(name);
   if (group.get_frontend_count() == 0) {
     return make_error(ErrorCode::resource_exhausted,
@@ -63,11 +64,14 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
     return group.has_capacity(previous_rate, candidate_rate, /*headroom=*/{}, flow_count);
   };
   if (has_capacity(rate)) return {};
-  return explain_shortage(
+  const auto refusal = explain_shortage(
       rate,
       fmt::format("the capacity that front-end group '{}' has free beside its failure reserve",
                   name),
       has_capacity);
+  const bool needs_growth =
+      group.get_utilization(rate) <= flow_count && grows_with_pool(pool, group);
+  return needs_growth ? make_unexpected(handle_shortage(refusal.value(), 1)) : refusal;
 }
 
 // Shared commitments belong to no worker, so the pool's total must hold them beside all others.
@@ -119,7 +123,8 @@ Expected<proto::AssignmentRecord> admit_commitment(const ReservationTable& reser
   if (!rate.fits_within(previous_rate)) {
     RETURN_IF_ERROR(check_headroom(pool, tunnel.tenant(), constraints, previous_rate, rate));
     RETURN_IF_ERROR(check_backing(pool, rate - previous_rate));
-    RETURN_IF_ERROR(check_frontend_group(pool, frontend_group, previous_rate, rate));
+    RETURN_IF_ERROR(
+        check_frontend_group(pool, frontend_group, previous_rate, rate, handle_shortage));
     if (pool.get_booked_shared_rate() != Rate{}) {
       RETURN_IF_ERROR(check_pool_total(pool, {previous_rate, rate}, handle_shortage));
     }
@@ -144,7 +149,7 @@ Expected<void> admit_shared_commitment(ReservationTable& reservations, const std
         previous.frontend_groups.contains(group) ? change.previous_booked_rate : Rate{};
     if (change.booked_rate.fits_within(previous_rate)) continue;
     RETURN_IF_ERROR(check_frontend_group(pool, group, previous_rate, change.booked_rate,
-                                         FrontendGroup::shared_flow_count));
+                                         handle_shortage, FrontendGroup::shared_flow_count));
   }
   if (!change.required_rate.fits_within(change.previous_required_rate) ||
       !change.booked_rate.fits_within(change.previous_booked_rate)) {
@@ -152,6 +157,26 @@ Expected<void> admit_shared_commitment(ReservationTable& reservations, const std
     RETURN_IF_ERROR(check_pool_total(pool, change, handle_shortage));
   }
   reservations.set_shared_commitment(tenant, commitment);
+  return {};
+}
+
+Expected<void> change_frontend_group(ReservationTable& reservations,
+                                     const std::set<TunnelIndex>& indexes,
+                                     const std::string& name) {
+  FrontendGroup group = reservations.get_pool().get_frontend_groups().get_group(name);
+  for (const TunnelIndex index : indexes)
+    group.add_commitment(reservations.find_tunnel(index)->rate);
+  if (!indexes.empty() && (group.get_frontend_count() == 0 || !group.has_capacity({}, {}))) {
+    return make_field_error(ErrorCode::resource_exhausted, "frontend_group",
+                            "the {} running front ends of group '{}' lack the capacity for the "
+                            "commitments of the network's {} tunnels",
+                            group.get_frontend_count(), name, indexes.size());
+  }
+  for (const TunnelIndex index : indexes) {
+    TunnelReservation tunnel = reservations.extract_tunnel(index);
+    tunnel.frontend_group = name;
+    reservations.insert_tunnel(index, std::move(tunnel));
+  }
   return {};
 }
 

@@ -26,6 +26,11 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
                                                      const SharedCommitment& commitment,
                                                      ShortageHandler handle_shortage);
 
+// Moves the commitments of all tunnels in indexes to another front-end group, or of none.
+[[nodiscard]] Expected<void> change_frontend_group(ReservationTable& reservations,
+                                                   const std::set<TunnelIndex>& indexes,
+                                                   const std::string& name);
+
 // Fails unless the nodes that are not draining hold every shared commitment.
 [[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool);
 

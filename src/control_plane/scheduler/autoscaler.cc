@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/autoscaler.h"
 
+#include "control_plane/placement/colocated_frontends.h"
+
 namespace ipsecgw {
 
 Autoscaler::Autoscaler(ControllerContext& context, ReservationTable& reservations,
@@ -12,7 +14,10 @@ Autoscaler::Autoscaler(ControllerContext& context, ReservationTable& reservation
 
 std::set<std::string> Autoscaler::resize_pool(bool is_load_known) {
   const TimePoint current_time = loop_.get_time();
-  const PoolSummary summary = summarize_pool(pool_);
+  PoolSummary summary = summarize_pool(pool_);
+  for (const auto& [name, group] : pool_.get_frontend_groups().get_groups()) {
+    summary.has_deficit |= !group.has_capacity({}, {}) && grows_with_pool(pool_, group);
+  }
   const std::size_t current_count = summary.node_count + lifecycle_.count_starting_nodes();
   // A new scheduler does not know what was required before it, so it assumes the whole pool.
   if (!has_history_) hysteresis_.record_requirement(current_time, current_count);

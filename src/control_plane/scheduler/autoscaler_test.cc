@@ -219,5 +219,27 @@ TEST_F(OvercommitTest, StoppedMachinesBackIdleCommitments) {
   EXPECT_LE(max_utilization, 1);
 }
 
+TEST(ColocatedFrontendTest, PoolFollowsTheCommitmentsOnItsFrontends) {
+  LoadHarness harness(default_options);
+  harness.fleet.set_start_policy([](const std::string& /*name*/) {
+    return StartBehavior{.node = {.frontend_capacity = Rate{100'000'000, 1'000'000}}};
+  });
+  harness.run_traffic(3s);
+  proto::AdminRequest request = make_create_network({"acme", "lab"}, 2);
+  request.mutable_create_network()->set_frontend_group("pool");
+  ASSERT_TRUE(harness.run_request(request));
+
+  for (int count = 0; count < 500; ++count)
+    ASSERT_EQ(harness.create_tunnels(1, {.network = {"acme", "lab"}}), 1);
+  harness.run_traffic(3 * default_options.scale_in_delay);
+  EXPECT_EQ(harness.fleet.get_machine_count(), 9);
+  EXPECT_EQ(harness.fleet.get_start_count(), 9);
+
+  for (int number = 0; number < 400; ++number)
+    ASSERT_TRUE(harness.run_request(make_delete_tunnel({"acme", fmt::format("t{}", number)})));
+  harness.run_traffic(3 * default_options.scale_in_delay);
+  EXPECT_EQ(harness.fleet.get_machine_count(), 4);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -13,6 +13,11 @@ DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std
                   },
               .reserve_capacity = std::bind_front(&DryRun::reserve_capacity, this),
               .reserve_shared_capacity = std::bind_front(&DryRun::reserve_shared_capacity, this),
+              .change_frontend_group =
+                  [this](const auto&... arguments) {
+                    return reservations_ ? change_frontend_group(*reservations_, arguments...)
+                                         : Expected<void>();
+                  },
               .release_capacity = std::bind_front(&DryRun::release_capacity, this),
               .on_implied_change = [](const Change& /*deletion*/) {}}),
       load_phases_(model_.list_load_phases(tenant)) {

@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/member_roster.h"
 
+#include "control_plane/store/colocation.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -21,6 +23,28 @@ void MemberRoster::schedule_write(Duration delay) {
   if (!is_writing_ && !timer_.is_pending()) timer_.start_once(delay, [this] { write_changes(); });
 }
 
+// A front end can outlive its node by a moment, so it stays retired while that has no record.
+void MemberRoster::update_retired_frontends() {
+  const ClusterState& state = context_.state;
+  std::erase_if(retired_frontends_,
+                [&](const auto& id) { return state.frontends.find_entry(id) == nullptr; });
+  std::set<std::pair<std::string_view, std::string_view>> active_nodes;
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    if (state.is_owner_active(owner))
+      active_nodes.emplace(entry.record.node().name(), entry.record.node().failure_domain());
+  }
+  for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
+    const std::string name = get_colocated_node_name(entry.record.name());
+    if (!active_nodes.contains({name, entry.record.failure_domain()})) continue;
+    const proto::NodeSettingsRecord* settings = state.node_settings.find_record(name);
+    if (settings != nullptr && settings->scaling_phase() >= proto::SCALING_PHASE_DRAINING) {
+      retired_frontends_.insert(incarnation);
+    } else {
+      retired_frontends_.erase(incarnation);
+    }
+  }
+}
+
 void MemberRoster::write_changes() {
   const ClusterState& state = context_.state;
   Transaction transaction = lease_.create_transaction();
@@ -36,8 +60,15 @@ void MemberRoster::write_changes() {
     record.set_failure_domain(member.failure_domain());
     table.add_put(transaction, member.name(), record);
   };
+  update_retired_frontends();
   for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
-    expect_member(state.expected_frontends, entry.record);
+    const std::string& name = entry.record.name();
+    if (!retired_frontends_.contains(incarnation)) {
+      expect_member(state.expected_frontends, entry.record);
+    } else if (state.expected_frontends.find_entry(name) != nullptr &&
+               may_write(state.expected_frontends, name)) {
+      state.expected_frontends.add_delete(transaction, name);
+    }
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     const proto::NodeDescriptor& node = entry.record.node();

@@ -13,10 +13,12 @@ class MemberRoster {
 
  private:
   void schedule_write(Duration delay);
+  void update_retired_frontends();
   void write_changes();
 
   ControllerContext& context_;
   Lease lease_;
+  std::set<IncarnationId> retired_frontends_;  // The autoscaler is removing their machines.
   bool is_writing_ = false;
   std::vector<Subscription> subscriptions_;
   Timer timer_;

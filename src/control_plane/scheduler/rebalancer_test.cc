@@ -185,5 +185,27 @@ TEST_F(FrontendGroupTest, GroupPrefersItsShareOfTheNodesButCanUseAll) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(FrontendGroupTest, NetworkTakesItsCommitmentsToAnotherGroup) {
+  add_nodes(4);
+  const QualifiedName east = add_group("east", 2, {20'000'000, 100'000});
+  const QualifiedName west = add_group("west", 2, {20'000'000, 100'000});
+  ASSERT_EQ(create_tunnels(15, {.network = east}), 15);
+  ASSERT_EQ(create_tunnels(6, {.network = west}), 6);
+  proto::AdminRequest request;
+  proto::NetworkRecord& network = *request.mutable_update_network()->mutable_network();
+  network.set_tenant("acme");
+  network.set_name("east");
+  network.set_frontend_group("west");
+  request.mutable_update_network()->add_paths("frontend_group");
+
+  EXPECT_THAT(format_outcome(run_request(request)), HasSubstr("group 'west' lack the capacity"));
+  ASSERT_TRUE(run_request(make_delete_tunnel({"acme", "t0"})));
+  EXPECT_EQ(format_outcome(run_request(request)), "ok");
+  EXPECT_EQ(create_tunnels(1, {.network = east}), 0);
+  network.set_frontend_group("east");
+  EXPECT_EQ(format_outcome(run_request(request)), "ok");
+  EXPECT_EQ(create_tunnels(20, {.network = west}), 14);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -226,7 +226,11 @@ Expected<void> ResourceModel::reserve_frontend_group(const proto::NetworkRecord&
 
 Expected<Change> ResourceModel::update_network(const proto::UpdateNetworkRequest& request) {
   RETURN_IF_ERROR(remote_access_.check_outside_pools(request.network()));
-  return catalog_.update_network(request);
+  return catalog_.update_network(request, [this](const auto& network) -> Expected<void> {
+    RETURN_IF_ERROR(reserve_frontend_group(network));
+    return callbacks_.change_frontend_group(catalog_.list_tunnel_indexes(network.vni()),
+                                            network.frontend_group());
+  });
 }
 
 Expected<Change> ResourceModel::change_routes(const proto::ChangeRoutesRequest& request) {

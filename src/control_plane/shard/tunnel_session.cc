@@ -50,6 +50,14 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   Step step;
   if (message.half_open_sa().empty()) {
     ASSIGN_OR_RETURN(const ike::Header header, ike::parse_header(datagram.payload));
+    const auto* frontend =
+        context.state.frontends.find_record(to_incarnation_id(message.datagram().frontend()));
+    const std::string& group = context.network.record.frontend_group();
+    if (!header.is_response && frontend != nullptr && !group.empty() &&
+        frontend->group().name() != group) {
+      return make_error(ErrorCode::failed_precondition,
+                        "a request was not sent to the tunnel's gateway_address");
+    }
     step.may_need_key_exchange = header.may_need_key_exchange();
     if (header.is_response && header.exchange_type <= ike::ExchangeType::ike_auth) {
       ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
@@ -117,6 +125,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   queue_lost_child_removal(context);
   queue_distrusted_sa_removal(context);
   queue_policy_change(context);
+  queue_group_change(context);
   if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
     queue_step(context, {&ike::Session::check_liveness});
   }
@@ -190,6 +199,18 @@ void TunnelSession::queue_policy_change(const TunnelContext& context) {
   initiation_.reset_backoff();
   if (!session_ && context.session.local_ike_spis().empty()) return;
   queued_steps_.push_front({&ike::Session::apply_policy});
+}
+
+// The devices must connect to the address of the new group. They expect the deletion from the old.
+void TunnelSession::queue_group_change(const TunnelContext& context) {
+  const std::string& group = context.network.record.frontend_group();
+  if (group == frontend_group_ || group.empty() || is_step_running_) return;
+  const std::string former_group = std::exchange(frontend_group_, group);
+  if (former_group.empty()) return;
+  if (!session_) restore_session(context);
+  if (const std::optional<ike::Path> path = session_->get_path())
+    former_group_ = {former_group, path->local.address};
+  queued_steps_.push_back({&ike::Session::delete_all_sas});
 }
 
 void TunnelSession::schedule_handshake(const TunnelContext& context) {
@@ -389,8 +410,10 @@ void TunnelSession::send_datagram(const TunnelContext& context,
     return;
   }
   // A random choice lets a retransmission avoid a front end that hangs.
-  const std::vector<IncarnationId> frontends =
-      context.services.index.list_group_frontends(context.network.record.frontend_group());
+  const bool uses_former_group =
+      former_group_ && former_group_->address == datagram.path.local.address;
+  const std::vector<IncarnationId> frontends = context.services.index.list_group_frontends(
+      uses_former_group ? former_group_->name : context.network.record.frontend_group());
   if (frontends.empty()) return;
   const std::size_t index = controller.random.generate_integer<std::uint32_t>() % frontends.size();
   send_ike_datagram(controller.transport, frontends[index], datagram);

@@ -48,6 +48,11 @@ class TunnelSession {
     bool is_fragment = false;
   };
 
+  struct FormerGroup {
+    std::string name;
+    IpAddress address;
+  };
+
   struct HeldDatagram {
     ike::Datagram datagram;
     bool must_install = false;
@@ -59,6 +64,7 @@ class TunnelSession {
   void queue_lost_child_removal(const TunnelContext& context);
   void queue_distrusted_sa_removal(const TunnelContext& context);
   void queue_policy_change(const TunnelContext& context);
+  void queue_group_change(const TunnelContext& context);
   void queue_handshake(const TunnelContext& context);
   void schedule_handshake(const TunnelContext& context);
   void queue_timeout_if_due(const TunnelContext& context);
@@ -93,6 +99,8 @@ class TunnelSession {
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.
   LivenessSchedule liveness_;
 
+  std::string frontend_group_;
+  std::optional<FormerGroup> former_group_;
   IncarnationId last_ingress_frontend_;
   std::optional<TimePoint> paced_timeout_time_;
   CallbackScope scope_;

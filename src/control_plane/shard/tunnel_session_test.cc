@@ -289,5 +289,29 @@ TEST_F(TunnelSessionTest, ClosesTheSasIfThePeerRefusesTheRekeyOfAnExpiredOne) {
   EXPECT_TRUE(peer.session.is_empty());
 }
 
+TEST_F(TunnelSessionTest, ChangeOfFrontendGroupDeletesTheSasThroughTheFormerGroup) {
+  const TestPeer& peer = connect_tunnel(1);
+  proto::NetworkRecord record = *state.networks.find_record(vni);
+  record.set_frontend_group("west");
+  put_record(state.networks, vni, record);
+
+  loop.run_for(1s);
+
+  EXPECT_FALSE(peer.session.is_established());
+  EXPECT_EQ(get_sa_set(0).child_sas_size(), 0);
+}
+
+TEST_F(TunnelSessionTest, SuccessorAnswersNoLivenessCheckThroughTheFormerGroup) {
+  TestPeer& peer = connect_tunnel(1);
+  proto::NetworkRecord record = *state.networks.find_record(vni);
+  record.set_frontend_group("west");
+  put_record(state.networks, vni, record);
+  replace_controller();
+  loop.run_for(1s);
+
+  ASSERT_TRUE(peer.session.is_established());
+  EXPECT_EQ(check_liveness(peer), Bytes());
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -156,7 +156,13 @@ class FrontendProcess {
   }
 
   void handle_events(ForwarderEvents events) {
-    if (events.silent_owners) handle_status(events);
+    if (events.silent_owners) {
+      handle_status(events);
+      const PacketCounters& counters = forwarder_->get_counters();
+      events.received_count = {
+          counters.received_from_peers.get_value() + counters.received_from_tenants.get_value(),
+          counters.received_bytes.get_value()};
+    }
     control_->handle_events(std::move(events));
   }
 

@@ -8,6 +8,7 @@
 #include "data_plane/steering/edge_probes.h"
 #include "proto/session.pb.h"
 #include "proto/steering.pb.h"
+#include "shared/capacity/traffic_rate.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
@@ -20,6 +21,7 @@ struct ForwarderEvents {
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
   PerEdgeSide<EdgeInput> edge_inputs;
+  TrafficCount received_count;
   std::size_t node_count = 0;
   std::size_t responsive_node_count = 0;
 

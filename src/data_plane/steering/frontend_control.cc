@@ -46,7 +46,7 @@ void FrontendControl::handle_message(const Member& sender, const proto::ControlM
 }
 
 void FrontendControl::handle_events(ForwarderEvents events) {
-  if (events.silent_owners) send_status(*events.silent_owners);
+  if (events.silent_owners) send_status(*events.silent_owners, events.received_count);
   for (auto& [controller, acknowledgement] : events.acknowledgements) {
     proto::ControlMessage message;
     *message.mutable_steer_acknowledgement() = std::move(acknowledgement);
@@ -115,11 +115,14 @@ void FrontendControl::send_subscription(bool is_periodic) {
   }
 }
 
-void FrontendControl::send_status(const std::set<OwnerId>& silent_owners) {
+void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
+                                  const TrafficCount& received_count) {
   proto::ControlMessage message;
   proto::FrontendStatus& status = *message.mutable_frontend_status();
   *status.mutable_frontend() = frontend_;
   status.set_sequence_number(++status_count_);
+  status.set_steered_packet_count(received_count.packet_count);
+  status.set_steered_byte_count(received_count.byte_count);
   for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);
   transport_.send_to_controllers(message);
 }

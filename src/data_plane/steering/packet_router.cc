@@ -69,6 +69,7 @@ void PacketRouter::handle_edge_batch(IngressSide side, std::span<const ReceivedD
   for (const ReceivedDatagram& datagram : datagrams) {
     const Verdict verdict = handle_datagram(datagram);
     if (!verdict) counters_.drops.count_drop(verdict.error());
+    counters_.received_bytes.increment(datagram.payload.size());
     if (flood_limiter_ != nullptr)
       flood_limiter_->record_datagram(side, datagram, verdict.has_value());
   }

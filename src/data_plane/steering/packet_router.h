@@ -17,6 +17,7 @@ namespace ipsecgw {
 struct PacketCounters {
   Counter received_from_peers;
   Counter received_from_tenants;
+  Counter received_bytes;  // Without those that the kernel has dropped.
   // The part of those received that the kernel has sent to workers.
   Counter steered_from_peers;
   Counter steered_from_tenants;

@@ -37,6 +37,11 @@ struct LocalClusterOptions {
   [[nodiscard]] bool uses_direct_path() const;
   // Returns the number, from 1, of the machine or failure domain of a node.
   [[nodiscard]] std::uint32_t get_machine_number(std::uint32_t node_number) const;
+  // Whether each node has a front end on its machine, which starts and stops with it.
+  [[nodiscard]] bool has_frontend_per_node() const {
+    return frontend_placement == FrontendPlacement::nodes && frontend_count == node_count &&
+           !machine_count;
+  }
 };
 
 // Each replaces the options that reader has: those up to settings, or the addresses and the edge.

@@ -64,10 +64,17 @@ Expected<FileDescriptor> lock_running_cluster(const fs::path& directory, Duratio
   }
 }
 
-Expected<ProcessRecord*> find_node(Manifest& manifest, std::string_view name) {
-  ASSIGN_OR_RETURN(ProcessRecord* const process, manifest.find_process(name));
-  if (process->role == ProcessRole::node) return process;
-  return make_error(ErrorCode::invalid_argument, "{} is not a data node", name);
+// Returns the node, and the front end that starts and stops with it, if any.
+Expected<std::vector<ProcessRecord*>> find_scaled_processes(Manifest& manifest,
+                                                            std::string_view name) {
+  ASSIGN_OR_RETURN(ProcessRecord* const node, manifest.find_process(name));
+  if (node->role != ProcessRole::node)
+    return make_error(ErrorCode::invalid_argument, "{} is not a data node", name);
+  if (!manifest.options.has_frontend_per_node()) return std::vector{node};
+  ASSIGN_OR_RETURN(
+      ProcessRecord* const frontend,
+      manifest.find_process(ProcessRecord{ProcessRole::frontend, node->number}.get_name()));
+  return std::vector{node, frontend};
 }
 
 LocalProcess describe_process(const fs::path& directory, const Manifest& manifest,
@@ -152,10 +159,11 @@ Expected<void> launch_missing_processes(const fs::path& directory, Manifest& man
   for (ProcessRecord& process : manifest.processes) {
     if (process.is_running()) continue;
     // A node that the autoscaler had added returns too, because its tunnels need the capacity.
-    const bool is_spare_node = process.role == ProcessRole::node &&
-                               process.number > manifest.options.node_count &&
-                               process.identity.pid == 0;
-    if (is_spare_node) continue;
+    const bool is_scaled =
+        process.role == ProcessRole::node ||
+        (process.role == ProcessRole::frontend && manifest.options.has_frontend_per_node());
+    if (is_scaled && process.number > manifest.options.node_count && process.identity.pid == 0)
+      continue;
     // Starting nodes would compete with this for the kernel's lock of network interfaces.
     RETURN_IF_ERROR(prepare_machine(manifest, process));
     missing_processes.push_back(&process);
@@ -281,17 +289,26 @@ Expected<void> LocalCluster::start_node(std::string_view name) const {
   ASSIGN_OR_RETURN(const FileDescriptor lock,
                    lock_running_cluster(directory_, options.node_start_delay));
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory_));
-  ASSIGN_OR_RETURN(ProcessRecord* const process, find_node(manifest, name));
-  if (!process->is_running()) RETURN_IF_ERROR(launch_and_record(directory_, manifest, *process));
-  return {};
+  ASSIGN_OR_RETURN(const auto processes, find_scaled_processes(manifest, name));
+  for (ProcessRecord* process : processes) {
+    if (!process->is_running()) RETURN_IF_ERROR(launch_and_record(directory_, manifest, *process));
+  }
+  if (!options.has_frontend_per_node()) return {};
+  RETURN_IF_ERROR(wait_for_edge_sockets(*this, manifest, *processes.back()));
+  return route_to_frontend_machines(manifest);
 }
 
 Expected<void> LocalCluster::stop_node(std::string_view name) const {
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_running_cluster(directory_, 0s));
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(directory_));
-  ASSIGN_OR_RETURN(ProcessRecord* const process, find_node(manifest, name));
-  RETURN_IF_ERROR(stop_processes({*process}));
-  process->identity = {};
+  ASSIGN_OR_RETURN(const auto processes, find_scaled_processes(manifest, name));
+  std::vector<ProcessRecord> running_processes;
+  for (ProcessRecord* process : processes) {
+    running_processes.push_back(*process);
+    process->identity = {};
+  }
+  RETURN_IF_ERROR(route_to_frontend_machines(manifest));
+  RETURN_IF_ERROR(stop_processes(running_processes));
   return manifest.save(directory_);
 }
 

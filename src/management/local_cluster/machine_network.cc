@@ -216,8 +216,9 @@ Expected<void> route_to_frontend_machines(const Manifest& manifest) {
   for (const IpAddress& address : get_edge_addresses(manifest)) {
     const std::string_view next_hop = address.is_ipv4() ? "169.254.0.2" : "fe80::2";
     std::string route = fmt::format("route replace {} table local", address.to_string());
-    for (std::uint32_t number = 1; number <= manifest.options.frontend_count; ++number) {
-      const std::string link = manifest.get_machine(number).edge_link;
+    for (const ProcessRecord& process : manifest.processes) {
+      if (process.role != ProcessRole::frontend || process.identity.pid == 0) continue;
+      const std::string link = manifest.get_machine(process.number).edge_link;
       commands +=
           fmt::format("neighbor replace {} lladdr {} dev {}\n", next_hop, machine_mac, link);
       route += fmt::format(" nexthop via {} dev {} onlink", next_hop, link);

@@ -87,12 +87,14 @@ Expected<void> Manifest::apply_options(const LocalClusterOptions& new_options) {
     last_block = std::max(last_block, process.first_port);
   }
   std::vector<ProcessRecord> new_processes;
+  const std::uint32_t node_count =
+      std::max(options.node_count, options.get_pool_options().max_node_count);
   for (const auto& [role, count] :
        {std::pair{ProcessRole::store, store_member_count},
         {ProcessRole::controller, options.controller_count},
-        {ProcessRole::frontend, options.frontend_count},
-        {ProcessRole::node,
-         std::max(options.node_count, options.get_pool_options().max_node_count)}}) {
+        {ProcessRole::frontend,
+         options.has_frontend_per_node() ? node_count : options.frontend_count},
+        {ProcessRole::node, node_count}}) {
     for (std::uint32_t number = 1; number <= count; ++number) {
       ProcessRecord& process = new_processes.emplace_back(ProcessRecord{role, number});
       if (const auto existing_process = find_process(process.get_name())) {

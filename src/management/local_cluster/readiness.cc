@@ -69,9 +69,10 @@ Expected<void> check_readiness(ApiClient& client, const LocalClusterOptions& opt
 }
 
 // A front end joins the cluster first, and opens its edge sockets when it has a steering table.
-Expected<void> check_edge_sockets(const Manifest& manifest) {
-  for (const ProcessRecord& process : manifest.processes) {
-    if (process.role != ProcessRole::frontend) continue;
+Expected<void> check_edge_sockets(const Manifest& manifest,
+                                  std::span<const ProcessRecord> processes) {
+  for (const ProcessRecord& process : processes) {
+    if (process.role != ProcessRole::frontend || process.identity.pid == 0) continue;
     const Endpoint endpoint = manifest.get_layout(process).get_endpoint(ProcessPort::metrics);
     boost::asio::ip::tcp::iostream stream;
     stream.expires_after(scrape_timeout);
@@ -100,12 +101,22 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
     Expected<void> readiness = check_store_members(store_client, manifest);
     if (!readiness && readiness.error().code == ErrorCode::failed_precondition) return readiness;
     if (readiness) readiness = check_readiness(*client, manifest.options);
-    if (readiness) readiness = check_edge_sockets(manifest);
+    if (readiness) readiness = check_edge_sockets(manifest, manifest.processes);
     if (readiness) return {};
     if (Clock::now() > deadline) {
       return make_error(ErrorCode::unavailable, "the cluster is not ready after {}: {}",
                         format_duration(start_timeout), readiness.error().to_string());
     }
+  }
+}
+
+Expected<void> wait_for_edge_sockets(const LocalCluster& cluster, const Manifest& manifest,
+                                     const ProcessRecord& frontend) {
+  for (const TimePoint deadline = Clock::now() + start_timeout;;
+       std::this_thread::sleep_for(poll_interval)) {
+    RETURN_IF_ERROR(check_process(cluster.get_state_directory(), frontend));
+    Expected<void> readiness = check_edge_sockets(manifest, {&frontend, 1});
+    if (readiness || Clock::now() > deadline) return readiness;
   }
 }
 

@@ -9,4 +9,8 @@ namespace ipsecgw {
 [[nodiscard]] Expected<void> wait_until_ready(const LocalCluster& cluster,
                                               const Manifest& manifest);
 
+[[nodiscard]] Expected<void> wait_for_edge_sockets(const LocalCluster& cluster,
+                                                   const Manifest& manifest,
+                                                   const ProcessRecord& frontend);
+
 }  // namespace ipsecgw

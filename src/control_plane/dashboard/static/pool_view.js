@@ -102,6 +102,18 @@ function createTransferItem(transfer) {
     createElement("time", {title: transfer.time}, formatTime(Date.parse(transfer.time))));
 }
 
+/** @param {Frontend[]} frontends */
+function describeGroups(frontends) {
+  return [...new Set(frontends.map((frontend) => frontend.group))].map((group) => {
+    const members = frontends.filter((frontend) => frontend.group === group);
+    if (group === null) return ["Failed", members.map((member) => member.name).join(", ")];
+    const committed = Math.max(...members.map((member) => member.committed_utilization));
+    const load = Math.max(...members.map((member) => member.utilization));
+    return [group, `${formatQuantity(members.length, "front end")}, ` +
+      `${formatPercent(committed)} committed, busiest ${formatPercent(load)}`];
+  });
+}
+
 /**
  * @param {ViewContext} context
  * @returns {View}
@@ -114,12 +126,14 @@ export function createPoolView({requestRefresh}) {
     {"10m": "10 minutes", "1h": "1 hour", "1d": "1 day", "7d": "7 days"}, requestRefresh);
   const transferList = createElement("ol",
     {"class": "entries transfers", "tabindex": 0, "data-empty": "No tunnel has moved yet."});
+  const groupList = createElement("ol", {"class": "entries", "data-empty": "No front end runs."});
   const element = createElement("div", {class: "stack"},
     createElement("h1", {class: "visually-hidden"}, "Pool"),
     statistics,
     createElement("div", {class: "columns"},
       createElement("div", {class: "stack"},
-        map.element, createCard("Demand and pool size, in nodes", [rangeSelect], chart.element)),
+        map.element, createCard("Demand and pool size, in nodes", [rangeSelect], chart.element),
+        createCard("Front-end groups", [], groupList)),
       createCard("Moves and failovers", [], transferList)));
   let isFirstRefresh = true;
   /** @type {ReturnType<listStatistics>} */
@@ -127,13 +141,19 @@ export function createPoolView({requestRefresh}) {
 
   /** @param {AbortSignal} signal */
   async function refreshData(signal) {
-    /** @type {[ClusterStatus, Pool, {samples: PoolSample[]}, {transfers: Transfer[]}]} */
-    const [cluster, pool, {samples}, {transfers}] = await Promise.all([
+    /**
+     * @type {[ClusterStatus, Pool, {samples: PoolSample[]}, {transfers: Transfer[]},
+     *   {items: Frontend[]}]}
+     */
+    const [cluster, pool, {samples}, {transfers}, frontends] = await Promise.all([
       fetchJson("cluster", signal),
       fetchJson("pool", signal),
       fetchJson(`pool/history?range=${rangeSelect.value}`, signal),
       fetchJson("pool/transfers", signal),
+      fetchJson("frontends", signal),
     ]);
+    updateChildren(groupList, describeGroups(frontends.items), ([name, detail]) => createElement(
+      "li", {}, createElement("strong", {}, name), createElement("span", {}, detail)));
     figures = listStatistics(cluster, pool);
     updateChildren(statistics, figures, createStatistic);
     chart.setPoints([...samples, pool].map((sample) => ({

@@ -69,6 +69,20 @@ class RateHistory {
   }
 }
 
+/** @param {Tenant} tenant */
+function describeSharedRates(tenant) {
+  /** @param {string | null} time */
+  const formatLimit = (time) => time ? formatDateTime(Date.parse(time)) : "now";
+  return {
+    "Tenant's committed rate": tenant.committed_rate && formatRate(tenant.committed_rate),
+    "Tenant's outbound committed rate":
+      tenant.outbound_committed_rate && formatRate(tenant.outbound_committed_rate),
+    "Tenant's peak rate": tenant.peak_rate && formatRate(tenant.peak_rate),
+    "Tenant's extra rate": tenant.extra_rate && `${formatRate(tenant.extra_rate)} from ` +
+      `${formatLimit(tenant.extra_rate_from)} until ${formatLimit(tenant.extra_rate_until)}`,
+  };
+}
+
 /** @param {Tunnel} tunnel */
 function listStatistics(tunnel) {
   const dropCount = tunnel.drops.reduce((sum, drop) => sum + drop.packets, 0);
@@ -88,8 +102,12 @@ function listStatistics(tunnel) {
 /**
  * Omits the fields that a tenant's token does not get.
  * @param {Tunnel} tunnel
+ * @param {Tenant} tenant
  */
-function listProperties(tunnel) {
+function listProperties(tunnel, tenant) {
+  const outboundRate = tunnel.outbound_committed_rate;
+  const rates = Object.entries({"Outbound committed rate": outboundRate && formatRate(outboundRate),
+    ...describeSharedRates(tenant)}).filter(([, value]) => value);
   return Object.entries({
     "Node": tunnel.node,
     "Fallback node": tunnel.fallback_node,
@@ -100,6 +118,7 @@ function listProperties(tunnel) {
     "Authentication": tunnel.authentication,
     "Gateway identity": tunnel.gateway_id,
     "Gateway address": tunnel.gateway_address,
+    ...Object.fromEntries(rates),
   }).filter(([, value]) => value !== undefined);
 }
 
@@ -128,7 +147,8 @@ function createEventItem(event) {
  */
 export function createTunnelView(tenant, name) {
   const title = `${tenant}/${name}`;
-  const path = `tenants/${encodeURIComponent(tenant)}/tunnels/${encodeURIComponent(name)}`;
+  const tenantPath = `tenants/${encodeURIComponent(tenant)}`;
+  const path = `${tenantPath}/tunnels/${encodeURIComponent(name)}`;
   const rates = new RateHistory();
   const chart = new TimeChart(RATE_SERIES, formatRate);
   const state = createElement("span", {role: "status"});
@@ -148,13 +168,13 @@ export function createTunnelView(tenant, name) {
 
   /** @param {AbortSignal} signal */
   async function refreshData(signal) {
-    /** @type {[Tunnel, {events: TunnelEvent[], advice: string | null}]} */
-    const [tunnel, {events, advice}] =
-      await Promise.all([fetchJson(path, signal), fetchJson(`${path}/events`, signal)]);
+    /** @type {[Tunnel, {events: TunnelEvent[], advice: string | null}, Tenant]} */
+    const [tunnel, {events, advice}, owner] = await Promise.all([fetchJson(path, signal),
+      fetchJson(`${path}/events`, signal), fetchJson(tenantPath, signal)]);
     eventList.dataset.empty = advice || "No event yet.";
     updateChildren(state, [tunnel.state], createBadge);
     updateChildren(statistics, listStatistics(tunnel), createStatistic);
-    updateChildren(properties, listProperties(tunnel), ([label, value]) => createElement(
+    updateChildren(properties, listProperties(tunnel, owner), ([label, value]) => createElement(
       "div", {}, createElement("dt", {}, label), createElement("dd", {}, value || "–")));
     tunnel.drops.sort((left, right) => right.packets - left.packets);
     updateChildren(drops, tunnel.drops, createDropItem);

@@ -63,6 +63,7 @@ OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
   node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
   while (node.workers_size() < options.worker_count) node.add_workers();
   put_record(&ClusterState::nodes, owner, record);
+  if (options.frontend_capacity) add_frontend("pool", *options.frontend_capacity, &node);
   return owner;
 }
 
@@ -73,18 +74,27 @@ void TestControlPlane::fail_node(const OwnerId& owner) {
 }
 
 void TestControlPlane::remove_node(const OwnerId& owner) {
-  node_records_.erase(owner);
   Transaction transaction;
+  const IncarnationId frontend = to_incarnation_id(node_records_[owner].node().incarnation());
+  if (get_state().frontends.find_entry(frontend) != nullptr)
+    get_state().frontends.add_delete(transaction, frontend);
+  node_records_.erase(owner);
   get_state().nodes.add_delete(transaction, owner);
   store_.apply_transaction({.writes = std::move(transaction.writes)});
 }
 
-void TestControlPlane::add_frontend(const std::string& group, const Rate& capacity) {
-  const auto incarnation = IncarnationId::generate(observer_.random);
+void TestControlPlane::add_frontend(const std::string& group, const Rate& capacity,
+                                    const proto::NodeDescriptor* node) {
+  const auto incarnation = node != nullptr ? to_incarnation_id(node->incarnation())
+                                           : IncarnationId::generate(observer_.random);
   proto::FrontendRecord record;
   *record.mutable_incarnation() = to_proto(incarnation);
   record.set_name(incarnation.to_string());
   record.set_failure_domain(record.name());
+  if (node != nullptr) {
+    record.set_name("frontend" + node->name().substr(node->name().find('-')));
+    record.set_failure_domain(node->failure_domain());
+  }
   record.mutable_group()->set_name(group);
   record.mutable_capacity()->set_bits_per_second(capacity.bits_per_second);
   record.mutable_capacity()->set_packets_per_second(capacity.packets_per_second);

@@ -16,6 +16,7 @@ struct TestNodeOptions {
   std::string failure_domain;  // Default: name.
   Rate capacity{1'000'000'000, 1'000'000};
   int worker_count = 1;
+  std::optional<Rate> frontend_capacity;  // Adds a front end to the machine of "node-N".
 };
 
 class TestControlPlane {
@@ -42,8 +43,9 @@ class TestControlPlane {
   void fail_node(const OwnerId& owner);
   void remove_node(const OwnerId& owner);
 
-  // The front end is a failure domain of its own.
-  void add_frontend(const std::string& group, const Rate& capacity);
+  // The front end is a failure domain of its own, or on the machine of node.
+  void add_frontend(const std::string& group, const Rate& capacity,
+                    const proto::NodeDescriptor* node = nullptr);
 
   // While shards are paused, no placement follows its assignment and no tunnel is removed.
   void set_shards_paused(bool is_paused);

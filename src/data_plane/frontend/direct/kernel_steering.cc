@@ -144,6 +144,8 @@ PerEdgeSide<bool> KernelSteering::collect_counts(PacketCounters& counters) {
       }
     }
   }
+  counters.received_bytes.increment(
+      collect_count([](SteeringCpuState & cpu) -> auto& { return cpu.steered_byte_count; }));
   return has_traffic;
 }
 
