@@ -25,6 +25,7 @@ from harness.traffic_history import Exchange, TrafficHistory
 
 pytestmark = pytest.mark.interop
 
+MAX_DUMMY_SIZE = 72  # The header, an IV and one block of AES-CBC, and the ICV of HMAC-SHA-512.
 PATH_MTU = 1300
 
 
@@ -103,9 +104,14 @@ class GuestOffice:
         assert self.traffic.get_duplicate_ping_count() == 0
         timing.check_outage(self.traffic.get_max_outage_seconds())
         state = self._guest.run_script("/bin/ip xfrm state; cat /proc/net/xfrm_stat")
-        for pattern in [*self._device.expected_sa_patterns,
-                        r"XfrmInStateSeqError\s+0\n", r"XfrmInStateProtoError\s+0\n"]:
+        for pattern in [*self._device.expected_sa_patterns, r"XfrmInStateSeqError\s+0\n"]:
             assert re.search(pattern, state), f"{self.tunnel_name} lacks {pattern}:\n{state}"
+        # Linux counts a dummy packet like a wrong ICV. A slow guest can idle long enough for one.
+        dummy_count = sum(len(packet.payload) <= MAX_DUMMY_SIZE
+                          for packet in self._read_history().outbound_esp)
+        [error_count] = map(int, re.findall(r"XfrmInStateProtoError\s+(\d+)", state))
+        print(f"{self.tunnel_name}: {dummy_count=} {error_count=}")
+        assert error_count <= dummy_count
 
     def _show_tunnel(self, field_name: str) -> str:
         return str(self._site.cluster.run_json(f"tunnel show {self.tunnel_name}")[field_name])
