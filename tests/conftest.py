@@ -18,8 +18,10 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
     """Run a test on each data path if it or one of its fixtures has the parameter data_path."""
     if "data_path" in metafunc.fixturenames:
-        metafunc.parametrize("data_path", metafunc.config.option.data_path or DATA_PATHS,
-                             scope="module")
+        data_paths = metafunc.config.option.data_path or DATA_PATHS
+        if metafunc.definition.get_closest_marker("one_data_path"):
+            data_paths = data_paths[:1]
+        metafunc.parametrize("data_path", data_paths, scope="module")
 
 
 @pytest.fixture(params=["untimed", pytest.param("timed", marks=pytest.mark.acceptance)])

@@ -18,7 +18,7 @@ from harness.pki import create_authority, issue_credential
 from harness.store import wait_for_new_generation
 from harness.traffic_history import Exchange
 
-pytestmark = pytest.mark.interop
+pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
 
 WITHOUT_RFC_7427 = "signature_authentication = no"
 

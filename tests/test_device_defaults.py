@@ -7,7 +7,7 @@ import pytest
 from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS
 from harness.office import RESPONDER_ONLY, Office
 
-pytestmark = pytest.mark.interop
+pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
 
 
 def start_device_expecting(office: Office, remote_id: str, **settings: str) -> None:

@@ -23,7 +23,7 @@ from harness.process import IN_NEW_SESSION, run_in_background, wait_until
 from harness.timing import Timing
 from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER
 
-pytestmark = pytest.mark.interop
+pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
 
 PEER_COUNT, NAT_PEER_COUNT = 2000, 50
 PSK = "the key of every peer"

@@ -1,15 +1,29 @@
 """ESP and VXLAN against Scapy, tenant isolation, and the counters of dropped packets."""
 
+import contextlib
 import dataclasses
+from collections.abc import Iterator
 
 import pytest
 
-from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, scrape_metrics
+from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster, scrape_metrics
 from harness.loopback_site import LoopbackSite
+from harness.namespace import NetworkNamespace
 from harness.process import wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
 
 AUTHENTICATION_FAILED = 24
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterator[Cluster]:
+    with (contextlib.closing(NetworkNamespace()) as namespace,
+          namespace.enter_with_calling_thread(),
+          manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster):
+        managed_cluster.run_json("cluster up", frontend_rate="400M", frontend_packet_rate="100k",
+                                 data_path=data_path, gateway_address="127.1.0.1",
+                                 vxlan_address="127.1.0.2")
+        yield managed_cluster
 
 
 @pytest.mark.parametrize("uses_esn", [False, True])

@@ -1,10 +1,11 @@
 """Anonymous network namespaces, which disappear with the processes in them."""
 
+import contextlib
 import ctypes
 import os
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.process import Value, run_command
@@ -18,6 +19,11 @@ def _enter_new_namespace() -> int:
         raise OSError(f"cannot create a network namespace: {os.strerror(ctypes.get_errno())}; "
                       "run pytest as root, as `make test` does with sudo")
     return threading.get_native_id()
+
+
+def _enter_namespace(descriptor: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(descriptor, CLONE_NEWNET) != 0:
+        raise OSError(f"setns: {os.strerror(ctypes.get_errno())}")
 
 
 class NetworkNamespace:
@@ -40,6 +46,16 @@ class NetworkNamespace:
     def call_function(self, function: Callable[[], Value]) -> Value:
         """Return the result of function, whose sockets belong to this namespace."""
         return self._thread.submit(function).result()
+
+    @contextlib.contextmanager
+    def enter_with_calling_thread(self) -> Iterator[None]:
+        with (open("/proc/thread-self/ns/net") as original,
+              open(f"/proc/{self._thread_id}/ns/net") as target):
+            _enter_namespace(target.fileno())
+            try:
+                yield
+            finally:
+                _enter_namespace(original.fileno())
 
     def open_udp_socket(self) -> socket.socket:
         return self.call_function(lambda: socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
