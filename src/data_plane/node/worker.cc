@@ -73,7 +73,7 @@ void Worker::handle_segments(std::span<const ReceivedDatagram> datagrams, TimePo
   const std::span<const ReceivedRecord> records = link_.read_segments(datagrams);
   relayed_packets_.clear();
   for (const ReceivedRecord& record : records) {
-    if (is_packet_record(record)) relayed_packets_.push_back(to_packet(record));
+    if (is_packet_record(record)) append_packet(record, relayed_packets_);
   }
   // Packets go first, so an end marker takes effect after every packet that preceded it.
   process_packets(relayed_packets_, datagrams, current_time);

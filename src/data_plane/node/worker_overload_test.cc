@@ -1,8 +1,11 @@
 // A worker's load reports, its policing and its feedback to the front ends.
 #include <gmock/gmock.h>
 
+#include "data_plane/node/testing/memory_edge_output.h"
 #include "data_plane/node/testing/test_tunnel.h"
 #include "data_plane/node/worker.h"
+#include "data_plane/packet_io/link/link_format.h"
+#include "data_plane/packet_io/link/steered_format.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
@@ -50,7 +53,7 @@ class WorkerOverloadTest : public testing::Test {
     proto::ChildSa inbound_sa = make_test_sa(1);
   };
 
-  WorkerOverloadTest() {
+  explicit WorkerOverloadTest(bool is_direct = false) : is_direct_(is_direct) {
     frontend_.add_member(make_link_member_id(worker_id), {});
     *command_.mutable_worker() = to_proto(worker_id);
     *command_.mutable_spec()->mutable_committed_rate() =
@@ -78,15 +81,25 @@ class WorkerOverloadTest : public testing::Test {
     }
   }
 
+  void report_congestion() {
+    proto::OverloadFeedback feedback;
+    feedback.set_is_congested(true);
+    write_feedback(frontend_, make_link_member_id(worker_id), feedback);
+  }
+
   [[nodiscard]] std::uint64_t get_drop_count(DropReason reason) const {
     return counters_.drops.get_count(reason);
   }
 
+  bool is_direct_;
+  MemoryEdgeOutput edge_output_{
+      std::make_shared<MemoryEdgeInterface>(MemoryEdgeInterface{[](const auto& /*datagrams*/) {}})};
   TimePoint time_{1h};
   SeededRandom random_{1};
   WorkerCounters counters_;
   RecordingOutput worker_output_;
-  Worker worker_{{0, make_options(), worker_output_, worker_output_, random_, counters_},
+  Worker worker_{{0, make_options(), worker_output_, worker_output_, random_, counters_,
+                  is_direct_ ? &edge_output_ : nullptr},
                  make_directive(),
                  time_};
   proto::AcquireCommand command_ = make_test_command();
@@ -173,6 +186,29 @@ TEST_F(WorkerOverloadTest, AsksFrontendToLimitOnlyWhatItSheds) {
   limits_.clear();
   run_traffic(rate_limit_lifetime, {.inbound = 1, .outbound = 5, .forged = 5});
   EXPECT_THAT(limits_, testing::IsEmpty());
+}
+
+struct DirectWorkerOverloadTest : WorkerOverloadTest {
+  DirectWorkerOverloadTest() : WorkerOverloadTest(/*is_direct=*/true) {}
+};
+
+TEST_F(DirectWorkerOverloadTest, ShedsOnlyRelayedPacketsForACongestedFrontend) {
+  const Bytes payload = make_vxlan_datagram({.vni = test_vni}, make_outbound_packet(0));
+  SteeredFields fields{
+      steered_kind_tenant, test_tunnel_index, /*counter=*/0,
+      make_link_id(make_link_member_id(frontend_id), make_link_member_id(worker_id)),
+      make_endpoint(test_vtep)};
+  while (fields.counter < 2000) {
+    report_congestion();
+    run_traffic(1ms, {.inbound = 4});
+    for (int count = 0; count < 4; ++count, ++fields.counter) {
+      Bytes datagram = make_steered_datagram(fields, payload);
+      const ReceivedDatagram received{.source = frontend_endpoint, .payload = datagram};
+      worker_.handle_link_datagrams({&received, 1}, time_);
+    }
+  }
+  EXPECT_GT(get_drop_count(DropReason::above_fair_share), 500);
+  EXPECT_EQ(counters_.outbound.packets.get_value(), fields.counter);
 }
 
 }  // namespace

@@ -28,8 +28,8 @@ class RateEnforcer {
   void start_batch(std::size_t packet_count, Duration oldest_delay, Duration newest_delay,
                    TimePoint current_time);
 
-  // While is_overloaded(), call it before admit_packet() with the packet's two front ends. Dropping
-  // a packet that passes no congested thread would relieve none.
+  // While is_overloaded(), call it before admit_packet() with the front ends that relay the packet,
+  // or zero. Dropping a packet that passes no congested thread would relieve none.
   void set_packet_path(ClassMeters& meters, LinkMemberId ingress, LinkMemberId egress) const;
 
   // Charges no bucket. Once an admitted packet is processed, call one of the charge methods.

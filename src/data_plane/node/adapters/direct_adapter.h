@@ -22,6 +22,7 @@ class DirectAdapter final : public PacketOutput {
   }
   FlushResult flush_output() override;
   [[nodiscard]] bool is_operational() const override { return edge_.is_operational(); }
+  [[nodiscard]] bool is_relay() const override { return false; }
 
  private:
   EdgeOutput& edge_;

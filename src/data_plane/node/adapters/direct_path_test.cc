@@ -251,6 +251,30 @@ TEST_F(DirectPathTest, ReleaseWaitsForABusyInterface) {
   EXPECT_TRUE(std::ranges::is_sorted(packets, {}, &DecryptedPacket::id));
 }
 
+// The release takes one network delay, and the target's ledger round two.
+TEST_F(DirectPathTest, MoveKeepsOrderIfTheSourcesPathIsLessThanThreeDelaysLonger) {
+  auto& send_datagrams = edge_interfaces[0]->send_datagrams;
+  send_datagrams = [this, send_datagrams](std::vector<SentEdgeDatagram> datagrams) {
+    loop.post_delayed_task(3 * network_delay - 1us,
+                           std::bind_front(send_datagrams, std::move(datagrams)));
+  };
+  place_tunnel(worker);
+  PacketId packet_count = 0;
+  Timer traffic_timer(loop);
+  traffic_timer.start_periodic(10us, [&] {
+    send_inbound(++packet_count);
+    send_outbound(packet_count);
+  });
+  loop.run_for(settle_time);
+  move_tunnel(get_worker(1));
+  loop.run_for(settle_time);
+  traffic_timer.cancel();
+  EXPECT_THAT(collect_delivered_ids(), SizeIs(packet_count));
+  EXPECT_THAT(collect_sent_packets(), SizeIs(packet_count));
+  EXPECT_TRUE(std::ranges::is_sorted(collect_delivered_ids()));
+  EXPECT_TRUE(std::ranges::is_sorted(collect_sent_packets(), {}, &DecryptedPacket::id));
+}
+
 TEST_F(DirectPathTest, AnswersNoProbeWithoutAnOutwardLink) {
   for (const bool is_operational : {false, true}) {
     edge_interfaces[0]->is_operational = is_operational;

@@ -10,17 +10,18 @@ namespace ipsecgw {
   return record.type == LinkRecordType::esp_packet || record.type == LinkRecordType::tenant_packet;
 }
 
-// Requires is_packet_record(). The result aliases the payload.
-[[nodiscard]] inline Packet to_packet(const ReceivedRecord& record) {
-  return {.bytes = record.payload,
-          .ingress = record.sender,
-          .tunnel_index = record.tunnel_index,
-          .vni = record.vni,
-          .source = record.endpoint,
-          .is_esp = record.type == LinkRecordType::esp_packet,
-          .is_from_aggregate = record.is_from_aggregate,
-          .is_forwarded = record.is_forwarded,
-          .outer_ds_field = record.ds_field};
+// Requires is_packet_record(). The packet aliases the payload.
+inline void append_packet(const ReceivedRecord& record, std::vector<Packet>& packets) {
+  Packet& packet = packets.emplace_back();
+  packet.bytes = record.payload;
+  packet.ingress = record.sender;
+  packet.tunnel_index = record.tunnel_index;
+  packet.vni = record.vni;
+  packet.source = record.endpoint;
+  packet.is_esp = record.type == LinkRecordType::esp_packet;
+  packet.is_from_aggregate = record.is_from_aggregate;
+  packet.is_forwarded = record.is_forwarded;
+  packet.outer_ds_field = record.ds_field;
 }
 
 // Sends through the egress front end. A barrier is an echo request, and it is the echo response on
@@ -38,6 +39,7 @@ class RelayAdapter final : public PacketOutput {
   Expected<void, DropReason> return_packet(FrontendId frontend, const Packet& packet) override;
   FlushResult flush_output() override;
   [[nodiscard]] bool is_operational() const override { return true; }
+  [[nodiscard]] bool is_relay() const override { return true; }
 
  private:
   LinkPort& link_;

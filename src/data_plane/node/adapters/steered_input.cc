@@ -40,7 +40,7 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   packet.source.port =
       is_udp ? read_big_endian<std::uint16_t>(&bytes[ip_header_size]) : raw_esp_port;
   packet.is_esp = steered.is_esp;
-  packet.has_vtep_source = !steered.is_esp;
+  packet.is_steered = true;
   packet.outer_ds_field = get_ds_field(bytes);
   return {};
 }

@@ -18,9 +18,9 @@ struct Packet {
   TimePoint arrival_time;        // Set by its admission.
   TunnelIndex tunnel_index = 0;  // For ESP, the classification takes it from the SPI.
   Vni vni = 0;                   // Of a tenant packet.
-  Endpoint source;               // The peer, or the VTEP if has_vtep_source.
+  Endpoint source;               // The peer, or a steered tenant packet's VTEP.
   bool is_esp = false;
-  bool has_vtep_source = false;    // The relay checks the VTEP and does not pass it on.
+  bool is_steered = false;         // It has passed no thread of its ingress.
   bool is_from_aggregate = false;  // Cut from a TCP aggregate, so it may be cut again.
   bool is_forwarded = false;       // The tunnel's previous worker has returned it.
   bool is_expedited = false;       // Set by its admission, and for ESP corrected by its decryption.

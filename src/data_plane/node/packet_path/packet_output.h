@@ -63,6 +63,8 @@ class PacketOutput {
   [[nodiscard]] virtual FlushResult flush_output() = 0;
   // Returns false while nothing can leave.
   [[nodiscard]] virtual bool is_operational() const = 0;
+  // Whether datagrams pass the thread of their egress front end.
+  [[nodiscard]] virtual bool is_relay() const = 0;
 };
 
 }  // namespace ipsecgw

@@ -35,7 +35,7 @@ std::uint8_t get_visible_ds_field(const Packet& packet) {
 // not appear in that tunnel's totals or budgets.
 Expected<void, DropReason> check_tenant_network(const HostedTunnel& tunnel, const Packet& packet) {
   if (packet.vni != tunnel.settings.vni) return make_unexpected(DropReason::vni_mismatch);
-  if (packet.has_vtep_source && !tunnel.settings.routes.has_vtep(packet.source.address)) {
+  if (packet.is_steered && !tunnel.settings.routes.has_vtep(packet.source.address)) {
     return make_unexpected(DropReason::unknown_vtep);
   }
   return {};
@@ -111,8 +111,10 @@ void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
   packet.is_expedited = is_expedited_forwarding(get_visible_ds_field(packet));
   const MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
   if (enforcer_.is_overloaded()) [[unlikely]] {
-    enforcer_.set_packet_path(tunnel.meters.classes[metered_packet.traffic_class], packet.ingress,
-                              tunnel.egress.select_frontend().value_or(packet.ingress));
+    const auto egress = context_.output.is_relay() ? tunnel.egress.select_frontend() : std::nullopt;
+    enforcer_.set_packet_path(tunnel.meters.classes[metered_packet.traffic_class],
+                              packet.is_steered ? FrontendId{} : packet.ingress,
+                              egress.value_or(FrontendId{}));
   }
   const auto admission = enforcer_.admit_packet(tunnel.meters, metered_packet);
   if (!admission) return context_.count_drop(tunnel, admission.error());
