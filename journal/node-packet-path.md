@@ -54,3 +54,45 @@ in every variant, so these runs cannot show whether they would meet it.
   silent peers, changed peer endpoints and SAs near their limits.
 - An idle node used 1.5% of a core and 34 MB, against goals of 1% and 50 MiB. The worker's 94 wake-ups a
   second for heartbeats and probes took 0.8%, and gRPC with the control thread took 0.7%.
+
+## Two data paths, one worker
+
+`PacketPath` was one class in four files that read and wrote link records. It is now three stages around a `Packet` and a
+`PacketOutput`, and each data path is an adapter. Every test of the worker runs on both.
+
+- **Offloads are finished in the adapter.** A steered tenant packet may need its checksum, segmentation or an ECN mark, and
+  its memory is read-only. Doing that in the output buffer would save one copy for kernel VTEPs, but every later step, and
+  the return of a late packet, would have to know about unfinished packets. Only packets that must change are copied.
+- **One budget replaces three limits.** A queue may hold what the commitment explains and a third of the unused part of a
+  64 MiB pool. That gives one tunnel the same 16 MiB as before. The cap of 512 MiB is gone, so the bound is now the pool and
+  half a second of the worker's commitments.
+- **Waiting ESP is charged as of its arrival.** Charging at the time of decryption would drop a conforming backlog above
+  250 ms. Charging without dropping would let one buffer put a slow tunnel into debt for minutes.
+- **Duplicates.** ESP needs only its replay window. Tenant packets use the link's counter, with a window of 131,072 because
+  a front end's CPUs take counters and send in different orders. The parts of a split aggregate share a counter, so a
+  hash of the content tells them apart, and a separate kind in the header spares single packets that hash. Two parts that
+  are identical in every byte, which needs an IPv6 VTEP, count as duplicates.
+
+### Speed
+
+`node_benchmark` now has three witnesses, steered datagrams and input that is larger than a core's cache. AES-256-GCM, on
+a 2.8 GHz Xeon VM whose other cores were busy. The same binary took 520 to 1,100 ns within an hour, so each figure is
+the median ratio of 15 alternating pairs, and a change below about 6% is noise.
+
+| Change, each against the one before | `mixed`, 2,000 tunnels | Aggregates inbound | Aggregates outbound |
+|---|---|---|---|
+| Start, ns per packet | 1,022 | 967 | 832 |
+| Packets and headers are built in place | 0.94 | 0.94 | 1.01 |
+| Headers and payloads are prefetched | 0.91 | 0.95 | 0.84 |
+| Tunnels are in huge pages, loaded once per run and between other packets | 1.03 | 0.99 | 0.94 |
+| Route bounds are compared as integers | 0.93 | 0.89 | 0.97 |
+| Plaintext is sent from where it waited for the ledger | 1.00 | 0.90 | 1.05 |
+| End, ns per packet | 844 | 693 | 679 |
+| Start and end in an earlier series of six | 885, 560 | 744, 480 | 715, 492 |
+
+- The profile blamed copies of structures whose fields had just been written, because such a load waits for the stores.
+  Removing them gained less than the profile showed: much of that wait was for the packet's own cache misses.
+- The tunnel's prefetch was the largest item after the cipher and the parser, and spreading it out gained nothing.
+- An outbound packet is still copied once, into the output, because its hop limit changes and the cipher takes one buffer.
+- With the benchmark of 0.2.0, the relay's worker takes 0.93 of that release's time (50 pairs).
+- In `single_tunnel.yaml` the worker then carried 8.9 Gbit/s in one run, with 34% of its time in AES-GCM and 9% in the kernel's zeroing of pages.

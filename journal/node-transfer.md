@@ -90,3 +90,21 @@ Each rule was removed in turn. The random test runs 12 seeds of moves, seals, re
 The random test never lets a tunnel idle, so it cannot see a skipped registration. The first rule with no
 failure has a second guard, as the response names its source. The other showed a gap, for which
 `IgnoresResponseThatWasDelayedFromEarlierAcquire` was added.
+
+## Order without an egress front end
+
+On the relay, an echo shows that the source's last packet has left. A direct source can only know that its interface has
+taken it, and releases after that. The release and the target's ledger round then act as a guard time.
+
+In a simulated move at 100,000 packets/s, with 50 µs per hop:
+
+| The source's way out is slower by | Packets that arrive late, all of them outside a window of 32 |
+|---|---|
+| 140 µs, 200 µs | 0 |
+| 400 µs | 14 |
+| 600 µs | 34 |
+| 1 ms | 74 |
+
+There is no further guard time. On shortest paths, two nodes' distances to a peer differ by at most the distance between
+them, which the release itself travels. What remains is a queue behind the source's interface, and a fixed time would
+lengthen every pause without bounding that queue.

@@ -116,11 +116,37 @@ replayed or has an unknown SPI is charged to one of its tunnel's two budgets:
 | The peer's current address | 125% of the commitment, and 20 packets/s |
 | Any other | 10% of the commitment, and 20 packets/s |
 
-| A tunnel's packets wait for | Its buffer holds |
-|---|---|
-| A move or a failover | 100 ms of its commitment in both directions, or 16 MiB if that is more |
-| The keys of a new SA, or sequence numbers | 500 ms of it, or 16 MiB |
-
-A worker holds at most 512 MiB in all, and from 64 MiB accepts only packets within those times. It drops the rest as
-`tunnel_buffer_full`. After the wait it forwards the first 8 MiB as fast as it can, and the remainder at 2 Gbit/s above the
+`node-packet-path.md` has the budget for packets that wait for a move or for keys. After the wait a worker forwards the first 8 MiB as fast as it can, and the remainder at 2 Gbit/s above the
 rate of arrival.
+
+## Expedited forwarding
+
+Beside eight TCP streams in each direction under a 10 Mbit/s peak, 13% and 16% of 1,200 marked pings were lost, in one run on each
+data path. Strict priority would need a shaper. Instead a marked packet may overdraw a bucket by its depth, so the unmarked
+ones find it empty first. The same test then lost none, and TCP alone still reached 96-99% of the peak.
+
+Networks clear the outer DSCP, so inbound ESP is checked against the peak rate again after its decryption. The cost is that
+a flood above a peak rate is decrypted until it overloads the worker. From then on the outer mark decides.
+
+## Queues with round robin and CoDel
+
+The intention was to replace the detector and the shares by queues: committed packets first, then deficit round robin between
+tenants, each with CoDel and a limit of 10,240 packets. Commit dc0581c has a model of it, and runs the real `RateEnforcer` on the
+same floods. The worker forwards 100,000 packets/s in virtual time, and one tenant sends a commitment of 30% of that.
+Neither mechanism dropped a committed packet. Each cell has the enforcer, then the queues, over 5 s:
+
+| Load | Forwarded, thousands | Longest delay of committed packets, ms | Of the busiest flood, ms |
+|---|---|---|---|
+| 110%, one flood | 486, 485 | 44, 1.3 | 44, 153 |
+| 110%, 100 tenants | 498, 484 | 44, 1.3 | 44, 1,979 |
+| 300%, one flood | 472, 444 | 27, 0.6 | 27, 175 |
+| 300%, 100 tenants | 479, 434 | 62, 0.8 | 62, 4,933 |
+| 95% and a stall of 60 ms | 0 and 168 packets dropped | 60, 60 | 60, 349 |
+
+Queues are far better for the delay of committed packets. They forward up to 9% less, by the model's assumed cost of a copy.
+CoDel's drop rate rises too slowly for senders that ignore loss, so only the length limit bounds their queues. The model has
+no TCP, for which CoDel is meant, and a shared limit would shorten those delays.
+
+The queues were not built into the worker, because they would replace too little. A congested relaying front end has its
+queue on another machine, so it still needs the shares and the detector. The limits at the front ends are still needed to
+protect the worker's receive buffer.
