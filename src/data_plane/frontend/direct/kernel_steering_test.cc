@@ -25,6 +25,7 @@ using testing::Pair;
 
 constexpr std::size_t ethernet_header_size = 14;
 constexpr std::size_t link_headers_size = ipv4_header_size + udp_header_size;
+constexpr Duration fence_duration = SteeringFence::visibility_time + SteeringFence::guard_time;
 
 enum class Action : std::uint8_t { ignored, dropped, steered };
 
@@ -175,7 +176,6 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
       check_steered_packet(result, packet, *recipient);
     } else if (result.action != Action::ignored) {
       // The worker finds what is malformed beyond the fixed inner header.
-      if (result.action == Action::steered) next_counters_.clear();
       const DropReason reason = take_kernel_drop().value_or(DropReason::malformed_ip_packet);
       EXPECT_EQ(counters_.drops.get_count(reason), relay_drop_counts_[reason] + 1)
           << to_string(reason);
@@ -198,7 +198,8 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
     write_big_endian(&expected[0], is_esp ? get_tunnel_index(read_big_endian<Spi>(payload.data()))
                                           : record.tunnel_index);
     expected[0] = is_esp ? steered_kind_esp : steered_kind_tenant;
-    write_big_endian(&expected[4], next_counters_.try_emplace(worker.id, counter).first->second++);
+    write_big_endian(&expected[4], counter);
+    EXPECT_TRUE(used_counters_.emplace(worker.id, counter).second) << "counter=" << counter;
     write_big_endian(&expected[8], make_link_id(frontend_link_id_, make_link_member_id(worker.id)));
     expected.insert(expected.end(), packet.begin(), packet.end());
     EXPECT_EQ(result.packet, make_datagram_packet(make_endpoint("10.9.0.1:1"), worker.endpoint,
@@ -207,7 +208,7 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
 
   MacAddress destination_mac_;  // Initially that of the loopback interface.
   std::map<DropReason, std::uint64_t> relay_drop_counts_;
-  std::map<WorkerId, std::uint32_t> next_counters_;
+  std::set<std::pair<WorkerId, std::uint32_t>> used_counters_;
 };
 
 // Its addresses differ in few bits, so that prefixes nest and coincide.
@@ -271,10 +272,7 @@ TEST_F(KernelSteeringTest, AgreesWithTheRelayOnEveryPacketWhileTheTableChanges) 
     add_tunnel(update, target, 1 + random.draw_below(4), random.draw_prefix().to_string())
         .set_route_priority(1);
     apply_update(update);
-    finish_iteration();
-    // End markers follow their fence.
-    time_ += SteeringFence::guard_time;
-    finish_iteration();
+    run_for(fence_duration);
     for (Worker& worker : workers_) worker.records.clear();
 
     for (int count = 0; count < 20; ++count) {
@@ -351,11 +349,11 @@ TEST_F(KernelSteeringTest, DivertsToTheStandbyOfARemovedWorker) {
 
 TEST_F(KernelSteeringTest, SendsTheEndMarkerAfterTheFence) {
   steer_tunnel(make_tunnel_target(1, initial_epoch + 1, workers_[2].id));
-  EXPECT_LE(finish_iteration(), time_ + SteeringFence::guard_time);
+  EXPECT_LE(finish_iteration(), time_ + fence_duration);
   EXPECT_EQ(run_program(make_nat_t_packet(make_esp_packet(1))).get_port(),
             workers_[2].endpoint.port);
   EXPECT_THAT(workers_[0].records, IsEmpty());
-  run_for(SteeringFence::guard_time);
+  run_for(fence_duration);
   ASSERT_EQ(workers_[0].records.size(), 1U);
   EXPECT_EQ(workers_[0].records[0].first.type, LinkRecordType::end_marker);
 }
@@ -437,7 +435,7 @@ TEST_F(KernelSteeringTest, MarksAllButCommitmentsBeyondTheBudgetOfAWorker) {
       count_unmarked_packets(make_vxlan_packet(make_tenant_payload("10.1.0.1:1")), 5000);
 
   const double elapsed_seconds = to_seconds(Clock::now() - start_time);
-  EXPECT_LE(forged_count, 2 + elapsed_seconds);
+  EXPECT_LE(forged_count, 34 + elapsed_seconds);  // A CPU checks the budget every 32 packets.
   EXPECT_GE(flood_count, 250);
   EXPECT_LE(flood_count, 270 + 1000 * elapsed_seconds);
   EXPECT_EQ(count_unmarked_packets(make_nat_t_packet(make_esp_packet(1)), 250), 250);

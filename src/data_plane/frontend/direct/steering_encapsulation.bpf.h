@@ -17,6 +17,7 @@ struct Frame {
 
   __u32 path;
   __u32 output_index;
+  __u32 counter;
   __u32 is_excess;
 };
 
@@ -121,7 +122,7 @@ static __always_inline int write_headers(const struct SteeringContext* context,
 static __always_inline int write_encapsulation(const struct SteeringContext* context,
                                                const struct Frame* frame,
                                                const struct SteeringPacket* packet,
-                                               struct WorkerEntry* worker) {
+                                               const struct WorkerEntry* worker) {
   const __u8 tenant_kind =
       frame->segment_size != 0 ? steered_kind_tenant_aggregate : steered_kind_tenant;
   const __u32 index = packet->tunnel_index;
@@ -129,7 +130,7 @@ static __always_inline int write_encapsulation(const struct SteeringContext* con
       .kind = packet->is_from_tenant ? tenant_kind : steered_kind_esp,
       .tunnel_index = {index >> 16 | (frame->is_excess ? steered_excess_flag : 0), index >> 8,
                        index},
-      .counter = bpf_htonl(__sync_fetch_and_add(&worker->counter, 1)),
+      .counter = bpf_htonl(frame->counter),
       .link_id = worker->link_id};
   return config.is_link_ipv4 ? write_headers(context, frame, &steered, worker, 1)
                              : write_headers(context, frame, &steered, worker, 0);

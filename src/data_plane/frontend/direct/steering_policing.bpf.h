@@ -39,7 +39,7 @@ static __always_inline int is_committed(const struct SteeringPacket* packet,
                             charge));
 }
 
-// In both functions, charge has the coarse time. Without overload they use only the worker's entry.
+// In both functions, charge has the coarse time.
 static __always_inline enum SteeringVerdict apply_worker_limits(const struct WorkerEntry* worker,
                                                                 const struct SteeringPacket* packet,
                                                                 struct MeterCharge charge) {
@@ -53,10 +53,26 @@ static __always_inline enum SteeringVerdict apply_worker_limits(const struct Wor
   return apply_tunnel_limits(entry, account->limit_meters, packet, charge);
 }
 
-// Traffic within the worker's budget is too little to fill its queue, and so is not classified.
-static __always_inline int is_excess(struct WorkerEntry* worker,
-                                     const struct SteeringPacket* packet,
-                                     struct MeterCharge charge) {
-  return !charge_meter(&worker->meter, config.worker_cost, worker_burst_nanoseconds, charge) &&
-         !is_committed(packet, charge);
+// Returns the credit, in which next_counter is for this packet. Traffic within the worker's budget
+// is too little to fill its queue, and so needs no call of is_committed().
+static __always_inline struct LinkCredit* charge_link(struct WorkerEntry* worker, __u32 worker_slot,
+                                                      struct MeterCharge charge) {
+  enum { max_packet_count = 32 };
+  const __u32 index = worker_slot % link_credit_count;
+  struct LinkCredit* credit = bpf_map_lookup_elem(&link_credits, &index);
+  if (!credit) return 0;
+  if (credit->worker_slot == worker_slot) {
+    credit->packet_count += charge.packet_count;
+    credit->byte_count += charge.byte_count;
+    if (credit->time == charge.time && credit->packet_count < max_packet_count) return credit;
+    charge.packet_count = credit->packet_count;
+    charge.byte_count = credit->byte_count;
+  }
+  *credit =
+      (struct LinkCredit){.time = charge.time,
+                          .worker_slot = worker_slot,
+                          .next_counter = __sync_fetch_and_add(&worker->counter, max_packet_count),
+                          .is_within_budget = charge_meter(&worker->meter, config.worker_cost,
+                                                           worker_burst_nanoseconds, charge)};
+  return credit;
 }

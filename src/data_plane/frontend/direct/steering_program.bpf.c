@@ -180,7 +180,10 @@ static __always_inline enum Outcome forward_packet(const struct SteeringContext*
   const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size};
   verdict = apply_worker_limits(worker, packet, charge);
   if (verdict != verdict_accepted) return count_verdict(cpu, frame, packet, verdict);
-  frame->is_excess = is_excess(worker, packet, charge);
+  struct LinkCredit* credit = charge_link(worker, packet->worker_slot, charge);
+  if (!credit) return outcome_ignored;
+  frame->counter = credit->next_counter++;
+  frame->is_excess = !credit->is_within_budget && !is_committed(packet, charge);
   const enum HeaderRoom room = add_header_room(context, frame);
   if (room == header_room_refused) return outcome_ignored;
   if (room == header_room_malformed || !write_encapsulation(context, frame, packet, worker)) {
@@ -216,10 +219,8 @@ static __always_inline enum Outcome steer_frame(const struct SteeringContext* co
     return outcome_ignored;
   }
 
-  // The exchange is a full barrier: either the agent sees the odd value, or this run sees the
-  // target that the agent wrote before it looked.
   const __u64 run_sequence = cpu->run_sequence;
-  __sync_lock_test_and_set(&cpu->run_sequence, run_sequence + 1);
+  *(volatile __u64*)&cpu->run_sequence = run_sequence + 1;
   const enum Outcome outcome = forward_packet(context, cpu, frame, &packet, time);
   *(volatile __u64*)&cpu->run_sequence = run_sequence + 2;
   return outcome;

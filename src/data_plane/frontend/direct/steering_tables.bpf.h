@@ -26,6 +26,25 @@
 
 struct SteeringProgramConfig config SEC(".data.config");
 
+// What a CPU may send to a worker without writing to the worker's entry, which all CPUs share.
+struct LinkCredit {
+  __s64 time;  // It holds for one step of the coarse clock, so its counters are never old.
+  __u32 worker_slot;
+  __u32 next_counter;
+  __u32 packet_count;  // Sent so far.
+  __u32 byte_count;
+  __u32 is_within_budget;
+};
+
+enum { link_credit_count = 256 };
+
+struct {
+  __uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
+  __uint(max_entries, link_credit_count);
+  __type(key, __u32);
+  __type(value, struct LinkCredit);
+} link_credits SEC(".maps");
+
 // The kernel pads an array's values to 8 bytes.
 struct TargetPair {
   __u32 targets[2];

@@ -24,7 +24,7 @@ enum { steered_excess_flag = 0x80 };
 struct SteeredHeader {
   __u8 kind;
   __u8 tunnel_index[3];  // Big-endian, in the lower 20 bits.
-  // Counts the packets of this link on all CPUs. It wraps, and never restarts under one link_id.
+  // Unique on this link until it wraps. Each CPU takes ranges of values, and may leave some unused.
   // The segments of a GSO aggregate share one value.
   __be32 counter;
   __be64 link_id;  // make_link_id(front end, worker)
