@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <map>
 #include <vector>
@@ -106,7 +107,8 @@ class SteeringTable {
   std::uint64_t stream_number_ = 0;
   std::uint64_t complete_stream_number_ = 0;
   std::map<OwnerId, Node> nodes_;
-  absl::flat_hash_map<Vni, Network> networks_;  // Those with a configuration or a route.
+  // Those with a configuration or a route. Moving them in a rehash would stall the thread.
+  absl::node_hash_map<Vni, Network> networks_;
   absl::btree_map<TunnelIndex, Tunnel> tunnels_;
   absl::flat_hash_map<OwnerId, std::size_t> tunnel_counts_;  // Without zeros.
   WorkerTable workers_;
