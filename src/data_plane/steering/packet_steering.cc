@@ -58,7 +58,8 @@ SteeringVerdict police_packet(const TunnelLimits& limits,
                               std::span<MeterState, steering_class_count> meters,
                               const SteeringPacket& packet, TimePoint time) {
   return apply_tunnel_limits(&limits, meters.data(), &packet,
-                             {to_steering_time(time), /*packet_count=*/1, packet.payload_size});
+                             {to_steering_time(time), /*packet_count=*/1, packet.payload_size,
+                              /*max_nanoseconds=*/UINT64_MAX});
 }
 
 bool has_tunnel_to(const SteeringTable& table, Vni vni, const IpAddress& destination) {

@@ -281,7 +281,8 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict find_packet_worker(
 
 // Several CPUs may charge one meter.
 IPSECGW_STEERING_INLINE void add_meter_charge(__s64* charged_until, __s64 full_time,
-                                              __u64 nanoseconds) {
+                                              __u64 nanoseconds, __u64 max_nanoseconds) {
+  if (nanoseconds > max_nanoseconds) nanoseconds = max_nanoseconds;
   if (*charged_until < full_time) {
     *charged_until = full_time + (__s64)nanoseconds;
   } else {
@@ -294,6 +295,7 @@ struct MeterCharge {
   __s64 time;
   __u32 packet_count;
   __u32 byte_count;
+  __u64 max_nanoseconds;
 };
 
 // Returns whether the meter has any credit, and if so charges it.
@@ -303,9 +305,10 @@ IPSECGW_STEERING_INLINE int charge_meter(struct MeterState* meter, struct MeterC
     return 0;
   }
   add_meter_charge(&meter->packets_charged_until, charge.time - burst_nanoseconds,
-                   cost.nanoseconds_per_packet * charge.packet_count);
+                   cost.nanoseconds_per_packet * charge.packet_count, charge.max_nanoseconds);
   add_meter_charge(&meter->bytes_charged_until, charge.time - burst_nanoseconds,
-                   cost.nanoseconds_per_kibibyte * charge.byte_count / 1024);
+                   cost.nanoseconds_per_kibibyte * charge.byte_count / 1024,
+                   charge.max_nanoseconds);
   return 1;
 }
 

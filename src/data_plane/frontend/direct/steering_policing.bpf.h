@@ -6,6 +6,9 @@
 
 // It exceeds the step of the coarse clock.
 enum { worker_burst_nanoseconds = 20000000 };
+// An aggregate passes whole, and the worker keeps only a burst of it. If the gap after it were
+// longer than that burst, the tunnel would get less than its limit.
+enum { max_aggregate_nanoseconds = steering_burst_nanoseconds / 8 };
 
 // Returns null if the kernel has no memory for it.
 static __always_inline struct SteeringAccount* open_account(__u32 key) {
@@ -50,6 +53,7 @@ static __always_inline enum SteeringVerdict apply_worker_limits(const struct Wor
   struct SteeringAccount* account = open_account(tunnel_index);
   if (!account) return verdict_accepted;
   charge.time = bpf_ktime_get_ns();
+  if (charge.packet_count > 1) charge.max_nanoseconds = max_aggregate_nanoseconds;
   return apply_tunnel_limits(entry, account->limit_meters, packet, charge);
 }
 

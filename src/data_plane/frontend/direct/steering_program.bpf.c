@@ -177,7 +177,7 @@ static __always_inline enum Outcome forward_packet(const struct SteeringContext*
       frame->wire_size + get_encapsulation_size(config.is_link_ipv4) > worker->mtu) {
     return outcome_ignored;
   }
-  const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size};
+  const struct MeterCharge charge = {time, frame->packet_count, packet->payload_size, ~0ULL};
   verdict = apply_worker_limits(worker, packet, charge);
   if (verdict != verdict_accepted) return count_verdict(cpu, frame, packet, verdict);
   struct LinkCredit* credit = charge_link(worker, packet->worker_slot, charge);
