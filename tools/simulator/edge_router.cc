@@ -104,8 +104,8 @@ std::shared_ptr<MemoryEdgeInterface> EdgeRouter::open_node_interface(const IpAdd
   interface->send_datagrams = [this, host](std::vector<SentEdgeDatagram> sent_datagrams) {
     std::vector<EdgeDatagram> datagrams;
     datagrams.reserve(sent_datagrams.size());
-    for (auto& [header, payload] : sent_datagrams) {
-      datagrams.push_back({header.source, header.destination, std::move(payload)});
+    for (SentEdgeDatagram& sent : sent_datagrams) {
+      datagrams.push_back({sent.header.source, sent.header.destination, std::move(sent.payload)});
     }
     send_bursts(*this, host, std::move(datagrams));
   };

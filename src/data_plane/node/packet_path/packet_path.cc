@@ -94,9 +94,9 @@ void PacketPath::classify_packets(std::span<Packet> packets) {
     if (packet.is_esp && packet.bytes.size() < esp::Header::size) {
       context_.counters.drops.count_drop(DropReason::malformed_esp);
     } else if (!batch_.empty() && is_same_run(*batch_.back().packet, packet)) {
-      batch_.emplace_back(&packet, batch_.back().tunnel, /*starts_run=*/false);
+      batch_.push_back({&packet, batch_.back().tunnel, /*starts_run=*/false});
     } else if (HostedTunnel* tunnel = tunnels_.find_tunnel(packet.tunnel_index)) {
-      batch_.emplace_back(&packet, tunnel, /*starts_run=*/true);
+      batch_.push_back({&packet, tunnel, /*starts_run=*/true});
     } else {
       context_.counters.drops.count_drop(DropReason::unknown_tunnel);
     }
