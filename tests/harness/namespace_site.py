@@ -78,12 +78,14 @@ class NamespaceSite(NamespaceTopology):
         def run_json(command: str) -> Any:
             return json.loads(run_command(self.gateway.command_prefix + command.split()).stdout)
 
+        # The nftables counter takes a GSO aggregate of the relay for one packet.
+        unit = "bytes" if self.data_path == "relay" else "packets"
         for interface in ("wan0", "vtep0"):
             [link] = run_json(f"ip -json -stats link show {interface}")
             for direction in ("rx", "tx"):
                 listing = run_json(f"nft --json list counter inet relayed {interface}_{direction}")
-                relayed_count = listing["nftables"][-1]["counter"]["packets"]
-                total_count = link["stats64"][direction]["packets"]
+                relayed_count = listing["nftables"][-1]["counter"][unit]
+                total_count = link["stats64"][direction][unit]
                 assert (relayed_count > total_count / 2) == (self.data_path == "relay"), (
                     f"{interface} {direction}: {relayed_count=} {total_count=}")
 
