@@ -101,3 +101,13 @@ invalid for timing.
 | Front end | 34 | 38 | 36 | 36 |
 | Node | 20 | 21 | 19 | 20 |
 | etcd | 136 | 189 | 147 | 118 |
+
+## A resumed node delivered stale packets on the direct path
+
+In the first `chaos.yaml` on the direct path, both pauses of 3.5 s that included a node gave outages of 3.6 s. The other single faults stayed below 1.5 s.
+The tunnels had failed over in time. But the evicted node then resumed, encrypted its backlog with sequence numbers that it had reserved, and sent it. On the
+relay, a front end drops what an evicted node sends. No number was reused, but a packet that arrives 3.5 s late counts as an outage.
+
+A worker that has made no progress for four failure timeouts now discards its input and its queued output. Asking the witnesses before each send would
+also be exact for shorter pauses, but would add a ledger round to every outbound packet. A pause between that check and the system call that follows it can still
+release one batch late.

@@ -2,6 +2,8 @@
 
 import contextlib
 import dataclasses
+import signal
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -9,10 +11,11 @@ import pytest
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster, scrape_metrics
 from harness.loopback_site import LoopbackSite
 from harness.namespace import NetworkNamespace
-from harness.process import wait_until
+from harness.process import TIMEOUT_SECONDS, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
 
 AUTHENTICATION_FAILED = 24
+LONG_PAUSE_SECONDS = 1.5
 
 
 @pytest.fixture(scope="module")
@@ -119,6 +122,28 @@ def test_drain_moves_tunnel_and_undrain_lets_it_return(cluster: Cluster) -> None
         cluster.run_json(f"node undrain {node}")
         wait_until(lambda: cluster.get_node_states()[node] == "active", f"{node} is active")
         assert cluster.run_json(f"tunnel move {site.tunnel_name}", to=node)["node"] == node
+        site.check_round_trip()
+
+
+def test_evicted_node_sends_no_stale_packet_when_it_resumes(cluster: Cluster) -> None:
+    with LoopbackSite(cluster) as site:
+        show_command = f"tunnel show {site.tunnel_name}"
+        node = cluster.run_json(show_command)["node"]
+        site.check_round_trip()
+        cluster.signal_process(node, signal.SIGSTOP)
+        time.sleep(0.05)
+        stale_packet = build_udp_packet(CLOUD_HOST, OFFICE_HOST, b"stale")
+        site.vtep.send_packet(stale_packet)
+        wait_until(lambda: bool(cluster.run_json(show_command)["node"] != node), "it fails over")
+        # A slow test may have sent it to the new node.
+        site.peer.socket.settimeout(LONG_PAUSE_SECONDS)
+        with contextlib.suppress(TimeoutError):
+            site.peer.receive_packet()
+        site.peer.socket.settimeout(TIMEOUT_SECONDS)
+
+        cluster.signal_process(node, signal.SIGCONT)
+
+        wait_until(lambda: cluster.get_node_states().get(node) == "active", f"{node} has rejoined")
         site.check_round_trip()
 
 

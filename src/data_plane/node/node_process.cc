@@ -91,6 +91,11 @@ class DataPlane {
             EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
         worker.edge_output->set_pinned_destinations(
             list_egress_destinations(config.egress_check_addresses));
+        // After such a pause its tunnels have failed over, and no front end drops what it sends.
+        const Duration stall_timeout =
+            LivenessTimings(options_.ledger.failure_timeout).watchdog_timeout;
+        worker.thread->discard_input_after_stall(stall_timeout, worker.counters.drops);
+        worker.edge_output->discard_output_after_stall(stall_timeout);
       }
       DatagramOutput* ledger_output = worker.ledger_socket.get();
       if (index == 0) ledger_output = &shared_port_.emplace(*worker.ledger_socket);
@@ -124,7 +129,8 @@ class DataPlane {
           fmt::format("worker-{}", index), [=, this, &worker](TimePoint current_time) {
             const Counter& sent_updates = worker.counters.ledger.sent_datagrams;
             const std::uint64_t previous_update_count = sent_updates.get_value();
-            const TimePoint deadline = host->run_iteration(current_time);
+            const TimePoint deadline = std::min(host->run_iteration(current_time),
+                                                current_time + options_.ledger.failure_timeout);
             if (sent_updates.get_value() != previous_update_count) {
               thread->defer_next_iteration(std::min(batch_interval, acknowledgement_delay));
             }

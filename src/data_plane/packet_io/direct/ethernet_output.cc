@@ -51,6 +51,11 @@ bool EthernetOutput::flush_datagrams() {
       hold_run(next_hop->key, run, current_time + resolution_timeout);
     }
   }
+  // This is as late as possible, because the thread may also have stalled in this function.
+  const TimePoint previous_flush_time = std::exchange(flush_time_, Clock::now());
+  if (flush_time_ - previous_flush_time >= stall_timeout_) {
+    for (auto& [index, sender] : senders_) sender.discard_frames(DropReason::thread_stalled);
+  }
   bool is_complete = true;
   for (auto& [interface_index, sender] : senders_) is_complete &= sender.flush_frames();
   writer_.clear_runs();

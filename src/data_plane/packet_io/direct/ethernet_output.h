@@ -35,6 +35,12 @@ class EthernetOutput final : public EdgeOutput {
     next_hops_.set_pinned_destinations(std::move(destinations));
   }
 
+  // A flush that comes stall_timeout after the previous one drops its datagrams.
+  void discard_output_after_stall(Duration stall_timeout) {
+    stall_timeout_ = stall_timeout;
+    flush_time_ = Clock::now();
+  }
+
   bool is_operational() const override { return is_operational_; }
   // Thread-safe. It affects only is_operational().
   void set_operational(bool is_operational) { is_operational_ = is_operational; }
@@ -66,6 +72,8 @@ class EthernetOutput final : public EdgeOutput {
   std::map<NeighborKey, std::deque<UnresolvedRun>> unresolved_runs_;  // No value is empty.
   std::size_t unresolved_size_ = 0;
   TimePoint retry_time_;
+  Duration stall_timeout_ = Duration::max();
+  TimePoint flush_time_;
   std::vector<Bytes> resolved_storage_;  // What frames refer to until the flush ends.
 };
 

@@ -188,6 +188,19 @@ class EthernetOutputTest : public testing::TestWithParam<AddressFamily> {
 INSTANTIATE_TEST_SUITE_P(Families, EthernetOutputTest,
                          testing::Values(AddressFamily::ipv4, AddressFamily::ipv6));
 
+TEST_P(EthernetOutputTest, DiscardsWhatWasQueuedBeforeAStall) {
+  ASSERT_TRUE(wait_for_link(header_, 1));
+  output_->discard_output_after_stall(1ms);
+  reserve_payloads(header_, {100, 100, 300});
+  std::this_thread::sleep_for(2ms);
+
+  EXPECT_TRUE(output_->flush_datagrams());
+
+  EXPECT_EQ(drops_.get_count(DropReason::thread_stalled), 3);
+  output_->discard_output_after_stall(Duration::max());
+  EXPECT_THAT(transfer_payloads(header_, {200}), SizeIs(1));
+}
+
 TEST_P(EthernetOutputTest, SendsFromTheCallersMemoryAndOverwritesOnlyHeadroom) {
   Bytes memory(10'000);
   MutableByteSpan free_space = memory;

@@ -70,6 +70,15 @@ bool InterfaceSender::flush_frames() {
   return frames_.empty() && (!transmitter_ || transmitter_->get_queued_count() == 0);
 }
 
+void InterfaceSender::discard_frames(DropReason reason) {
+  for (const OutgoingFrame& frame : std::span(frames_).subspan(std::exchange(first_index_, 0))) {
+    drops_.count_drop(reason, frame.datagram_count);
+  }
+  frames_.clear();
+  copies_.clear();
+  backlog_size_ = 0;
+}
+
 std::size_t InterfaceSender::send_frames(std::span<const OutgoingFrame> frames) {
   if (!uses_xdp_) {
     return transmitter_ && !transmitter_->is_idle() ? 0 : socket_.send_frames(frames, drops_);

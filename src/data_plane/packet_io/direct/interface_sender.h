@@ -29,6 +29,8 @@ class InterfaceSender {
   // Sends the queued frames in order, and never blocks. Returns false if the interface is busy. It
   // then keeps a copy of the remaining frames, up to max_backlog_size, for the next call.
   bool flush_frames();
+  // Drops the queued frames that the kernel does not have yet.
+  void discard_frames(DropReason reason);
 
  private:
   void acquire_transmitter(TimePoint current_time);
