@@ -1,22 +1,19 @@
 /*
- * Failover without a store write per tunnel: a standby holds the tunnel's keys, and activates as
- * soon as the owner's ledger is sealed. The gateway does not implement this protocol yet.
- * journal/standby-failover.md explains each rule.
+ * Failover without a store write per tunnel: a placement names a standby, and the record that marks
+ * its owner failed is the acquire of the next epoch by that standby. journal/standby-failover.md
+ * explains each rule.
  *
  * One tunnel, two SAs, three workers. Each SA has a single sequence number, which stands for an
  * inbound or an outbound one: both take effect only after a ledger commit. Commands arrive late,
- * twice or never, a sealed worker keeps running, and a crashed one takes no more steps.
- * Sets of SAs and of workers are bit masks. Each MUTANT_* flag removes one rule.
+ * twice or never, a sealed worker keeps running, and a crashed one takes no more steps. One step
+ * marks a worker failed and seals it. Sets of SAs and of workers are bit masks. Each MUTANT_* flag
+ * removes one rule.
  */
 #define WORKER_COUNT 3
 #ifndef MAX_ACQUIRE
-#define MAX_ACQUIRE 2
+#define MAX_ACQUIRE 3
 #endif
 #define BIT(index) (1 << (index))
-
-/* Acquire k has epoch 2k. Its standby has epoch 2k + 1, which every later acquire exceeds. */
-#define TARGET_EPOCH(k) (2 * (k))
-#define STANDBY_EPOCH(k) (2 * (k) + 1)
 
 /* A rekey: version 0 of the SA set has SA 0, version 1 has both SAs, and version 2 has SA 1. */
 #define LAST_VERSION 2
@@ -25,14 +22,15 @@
 mtype = { IDLE, COLLECTING, REGISTERING, ACTIVE };
 
 /* The store. Acquire 1 is the first placement, on worker 0. */
-byte last_acquire = 1, stored_version, stored_predecessors, stored_standby;
+byte stored_acquire = 1, stored_version, stored_predecessors, stored_standby;
 bool is_activation_stored;
+/* The acquire that controllers have derived from the stored one and its owner's failure, or 0. */
+byte implied_acquire;
 
-/* Every command that was ever sent, by acquire. */
-byte target_of[MAX_ACQUIRE + 1], predecessors_of[MAX_ACQUIRE + 1], standbys_of[MAX_ACQUIRE + 1];
+/* Every command that was ever sent, by acquire. Only a mutant gives two acquires one epoch. */
+byte last_acquire = 1, epoch_of[MAX_ACQUIRE + 1] = 1;
+byte target_of[MAX_ACQUIRE + 1], predecessors_of[MAX_ACQUIRE + 1];
 byte min_version_of[MAX_ACQUIRE + 1], max_version_of[MAX_ACQUIRE + 1];
-byte min_standby_versions[MAX_ACQUIRE * WORKER_COUNT];
-#define MIN_STANDBY_VERSION(k, w) min_standby_versions[((k) - 1) * WORKER_COUNT + w]
 
 /* Workers. waiting has the numbers that take effect when the ledger commits them. */
 mtype phase[WORKER_COUNT] = IDLE;
@@ -45,15 +43,28 @@ byte committed[WORKER_COUNT], sealed;
 /* The numbers that a peer or tenant network has seen. */
 byte observed;
 
-#define OWNER target_of[last_acquire]
+#define OWNER target_of[stored_acquire]
 #define IS_SEALED(w) (sealed & BIT(w))
+#define IMPLIES_ACQUIRE (stored_standby && IS_SEALED(OWNER))
+#define CURRENT_ACQUIRE (implied_acquire -> implied_acquire : stored_acquire)
+
+/* A write that was planned while the owner was active is conditional on the owner's record. */
+#ifdef MUTANT_MOVE_AFTER_OWNER_FAILED
+#define MAY_FOLLOW_STORED_ACQUIRE true
+#else
+#define MAY_FOLLOW_STORED_ACQUIRE (!IMPLIES_ACQUIRE)
+#endif
+
+#ifdef MUTANT_REPLACE_AFTER_OWNER_FAILED
+#define MAY_REPLACE_STANDBY true
+#else
+#define MAY_REPLACE_STANDBY (!IMPLIES_ACQUIRE)
+#endif
 
 #ifdef MUTANT_STANDBY_IS_NO_PREDECESSOR
-#define POSSIBLE_OWNERS BIT(OWNER)
-#elif defined(MUTANT_MOVE_IGNORES_STANDBY)
-#define POSSIBLE_OWNERS (BIT(OWNER) | (IS_SEALED(OWNER) -> stored_standby : 0))
+#define IMPLIED_HOLDERS BIT(OWNER)
 #else
-#define POSSIBLE_OWNERS (BIT(OWNER) | stored_standby)
+#define IMPLIED_HOLDERS (BIT(OWNER) | stored_standby)
 #endif
 
 #ifdef MUTANT_STANDBY_BEFORE_ACTIVATION
@@ -62,39 +73,21 @@ byte observed;
 #define MAY_NAME_STANDBY is_activation_stored
 #endif
 
-/* A standby that was sealed before its owner has never committed anything for the tunnel. */
-#define IS_REVOKED(w) (fence[w] == STANDBY_EPOCH(last_acquire) && phase[w] == IDLE)
-#ifdef MUTANT_REPLACE_WITHOUT_REVOCATION
-#define MAY_FORGET_STANDBY(w) (!IS_SEALED(OWNER))
-#elif defined(MUTANT_REPLACE_AFTER_OWNER_FAILED)
-#define MAY_FORGET_STANDBY(w) (IS_REVOKED(w) || IS_SEALED(w))
-#else
-#define MAY_FORGET_STANDBY(w) (!IS_SEALED(OWNER) && (IS_REVOKED(w) || IS_SEALED(w)))
-#endif
-
 #ifdef MUTANT_ACTIVATE_BEFORE_SEAL
-#define MAY_TAKE_OVER(k) true
+#define MAY_READ_LEDGER(w) true
 #else
-#define MAY_TAKE_OVER(k) IS_SEALED(target_of[k])
+#define MAY_READ_LEDGER(w) IS_SEALED(w)
 #endif
 
-/* A standby merges the counters of SAs whose keys it has not yet received, too. */
-#ifdef MUTANT_MERGE_KNOWN_SAS_ONLY
-#define MERGED_SAS(v) SA_SET(v)
+/* A standby starts from an SA set that the store held at or after the owner's failure. */
+#ifdef MUTANT_STALE_SA_SET
+#define MIN_STANDBY_VERSION 0
 #else
-#define MERGED_SAS(v) 3
+#define MIN_STANDBY_VERSION stored_version
 #endif
 
-#define CANNOT_USE_OLD_SA(w) (!(stored_standby & BIT(w)) || version[w] == LAST_VERSION)
-#ifdef MUTANT_DELETE_BEFORE_STANDBY_KNOWS
-#define MAY_DELETE_OLD_ENTRY true
-#else
-#define MAY_DELETE_OLD_ENTRY (CANNOT_USE_OLD_SA(0) && CANNOT_USE_OLD_SA(1) && CANNOT_USE_OLD_SA(2))
-#endif
-
-#define WAS_VERSION_SENT(k, v) (min_version_of[k] <= v && v <= max_version_of[k])
-#define IS_TARGET(k) (k <= last_acquire && target_of[k] == self)
-#define IS_STANDBY(k, v) ((standbys_of[k] & BIT(self)) && MIN_STANDBY_VERSION(k, self) <= v)
+#define WAS_SENT(k, v) \
+  (k <= last_acquire && target_of[k] == self && min_version_of[k] <= v && v <= max_version_of[k])
 
 inline use_number(sa) {
   d_step {
@@ -124,27 +117,14 @@ inline commit_round() {
 inline handle_command(k, v) {
   if
   :: d_step {
-       IS_TARGET(k) && WAS_VERSION_SENT(k, v) && v >= version[self] &&
-           fence[self] < TARGET_EPOCH(k) ->
-       fence[self] = TARGET_EPOCH(k);
+       WAS_SENT(k, v) && v >= version[self] && fence[self] < epoch_of[k] ->
+       fence[self] = epoch_of[k];
        version[self] = v;
        uncollected[self] = predecessors_of[k] & ~BIT(self);
        phase[self] = (uncollected[self] -> COLLECTING : REGISTERING)
      }
   :: d_step {
-       IS_STANDBY(k, v) && WAS_VERSION_SENT(k, v) && v >= version[self] &&
-           fence[self] < STANDBY_EPOCH(k) && MAY_TAKE_OVER(k) ->
-       fence[self] = STANDBY_EPOCH(k);
-       version[self] = v;
-       uncollected[self] = 0;
-       used[self] = used[self] | (committed[target_of[k]] & MERGED_SAS(v));
-       phase[self] = REGISTERING
-     }
-  :: d_step {
-       WAS_VERSION_SENT(k, v) && v > version[self] &&
-           (IS_TARGET(k) && fence[self] == TARGET_EPOCH(k) ||
-            IS_STANDBY(k, v) && fence[self] <= STANDBY_EPOCH(k)) ->
-       version[self] = v
+       WAS_SENT(k, v) && v > version[self] && fence[self] == epoch_of[k] -> version[self] = v
      }
   fi
 }
@@ -154,13 +134,6 @@ inline handle_commands(k) {
   :: handle_command(k, 0)
   :: handle_command(k, 1)
   :: handle_command(k, 2)
-  /* A revocation. A standby that has activated does not confirm it. */
-  :: d_step {
-       (standbys_of[k] & BIT(self)) && fence[self] < STANDBY_EPOCH(k) ->
-       fence[self] = STANDBY_EPOCH(k);
-       uncollected[self] = 0;
-       phase[self] = IDLE
-     }
   fi
 }
 
@@ -179,7 +152,9 @@ inline collect_counters(p) {
        uncollected[p] = 0;
        merge_counters(p, used[p])
      }
-  :: d_step { (uncollected[self] & BIT(p)) && IS_SEALED(p) -> merge_counters(p, committed[p]) }
+  :: d_step {
+       (uncollected[self] & BIT(p)) && MAY_READ_LEDGER(p) -> merge_counters(p, committed[p])
+     }
   fi
 }
 
@@ -191,16 +166,16 @@ end:
   :: commit_round()
   :: handle_commands(1)
   :: handle_commands(2)
-#if MAX_ACQUIRE > 2
   :: handle_commands(3)
+#if MAX_ACQUIRE > 3
+  :: handle_commands(4)
 #endif
   :: collect_counters(0)
   :: collect_counters(1)
   :: collect_counters(2)
   /* Once one witness has deleted an entry, a seal can return any earlier value of it. */
   :: d_step {
-       phase[self] == ACTIVE && fence[self] == TARGET_EPOCH(last_acquire) && !IS_SEALED(self) &&
-           version[self] == LAST_VERSION && MAY_DELETE_OLD_ENTRY ->
+       phase[self] == ACTIVE && !IS_SEALED(self) && version[self] == LAST_VERSION ->
        used[self] = used[self] & ~BIT(0);
        waiting[self] = waiting[self] & ~BIT(0);
        committed[self] = committed[self] & ~BIT(0)
@@ -208,34 +183,57 @@ end:
   od
 }
 
-/* The controllers' transactions that name worker w. */
+inline add_acquire(previous, target, predecessors, min_version) {
+  last_acquire++;
+  epoch_of[last_acquire] = epoch_of[previous] + 1;
+  target_of[last_acquire] = target;
+  predecessors_of[last_acquire] = predecessors;
+  min_version_of[last_acquire] = min_version;
+  max_version_of[last_acquire] = stored_version
+}
+
+inline store_acquire(previous, target, holders) {
+  stored_predecessors = stored_predecessors | holders;
+  add_acquire(previous, target, stored_predecessors, stored_version);
+  stored_acquire = last_acquire;
+  implied_acquire = 0;
+  stored_standby = 0;
+  is_activation_stored = false
+}
+
+/* The controllers' steps that name worker w. */
 inline change_store(w) {
   if
   :: d_step { !IS_SEALED(w) -> sealed = sealed | BIT(w) }
   :: d_step {
-       last_acquire < MAX_ACQUIRE ->
-       stored_predecessors = stored_predecessors | POSSIBLE_OWNERS;
-       stored_standby = 0;
-       is_activation_stored = false;
-       last_acquire++;
-       target_of[last_acquire] = w;
-       predecessors_of[last_acquire] = stored_predecessors;
-       min_version_of[last_acquire] = stored_version;
-       max_version_of[last_acquire] = stored_version
+       last_acquire < MAX_ACQUIRE && MAY_FOLLOW_STORED_ACQUIRE ->
+       store_acquire(stored_acquire, w, BIT(OWNER))
      }
   :: d_step {
-       phase[w] == ACTIVE && fence[w] == TARGET_EPOCH(last_acquire) ->
+       last_acquire < MAX_ACQUIRE && IMPLIES_ACQUIRE && stored_standby == BIT(w) &&
+           !implied_acquire ->
+       add_acquire(stored_acquire, w, BIT(OWNER), MIN_STANDBY_VERSION);
+       implied_acquire = last_acquire
+     }
+  :: d_step {
+       last_acquire < MAX_ACQUIRE && implied_acquire ->
+       store_acquire(implied_acquire, w, IMPLIED_HOLDERS)
+     }
+  :: d_step {
+       phase[w] == ACTIVE && target_of[CURRENT_ACQUIRE] == w &&
+           fence[w] == epoch_of[CURRENT_ACQUIRE] && (implied_acquire || !is_activation_stored) ->
+       stored_acquire = CURRENT_ACQUIRE;
+       implied_acquire = 0;
+       stored_standby = 0;
        is_activation_stored = true;
        stored_predecessors = 0
      }
+  :: d_step { !stored_standby && w != OWNER && MAY_NAME_STANDBY -> stored_standby = BIT(w) }
   :: d_step {
-       !stored_standby && w != OWNER && !(standbys_of[last_acquire] & BIT(w)) &&
-           MAY_NAME_STANDBY ->
-       stored_standby = BIT(w);
-       MIN_STANDBY_VERSION(last_acquire, w) = stored_version;
-       standbys_of[last_acquire] = standbys_of[last_acquire] | BIT(w)
+       stored_standby == BIT(w) && MAY_REPLACE_STANDBY ->
+       stored_standby = 0;
+       implied_acquire = 0
      }
-  :: d_step { stored_standby == BIT(w) && MAY_FORGET_STANDBY(w) -> stored_standby = 0 }
   fi
 }
 
@@ -253,7 +251,7 @@ end:
   :: d_step {
        stored_version < LAST_VERSION ->
        stored_version++;
-       max_version_of[last_acquire] = stored_version
+       max_version_of[CURRENT_ACQUIRE] = stored_version
      }
   od
 }

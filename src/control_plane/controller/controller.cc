@@ -1,5 +1,6 @@
 #include "control_plane/controller/controller.h"
 
+#include "control_plane/store/feature_level.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -58,6 +59,8 @@ std::vector<Metric> Controller::collect_metrics() const {
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
             context_.state.count_damaged_records());
   metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
+  add_gauge("ipsecgw_cluster_feature_level", "The lowest feature level among the members.",
+            get_feature_level(context_.state));
   return metrics;
 }
 

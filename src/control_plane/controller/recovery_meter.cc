@@ -60,6 +60,7 @@ void RecoveryMeter::handle_node_change(const proto::NodeRecord& previous,
     evicted_node_ = get_incarnation(*current);
     step_times_.clear();
     record_step("evicted");
+    if (current->activates_standbys()) record_step("acquired");
   } else if (is_live(previous) && !contains_witness(previous.witness_set(), evicted_node_)) {
     return;
   }
@@ -77,7 +78,11 @@ void RecoveryMeter::handle_placement_change(TunnelIndex index,
                                             const proto::PlacementRecord& previous,
                                             const proto::PlacementRecord& current) {
   if (current.is_active()) {
-    if (is_failover(previous)) record_step("activated");
+    // Only the acquire of a standby is first stored as active.
+    if (is_failover(previous) || (current.epoch() > previous.epoch() &&
+                                  !state_.is_owner_active(to_owner_id(previous.worker().owner())))) {
+      record_step("activated");
+    }
   } else if (is_failover(current)) {
     record_step("acquired");
   } else {

@@ -82,6 +82,7 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
     target.set_epoch(placement->epoch());
     *target.mutable_worker() = placement->worker();
     tunnel.set_is_target_active(placement->is_active());
+    if (placement->has_standby()) *tunnel.mutable_standby() = placement->standby();
   }
   return record.remote_prefixes_size();
 }
@@ -145,7 +146,10 @@ void SteeringPublisher::watch_tables() {
     table_subscriptions_.push_back(table.add_listener(
         [handle_change](const auto& key, const auto*, const auto*) { handle_change(key); }));
   };
-  watch_table(state.nodes, [this](const OwnerId& owner) { mark_pending(owner_changes_, owner); });
+  watch_table(state.nodes, [this](const OwnerId& owner) {
+    mark_pending(owner_changes_, owner);
+    announce_failure(owner);
+  });
   const auto mark_tenant_tunnels =
       [this, &tunnels = state.get_tunnels_by_name()](const std::string& tenant) {
         for (auto entry = tunnels.lower_bound({tenant, ""});
@@ -191,6 +195,16 @@ void SteeringPublisher::watch_tables() {
       schedule_updates();
     }
   });
+}
+
+void SteeringPublisher::announce_failure(const OwnerId& owner) {
+  const proto::NodeRecord* node = context_.state.nodes.find_record(owner);
+  if (node == nullptr || !node->activates_standbys()) return;
+  proto::ControlMessage message;
+  *message.mutable_steer_command()->add_failed_owners() = to_proto(owner);
+  for (const auto& [frontend, entry] : context_.state.frontends.get_entries()) {
+    context_.transport.send_message(frontend, message);
+  }
 }
 
 template <typename Key>

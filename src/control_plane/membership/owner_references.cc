@@ -25,6 +25,7 @@ void OwnerReferences::count_references(const proto::AssignmentRecord& assignment
 
 void OwnerReferences::count_references(const proto::PlacementRecord& placement, int delta) {
   count_reference(placement.worker(), delta);
+  count_reference(placement.standby(), delta);
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
     count_reference(predecessor.worker(), delta);
   }

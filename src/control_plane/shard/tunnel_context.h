@@ -24,6 +24,7 @@ struct ShardServices {
   // after a loss of counters or a long outage, this interval leaves the store room for failovers.
   static constexpr Duration ike_timeout_interval = 500us;
   static constexpr Duration liveness_check_interval = 2ms;
+  static constexpr Duration deferred_write_interval = 200us;
 
   ShardServices(ControllerContext& context, WorkQueue::Handler reconcile_tunnel,
                 NetworkIndex::NestedChangeHandler handle_nested_change)
@@ -50,6 +51,7 @@ struct ShardServices {
   MoveLimiter move_limiter{work_queue};
   Pacer ike_timeout_pacer{ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};
+  Pacer deferred_write_pacer{deferred_write_interval};
   InitiationLimiter initiation_limiter{controller.loop};
   LargeWriteLimiter large_write_limiter;
   PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};

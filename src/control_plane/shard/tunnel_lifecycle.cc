@@ -43,7 +43,7 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   }
   report_route_change(context, service->are_routes_withdrawn);
   report_shared_psk(context, service->has_shared_psk);
-  const TimePoint placement_deadline = service->placement.reconcile_records(context);
+  const TimePoint placement_deadline = service->placement.reconcile_records(context, service->session.has_held_datagrams());
   if (service->placement.take_sa_set_failure()) service->session.request_write(context);
   const TimePoint session_deadline =
       service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));

@@ -7,11 +7,11 @@
 
 namespace ipsecgw {
 
-TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context) {
+TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context, bool is_activation_awaited) {
   if (context.placement != nullptr) track_placement(context);
   const TimePoint move_deadline = change_target(context);
   if (!context.state.is_owner_active(progress_.target.owner)) return move_deadline;
-  return std::min({move_deadline, command_target(context), complete_acquire(context)});
+  return std::min({move_deadline, command_target(context), complete_acquire(context, is_activation_awaited), replace_standby(context)});
 }
 
 bool TunnelPlacement::handle_status(const proto::TunnelStatus& status) {
@@ -67,6 +67,7 @@ void TunnelPlacement::track_placement(const TunnelContext& context) {
     for (const proto::Predecessor& predecessor : placement.predecessors()) {
       progress_.undiscarded_workers.push_back(to_worker_id(predecessor.worker()));
     }
+    if (context.implied_acquire) context.services.telemetry.count_acquire("failover");
   }
   if (!placement.is_active()) return;
   for (const WorkerId& worker : std::exchange(progress_.undiscarded_workers, {})) {
@@ -105,8 +106,7 @@ void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerI
   // The acquire precedes the target's failure in the store, so the scheduler sees it before it
   // decides whether any placement still needs the target's record.
   transaction.conditions.push_back(context.state.nodes.get_condition(target.owner));
-  context.state.placements.add_put(transaction, context.index, context.create_acquire(target));
-  writer_.commit_transaction(context, std::move(transaction));
+  commit_placement(context, std::move(transaction), context.create_acquire(target));
 }
 
 TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
@@ -138,10 +138,13 @@ TimePoint TunnelPlacement::command_target(const TunnelContext& context) {
   return progress_.acquire_schedule.get_deadline();
 }
 
-TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context) {
+TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context, bool is_awaited) {
   // Until the target confirms that it buffers, packets that are steered to it would be lost.
   if (context.placement->is_active() || progress_.phase == proto::TUNNEL_PHASE_UNSPECIFIED) {
     return no_deadline;
+  }
+  if (context.implied_acquire && !is_awaited && defer_write(context)) {
+    return *progress_.deferred_write_time;
   }
   std::vector<IncarnationId> frontends =
       context.services.index.list_group_frontends(context.network.record.frontend_group());
@@ -167,14 +170,51 @@ TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context) {
   return progress_.steer_schedule.get_deadline();
 }
 
+TimePoint TunnelPlacement::replace_standby(const TunnelContext& context) {
+  if (!context.placement->is_active() || writer_.is_busy()) return no_deadline;
+  if (context.choose_standby() == to_worker_id(context.placement->standby())) {
+    progress_.deferred_write_time.reset();
+    return no_deadline;
+  }
+  if (defer_write(context)) return *progress_.deferred_write_time;
+  commit_activation(context);
+  return no_deadline;
+}
+
+bool TunnelPlacement::defer_write(const TunnelContext& context) {
+  if (!progress_.deferred_write_time) {
+    progress_.deferred_write_time = context.services.deferred_write_pacer.reserve_start_time(
+        context.current_time + deferred_write_delay);
+  }
+  return context.current_time < *progress_.deferred_write_time;
+}
+
 void TunnelPlacement::commit_activation(const TunnelContext& context) {
   proto::PlacementRecord activation = *context.placement;
   activation.set_is_active(true);
   activation.clear_predecessors();
   Transaction transaction = context.create_transaction();
   // Packets flow already, so it yields to the remaining acquires of a failover.
-  if (!context.placement->predecessors().empty()) transaction.priority = CommitPriority::placement;
-  context.state.placements.add_put(transaction, context.index, activation);
+  if (context.placement->is_active() || !context.placement->predecessors().empty()) {
+    transaction.priority = CommitPriority::placement;
+  }
+  activation.clear_standby();
+  if (const WorkerId standby = context.choose_standby(); !standby.owner.is_zero()) {
+    *activation.mutable_standby() = to_proto(standby);
+    // As for the target in commit_acquire().
+    transaction.conditions.push_back(context.state.nodes.get_condition(standby.owner));
+  }
+  commit_placement(context, std::move(transaction), activation);
+}
+
+void TunnelPlacement::commit_placement(const TunnelContext& context, Transaction transaction,
+                                       const proto::PlacementRecord& placement) {
+  // Once the owner has failed, the next epoch is the standby's, and this write must not erase that.
+  if (context.placement != nullptr && context.placement->has_standby() &&
+      context.state.is_owner_active(progress_.target.owner)) {
+    transaction.conditions.push_back(context.state.nodes.get_condition(progress_.target.owner));
+  }
+  context.state.placements.add_put(transaction, context.index, placement);
   writer_.commit_transaction(context, std::move(transaction));
 }
 

@@ -13,15 +13,23 @@ namespace ipsecgw {
 //   store the acquire -> command the target -> steer the front ends to it once it buffers
 //     -> store the activation -> discard on the predecessors
 //
+// The activation names a standby. A failover to it needs no first step, because the owner's failure
+// record implies the acquire, and the front ends switch to the standby by themselves.
+//
 // Each step is chosen from the records. This object only remembers what nodes and front ends have
 // confirmed, which a successor learns again by repeating the commands.
 class TunnelPlacement {
  public:
   // A planned move waits this long at most for the previous acquire to be activated.
   static constexpr Duration activation_timeout = 2s;
+  // A write that no packet waits for is deferred at least this long. An outage has then ended, and
+  // the scheduler has usually named the next fallback, which the same write stores as the standby.
+  static constexpr Duration deferred_write_delay = 400ms;
 
-  // Takes the next steps, and returns the time at which to resend or retry.
-  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+  // Takes the next steps, and returns the time at which to resend or retry. With
+  // is_activation_awaited, the write of the activation is not deferred.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context,
+                                            bool is_activation_awaited);
 
   // Returns false, and ignores status, unless it is from the target of the current acquire.
   bool handle_status(const proto::TunnelStatus& status);
@@ -62,14 +70,20 @@ class TunnelPlacement {
 
     ResendSchedule steer_schedule;
     std::vector<IncarnationId> steered_frontends;
+    std::optional<TimePoint> deferred_write_time;
   };
 
   void track_placement(const TunnelContext& context);
   [[nodiscard]] TimePoint change_target(const TunnelContext& context);
   void commit_acquire(const TunnelContext& context, const WorkerId& target);
   [[nodiscard]] TimePoint command_target(const TunnelContext& context);
-  [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context);
+  [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context, bool is_awaited);
+  [[nodiscard]] TimePoint replace_standby(const TunnelContext& context);
+  // Returns true until progress_.deferred_write_time, which the first call sets.
+  [[nodiscard]] bool defer_write(const TunnelContext& context);
   void commit_activation(const TunnelContext& context);
+  void commit_placement(const TunnelContext& context, Transaction transaction,
+                        const proto::PlacementRecord& placement);
 
   Progress progress_;
   bool has_unreadable_sa_set_ = false;

@@ -4,6 +4,41 @@
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+namespace {
+
+proto::PlacementRecord create_next_acquire(const proto::PlacementRecord& placement,
+                                           const WorkerId& target) {
+  proto::PlacementRecord acquire;
+  *acquire.mutable_worker() = to_proto(target);
+  acquire.set_epoch(placement.epoch() + 1);
+  for (const proto::Predecessor& predecessor : placement.predecessors()) {
+    // A target that was a predecessor still has its own counters.
+    if (to_worker_id(predecessor.worker()) != target) *acquire.add_predecessors() = predecessor;
+  }
+  proto::Predecessor& latest = *acquire.add_predecessors();
+  *latest.mutable_worker() = placement.worker();
+  latest.set_epoch(placement.epoch());
+  return acquire;
+}
+
+proto::PlacementRecord create_standby_acquire(const proto::PlacementRecord& placement) {
+  return create_next_acquire(placement, to_worker_id(placement.standby()));
+}
+
+const proto::NodeRecord* find_owner_record(const ClusterState& state,
+                                           const proto::PlacementRecord& placement) {
+  return state.nodes.find_record(to_owner_id(placement.worker().owner()));
+}
+
+std::shared_ptr<const proto::PlacementRecord> derive_implied_acquire(
+    const ClusterState& state, const proto::PlacementRecord* placement) {
+  if (placement == nullptr || !placement->has_standby()) return nullptr;
+  const proto::NodeRecord* owner = find_owner_record(state, *placement);
+  if (owner == nullptr || !owner->activates_standbys()) return nullptr;
+  return std::make_shared<proto::PlacementRecord>(create_standby_acquire(*placement));
+}
+
+}  // namespace
 
 std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, TunnelIndex index) {
   static const Stored<proto::NetworkRecord> empty_network{};
@@ -11,6 +46,8 @@ std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, Tunn
   if (tunnel == nullptr || tunnel->is_damaged) return std::nullopt;
   const auto* network = state.networks.find_entry(tunnel->record.vni());
   const auto* session = state.sessions.find_record(index);
+  const auto* placement = state.placements.find_record(index);
+  const auto implied_acquire = derive_implied_acquire(state, placement);
   return TunnelRecords{
       .state = state,
       .index = index,
@@ -18,7 +55,8 @@ std::optional<TunnelRecords> TunnelRecords::find(const ClusterState& state, Tunn
       .network = network != nullptr ? *network : empty_network,
       .session = session != nullptr ? *session : proto::SessionRecord::default_instance(),
       .assignment = state.assignments.find_record(index),
-      .placement = state.placements.find_record(index)};
+      .placement = implied_acquire ? implied_acquire.get() : placement,
+      .implied_acquire = implied_acquire};
 }
 
 Epoch TunnelRecords::get_epoch() const {
@@ -39,7 +77,7 @@ Revision TunnelRecords::get_settings_revision() const {
 }
 
 const proto::NodeDescriptor& TunnelRecords::get_target_node() const {
-  return state.nodes.find_record(to_owner_id(placement->worker().owner()))->node();
+  return find_owner_record(state, *placement)->node();
 }
 
 const Stored<proto::RemoteEndpointRecord>* TunnelRecords::find_endpoint() const {
@@ -52,22 +90,26 @@ std::optional<WorkerId> TunnelRecords::choose_target() const {
   return select_target_worker(state, *assignment, placement);
 }
 
+WorkerId TunnelRecords::choose_standby() const {
+  if (assignment == nullptr) return {};
+  const WorkerId fallback = to_worker_id(assignment->fallback());
+  const bool is_usable = state.is_owner_active(fallback.owner) &&
+                         fallback.owner != to_owner_id(placement->worker().owner());
+  return is_usable ? fallback : WorkerId{};
+}
+
 proto::PlacementRecord TunnelRecords::create_acquire(const WorkerId& target) const {
-  proto::PlacementRecord acquire;
-  *acquire.mutable_worker() = to_proto(target);
   if (placement == nullptr) {
+    proto::PlacementRecord acquire;
+    *acquire.mutable_worker() = to_proto(target);
     acquire.set_epoch(get_epoch());
     return acquire;
   }
-  acquire.set_epoch(placement->epoch() + 1);
-  for (const proto::Predecessor& predecessor : placement->predecessors()) {
-    // A target that was a predecessor still has its own counters.
-    if (to_worker_id(predecessor.worker()) != target) *acquire.add_predecessors() = predecessor;
+  // The owner's record is damaged, so it is unknown whether the standby has acquired the tunnel.
+  if (placement->has_standby() && find_owner_record(state, *placement) == nullptr) {
+    return create_next_acquire(create_standby_acquire(*placement), target);
   }
-  proto::Predecessor& latest = *acquire.add_predecessors();
-  *latest.mutable_worker() = placement->worker();
-  latest.set_epoch(placement->epoch());
-  return acquire;
+  return create_next_acquire(*placement, target);
 }
 
 bool TunnelRecords::is_placement_converged() const {

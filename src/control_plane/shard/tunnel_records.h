@@ -1,6 +1,7 @@
 // The stored records of one tunnel, and the placement decisions that follow from them alone.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "control_plane/store/cluster_state.h"
@@ -25,6 +26,9 @@ struct TunnelRecords {
   [[nodiscard]] const proto::NodeDescriptor& get_target_node() const;
   // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
   [[nodiscard]] std::optional<WorkerId> choose_target() const;
+  // Returns the standby that the placement should name, or a WorkerId of zero if there is none.
+  // Requires a placement.
+  [[nodiscard]] WorkerId choose_standby() const;
 
   // Returns the next placement. Its predecessors are all other workers that may have been active
   // since the last recorded activation.
@@ -43,7 +47,10 @@ struct TunnelRecords {
   const Stored<proto::NetworkRecord>& network;
   const proto::SessionRecord& session;
   const proto::AssignmentRecord* assignment;
-  const proto::PlacementRecord* placement;
+  const proto::PlacementRecord* placement;  // implied_acquire, if that is set.
+  // The acquire by the stored placement's standby, which its owner's failure record stands for.
+  // Every mirror that has that record derives the same one, so it is as binding as a stored one.
+  std::shared_ptr<const proto::PlacementRecord> implied_acquire;
 };
 
 // Returns LOST if the record of the owner or a chunk of its sealed ledger is absent or damaged.

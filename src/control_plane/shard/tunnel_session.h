@@ -34,6 +34,7 @@ class TunnelSession {
   // Runs the queued steps and the timeout, stores the result, and sends the datagrams that may
   // leave. Returns the time of the next timeout.
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
+  [[nodiscard]] bool has_held_datagrams() const { return !held_datagrams_.empty(); }
 
   // Tells the peer, once and without storing anything, that the tunnel is deleted. The session
   // must not be used afterwards.

@@ -3,6 +3,7 @@
 #include <google/protobuf/message.h>
 #include <zlib.h>
 
+#include "proto/membership.pb.h"
 #include "shared/common/bytes.h"
 
 namespace ipsecgw {
@@ -22,6 +23,16 @@ constexpr std::string_view trailer = "\xf8\xff\x80\x80\x00\x80\x80\x00"sv;  // A
 constexpr std::size_t checksum_size = sizeof(std::uint32_t);
 constexpr std::size_t framing_size = header.size() + checksum_size + trailer.size();
 static_assert(header.front() == record_format_version);
+
+// Precedes the header of a record that release 0.2.0 must not act on. That release takes it for the
+// next format version and stops.
+constexpr char exclusion_prefix = record_format_version + 1;
+
+// Release 0.2.0 would give the epoch of a standby to a second worker.
+bool excludes_previous_release(const google::protobuf::Message& record) {
+  const auto* node = google::protobuf::DynamicCastToGenerated<proto::NodeRecord>(&record);
+  return node != nullptr && node->activates_standbys();
+}
 
 std::string compute_checksum(std::string_view store_key, std::string_view serialized_record) {
   uLong crc = 0;
@@ -65,6 +76,7 @@ std::string encode_record(std::string_view store_key, const google::protobuf::Me
   const std::string serialized_record = record.SerializeAsString();
   std::string value;
   value.reserve(serialized_record.size() + framing_size);
+  if (excludes_previous_release(record)) value.push_back(exclusion_prefix);
   value.append(header).append(compute_checksum(store_key, serialized_record));
   value.append(serialized_record).append(trailer);
   return value;
@@ -72,6 +84,9 @@ std::string encode_record(std::string_view store_key, const google::protobuf::Me
 
 RecordStatus decode_record(std::string_view store_key, std::string_view value,
                            google::protobuf::Message& record) {
+  if (value.starts_with(exclusion_prefix) && value.substr(1).starts_with(header)) {
+    value.remove_prefix(1);
+  }
   const bool has_header = value.starts_with(header);
   const bool has_trailer = value.ends_with(trailer);
   if (!has_header && !has_trailer) return decode_unframed_record(value, record);

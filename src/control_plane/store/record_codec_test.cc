@@ -55,6 +55,18 @@ TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {
   }
 }
 
+TEST(RecordCodecTest, PreviousReleaseCannotReadAFailureThatActivatesStandbys) {
+  for (const bool activates_standbys : {false, true}) {
+    proto::NodeRecord node;
+    node.set_activates_standbys(activates_standbys);
+    const std::string value = encode_record(store_key, node);
+    EXPECT_EQ(value.front(), activates_standbys ? 2 : 1);
+    node.Clear();
+    ASSERT_EQ(decode_record(store_key, value, node), RecordStatus::intact);
+    EXPECT_EQ(node.activates_standbys(), activates_standbys);
+  }
+}
+
 TEST(RecordCodecTest, DetectsEveryTruncation) {
   const std::string value = encode_record(store_key, make_placement(5));
   for (std::size_t size = 0; size < value.size(); ++size) {

@@ -16,6 +16,7 @@ std::optional<WorkerId> select_target_worker(const ClusterState& state,
     for (const proto::Predecessor& predecessor : placement->predecessors()) {
       if (is_active(predecessor.worker())) return to_worker_id(predecessor.worker());
     }
+    if (is_active(placement->standby())) return to_worker_id(placement->standby());
   }
   if (is_active(assignment.fallback())) return to_worker_id(assignment.fallback());
   return std::nullopt;

@@ -8,7 +8,7 @@
 namespace ipsecgw {
 
 // Returns the first of these whose owner is active: assignment.worker, placement.worker, the
-// predecessors of placement, and assignment.fallback. placement may be null.
+// predecessors and the standby of placement, and assignment.fallback. placement may be null.
 [[nodiscard]] std::optional<WorkerId> select_target_worker(
     const ClusterState& state, const proto::AssignmentRecord& assignment,
     const proto::PlacementRecord* placement);

@@ -5,6 +5,7 @@
 #include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/version.h"
 
 namespace ipsecgw {
 namespace {
@@ -183,6 +184,7 @@ void NodeAgent::send_node_status() {
   proto::NodeStatus& status = *message.mutable_node_status();
   *status.mutable_node() = descriptor_;
   status.mutable_node()->set_fetches_route_tables(true);
+  status.mutable_node()->set_feature_level(program_feature_level);
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);

@@ -2,6 +2,7 @@
 
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/version.h"
 #include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw {
@@ -120,6 +121,7 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
   proto::ControlMessage message;
   proto::FrontendStatus& status = *message.mutable_frontend_status();
   *status.mutable_frontend() = frontend_;
+  status.mutable_frontend()->set_feature_level(program_feature_level);
   status.set_sequence_number(++status_count_);
   status.set_steered_packet_count(received_count.packet_count);
   status.set_steered_byte_count(received_count.byte_count);
