@@ -51,6 +51,9 @@ Expected<void> check_tunnel(const ClusterState& state, const TunnelFleet& fleet,
   RETURN_IF_ERROR(check_condition(is_placed, "{} (index {}) is not active on its assigned worker",
                                   name.name, index));
   RETURN_IF_ERROR(
+      check_condition(to_worker_id(placement->standby()) == to_worker_id(assignment.fallback()),
+                      "the standby of {} is not its fallback", name.name));
+  RETURN_IF_ERROR(
       check_condition(fleet.is_acknowledged(id), "the peer of {} is not connected", name.name));
   const proto::SessionRecord* session = state.sessions.find_record(index);
   return check_count(name.name, "sending child SAs",
@@ -61,10 +64,12 @@ Expected<void> check_node_memory(const Cluster& cluster) {
   const ClusterState& state = cluster.store.get_state();
   std::map<WorkerId, WorkerLoad> loads;
   std::map<std::string, std::size_t> witnessed_sa_counts;
+  std::map<OwnerId, std::size_t> standby_counts;
   for (const auto& [index, placement] : state.placements.get_entries()) {
     const WorkerId worker = to_worker_id(placement.record.worker());
     const std::size_t sa_count = state.sessions.find_record(index)->child_sas_size();
     ++loads[worker].tunnel_count;
+    ++standby_counts[to_owner_id(placement.record.standby().owner())];
     loads[worker].sa_count += sa_count;
     for (const auto& witness : state.nodes.find_record(worker.owner)->witness_set().witnesses()) {
       witnessed_sa_counts[witness.name()] += sa_count;
@@ -81,6 +86,8 @@ Expected<void> check_node_memory(const Cluster& cluster) {
       RETURN_IF_ERROR(check_count(name, "ledger entries on a worker", counters.ledger_entry_count,
                                   load.sa_count));
     }
+    RETURN_IF_ERROR(check_count(name, "standby copies", node.get_standby_copy_count(),
+                                standby_counts[node.get_owner_id()]));
     RETURN_IF_ERROR(check_count(name, "ledger entries as a witness",
                                 node.get_witness().get_entry_count(), witnessed_sa_counts[name]));
   }

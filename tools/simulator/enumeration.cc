@@ -25,14 +25,18 @@ Duration measure_duration(const Script& script) {
 
 std::vector<Script> list_interleaving_scripts() {
   std::vector<Script> scripts;
-  const Duration move_duration = measure_duration({.operation = Operation::move});
-  for (const Rekey& rekey : list_rekeys()) {
-    const Duration rekey_duration = measure_duration({.rekey = rekey});
-    for (Duration offset = -move_duration; offset <= rekey_duration; offset += step_interval) {
-      scripts.push_back({.seed = scripts.size(),
-                         .rekey = rekey,
-                         .operation = Operation::move,
-                         .operation_offset = offset});
+  for (const Operation operation : {Operation::move, Operation::node_crash}) {
+    const Duration duration = measure_duration({.operation = operation});
+    for (const Rekey& rekey : list_rekeys()) {
+      // A standby's copy has only child SAs.
+      if (operation == Operation::node_crash && rekey.sa_kind == SaKind::ike) continue;
+      const Duration rekey_duration = measure_duration({.rekey = rekey});
+      for (Duration offset = -duration; offset <= rekey_duration; offset += step_interval) {
+        scripts.push_back({.seed = scripts.size(),
+                           .rekey = rekey,
+                           .operation = operation,
+                           .operation_offset = offset});
+      }
     }
   }
   return scripts;
@@ -42,7 +46,7 @@ std::vector<Script> list_takeover_scripts() {
   std::vector<Script> scripts;
   for (const Operation operation :
        {Operation::creation, Operation::deletion, Operation::reconnection, Operation::move,
-        Operation::drain, Operation::failover}) {
+        Operation::drain, Operation::failover, Operation::node_crash, Operation::standby_drain}) {
     scripts.push_back({.seed = scripts.size(), .operation = operation});
   }
   for (const Rekey& rekey : list_rekeys())

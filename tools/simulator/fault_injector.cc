@@ -49,7 +49,8 @@ void FaultInjector::watch_store() {
     const proto::PlacementRecord* placement = state.placements.find_record(index);
     if (placement == nullptr) return;
     Processes candidates{cluster_.find_lease_holder(get_shard_index(index)),
-                         cluster_.find_node(placement->worker())};
+                         cluster_.find_node(placement->worker()),
+                         cluster_.find_node(placement->standby())};
     for (const proto::Predecessor& predecessor : placement->predecessors()) {
       candidates.push_back(cluster_.find_node(predecessor.worker()));
     }

@@ -21,6 +21,12 @@ Task combine_tasks(Task first, Task second) {
 }  // namespace
 
 Task crash_processes(Cluster& cluster, const Processes& targets) {
+  // Otherwise their machines fail with them.
+  if (cluster.sampler.sample_bool()) {
+    for (const Process* target : targets) {
+      cluster.network.get_control_network().close_connections(target->get_name());
+    }
+  }
   apply_action(cluster, targets, "crash", &Process::crash_process);
   return
       [&cluster, targets] { apply_action(cluster, targets, "restart", &Process::start_process); };

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration gateway_rekey_lifetime = 2s;
 // Each outlasts an undisturbed operation, and ends before the next rekey of the gateway.
 constexpr Duration planned_operation_time = 50ms;
-constexpr Duration failover_time = 800ms;
+constexpr Duration failover_time = 1500ms;
 // Longer than a takeover, so that the target wakes without its leases.
 constexpr Duration pause_duration = 1s;
 
@@ -96,8 +96,9 @@ class ScriptedRun {
     cluster_.loop.post_delayed_task(15ms, [this] { set_load_factor(1); });
     if (script_.fault) schedule_task(script_.fault->time + 1ns, [this] { start_fault(); });
     const StepRecorder recorder(cluster_);
-    simulation_.run_for(script_.operation == Operation::failover ? failover_time
-                                                                 : planned_operation_time);
+    const bool has_deferred_write =
+        script_.operation == Operation::failover || script_.operation == Operation::standby_drain;
+    simulation_.run_for(has_deferred_write ? failover_time : planned_operation_time);
     return recorder.get_steps();
   }
 
@@ -121,6 +122,13 @@ class ScriptedRun {
                                    [] {});
       case Operation::drain:
         return fleet_.apply_change(make_set_draining({source_->get_name()}, true), [] {});
+      case Operation::standby_drain:
+        return fleet_.apply_change(
+            make_set_draining({cluster_.find_node(get_placement().standby())->get_name()}, true),
+            [] {});
+      case Operation::node_crash:
+        cluster_.network.get_control_network().close_connections(source_->get_name());
+        [[fallthrough]];
       case Operation::failover:
         return source_->crash_process();
     }
@@ -174,8 +182,9 @@ class ScriptedRun {
 
 std::string Script::to_string() const {
   constexpr std::array initiator_names{"the peer", "the gateway", "both ends"};
-  constexpr std::array operation_names{"creation", "deletion", "reconnection",
-                                       "move",     "drain",    "failover"};
+  constexpr std::array operation_names{
+      "creation", "deletion", "reconnection", "drain of the standby",
+      "move",     "drain",    "failover",     "node crash"};
   std::string text = fmt::format("seed {}", seed);
   if (has_liveness_checks) text += ", liveness checks";
   if (rekey) {

@@ -20,7 +20,17 @@ struct Rekey {
   Initiator initiator = Initiator::peer;  // With both, the two requests collide.
 };
 
-enum class Operation { creation, deletion, reconnection, move, drain, failover };
+// Those from move on transfer the tunnel.
+enum class Operation {
+  creation,
+  deletion,
+  reconnection,
+  standby_drain,
+  move,
+  drain,
+  failover,    // The node goes silent.
+  node_crash,  // The node's machine reports it.
+};
 
 struct ScriptedFault {
   enum class Kind { crash, pause };

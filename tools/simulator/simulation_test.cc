@@ -187,7 +187,7 @@ TEST(ScaleRunTest, MeasuresEachFailoverStepAndEachRekeyThatOverlapsAMove) {
   ASSERT_EQ(result.violation, "");
   EXPECT_TRUE(costs.at("idle").failover_steps.empty());
   const auto& steps = costs.at("node crash").failover_steps;
-  EXPECT_LT(steps.at("evicted"), steps.at("acquired"));
+  EXPECT_EQ(steps.at("evicted"), steps.at("acquired"));
   EXPECT_LT(steps.at("evicted"), steps.at("sealed"));
   EXPECT_LT(steps.at("sealed"), steps.at("activated"));
   EXPECT_LT(steps.at("activated"), steps.at("reassigned"));

@@ -5,10 +5,13 @@
 namespace ipsecgw::simulator {
 namespace {
 
+// Standby copies and their statuses do not count, because timers send them.
 bool is_protocol_step(const proto::ControlMessage& message) {
   return message.has_admin_request() || message.has_node_directive() ||
          message.has_seal_request() || message.has_seal_response() ||
-         message.has_tunnel_commands() || message.has_tunnel_statuses() ||
+         !message.tunnel_commands().acquires().empty() ||
+         !message.tunnel_commands().discards().empty() ||
+         !message.tunnel_statuses().statuses().empty() || message.has_port_probe_request() ||
          message.has_steer_command() || message.has_steer_acknowledgement() ||
          message.has_ike_datagram() || message.has_shard_message();
 }

@@ -24,7 +24,11 @@ TransferMonitor::TransferMonitor(Cluster& cluster, const StoreMonitor& store_mon
   cluster.network.add_datagram_observer(std::bind_front(&TransferMonitor::record_releases, this));
   cluster.network.add_message_observer([this](const Member& sender, const Member& /*recipient*/,
                                               const proto::ControlMessage& message) {
-    for (const auto& command : message.tunnel_commands().acquires()) check_command(command);
+    for (const auto& command : message.tunnel_commands().acquires()) {
+      check_command(command);
+      record_acquire(command);
+    }
+    for (const auto& command : message.tunnel_commands().standbys()) check_command(command);
     for (const auto& status : message.tunnel_statuses().statuses())
       check_status(sender.name, status);
   });
@@ -54,9 +58,31 @@ void TransferMonitor::check_command(const proto::AcquireCommand& command) {
   }
 }
 
+void TransferMonitor::record_acquire(const proto::AcquireCommand& command) {
+  const WorkerId target = to_worker_id(command.worker());
+  Acquire& acquire =
+      acquires_.try_emplace({command.tunnel_index(), command.epoch()}, Acquire{target})
+          .first->second;
+  if (acquire.target != target) {
+    cluster_.trace.report_violation("epoch order", "tunnel index {} has two targets at epoch {}",
+                                    command.tunnel_index(), command.epoch());
+  }
+  const std::uint64_t version =
+      std::max(command.sa_set().version(), command.standby_sa_set_version());
+  acquire.sa_set_versions.insert(version);
+  if (command.standby_sa_set_version() != 0) cluster_.trace.count_event("standby activations");
+}
+
 void TransferMonitor::check_status(const std::string& node_name,
                                    const proto::TunnelStatus& status) {
   if (status.phase() > proto::TUNNEL_PHASE_ACTIVE) return;
+  if (!acquires_[{status.tunnel_index(), status.epoch()}].sa_set_versions.contains(
+          status.sa_set_version())) {
+    cluster_.trace.report_violation(
+        "SA installation",
+        "{} has SA set version {} of tunnel index {}, which no acquire of epoch {} named",
+        node_name, status.sa_set_version(), status.tunnel_index(), status.epoch());
+  }
   for (const auto& [epoch, time] :
        release_times_[{to_worker_id(status.worker()), status.tunnel_index()}]) {
     // Within one instant, the status may have been queued before the release.

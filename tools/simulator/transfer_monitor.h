@@ -16,12 +16,19 @@ class TransferMonitor {
   TransferMonitor(Cluster& cluster, const StoreMonitor& store_monitor);
 
  private:
+  struct Acquire {
+    WorkerId target;
+    std::set<std::uint64_t> sa_set_versions;
+  };
+
+  void record_acquire(const proto::AcquireCommand& command);
   void record_releases(const ReceivedDatagram& datagram);
   void check_command(const proto::AcquireCommand& command);
   void check_status(const std::string& node_name, const proto::TunnelStatus& status);
 
   Cluster& cluster_;
   const StoreMonitor& store_monitor_;
+  std::map<std::pair<TunnelIndex, Epoch>, Acquire> acquires_;
   // When each worker first gave its counters of a tunnel index to each epoch.
   std::map<std::pair<WorkerId, TunnelIndex>, std::map<Epoch, TimePoint>> release_times_;
 };

@@ -79,8 +79,9 @@ void RecoveryMeter::handle_placement_change(TunnelIndex index,
                                             const proto::PlacementRecord& current) {
   if (current.is_active()) {
     // Only the acquire of a standby is first stored as active.
-    if (is_failover(previous) || (current.epoch() > previous.epoch() &&
-                                  !state_.is_owner_active(to_owner_id(previous.worker().owner())))) {
+    if (is_failover(previous) ||
+        (current.epoch() > previous.epoch() &&
+         !state_.is_owner_active(to_owner_id(previous.worker().owner())))) {
       record_step("activated");
     }
   } else if (is_failover(current)) {

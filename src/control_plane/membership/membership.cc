@@ -72,6 +72,8 @@ class Membership::Implementation {
     } else if (message.has_seal_response()) {
       nodes_.handle_seal_response(sender.incarnation, message.seal_response());
       schedule_reconciliation();
+    } else if (message.has_connection_closed()) {
+      directives_.request_port_probes(sender.incarnation);
     }
   }
 

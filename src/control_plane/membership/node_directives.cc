@@ -42,6 +42,19 @@ void NodeDirectives::answer_status(const proto::NodeStatus& status) {
   if (!is_current) send_directive(incarnation, owner);
 }
 
+void NodeDirectives::request_port_probes(const IncarnationId& node) {
+  const auto* report = reports_.nodes.find_report(node);
+  if (report == nullptr) return;
+  const auto* record = context_.state.nodes.find_record(to_owner_id(report->status.owner()));
+  if (record == nullptr) return;
+  proto::ControlMessage message;
+  *message.mutable_port_probe_request()->mutable_owner() = report->status.owner();
+  *message.mutable_port_probe_request()->mutable_endpoint() = record->node().witness_endpoint();
+  for (const proto::Witness& witness : record->witness_set().witnesses()) {
+    context_.transport.send_message(to_incarnation_id(witness.incarnation()), message);
+  }
+}
+
 bool NodeDirectives::is_newer_than_name_change(const proto::NodeStatus& status) const {
   const auto iterator = name_revisions_.find(status.node().name());
   return status.directive_revision() >=

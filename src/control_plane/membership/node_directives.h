@@ -17,6 +17,8 @@ class NodeDirectives {
 
   // reports must already have status.
   void answer_status(const proto::NodeStatus& status);
+  // Asks the witnesses of node whether it has crashed. Their reports count as any others do.
+  void request_port_probes(const IncarnationId& node);
 
   // Whether status was sent after the last creation or deletion of a record under the node's name.
   // An older one may come from a process that has since been replaced, or name a deleted owner.

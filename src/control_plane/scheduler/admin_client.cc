@@ -23,9 +23,9 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
       }) {}
 
 void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  liveness_.record_message(sender);
   if (message.has_frontend_status())
     frontend_usage_.handle_status(sender.incarnation, message.frontend_status());
+  if (!message.has_connection_closed()) liveness_.record_message(sender);
 }
 
 void AdminClient::submit_request(proto::AdminRequest request, Callback callback) {

@@ -12,10 +12,10 @@ class CommandOutbox {
   explicit CommandOutbox(Transport& transport) : transport_(transport) {}
 
   void add_acquire(const IncarnationId& node, proto::AcquireCommand command) {
-    acquire_byte_count_ += command.ByteSizeLong();
-    *messages_[node].mutable_tunnel_commands()->add_acquires() = std::move(command);
-    // An SA set can have hundreds of kilobytes. The other commands have a fixed size.
-    if (acquire_byte_count_ > Transport::max_message_size / 32) flush_messages();
+    limit_size(*messages_[node].mutable_tunnel_commands()->add_acquires() = std::move(command));
+  }
+  void add_standby_copy(const IncarnationId& node, proto::AcquireCommand command) {
+    limit_size(*messages_[node].mutable_tunnel_commands()->add_standbys() = std::move(command));
   }
   void add_discard(const IncarnationId& node, proto::DiscardCommand command) {
     *messages_[node].mutable_tunnel_commands()->add_discards() = std::move(command);
@@ -33,6 +33,12 @@ class CommandOutbox {
   }
 
  private:
+  // An SA set can have hundreds of kilobytes. The other commands have a fixed size.
+  void limit_size(const proto::AcquireCommand& added_command) {
+    acquire_byte_count_ += added_command.ByteSizeLong();
+    if (acquire_byte_count_ > Transport::max_message_size / 32) flush_messages();
+  }
+
   Transport& transport_;
   std::map<IncarnationId, proto::ControlMessage> messages_;
   std::size_t acquire_byte_count_ = 0;

@@ -10,8 +10,7 @@ namespace ipsecgw {
 namespace {
 
 void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
-               proto::TunnelSpec& spec) {
-  const proto::NodeDescriptor& node = records.get_target_node();
+               const proto::NodeDescriptor& node, proto::TunnelSpec& spec) {
   spec.set_revision(networks.get_spec_revision(records, node));
   networks.fill_network(records, node, spec);
   *spec.mutable_committed_rate() = records.tunnel.record.committed_rate();
@@ -35,8 +34,7 @@ void fill_counter_source(const TunnelContext& context, const proto::WorkerId& wo
   } else if (owner_state == proto::OWNER_STATE_SEALED) {
     proto::SealedLedgerRecord& sealed = *source.mutable_sealed();
     for (const proto::ChildSaSummary& child : context.session.child_sas()) {
-      const auto* entry = context.services.index.find_sealed_entry(owner, child.sa_id());
-      if (entry != nullptr) *sealed.add_entries() = *entry;
+      context.services.index.copy_sealed_entry(owner, child.sa_id(), sealed);
     }
   } else if (owner_state == proto::OWNER_STATE_LOST) {
     // Every SA that remains in sa_set is newer than this predecessor, which never had its keys.
@@ -59,18 +57,22 @@ std::optional<Epoch> find_discard_epoch(const ClusterState& state, TunnelIndex t
 
 }  // namespace
 
+IncarnationId get_node_incarnation(const ClusterState& state, const WorkerId& worker) {
+  return to_incarnation_id(state.nodes.find_record(worker.owner)->node().incarnation());
+}
+
 bool send_acquire(const TunnelContext& context, AcquireContent content) {
   IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
                 context.index);
   const proto::PlacementRecord& placement = *context.placement;
-  proto::AcquireCommand command;
-  command.set_tunnel_index(context.index);
-  command.set_shard_epoch(context.lease.epoch);
-  command.set_epoch(placement.epoch());
+  auto command = create_command<proto::AcquireCommand>(
+      context.lease, context.index, to_worker_id(placement.worker()), placement.epoch());
   command.set_is_steered(content.is_steered);
-  *command.mutable_worker() = placement.worker();
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
-  if (content.includes_spec) fill_spec(context, context.services.networks, *command.mutable_spec());
+  const proto::NodeDescriptor& node = context.get_target_node();
+  if (content.includes_spec) {
+    fill_spec(context, context.services.networks, node, *command.mutable_spec());
+  }
   if (content.includes_sa_set) {
     auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
     if (!sa_set) return false;
@@ -79,8 +81,7 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
     fill_counter_source(context, predecessor.worker(), *command.add_predecessors());
   }
-  context.services.outbox.add_acquire(to_incarnation_id(context.get_target_node().incarnation()),
-                                      std::move(command));
+  context.services.outbox.add_acquire(to_incarnation_id(node.incarnation()), std::move(command));
   return true;
 }
 
@@ -88,13 +89,9 @@ void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunne
                   const WorkerId& worker, Epoch epoch) {
   const ClusterState& state = services.controller.state;
   if (!state.is_owner_active(worker.owner)) return;
-  const proto::NodeDescriptor& node = state.nodes.find_record(worker.owner)->node();
-  proto::DiscardCommand command;
-  command.set_tunnel_index(tunnel_index);
-  command.set_shard_epoch(lease.epoch);
-  command.set_epoch(epoch);
-  *command.mutable_worker() = to_proto(worker);
-  services.outbox.add_discard(to_incarnation_id(node.incarnation()), std::move(command));
+  services.outbox.add_discard(
+      get_node_incarnation(state, worker),
+      create_command<proto::DiscardCommand>(lease, tunnel_index, worker, epoch));
 }
 
 void discard_if_obsolete(ShardServices& services, const Lease& lease,
@@ -105,6 +102,34 @@ void discard_if_obsolete(ShardServices& services, const Lease& lease,
   if (epoch && status.epoch() < *epoch) {
     send_discard(services, lease, status.tunnel_index(), worker, *epoch);
   }
+}
+
+void send_standby_copy(const TunnelContext& context) {
+  auto sa_set = decrypt_sa_set(context.services.controller.master_key, context);
+  if (!sa_set) return;
+  const proto::NodeDescriptor& node = *context.find_standby_node();
+  auto command = create_command<proto::AcquireCommand>(context.lease, context.index,
+                                                       to_worker_id(context.placement->standby()),
+                                                       get_standby_epoch(*context.placement));
+  command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
+  fill_spec(context, context.services.networks, node, *command.mutable_spec());
+  *command.mutable_sa_set() = std::move(*sa_set);
+  context.services.outbox.add_standby_copy(to_incarnation_id(node.incarnation()),
+                                           std::move(command));
+}
+
+void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+                           const WorkerId& worker, Epoch epoch) {
+  const ClusterState& state = services.controller.state;
+  const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index);
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(tunnel_index);
+  const bool is_needed = tunnel != nullptr && placement != nullptr &&
+                         get_standby_epoch(*placement) == epoch &&
+                         to_worker_id(placement->standby()) == worker && !tunnel->is_deleted();
+  if (is_needed || !state.is_owner_active(worker.owner)) return;
+  services.outbox.add_standby_copy(
+      get_node_incarnation(state, worker),
+      create_command<proto::AcquireCommand>(lease, tunnel_index, worker, epoch));
 }
 
 std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement) {

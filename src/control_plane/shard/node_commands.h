@@ -2,8 +2,23 @@
 #pragma once
 
 #include "control_plane/shard/tunnel_context.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+
+template <typename Command>
+[[nodiscard]] Command create_command(const Lease& lease, TunnelIndex tunnel_index,
+                                     const WorkerId& worker, Epoch epoch) {
+  Command command;
+  command.set_tunnel_index(tunnel_index);
+  command.set_shard_epoch(lease.epoch);
+  command.set_epoch(epoch);
+  *command.mutable_worker() = to_proto(worker);
+  return command;
+}
+
+// Requires a record of the worker's owner.
+[[nodiscard]] IncarnationId get_node_incarnation(const ClusterState& state, const WorkerId& worker);
 
 // A part that the target already holds can be left out. It then has version 0, which a node
 // ignores.
@@ -28,6 +43,14 @@ void send_discard(ShardServices& services, const Lease& lease, TunnelIndex tunne
 // This is how a lost discard is repeated, and how one that an earlier controller owed is sent.
 void discard_if_obsolete(ShardServices& services, const Lease& lease,
                          const proto::TunnelStatus& status);
+
+// Sends the spec and the SA set to the placement's standby, whose owner is active. Sends nothing if
+// the SA set is unreadable.
+void send_standby_copy(const TunnelContext& context);
+
+// Tells worker to wipe its standby copy for epoch, if the mirror shows that it is not needed.
+void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIndex tunnel_index,
+                           const WorkerId& worker, Epoch epoch);
 
 // Returns the target and the predecessors: every worker that may hold the tunnel's counters.
 [[nodiscard]] std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement);

@@ -29,6 +29,9 @@ class ResendSchedule {
   static constexpr Duration min_interval = 100ms;
   static constexpr Duration max_interval = 400ms;
 
+  ResendSchedule() = default;
+  explicit ResendSchedule(TimePoint first_attempt_time) : deadline_(first_attempt_time) {}
+
   // Returns true if the command is due. The caller must then send it.
   [[nodiscard]] bool start_attempt(TimePoint current_time) {
     if (current_time < deadline_) return false;

@@ -44,12 +44,13 @@ std::vector<IncarnationId> PlacementIndex::list_group_frontends(const std::strin
   return frontends_by_group_.list_values(group);
 }
 
-const proto::LedgerEntry* PlacementIndex::find_sealed_entry(const OwnerId& owner, SaId sa_id) {
+void PlacementIndex::copy_sealed_entry(const OwnerId& owner, SaId sa_id,
+                                       proto::SealedLedgerRecord& output) {
   const auto [iterator, is_new] = sealed_ledgers_.try_emplace(owner);
   SealedLedger& ledger = iterator->second;
   if (is_new) ledger = read_sealed_ledger(owner);
   const auto entry = ledger.find(sa_id);
-  return entry == ledger.end() ? nullptr : &entry->second;
+  if (entry != ledger.end()) *output.add_entries() = entry->second;
 }
 
 PlacementIndex::SealedLedger PlacementIndex::read_sealed_ledger(const OwnerId& owner) const {

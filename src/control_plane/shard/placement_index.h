@@ -26,9 +26,9 @@ class PlacementIndex {
   [[nodiscard]] std::vector<TunnelIndex> list_owner_tunnels(const OwnerId& owner) const;
   [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
 
-  // Returns null if owner never used the SA. owner must be SEALED. The first call for an owner
+  // Adds nothing if owner never used the SA. owner must be SEALED. The first call for an owner
   // indexes its whole ledger.
-  [[nodiscard]] const proto::LedgerEntry* find_sealed_entry(const OwnerId& owner, SaId sa_id);
+  void copy_sealed_entry(const OwnerId& owner, SaId sa_id, proto::SealedLedgerRecord& output);
 
  private:
   using SealedLedger = absl::flat_hash_map<SaId, proto::LedgerEntry>;

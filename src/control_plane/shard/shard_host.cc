@@ -3,10 +3,12 @@
 #include <absl/container/node_hash_map.h>
 
 #include <bit>
+#include <bitset>
 
 #include "control_plane/shard/ike_router.h"
 #include "control_plane/shard/node_commands.h"
 #include "control_plane/shard/route_publisher.h"
+#include "control_plane/shard/standby_activator.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
 #include "shared/common/proto_conversion.h"
 
@@ -15,6 +17,8 @@ namespace {
 
 // Between the tunnels of one tenant. It bounds the commands and store writes that follow a change.
 constexpr Duration fan_out_interval = 250us;
+// A standby that has not answered its activation by then gets the whole acquire.
+constexpr Duration standby_answer_timeout = 200ms;
 
 // The previous holder of a shard may have stored an SA set or spec without installing it, so its
 // successor queries the node of every tunnel, behind all other work. The time depends only on
@@ -52,6 +56,10 @@ class ShardHost::Implementation {
       const std::optional<TunnelRecords> records = TunnelRecords::find(state_, index);
       if (records && records->is_placement_converged()) {
         services_.work_queue.set_deadline(index, get_audit_time(*records, current_time));
+      } else if (records && records->implied_acquire) {
+        const proto::WorkerId& worker = records->placement->predecessors(0).worker();
+        schedule_activation(to_owner_id(worker.owner())).set(shard_index);
+        services_.work_queue.set_deadline(index, current_time + standby_answer_timeout);
       } else {
         services_.work_queue.add_ready(index);
       }
@@ -68,6 +76,8 @@ class ShardHost::Implementation {
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
     if (message.has_tunnel_statuses()) {
       for (const auto& status : message.tunnel_statuses().statuses()) handle_status(status);
+      for (const auto& status : message.tunnel_statuses().standbys()) handle_standby_status(status);
+      services_.outbox.flush_messages();
     } else if (message.has_steer_acknowledgement()) {
       for (const auto& target : message.steer_acknowledgement().targets()) {
         handle_steer_acknowledgement(sender.incarnation, target);
@@ -147,7 +157,11 @@ class ShardHost::Implementation {
     } else {
       unconverged_tunnels_.erase(index);
     }
-    return tunnel ? tunnel->lifecycle.reconcile_records(tunnel->context) : no_deadline;
+    outdated_standbys_.erase(index);
+    if (!tunnel) return no_deadline;
+    const TimePoint deadline = tunnel->lifecycle.reconcile_records(tunnel->context);
+    if (tunnel->lifecycle.get_standby().is_copy_outdated()) outdated_standbys_.insert(index);
+    return deadline;
   }
 
   void handle_status(const proto::TunnelStatus& status) {
@@ -159,6 +173,45 @@ class ShardHost::Implementation {
       if (status.has_observed_peer()) answer_peer_report(status.tunnel_index());
     }
     schedule_tunnel(status.tunnel_index());
+  }
+
+  void handle_standby_status(const proto::TunnelStatus& status) {
+    const TunnelIndex index = status.tunnel_index();
+    const std::optional<Shard>& shard = find_shard(index);
+    if (!shard) return;
+    if (status.sa_set_version() != 0) {
+      wipe_copy_if_obsolete(services_, shard->lease, index, to_worker_id(status.worker()),
+                            status.epoch());
+    }
+    const std::optional<RunningTunnel> tunnel = find_tunnel(index);
+    if (!tunnel) return;
+    const bool needs_keys = tunnel->context.implied_acquire &&
+                            status.sa_set_version() != tunnel->context.session.sa_set_version();
+    if (tunnel->lifecycle.get_standby().handle_status(status) || needs_keys) schedule_tunnel(index);
+  }
+
+  // Returns the shards for which the standbys of owner are about to be activated.
+  std::bitset<shard_count>& schedule_activation(const OwnerId& owner) {
+    if (!activation_timer_.is_pending())
+      activation_timer_.start_once(0s, [this] { activate_standbys(); });
+    return pending_activations_[owner];
+  }
+
+  void activate_standbys() {
+    for (const auto& [owner, is_pending] : std::exchange(pending_activations_, {})) {
+      std::array<const Lease*, shard_count> leases{};
+      for (ShardIndex index = 0; index < shard_count; ++index) {
+        if (is_pending[index] && shards_[index]) leases[index] = &shards_[index]->lease;
+      }
+      activator_.activate_standbys(owner, leases);
+      const auto schedule_tunnels = [this, failed_owner = owner] {
+        for (const TunnelIndex index : services_.index.list_owner_tunnels(failed_owner)) {
+          if (!unconverged_tunnels_.contains(index)) schedule_tunnel(index);
+        }
+      };
+      services_.controller.loop.post_delayed_task(standby_answer_timeout,
+                                                  scope_.bind_callback(schedule_tunnels));
+    }
   }
 
   // The answer tells the node that IKE can verify the peer's new address, which needs a write.
@@ -248,8 +301,16 @@ class ShardHost::Implementation {
         previous->record.state() == current->record.state()) {
       return;
     }
-    for (const TunnelIndex index : services_.index.list_owner_tunnels(owner))
-      schedule_tunnel(index);
+    const bool activates_standbys = current != nullptr && current->record.activates_standbys();
+    for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
+      if (!activates_standbys || !activator_.has_standby(owner, index) ||
+          outdated_standbys_.contains(index)) {
+        schedule_tunnel(index);
+      }
+    }
+    if (activates_standbys && current->record.state() > proto::OWNER_STATE_FAILED) {
+      schedule_activation(owner).set();
+    }
     schedule_unconverged_tunnels();
   }
 
@@ -265,6 +326,10 @@ class ShardHost::Implementation {
   IkeRouter router_;
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
+  absl::flat_hash_set<TunnelIndex> outdated_standbys_;  // Tunnels whose copy is unconfirmed.
+  StandbyActivator activator_{services_};
+  std::map<OwnerId, std::bitset<shard_count>> pending_activations_;
+  Timer activation_timer_{services_.controller.loop};
   std::vector<Subscription> subscriptions_;
   CallbackScope scope_;
 };

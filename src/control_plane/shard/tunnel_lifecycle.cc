@@ -35,6 +35,7 @@ void report_shared_psk(const TunnelContext& context, std::optional<bool>& was_sh
 }  // namespace
 
 TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
+  const TimePoint standby_deadline = standby_.reconcile_records(context);
   auto* service = std::get_if<InService>(&stage_);
   if (service == nullptr) return std::get<TunnelRemoval>(stage_).reconcile_records(context);
   if (context.tunnel.record.is_deleted()) {
@@ -43,11 +44,12 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   }
   report_route_change(context, service->are_routes_withdrawn);
   report_shared_psk(context, service->has_shared_psk);
-  const TimePoint placement_deadline = service->placement.reconcile_records(context, service->session.has_held_datagrams());
+  const TimePoint placement_deadline =
+      service->placement.reconcile_records(context, service->session.has_held_datagrams());
   if (service->placement.take_sa_set_failure()) service->session.request_write(context);
   const TimePoint session_deadline =
       service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));
-  return std::min(placement_deadline, session_deadline);
+  return std::min({standby_deadline, placement_deadline, session_deadline});
 }
 
 void TunnelLifecycle::handle_status(const TunnelContext& context,
@@ -55,7 +57,7 @@ void TunnelLifecycle::handle_status(const TunnelContext& context,
   auto* service = std::get_if<InService>(&stage_);
   if (service == nullptr) {
     std::get<TunnelRemoval>(stage_).handle_status(context, status);
-  } else if (service->placement.handle_status(status)) {
+  } else if (service->placement.handle_status(context, status)) {
     service->session.handle_status(context, status);
   }
 }

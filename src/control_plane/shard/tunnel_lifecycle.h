@@ -5,6 +5,7 @@
 #include "control_plane/shard/tunnel_placement.h"
 #include "control_plane/shard/tunnel_removal.h"
 #include "control_plane/shard/tunnel_session.h"
+#include "control_plane/shard/tunnel_standby.h"
 
 namespace ipsecgw {
 
@@ -19,6 +20,7 @@ class TunnelLifecycle {
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
   void answer_peer_report(const TunnelContext& context);
   void handle_ike_message(const TunnelContext& context, const proto::ShardMessage& message);
+  [[nodiscard]] TunnelStandby& get_standby() { return standby_; }
 
  private:
   // The two communicate only through the stored records, except that the session's datagrams wait
@@ -31,6 +33,7 @@ class TunnelLifecycle {
   };
 
   std::variant<InService, TunnelRemoval> stage_;
+  TunnelStandby standby_;
 };
 
 }  // namespace ipsecgw

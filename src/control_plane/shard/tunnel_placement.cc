@@ -7,14 +7,19 @@
 
 namespace ipsecgw {
 
-TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context, bool is_activation_awaited) {
+TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context,
+                                             bool is_activation_awaited) {
   if (context.placement != nullptr) track_placement(context);
   const TimePoint move_deadline = change_target(context);
   if (!context.state.is_owner_active(progress_.target.owner)) return move_deadline;
-  return std::min({move_deadline, command_target(context), complete_acquire(context, is_activation_awaited), replace_standby(context)});
+  return std::min({move_deadline, command_target(context),
+                   complete_acquire(context, is_activation_awaited), replace_standby(context)});
 }
 
-bool TunnelPlacement::handle_status(const proto::TunnelStatus& status) {
+bool TunnelPlacement::handle_status(const TunnelContext& context,
+                                    const proto::TunnelStatus& status) {
+  // A standby is activated without reconcile_records().
+  if (context.implied_acquire) track_placement(context);
   if (status.epoch() != progress_.epoch || to_worker_id(status.worker()) != progress_.target) {
     return false;
   }

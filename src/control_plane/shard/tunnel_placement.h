@@ -32,7 +32,7 @@ class TunnelPlacement {
                                             bool is_activation_awaited);
 
   // Returns false, and ignores status, unless it is from the target of the current acquire.
-  bool handle_status(const proto::TunnelStatus& status);
+  bool handle_status(const TunnelContext& context, const proto::TunnelStatus& status);
   void handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch);
   // Sends the active target a command that changes nothing.
   void answer_peer_report(const TunnelContext& context);

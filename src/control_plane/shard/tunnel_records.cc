@@ -85,6 +85,13 @@ const Stored<proto::RemoteEndpointRecord>* TunnelRecords::find_endpoint() const 
                                             : nullptr;
 }
 
+const proto::NodeDescriptor* TunnelRecords::find_standby_node() const {
+  if (placement == nullptr) return nullptr;
+  const auto* record = state.nodes.find_record(to_owner_id(placement->standby().owner()));
+  return record != nullptr && record->state() == proto::OWNER_STATE_ACTIVE ? &record->node()
+                                                                           : nullptr;
+}
+
 std::optional<WorkerId> TunnelRecords::choose_target() const {
   if (assignment == nullptr) return std::nullopt;
   return select_target_worker(state, *assignment, placement);

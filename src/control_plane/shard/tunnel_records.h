@@ -24,6 +24,8 @@ struct TunnelRecords {
 
   // Requires a placement whose owner has a record.
   [[nodiscard]] const proto::NodeDescriptor& get_target_node() const;
+  // Returns null unless the placement has a standby whose owner is active.
+  [[nodiscard]] const proto::NodeDescriptor* find_standby_node() const;
   // Returns the worker that should hold the tunnel, or nullopt if no candidate's owner is active.
   [[nodiscard]] std::optional<WorkerId> choose_target() const;
   // Returns the standby that the placement should name, or a WorkerId of zero if there is none.
@@ -52,6 +54,10 @@ struct TunnelRecords {
   // Every mirror that has that record derives the same one, so it is as binding as a stored one.
   std::shared_ptr<const proto::PlacementRecord> implied_acquire;
 };
+
+[[nodiscard]] inline Epoch get_standby_epoch(const proto::PlacementRecord& placement) {
+  return placement.epoch() + 1;
+}
 
 // Returns LOST if the record of the owner or a chunk of its sealed ledger is absent or damaged.
 [[nodiscard]] proto::OwnerState get_owner_state(const ClusterState& state,

@@ -31,7 +31,8 @@ std::function<void(Argument)> NodeAgent::bind_to_loop(Handler handler) {
 
 NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
                      proto::NodeDescriptor descriptor, Duration failure_timeout,
-                     std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness)
+                     std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
+                     PortProber probe_port)
     : loop_(loop),
       transport_(transport),
       random_(random),
@@ -39,6 +40,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       status_interval_(LivenessTimings(failure_timeout).node_status_interval),
       workers_(std::move(workers)),
       witness_(std::move(witness)),
+      crash_detector_(loop, std::move(probe_port), failure_timeout, [this] { send_node_status(); }),
       status_timer_(loop) {
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.host->set_report_handler(bind_to_loop<WorkerReport>(
@@ -82,6 +84,8 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
     handle_shares(message.node_shares());
   } else if (message.has_seal_request()) {
     handle_seal_request(sender.incarnation, message.seal_request());
+  } else if (message.has_port_probe_request()) {
+    crash_detector_.handle_request(message.port_probe_request());
   } else if (message.has_traffic_request() &&
              to_owner_id(message.traffic_request().owner()) == owner_.id) {
     owner_.traffic.handle_request(message.traffic_request());
@@ -130,12 +134,29 @@ bool NodeAgent::accept_command(const IncarnationId& controller, const Command& c
 void NodeAgent::handle_commands(const IncarnationId& controller,
                                 const proto::TunnelCommands& commands) {
   std::map<WorkerIndex, WorkerCommands> batches;
-  for (const proto::AcquireCommand& command : commands.acquires()) {
+  StandbyCopies& copies = owner_.standby_copies;
+  proto::ControlMessage answer;
+  for (const proto::AcquireCommand& command : commands.standbys()) {
     if (!accept_command(controller, command)) continue;
-    if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
-      batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
+    if (std::optional<SharedRoutes> routes =
+            route_cache_.fetch_routes(controller, command.spec())) {
+      copies.apply_command(command, std::move(*routes));
+      *answer.mutable_tunnel_statuses()->add_standbys() = copies.get_status(command);
     }
   }
+  for (const proto::AcquireCommand& command : commands.acquires()) {
+    if (!accept_command(controller, command)) continue;
+    if (command.standby_sa_set_version() == 0) {
+      if (std::optional<SharedRoutes> routes = route_cache_.resolve_routes(controller, command)) {
+        batches[command.worker().index()].acquires.push_back({command, std::move(*routes)});
+      }
+    } else if (std::optional<WorkerCommands::Acquire> acquire = copies.complete_acquire(command)) {
+      batches[command.worker().index()].acquires.push_back(std::move(*acquire));
+    } else {
+      *answer.mutable_tunnel_statuses()->add_standbys() = copies.get_status(command);
+    }
+  }
+  if (answer.has_tunnel_statuses()) transport_.send_message(controller, std::move(answer));
   for (const proto::DiscardCommand& command : commands.discards()) {
     if (!accept_command(controller, command)) continue;
     batches[command.worker().index()].discards.push_back(command);
@@ -198,9 +219,9 @@ void NodeAgent::send_node_status() {
   if (ready_generations.size() == 1)
     status.set_ready_witness_generation(*ready_generations.begin());
   for (const IncarnationId& id : silent_witnesses) *status.add_silent_witnesses() = to_proto(id);
-  for (const OwnerId& id : witness_report_.silent_owners) {
-    *status.add_silent_owners() = to_proto(id);
-  }
+  std::set<OwnerId> silent_owners = crash_detector_.get_crashed_owners();
+  silent_owners.insert(witness_report_.silent_owners.begin(), witness_report_.silent_owners.end());
+  for (const OwnerId& id : silent_owners) *status.add_silent_owners() = to_proto(id);
   for (const OwnerId& id : witness_report_.witnessed_owners) {
     *status.add_witnessed_owners() = to_proto(id);
   }
@@ -208,12 +229,19 @@ void NodeAgent::send_node_status() {
     transport_.send_to_controllers(message);
   }
   send_load();
+  report_standby_copies();
 
-  const bool is_urgent =
-      owner_.state != proto::OWNER_STATE_ACTIVE || !witness_report_.silent_owners.empty();
+  const bool is_urgent = owner_.state != proto::OWNER_STATE_ACTIVE || !silent_owners.empty();
   status_timer_.start_once(
       is_urgent ? std::min(status_interval_, urgent_status_interval) : status_interval_,
       [this] { send_node_status(); });
+}
+
+void NodeAgent::report_standby_copies() {
+  if (owner_.standby_copies.get_count() == 0) return;
+  proto::ControlMessage message;
+  owner_.standby_copies.report_next_copies(*message.mutable_tunnel_statuses());
+  transport_.send_to_controllers(message);
 }
 
 void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {

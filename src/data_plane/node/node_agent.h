@@ -4,7 +4,9 @@
 
 #include <array>
 
+#include "data_plane/node/crash_detector.h"
 #include "data_plane/node/route_cache.h"
+#include "data_plane/node/standby_copies.h"
 #include "data_plane/node/traffic_outbox.h"
 #include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker_host.h"
@@ -28,12 +30,16 @@ class NodeAgent {
   // threads must start afterwards. Every reference and host must outlive this object.
   NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
             proto::NodeDescriptor descriptor, Duration failure_timeout,
-            std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness);
+            std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
+            PortProber probe_port);
 
   [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
   [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
   // While can_join is false, an owner that has not been admitted does not ask to be.
   void set_can_join(bool can_join) { can_join_ = can_join; }
+  [[nodiscard]] std::size_t get_standby_copy_count() const {
+    return owner_.standby_copies.get_count();
+  }
 
  private:
   // What starts afresh when the node rejoins.
@@ -46,6 +52,7 @@ class NodeAgent {
     std::uint64_t load_count = 0;
     proto::NodeDemand unsent_demand;
     TrafficOutbox traffic;
+    StandbyCopies standby_copies;
   };
 
   struct ShardHolder {
@@ -71,6 +78,7 @@ class NodeAgent {
   void send_node_status();
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
   void send_load();
+  void report_standby_copies();
   void handle_shares(const proto::NodeShares& shares);
   void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
@@ -88,6 +96,7 @@ class NodeAgent {
   Owner owner_;
   IncarnationId scheduler_;  // The sender of the newest directive. Each new scheduler sends one.
   WitnessReport witness_report_;
+  CrashDetector crash_detector_;
   std::array<ShardHolder, shard_count> shard_holders_;
   RouteCache route_cache_{loop_, transport_};
   std::uint64_t status_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
+#include "data_plane/node/port_probe.h"
 #include "data_plane/node/shared_ledger_port.h"
 #include "data_plane/node/worker_calibration.h"
 #include "data_plane/packet_io/direct/egress_monitor.h"
@@ -281,7 +282,8 @@ Expected<void> run_node(const NodeConfig& config) {
                    create_grpc_transport(loop, {Role::node, incarnation, config.member}));
   NodeAgent agent(
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
-      config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness());
+      config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness(),
+      std::bind_front(probe_udp_port, std::ref(loop), config.address));
   std::unique_ptr<EgressMonitor> egress_monitor;
   std::string egress_problem;
   if (config.data_path == DataPath::direct) {

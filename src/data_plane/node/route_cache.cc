@@ -36,9 +36,9 @@ bool is_held_by_worker(const std::shared_ptr<const IndexedRouteTable>& table) {
 
 }  // namespace
 
-std::optional<SharedRoutes> RouteCache::resolve_routes(const IncarnationId& controller,
-                                                       const proto::AcquireCommand& command) {
-  const proto::TunnelSpec& spec = command.spec();
+std::optional<SharedRoutes> RouteCache::resolve_tables(const IncarnationId& controller,
+                                                       const proto::TunnelSpec& spec,
+                                                       const proto::AcquireCommand* command) {
   SharedRoutes routes;
   if (spec.has_vtep_routes()) {
     routes.vtep_routes = resolve_table(spec.vtep_routes(), controller, command);
@@ -78,7 +78,7 @@ RouteCache::TableKey RouteCache::get_key(const proto::RouteTableVersion& version
 
 std::shared_ptr<const IndexedRouteTable> RouteCache::resolve_table(
     const proto::RouteTableVersion& version, const IncarnationId& controller,
-    const proto::AcquireCommand& command) {
+    const proto::AcquireCommand* command) {
   if (!expiry_timer_.is_pending()) {
     expiry_timer_.start_periodic(expiry_interval, [this] { free_unused_tables(); });
   }
@@ -86,7 +86,7 @@ std::shared_ptr<const IndexedRouteTable> RouteCache::resolve_table(
   table.is_recently_named = true;
   if (table.revision >= version.revision()) return table.routes;
 
-  table.waiting_commands[command.tunnel_index()] = {controller, command};
+  if (command != nullptr) table.waiting_commands[command->tunnel_index()] = {controller, *command};
   if (loop_.get_time() >= table.next_request_time) {
     table.next_request_time = loop_.get_time() + request_interval;
     proto::ControlMessage message;

@@ -28,7 +28,14 @@ class RouteCache {
   // Returns the tables that command names. If one is absent or too old, requests it from
   // controller, keeps the latest such command of each tunnel, and returns nullopt.
   [[nodiscard]] std::optional<SharedRoutes> resolve_routes(const IncarnationId& controller,
-                                                           const proto::AcquireCommand& command);
+                                                           const proto::AcquireCommand& command) {
+    return resolve_tables(controller, command.spec(), &command);
+  }
+  // As resolve_routes(), but keeps nothing, so controller must repeat its command.
+  [[nodiscard]] std::optional<SharedRoutes> fetch_routes(const IncarnationId& controller,
+                                                         const proto::TunnelSpec& spec) {
+    return resolve_tables(controller, spec, nullptr);
+  }
   // Returns the commands that waited for the table. The caller passes them to resolve_routes().
   [[nodiscard]] CommandsByController apply_update(const proto::RouteTableUpdate& update);
 
@@ -47,10 +54,14 @@ class RouteCache {
   };
 
   [[nodiscard]] static TableKey get_key(const proto::RouteTableVersion& version);
-  // As resolve_routes(), for one table. Returns null if command must wait.
+  // command may be null.
+  [[nodiscard]] std::optional<SharedRoutes> resolve_tables(const IncarnationId& controller,
+                                                           const proto::TunnelSpec& spec,
+                                                           const proto::AcquireCommand* command);
+  // The same for one table. Returns null if it is absent or too old.
   [[nodiscard]] std::shared_ptr<const IndexedRouteTable> resolve_table(
       const proto::RouteTableVersion& version, const IncarnationId& controller,
-      const proto::AcquireCommand& command);
+      const proto::AcquireCommand* command);
   void free_unused_tables();
   void free_replaced_tables();
 

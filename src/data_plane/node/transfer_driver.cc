@@ -71,7 +71,8 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
     // The packets of a pending SPI precede those that arrive after its keys.
     if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(tunnel->index);
   }
-  reporter_.report_tunnel(*tunnel);
+  // No front end waits to learn that a standby buffers, so only its activation is reported.
+  if (command.standby_sa_set_version() == 0) reporter_.report_tunnel(*tunnel);
 }
 
 void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoint current_time) {

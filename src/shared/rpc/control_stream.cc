@@ -17,6 +17,7 @@ constexpr std::size_t max_read_ahead_size = 256 << 10;
 // The kinds that arrive by the thousand each second, and for which no move or failover waits.
 bool may_wait_for_batch(const proto::ControlMessage& message) {
   return message.has_ike_datagram() || message.has_shard_message() || message.has_node_load() ||
+         (message.has_tunnel_statuses() && message.tunnel_statuses().statuses().empty()) ||
          (message.has_node_status() && message.node_status().silent_owners().empty());
 }
 

@@ -222,7 +222,14 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     if (connection.peer) {
       const auto route = routes_.find(connection.peer->incarnation);
       std::erase(route->second.streams, &stream);
-      if (route->second.streams.empty()) routes_.erase(route);
+      if (route->second.streams.empty()) {
+        routes_.erase(route);
+        if (connection.peer->role == Role::node) {
+          proto::ControlMessage message;
+          message.mutable_connection_closed();
+          handler_(*connection.peer, message);
+        }
+      }
     }
     if (const auto endpoint = connection.controller_endpoint) {
       loop_.post_delayed_task(

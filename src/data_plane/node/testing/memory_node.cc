@@ -27,7 +27,8 @@ MemoryNode::MemoryNode(EventLoop& loop, MemoryNetwork& control_network,
       loop, {options_.incarnation, Role::node, descriptor_.name(), descriptor_.failure_domain()});
   agent_ = std::make_unique<NodeAgent>(
       loop, *transport_, random, descriptor_, options_.ledger.failure_timeout, std::move(workers),
-      HostBinding<WitnessHost>{witness_.get(), bind_thread(threads_.front())});
+      HostBinding<WitnessHost>{witness_.get(), bind_thread(threads_.front())},
+      std::bind_front(&MemoryDatagramNetwork::probe_port, &network, std::ref(loop), address));
 }
 
 void MemoryNode::add_thread(MemoryDatagramNetwork& network, RandomSource& random,

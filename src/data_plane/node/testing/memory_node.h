@@ -39,6 +39,9 @@ class MemoryNode {
   void receive_link_datagram(const ReceivedDatagram& datagram) {
     handle_link_datagrams(threads_.front(), {&datagram, 1});
   }
+  [[nodiscard]] std::size_t get_standby_copy_count() const {
+    return agent_->get_standby_copy_count();
+  }
 
  private:
   struct Thread {

@@ -31,6 +31,16 @@ std::unique_ptr<DatagramOutput> MemoryDatagramNetwork::open_socket(EventLoop& re
   return std::make_unique<Socket>(*this, endpoint);
 }
 
+void MemoryDatagramNetwork::probe_port(EventLoop& sending_loop, const IpAddress& source,
+                                       const Endpoint& destination, const Task& on_refusal) {
+  if (receivers_.contains(destination)) return;
+  for (const Duration probe_delay : policy_({{source, 0}, destination, {}})) {
+    for (const Duration error_delay : policy_({destination, {source, 0}, {}})) {
+      sending_loop.post_delayed_task(probe_delay + error_delay, on_refusal);
+    }
+  }
+}
+
 void MemoryDatagramNetwork::route_datagram(const Endpoint& source,
                                            const OutgoingDatagram& datagram) {
   RecordedDatagram copy = copy_datagram(datagram);

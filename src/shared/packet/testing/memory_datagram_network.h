@@ -29,6 +29,11 @@ class MemoryDatagramNetwork {
                                                             const Endpoint& endpoint,
                                                             ReceiveHandler handler);
 
+  // Runs on_refusal on sending_loop if no socket has destination, and the policy delivers both an
+  // empty datagram and the ICMP error.
+  void probe_port(EventLoop& sending_loop, const IpAddress& source, const Endpoint& destination,
+                  const Task& on_refusal);
+
   // The default policy delivers each datagram once after 50 microseconds.
   void set_delivery_policy(DeliveryPolicy policy) { policy_ = std::move(policy); }
 

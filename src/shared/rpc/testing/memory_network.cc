@@ -48,6 +48,16 @@ class MemoryNetwork::MemoryTransport final : public Transport {
   CallbackScope scope_;
 };
 
+void MemoryNetwork::close_connections(const std::string& node_name) {
+  proto::ControlMessage message;
+  message.mutable_connection_closed();
+  for (const auto& [incarnation, transport] : transports_) {
+    const Member& member = transport->get_local_member();
+    if (member.role == Role::node && member.name == node_name)
+      transport->send_to_controllers(message);
+  }
+}
+
 std::unique_ptr<Transport> MemoryNetwork::create_transport(EventLoop& loop, Member member) {
   auto direct = std::make_unique<MemoryTransport>(*this, loop, std::move(member));
   if (!relay_failure_timeout_) return direct;

@@ -20,6 +20,9 @@ class MemoryNetwork {
   // The result receives on loop. This network must outlive it, and destroying it models a crash.
   [[nodiscard]] std::unique_ptr<Transport> create_transport(EventLoop& loop, Member member);
 
+  // Models the machine of a crashed node, which closes its connections to the controllers.
+  void close_connections(const std::string& node_name);
+
   // Later transports route around a broken link, as those of real processes do.
   void enable_relays(Duration failure_timeout) { relay_failure_timeout_ = failure_timeout; }
 

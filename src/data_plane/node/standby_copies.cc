@@ -1,0 +1,66 @@
+#include "data_plane/node/standby_copies.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+constexpr std::size_t max_reports_per_cycle = 128;
+
+auto get_versions(const proto::AcquireCommand& command) {
+  return std::tuple(command.epoch(), command.sa_set().version(), command.spec().revision());
+}
+
+}  // namespace
+
+void StandbyCopies::apply_command(const proto::AcquireCommand& command, SharedRoutes routes) {
+  WorkerCommands::Acquire& copy = copies_[command.tunnel_index()];
+  if (!command.has_sa_set()) {
+    if (copy.command.epoch() <= command.epoch()) copies_.erase(command.tunnel_index());
+  } else if (get_versions(copy.command) < get_versions(command)) {
+    copy = {command, std::move(routes)};
+  }
+}
+
+std::optional<WorkerCommands::Acquire> StandbyCopies::complete_acquire(
+    const proto::AcquireCommand& command) {
+  const proto::AcquireCommand* copy = find_copy(command);
+  if (copy == nullptr) return std::nullopt;
+  // An older set may have an SA whose ledger entry the owner has deleted.
+  if (copy->sa_set().version() != command.standby_sa_set_version()) return std::nullopt;
+  WorkerCommands::Acquire acquire = std::move(copies_.extract(command.tunnel_index()).mapped());
+  acquire.command.MergeFrom(command);
+  return acquire;
+}
+
+proto::TunnelStatus StandbyCopies::get_status(const proto::AcquireCommand& command) const {
+  proto::TunnelStatus status;
+  status.set_tunnel_index(command.tunnel_index());
+  status.set_epoch(command.epoch());
+  *status.mutable_worker() = command.worker();
+  if (const proto::AcquireCommand* copy = find_copy(command)) {
+    status.set_sa_set_version(copy->sa_set().version());
+    status.set_spec_revision(copy->spec().revision());
+  }
+  return status;
+}
+
+void StandbyCopies::report_next_copies(proto::TunnelStatuses& statuses) {
+  auto position = copies_.upper_bound(last_reported_index_);
+  for (std::size_t count = 0; count * max_reports_per_cycle < copies_.size(); ++count, ++position) {
+    if (position == copies_.end()) position = copies_.begin();
+    *statuses.add_standbys() = get_status(position->second.command);
+    last_reported_index_ = position->first;
+  }
+}
+
+const proto::AcquireCommand* StandbyCopies::find_copy(const proto::AcquireCommand& command) const {
+  const auto position = copies_.find(command.tunnel_index());
+  if (position == copies_.end()) return nullptr;
+  const proto::AcquireCommand& copy = position->second.command;
+  const bool is_match = copy.epoch() == command.epoch() &&
+                        to_worker_id(copy.worker()) == to_worker_id(command.worker());
+  return is_match ? &copy : nullptr;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,38 @@
+// The specs and keys of the tunnels whose standby is a worker of this node.
+#pragma once
+
+#include <map>
+
+#include "data_plane/node/worker_host.h"
+
+namespace ipsecgw {
+
+// A copy is only the content of a later acquire, sent in advance. No worker sees it until a shard
+// sends that acquire and names the copy's version, so a stale or missing copy costs only time.
+class StandbyCopies {
+ public:
+  // Keeps command unless its tunnel has a newer copy. A command without an SA set instead wipes the
+  // copy, unless that has a later epoch.
+  void apply_command(const proto::AcquireCommand& command, SharedRoutes routes);
+
+  // Removes the copy that command names, and returns command with its content.
+  [[nodiscard]] std::optional<WorkerCommands::Acquire> complete_acquire(
+      const proto::AcquireCommand& command);
+
+  // Describes the copy for the tunnel, epoch and worker of command. An absent one has version zero.
+  [[nodiscard]] proto::TunnelStatus get_status(const proto::AcquireCommand& command) const;
+
+  // Adds the statuses of the next few copies, so that a shard repeats a wipe that was lost.
+  void report_next_copies(proto::TunnelStatuses& statuses);
+
+  [[nodiscard]] std::size_t get_count() const { return copies_.size(); }
+
+ private:
+  // Returns null unless the copy has the epoch and worker of command.
+  [[nodiscard]] const proto::AcquireCommand* find_copy(const proto::AcquireCommand& command) const;
+
+  std::map<TunnelIndex, WorkerCommands::Acquire> copies_;
+  TunnelIndex last_reported_index_ = 0;
+};
+
+}  // namespace ipsecgw

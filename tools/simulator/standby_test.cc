@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include "control_plane/store/feature_level.h"
+#include "shared/common/proto_conversion.h"
+#include "simulator/availability_monitor.h"
+#include "simulator/simulation.h"
+
+namespace ipsecgw::simulator {
+namespace {
+
+class StandbyTest : public testing::Test, public Simulation {
+ public:
+  StandbyTest() : Simulation({.node_count = 6, .domain_count = 6}) {}
+
+  void connect_tunnels(std::size_t count) {
+    while (count-- > 0) fleet.create_tunnel({.packets_per_second = {50, 50}});
+    wait_for_convergence();
+    run_for(2s);  // The controllers divide their leases.
+    cluster.network.add_message_observer(
+        [this](const Member& /*sender*/, const Member& /*recipient*/, const auto& message) {
+          steering_target_count +=
+              message.steer_command().targets_size() + message.steering_update().tunnels_size();
+          for (const proto::AcquireCommand& command : message.tunnel_commands().acquires()) {
+            if (command.has_sa_set()) ++keyed_acquire_count;
+            if (command.standby_sa_set_version() != 0) ++activation_count;
+          }
+        });
+    cluster.store.add_commit_observer([this](const auto& /*writer*/, const auto& transaction) {
+      for (const StoreWrite& write : transaction.writes) {
+        if (write.key.starts_with(state.placements.get_prefix())) ++placement_write_count;
+      }
+    });
+  }
+
+  const proto::PlacementRecord& get_placement() { return *state.placements.find_record(1); }
+
+  void crash_node(const proto::WorkerId& worker) {
+    Process& node = *cluster.find_node(worker);
+    control_network.close_connections(node.get_name());
+    node.crash_process();
+  }
+
+  void expect_traffic_within(Duration timeout) {
+    const TimePoint start_time = cluster.loop.get_time();
+    run_for(timeout);
+    for (const TunnelId id : fleet.get_open_tunnels()) {
+      EXPECT_TRUE(fleet.has_delivered_since(id, start_time)) << "id=" << id;
+    }
+  }
+
+  const ClusterState& state = cluster.store.get_state();
+  MemoryNetwork& control_network = cluster.network.get_control_network();
+  int steering_target_count = 0;
+  int keyed_acquire_count = 0;
+  int activation_count = 0;
+  int placement_write_count = 0;
+};
+
+TEST_F(StandbyTest, OutageOfACrashHasNoWriteSteeringUpdateOrKeyPerTunnel) {
+  connect_tunnels(18);
+
+  crash_node(get_placement().worker());
+
+  expect_traffic_within(50ms);
+  EXPECT_GT(activation_count, 1);
+  EXPECT_EQ(placement_write_count, 0);
+  EXPECT_EQ(steering_target_count, 0);
+  EXPECT_EQ(keyed_acquire_count, 0);
+}
+
+TEST_F(StandbyTest, StandbyWithAnOldCopyGetsTheKeysAtOnce) {
+  connect_tunnels(1);
+  control_network.set_message_rewriter([](proto::ControlMessage& message) {
+    if (message.has_tunnel_commands()) message.mutable_tunnel_commands()->clear_standbys();
+  });
+  fleet.apply_command(0, &peer::SimulatedTunnel::rekey_child_sa);
+  run_for(1s);
+  keyed_acquire_count = 0;
+
+  crash_node(get_placement().worker());
+
+  expect_traffic_within(50ms);
+  EXPECT_GT(keyed_acquire_count, 0);
+  EXPECT_EQ(placement_write_count, 0);
+}
+
+TEST_F(StandbyTest, TunnelSurvivesTheCrashOfItsOwnerAndItsStandby) {
+  connect_tunnels(1);
+  const AvailabilityMonitor monitor(cluster, fleet);
+
+  crash_node(get_placement().standby());
+  crash_node(get_placement().worker());
+
+  expect_traffic_within(500ms);
+  EXPECT_EQ(cluster.trace.get_result().violation, "");
+}
+
+TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {
+  connect_tunnels(1);
+  control_network.set_message_rewriter([](proto::ControlMessage& message) {
+    if (message.has_tunnel_statuses()) message.mutable_tunnel_statuses()->clear_statuses();
+  });
+  fleet.delete_tunnel(0);
+  run_for(100ms);
+
+  crash_node(get_placement().worker());
+  run_for(100ms);
+
+  const OwnerId owner = to_owner_id(get_placement().worker().owner());
+  EXPECT_EQ(state.nodes.find_record(owner)->state(), proto::OWNER_STATE_SEALED);
+  EXPECT_EQ(activation_count, 0);
+}
+
+TEST_F(StandbyTest, MemberOfThePreviousReleaseMakesEachAcquireAStoredOne) {
+  control_network.set_message_rewriter([](proto::ControlMessage& message) {
+    if (message.frontend_status().frontend().name() == "frontend0") {
+      message.mutable_frontend_status()->mutable_frontend()->clear_feature_level();
+    }
+  });
+  connect_tunnels(1);
+  ASSERT_EQ(get_feature_level(state), 0);
+
+  crash_node(get_placement().worker());
+
+  expect_traffic_within(50ms);
+  EXPECT_EQ(activation_count, 0);
+  EXPECT_EQ(placement_write_count, 2);
+}
+
+TEST_F(StandbyTest, ClosedConnectionOfARunningNodeEvictsNobody) {
+  connect_tunnels(1);
+  const proto::WorkerId worker = get_placement().worker();
+
+  control_network.close_connections(cluster.find_node(worker)->get_name());
+  run_for(1s);
+
+  EXPECT_TRUE(state.is_owner_active(to_owner_id(worker.owner())));
+}
+
+}  // namespace
+}  // namespace ipsecgw::simulator
