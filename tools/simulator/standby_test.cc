@@ -117,6 +117,8 @@ TEST_F(StandbyTest, MemberOfThePreviousReleaseMakesEachAcquireAStoredOne) {
       message.mutable_frontend_status()->mutable_frontend()->clear_feature_level();
     }
   });
+  cluster.frontends[0].crash_process();
+  cluster.frontends[0].start_process();
   connect_tunnels(1);
   ASSERT_EQ(get_feature_level(state), 0);
 

@@ -113,6 +113,7 @@ void send_standby_copy(const TunnelContext& context) {
                                                        get_standby_epoch(*context.placement));
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   fill_spec(context, context.services.networks, node, *command.mutable_spec());
+  command.mutable_spec()->set_revision(context.state.get_revision());
   *command.mutable_sa_set() = std::move(*sa_set);
   context.services.outbox.add_standby_copy(to_incarnation_id(node.incarnation()),
                                            std::move(command));
@@ -127,9 +128,9 @@ void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIn
                          get_standby_epoch(*placement) == epoch &&
                          to_worker_id(placement->standby()) == worker && !tunnel->is_deleted();
   if (is_needed || !state.is_owner_active(worker.owner)) return;
-  services.outbox.add_standby_copy(
-      get_node_incarnation(state, worker),
-      create_command<proto::AcquireCommand>(lease, tunnel_index, worker, epoch));
+  auto command = create_command<proto::AcquireCommand>(lease, tunnel_index, worker, epoch);
+  command.mutable_spec()->set_revision(state.get_revision());
+  services.outbox.add_standby_copy(get_node_incarnation(state, worker), std::move(command));
 }
 
 std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement) {

@@ -21,8 +21,11 @@ TimePoint TunnelStandby::reconcile_records(const TunnelContext& context) {
   }
   if (!needs_copy) return no_deadline;
 
-  const CopyVersion version{context.session.sa_set_version(),
-                            context.services.networks.get_spec_revision(context, *node)};
+  // A wipe may be in flight for a copy that is older than the placement.
+  const CopyVersion version{
+      context.session.sa_set_version(),
+      std::max(context.services.networks.get_spec_revision(context, *node),
+               context.state.placements.find_entry(context.index)->mod_revision)};
   if (std::exchange(required_, version) != version) {
     const Duration phase = context.current_time.time_since_epoch() % batch_interval;
     schedule_ = ResendSchedule(context.current_time - phase + batch_interval);

@@ -7,19 +7,14 @@ namespace {
 
 constexpr std::size_t max_reports_per_cycle = 128;
 
-auto get_versions(const proto::AcquireCommand& command) {
-  return std::tuple(command.epoch(), command.sa_set().version(), command.spec().revision());
-}
-
 }  // namespace
 
 void StandbyCopies::apply_command(const proto::AcquireCommand& command, SharedRoutes routes) {
+  if (!command.has_sa_set() && find_copy(command) == nullptr) return;
   WorkerCommands::Acquire& copy = copies_[command.tunnel_index()];
-  if (!command.has_sa_set()) {
-    if (copy.command.epoch() <= command.epoch()) copies_.erase(command.tunnel_index());
-  } else if (get_versions(copy.command) < get_versions(command)) {
+  if (command.spec().revision() >= copy.command.spec().revision())
     copy = {command, std::move(routes)};
-  }
+  if (!copy.command.has_sa_set()) copies_.erase(command.tunnel_index());
 }
 
 std::optional<WorkerCommands::Acquire> StandbyCopies::complete_acquire(

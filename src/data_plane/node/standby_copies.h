@@ -11,8 +11,9 @@ namespace ipsecgw {
 // sends that acquire and names the copy's version, so a stale or missing copy costs only time.
 class StandbyCopies {
  public:
-  // Keeps command unless its tunnel has a newer copy. A command without an SA set instead wipes the
-  // copy, unless that has a later epoch.
+  // Keeps command as its tunnel's copy. Without an SA set, it wipes the copy of its epoch and
+  // worker. Does nothing if the copy has a higher spec revision, which is that of the sender's
+  // mirror.
   void apply_command(const proto::AcquireCommand& command, SharedRoutes routes);
 
   // Removes the copy that command names, and returns command with its content.
