@@ -21,7 +21,12 @@ The price is an skb for each packet on a card that has zero-copy AF_XDP. No phys
 - The verifier wants a constant size for a reservation. A loop that grows the size by a quarter gives it a separate constant on each exit.
 - A wake-up is an interrupt to the writer's own core. It was 35% of the workers' profile in a run with mostly idle readers. A reader therefore asks for one only before a real wait, and under load it keeps to its timer.
 
-## A wrong guess
+## Wrong guesses
 
 A ring of 32 MiB was expected to cost cache misses that one of 2 MiB would avoid. At 700 kpps of `mixed`, one run each gave 7.56 µs a packet with the large ring and 7.64 with the small one.
 The lines come from another core either way.
+
+Two more changes gained nothing that a loaded host could show, and were dropped:
+
+- Testing the wake-up flag without an atomic exchange. The exchange was 8% of the steering profile, but it only waited for the copy's stores, and the wait moved into `bpf_ringbuf_submit`.
+- Prefetching 2 KiB ahead of the reader, whose loop was 5% of a worker. The nodes took 3.22 and 3.29 µs a packet, against 2.98 and 3.32 in alternating runs.

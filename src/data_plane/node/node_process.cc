@@ -34,17 +34,8 @@ constexpr Duration acknowledgement_delay = 200us;
 constexpr std::uint32_t link_ring_size = 32U << 20U;
 constexpr std::uint32_t ledger_ring_size = 2U << 20U;
 
-struct WorkerIntervals {
-  Duration batch;
-  Duration round;
-};
-
-// No front end's thread delays a packet on the direct path, so a worker can wake up less often. It
-// then sends a round each time.
-WorkerIntervals get_default_intervals(DataPath data_path) {
-  if (data_path == DataPath::direct) return {.batch = 500us, .round = 300us};
-  return {default_batch_interval, ReplicatorOptions().min_round_interval};
-}
+// No front end's thread delays a packet on the direct path, so a worker can wake up less often.
+constexpr Duration direct_batch_interval = 500us;
 
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {
@@ -253,11 +244,10 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
   config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
-  const WorkerIntervals intervals = get_default_intervals(config.data_path);
-  config.batch_interval = settings::batch_interval.read_optional(reader).value_or(intervals.batch);
+  config.batch_interval = settings::batch_interval.read_optional(reader).value_or(
+      config.data_path == DataPath::direct ? direct_batch_interval : default_batch_interval);
   config.ledger = {.failure_timeout = config.member.failure_timeout,
-                   .min_round_interval =
-                       settings::ledger_interval.read_optional(reader).value_or(intervals.round)};
+                   .min_round_interval = settings::ledger_interval.read_value(reader)};
   reader.read_optional("ledger_hedging", parse_boolean);  // From release 0.2.0. It has no effect.
   config.capacity = read_capacity_override(reader);
   RETURN_IF_ERROR(reader.get_status());

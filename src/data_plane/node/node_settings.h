@@ -33,7 +33,7 @@ inline constexpr Setting<bool> af_xdp{
 inline constexpr Setting<Duration> ledger_interval{
     .path = "ledger_interval",
     .type = setting_types::duration,
-    .description = "Time between ledger rounds under load. A direct node's default is 300 us",
+    .description = "Time between ledger rounds under load",
     .default_value = ReplicatorOptions().min_round_interval,
     .range = {{10us, 1ms}}};
 

@@ -82,7 +82,10 @@ void LedgerReplicator::send_round(TimePoint current_time) {
 void LedgerReplicator::close_round(TimePoint current_time) {
   if (++closed_round_ == checkpoint_round_) entries_.mark_all_changed();
   entries_.close_round();
-  next_round_time_ = current_time + round_interval_;
+  // A round after a late one may be early. Otherwise a worker that wakes up once per interval would
+  // miss the next round whenever its batch is shorter than the last.
+  next_round_time_ =
+      std::max(next_round_time_ + round_interval_, current_time + round_interval_ / 2);
   counters_.rounds.increment();
 }
 

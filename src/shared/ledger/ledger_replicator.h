@@ -20,7 +20,7 @@ namespace ipsecgw {
 
 struct ReplicatorOptions {
   Duration failure_timeout = 300ms;
-  // Caps the rate of rounds. A change that follows this much idle time is sent at once.
+  // Caps the mean rate of rounds. A change that follows this much idle time is sent at once.
   Duration min_round_interval = 500us;
   // The time from a deletion to the checkpoint that frees the entry on the witnesses.
   Duration checkpoint_delay = 5s;
