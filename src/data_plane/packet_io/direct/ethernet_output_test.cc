@@ -11,6 +11,7 @@
 
 #include "data_plane/packet_io/testing/private_network.h"
 #include "data_plane/packet_io/udp_socket.h"
+#include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/packet/testing/test_packets.h"
@@ -30,6 +31,7 @@ struct CapturedPacket {
   IpPacketInfo info;
   bool has_dont_fragment_flag = false;
   int link_index = 0;
+  std::uint16_t udp_checksum = 0;
 };
 
 // The node's interfaces out1 and out2 lead to in1 and in2 of a router, whose kernel receives for
@@ -138,7 +140,9 @@ class EthernetOutputTest : public testing::TestWithParam<AddressFamily> {
                     reinterpret_cast<sockaddr*>(&address), &size) > 0) {
       const auto info = parse_ip_packet(buffer);
       if (!info || info->source != header_.source.address) continue;
-      packets.push_back({*info, (buffer[6] & 0x40U) != 0, address.sll_ifindex - 10});
+      packets.push_back(
+          {*info, (buffer[6] & 0x40U) != 0, address.sll_ifindex - 10,
+           read_big_endian<std::uint16_t>(&buffer[info->header_size + udp_checksum_offset])});
     }
     return packets;
   }
@@ -257,6 +261,12 @@ TEST_P(EthernetOutputTest, SendsARunAsOnePacket) {
   std::vector<std::size_t> sizes(40, 1400);
   sizes.push_back(300);
   EXPECT_THAT(transfer_payloads(header_, sizes), SizeIs(1));
+}
+
+TEST_P(EthernetOutputTest, ChecksumsADatagramThatARouterMayFragment) {
+  header_.allows_fragmentation = true;
+  EXPECT_THAT(transfer_payloads(header_, {1400}),
+              ElementsAre(Field(&CapturedPacket::udp_checksum, testing::Ne(0))));
 }
 
 TEST_P(EthernetOutputTest, SendsRawEsp) {
