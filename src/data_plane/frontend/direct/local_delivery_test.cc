@@ -14,6 +14,8 @@
 namespace ipsecgw {
 namespace {
 
+constexpr std::size_t segment_size = 1400;
+
 // The parameters are the internal address, and what the worker reads.
 class LocalDeliveryTest
     : public testing::TestWithParam<std::tuple<const char*, ProbeResponseKind>> {
@@ -49,6 +51,35 @@ class LocalDeliveryTest
     return steering;
   }
 
+  DatagramInput& get_input() {
+    return rings_ ? rings_->get_input(socket_->get_local_endpoint().port) : *socket_;
+  }
+
+  // Sends byte_count bytes of ESP in one GSO aggregate, through the loopback interface.
+  void send_aggregate(std::size_t byte_count) {
+    Bytes esp(segment_size);
+    write_big_endian(esp.data(), make_inbound_spi(1, 0));
+    std::vector<OutgoingDatagram> datagrams;
+    for (; byte_count > 0; byte_count -= datagrams.back().payload.size()) {
+      datagrams.push_back({.destination = make_endpoint("192.0.2.1:4500"),
+                           .payload = ByteSpan(esp).first(std::min(segment_size, byte_count))});
+    }
+    UdpSocket::open({make_endpoint("192.0.2.1:1")}, drops_).value()->send_batch(datagrams);
+  }
+
+  // Waits for expected_count packets, and returns how many were received or counted as dropped.
+  std::size_t count_packets(std::size_t expected_count) {
+    constexpr std::size_t headers_size = sizeof(SteeredHeader) + ipv4_header_size + udp_header_size;
+    std::size_t count = 0;
+    for (const TimePoint deadline = Clock::now() + 5s;
+         count + drops_.get_total_count() < expected_count && Clock::now() < deadline;) {
+      for (const ReceivedDatagram& datagram : get_input().receive_batch().datagrams) {
+        count += (datagram.payload.size() - headers_size - 1) / segment_size + 1;
+      }
+    }
+    return count + drops_.get_total_count();
+  }
+
   // Returns the link port of the front end through which it reached the worker, or zero.
   std::uint16_t send_esp_packet() {
     Bytes packet = make_udp_packet("203.0.113.9:4500", "192.0.2.1:4500");
@@ -61,10 +92,8 @@ class LocalDeliveryTest
     sendto(router_.get_value(), frame.data(), frame.size(), 0,
            reinterpret_cast<const sockaddr*>(&link), sizeof(link));
 
-    DatagramInput& input =
-        rings_ ? rings_->get_input(socket_->get_local_endpoint().port) : *socket_;
     for (const TimePoint deadline = Clock::now() + 5s; Clock::now() < deadline;) {
-      for (const ReceivedDatagram& datagram : input.receive_batch().datagrams) {
+      for (const ReceivedDatagram& datagram : get_input().receive_batch().datagrams) {
         EXPECT_TRUE(std::ranges::equal(datagram.payload.subspan(sizeof(SteeredHeader)), packet));
         return datagram.source.port;
       }
@@ -96,6 +125,27 @@ TEST_P(LocalDeliveryTest, NewestFrontEndWithALeaseSteers) {
   EXPECT_EQ(send_esp_packet(), 1002);
   newer.reset();
   EXPECT_EQ(send_esp_packet(), 1001);
+}
+
+TEST_P(LocalDeliveryTest, DeliversAggregatesThatEncapsulationTakesBeyond64KiB) {
+  const std::unique_ptr<KernelSteering> steering = start_frontend(1001);
+  for (const std::size_t byte_count : {65'400, 65'470, 65'492}) {
+    send_aggregate(byte_count);
+    EXPECT_EQ(count_packets(47), 47) << "byte_count=" << byte_count;
+  }
+  EXPECT_EQ(drops_.get_total_count(), 0);
+}
+
+struct LocalRingTest : LocalDeliveryTest {};
+
+INSTANTIATE_TEST_SUITE_P(Workers, LocalRingTest,
+                         testing::Values(std::tuple("10.9.0.1", ProbeResponseKind::reads_ring)));
+
+TEST_P(LocalRingTest, CountsEverySegmentThatAFullRingDrops) {
+  const std::unique_ptr<KernelSteering> steering = start_frontend(1001);
+  for (int count = 0; count < 30; ++count) send_aggregate(39 * segment_size + 100);
+  EXPECT_EQ(count_packets(1200), 1200);
+  EXPECT_GT(drops_.get_count(DropReason::receive_buffer_full), 0);
 }
 
 }  // namespace

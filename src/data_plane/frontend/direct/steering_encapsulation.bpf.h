@@ -92,7 +92,8 @@ static __always_inline int write_headers(const struct SteeringContext* context,
     addresses[address_word_count + index] = worker->address[index];
   }
   if (is_ipv4) {
-    headers.words[0] = bpf_htonl(0x45 << 24 | (sizeof(struct iphdr) + udp_size));
+    // The lengths of an aggregate can overflow. Its segmentation replaces them.
+    headers.words[0] = bpf_htonl(0x45 << 24 | (__u16)(sizeof(struct iphdr) + udp_size));
     headers.words[1] = bpf_htonl(dont_fragment_flag);
     headers.words[2] = bpf_htonl(hop_limit << 24 | IPPROTO_UDP << 16);
     const __u16 checksum = ~fold_checksum(sum_words(headers.words, 5));

@@ -102,6 +102,13 @@ static __always_inline int is_excess_without_room(void* ring, struct __sk_buff* 
          2 * bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA) > bpf_ringbuf_query(ring, BPF_RB_RING_SIZE);
 }
 
+// bpf_skb_adjust_room() clears gso_segs, so an aggregate that was steered on this machine has none.
+static __always_inline __u32 count_segments(const struct __sk_buff* packet, __u32 size) {
+  if (packet->gso_size == 0 || size <= max_steered_headers_size) return 1;
+  if (packet->gso_segs != 0) return packet->gso_segs;
+  return (size - max_steered_headers_size - 1) / packet->gso_size + 1;
+}
+
 SEC("tc")
 int ipsecgw_receive(struct __sk_buff* packet) {
   const __u32 zero = 0;
@@ -134,11 +141,10 @@ int ipsecgw_receive(struct __sk_buff* packet) {
   record.receive_nanoseconds = bpf_ktime_get_ns();
   record.source_port = bpf_ntohs(udp.source);
   record.payload_size = size;
-  const __u32 segment_count = packet->gso_segs > 1 ? packet->gso_segs : 1;
   if (is_excess_without_room(ring, packet, offset)) {
-    __sync_fetch_and_add(&state->excess_drop_count, segment_count);
+    __sync_fetch_and_add(&state->excess_drop_count, count_segments(packet, size));
   } else if (!append_record(ring, state, &record, packet, offset, size)) {
-    __sync_fetch_and_add(&state->drop_count, segment_count);
+    __sync_fetch_and_add(&state->drop_count, count_segments(packet, size));
   }
   return TC_ACT_SHOT;
 }
