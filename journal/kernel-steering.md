@@ -124,3 +124,7 @@ drops the surplus.
 A program runs on the core that received the packet, so dividing flows among programs adds no capacity, and a dead
 front end's share would need a timeout. The first program in the tcx chain takes everything. Its link vanishes with its
 process, and its lease ends `failure_timeout` after both of its threads last ran. The next program then takes the next packet.
+
+An expired lease was at first renewed only once the sockets had drained, so that steered packets would not overtake queued ones. But a direct front end
+carries more than its relay can, and committed traffic is not filtered. After a pause of 1 s under such a load, it had not steered again 30 s later.
+The wait now ends after `failure_timeout`. Floods above a commitment had hidden this, because the socket filter drains them.

@@ -1,6 +1,8 @@
 """Local clusters on the direct path: their links and namespaces, and faults on those links."""
 
 import contextlib
+import math
+import multiprocessing
 import os
 import signal
 import time
@@ -8,12 +10,13 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster
+from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster, manage_cluster, scrape_metrics
 from harness.faults import inject_fault, prepare_link_faults
+from harness.flood import run_flood
 from harness.loopback_site import LoopbackSite
 from harness.namespace import NetworkNamespace
 from harness.process import TIMEOUT_SECONDS, run_command, wait_until
-from harness.scapy_endpoints import build_udp_packet
+from harness.scapy_endpoints import build_udp_packet, open_loopback_socket
 
 OPTIONS = {"data_path": "direct", "gateway_address": "127.1.0.1", "vxlan_address": "127.1.0.2",
            "controllers": 1}
@@ -84,6 +87,37 @@ def test_front_ends_run_on_the_machines_of_nodes(namespace: NetworkNamespace,
         for number in (1, 2, 3):
             cluster.run_json(f"tunnel move {site.tunnel_name}", to=f"node-{number}")
             site.check_round_trip()
+
+
+def test_steering_resumes_after_a_stall_although_the_relay_cannot_catch_up(
+        namespace: NetworkNamespace, cluster: Cluster) -> None:
+    def count_steered_packets() -> float:
+        metrics = namespace.call_function(lambda: scrape_metrics(frontend))
+        return sum(value for series, value in metrics.items() if "steered_packets" in series)
+
+    cluster.run_json("cluster up", **OPTIONS, frontends=1, node_packet_rate="500M",
+                     frontend_packet_rate="500M", node_rate="900gbit", frontend_rate="900gbit")
+    frontend = cluster.list_processes()["frontend-1"]
+    with contextlib.ExitStack() as stack:
+        site = stack.enter_context(namespace.call_function(lambda: LoopbackSite(cluster)))
+        # The relay would filter a flood that exceeds its commitment.
+        cluster.run_json(f"tunnel update {site.tunnel_name}", committed_rate="50gbit",
+                         committed_packet_rate="50M")
+        for _ in range(3):
+            stack.enter_context(run_flood(
+                stack.enter_context(namespace.call_function(open_loopback_socket)),
+                site.vxlan_endpoint, site.vtep.encapsulate_packet(OUTBOUND_PACKET), math.inf))
+        # On one core, the senders outpace the relay whatever the host's speed.
+        for thread_id in [*map(int, os.listdir(f"/proc/{frontend['pid']}/task")),
+                          *(child.pid or 0 for child in multiprocessing.active_children())]:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread_id, [min(os.sched_getaffinity(0))])
+        os.kill(frontend["pid"], signal.SIGSTOP)
+        time.sleep(SILENCE_SECONDS)
+        os.kill(frontend["pid"], signal.SIGCONT)
+        time.sleep(SILENCE_SECONDS)  # The metric then includes what was steered before the stall.
+        initial_count = count_steered_packets()
+        wait_until(lambda: count_steered_packets() > initial_count, "the kernel steers again")
 
 
 def test_unusable_options_are_refused(namespace: NetworkNamespace, cluster: Cluster) -> None:

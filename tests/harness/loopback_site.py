@@ -37,6 +37,7 @@ class LoopbackSite:
             remote_prefix=config.local_prefix, psk_file=psk_path, committed_rate="1mbit"))
         self.config = dataclasses.replace(config, remote_id=self.tunnel["gateway_id"])
         self.vtep = ScapyVtep(self._vtep_socket, network)
+        self.vxlan_endpoint = (network["vxlan_address"], network["vxlan_port"])
         self.peer = ScapyPeer(self._peer_socket, self.tunnel, self.config)
 
     def __enter__(self) -> "LoopbackSite":

@@ -12,6 +12,8 @@ constexpr Duration edge_maintenance_interval = 200ms;
 // By then, other front ends have delivered later packets of the same flows.
 constexpr Duration stall_timeout = 2s;
 constexpr double drained_occupancy = 0.001;
+// A renewal follows each status, of which there are four per failure_timeout.
+constexpr int max_deferred_renewal_count = 4;
 
 Metric make_packet_metric(std::string name, std::string help, const Counter& peer_counter,
                           const Counter& tenant_counter) {
@@ -201,9 +203,12 @@ void ForwarderThread::maintain_steering(TimePoint status_time) {
     if (has_traffic[index]) forwarder_->record_edge_traffic(index);
   }
   if (!edge_ || !forwarder_->is_member()) return steering_->set_lease({});
-  // What the sockets have queued since a lease expired goes first.
+  // What the sockets have queued since a lease expired goes first, unless the relay cannot catch
+  // up.
   if (Clock::now() < steering_->get_lease_expiry_time() ||
-      edge_->get_queue_occupancy() < drained_occupancy) {
+      edge_->get_queue_occupancy() < drained_occupancy ||
+      ++deferred_renewal_count_ > max_deferred_renewal_count) {
+    deferred_renewal_count_ = 0;
     steering_->set_lease(status_time + lease_duration_);
   }
 }

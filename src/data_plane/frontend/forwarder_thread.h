@@ -66,6 +66,7 @@ class ForwarderThread {
   // Used only by the packet thread.
   std::unique_ptr<KernelSteering> steering_;  // Null on the relay.
   Duration lease_duration_{};
+  int deferred_renewal_count_ = 0;
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<SocketEdge> edge_;
   std::optional<FloodLimiter> flood_limiter_;  // Replaced with edge_.
