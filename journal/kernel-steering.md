@@ -31,7 +31,8 @@ routes. Larger networks have one hash bucket of 16 routes for each four prefix l
 [the relay](route-lookup.md). A tunnel's worker and standby are one word in a mapped array, so a move is one store.
 
 Hash maps allocate entries on demand, so the capacity costs only 16 bytes per absent entry. If one is full all the
-same, the program stops and the agent relays, until the entries fit again.
+same, the program stops and the agent relays, until the entries fit again. That let 17 tenants with 1,000 tunnels of 64
+scattered prefixes stop every front end's program. So a route or VTEP that does not fit sends only its own network to the agent.
 
 `frontend_benchmark` loads 250,000 tunnels in 1.5 s, in updates of 1,024 prefixes. The longest update took 104 ms.
 The guess that system calls would be the stall was wrong: it was the rehash of the agent's own table of networks,

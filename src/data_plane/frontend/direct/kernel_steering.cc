@@ -113,6 +113,7 @@ Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
 }
 
 void KernelSteering::set_lease(TimePoint expiry_time) {
+  retry_missing_values();
   retry_missing_entries();
   lease_expiry_time_ = missing_entries_.empty() ? expiry_time : TimePoint();
   std::atomic_ref(get_config().lease_expiry_time).store(to_steering_time(lease_expiry_time_));
@@ -170,7 +171,8 @@ void KernelSteering::set_entry(int map_descriptor, const Key& key, const Value* 
     if (was_complete) {
       const Error error = make_system_error("update a steering map").value();
       log_error("relaying all packets: {error}", error.to_string());
-      set_lease({});
+      lease_expiry_time_ = {};
+      std::atomic_ref(get_config().lease_expiry_time).store(0);
     }
     missing_entries_[{map_descriptor, copy_object_bytes(key)}] = copy_object_bytes(*value);
   }
@@ -193,7 +195,37 @@ void KernelSteering::set_network_entry(Vni vni, const NetworkEntry* entry) {
 }
 
 void KernelSteering::set_network_value(const NetworkKey& key, const NetworkValue* value) {
-  set_entry(network_values_, key, value);
+  write_network_value(key, value);
+}
+
+bool KernelSteering::write_network_value(const NetworkKey& key, const NetworkValue* value) {
+  if (value == nullptr) bpf_map_delete_elem(network_values_, &key);
+  const bool is_written =
+      value == nullptr || bpf_map_update_elem(network_values_, &key, value, BPF_ANY) == 0;
+  const auto network = missing_values_.find(key.vni);
+  const auto key_bytes = std::bit_cast<NetworkKeyBytes>(key);
+  if (!is_written) {
+    if (network == missing_values_.end()) {
+      const Error error = make_system_error("update a steering map").value();
+      log_warning("relaying the packets from VNI {vni}: {error}", key.vni, error.to_string());
+      set_entry(relayed_networks_, key.vni, &key.vni);
+    }
+    missing_values_[key.vni][key_bytes] = *value;
+  } else if (network == missing_values_.end()) {
+    return true;
+  } else if (network->second.erase(key_bytes); network->second.empty()) {
+    missing_values_.erase(network);
+    set_entry<Vni, Vni>(relayed_networks_, key.vni, nullptr);
+  }
+  std::atomic_ref(get_config().has_relayed_networks).store(missing_values_.empty() ? 0 : 1);
+  return is_written;
+}
+
+void KernelSteering::retry_missing_values() {
+  for (int count = 0; count < max_retry_count && !missing_values_.empty(); ++count) {
+    const auto [key_bytes, value] = *missing_values_.begin()->second.begin();
+    if (!write_network_value(std::bit_cast<NetworkKey>(key_bytes), &value)) return;
+  }
 }
 
 void KernelSteering::set_commitment(TunnelIndex tunnel_index, const TunnelCommitment* commitment) {

@@ -51,6 +51,7 @@ class KernelSteering final : public SteeringMirror {
   bool poll_fence(TimePoint current_time) override { return fence_.poll(current_time); }
 
  private:
+  using NetworkKeyBytes = std::array<std::uint8_t, sizeof(NetworkKey)>;
   struct Arrays {
     MemoryMapping config;
     MemoryMapping targets;
@@ -67,6 +68,9 @@ class KernelSteering final : public SteeringMirror {
   template <typename Key, typename Value>
   void set_entry(int map_descriptor, const Key& key, const Value* value);
   void retry_missing_entries();
+  // Returns false if the map is full.
+  bool write_network_value(const NetworkKey& key, const NetworkValue* value);
+  void retry_missing_values();
 
   BpfObject object_;
   Arrays arrays_;
@@ -74,6 +78,7 @@ class KernelSteering final : public SteeringMirror {
   SteeringFence fence_;
   const int networks_ = object_.get_map_descriptor("networks");
   const int network_values_ = object_.get_map_descriptor("network_values");
+  const int relayed_networks_ = object_.get_map_descriptor("relayed_networks");
   const int commitments_ = object_.get_map_descriptor("commitments");
   const int limits_ = object_.get_map_descriptor("limits");
   const int accounts_ = object_.get_map_descriptor("accounts");
@@ -81,6 +86,8 @@ class KernelSteering final : public SteeringMirror {
   TimePoint lease_expiry_time_;
   // Values that a full map has refused, by map and key. While there is one, the program is idle.
   std::map<std::pair<int, Bytes>, Bytes> missing_entries_;
+  // Tenants can fill network_values_, so a refusal there affects only the network of the value.
+  std::map<Vni, std::map<NetworkKeyBytes, NetworkValue>> missing_values_;
   SteeringCpuState collected_counts_{};
 };
 

@@ -455,6 +455,21 @@ TEST_F(KernelSteeringTest, IsIdleOnlyWhileAMapIsTooSmall) {
   EXPECT_EQ(set_commitments(1000, 2000, nullptr), Action::steered);
 }
 
+TEST_F(KernelSteeringTest, RelaysOnlyTheNetworksWhoseRoutesDoNotFit) {
+  const auto set_routes = [&](Vni vni, std::uint32_t route_count, const NetworkValue* value) {
+    for (std::uint32_t index = 0; index < route_count; ++index) {
+      steering->set_network_value({.address = map_ipv4_address(index), .vni = vni}, value);
+    }
+    steering->set_lease(time_);
+    EXPECT_EQ(run_program(make_nat_t_packet(make_esp_packet(1))).action, Action::steered);
+    return run_program(make_vxlan_packet(make_tenant_payload("10.1.0.1:1", /*vni=*/100))).action;
+  };
+  const NetworkValue value{};
+  EXPECT_EQ(set_routes(200, (1U << 20U) + 10, &value), Action::steered);
+  EXPECT_EQ(set_routes(100, 1, &value), Action::ignored);
+  EXPECT_EQ(set_routes(200, 100, nullptr), Action::steered);
+}
+
 struct KernelIpv6Test : KernelSteeringTest {
   KernelIpv6Test() : KernelSteeringTest("[2001:db8::1]:4500") {}
 };

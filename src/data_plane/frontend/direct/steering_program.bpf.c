@@ -192,6 +192,11 @@ static __always_inline enum Outcome forward_packet(const struct SteeringContext*
   return count_verdict(cpu, frame, packet, verdict);
 }
 
+static __always_inline int is_network_relayed(const struct SteeringPacket* packet) {
+  return config.has_relayed_networks && packet->is_from_tenant &&
+         bpf_map_lookup_elem(&relayed_networks, &packet->vni);
+}
+
 static __always_inline enum Outcome steer_frame(const struct SteeringContext* context,
                                                 struct Frame* frame) {
   struct SteeringPacket packet = {0};
@@ -208,7 +213,7 @@ static __always_inline enum Outcome steer_frame(const struct SteeringContext* co
                                         : find_tc_tunnel(context->buffer, &packet);
   // IKE has tunnel index zero. Keepalives and edge probes have that too, or are malformed.
   if (packet.may_be_neighbor_request || verdict == verdict_malformed_esp ||
-      verdict == verdict_malformed_vxlan ||
+      verdict == verdict_malformed_vxlan || is_network_relayed(&packet) ||
       (verdict == verdict_accepted ? packet.tunnel_index == 0 : frame->segment_size != 0)) {
     return outcome_ignored;
   }

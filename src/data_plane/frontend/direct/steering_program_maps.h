@@ -25,6 +25,7 @@ struct SteeringProgramConfig {
   __be32 link_address[4];
   __be16 link_port;
   __u16 is_link_ipv4;
+  __u32 has_relayed_networks;
   struct SteeringSide sides[steering_side_count];
 };
 

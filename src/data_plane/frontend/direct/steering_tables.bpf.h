@@ -55,6 +55,8 @@ IPSECGW_DEFINE_ARRAY(workers, struct WorkerEntry, worker_slot_count);
 IPSECGW_DEFINE_ARRAY(cpu_states, struct SteeringCpuState, 1);  // The agent sets its size.
 IPSECGW_DEFINE_HASH(networks, __u32, struct NetworkEntry, 1 << 18);
 IPSECGW_DEFINE_HASH(network_values, struct NetworkKey, struct NetworkValue, 1 << 20);
+// The networks of which network_values lacks an entry. The value is unused.
+IPSECGW_DEFINE_HASH(relayed_networks, __u32, __u32, 1 << 18);
 IPSECGW_DEFINE_HASH(commitments, __u32, struct CommitmentEntry, 1 << 18);
 IPSECGW_DEFINE_HASH(limits, __u32, struct TunnelLimits, 1 << 18);
 IPSECGW_DEFINE_HASH(accounts, __u32, struct SteeringAccount, 1 << 19);
