@@ -99,21 +99,73 @@ It then took 1.5 µs. The 282 above did not repeat: three later runs gave 218 to
 Lowering the load does not help once the host steals 4 cores or more. In one `make bench` it did so for two of the three rounds, all
 eight of their `mixed` runs failed, and the median ratio was zero. The third round counted at the highest load.
 
+## The direct path
+
+Figures are CPU µs per packet from single runs, on 18 cores of a busy Xeon (Ice Lake) VM unless they name the 32-core EPYC VM.
+
+**Two links per node machine.** With one veth, its far end must run either on the worker's thread, which charges the gateway for the
+generator's reading, or in an uncounted NAPI thread, which would then also run the other nodes' receiving of the ledger. So the outside
+link ends in the generator's namespace, and the internal one stays a plain veth, whose work runs on the sending thread. The gateway
+therefore still pays for routing its ledger between machines. Both gateways pay about 0.07 µs for returning each frame's memory to
+the generator's socket, and neither pays for freeing the frames that it sends.
+
+| Fault of the testbed | Before | After |
+|---|---|---|
+| The generator's frames had no headroom, which any card leaves, so encapsulation reallocated each. The profile promised 0.62 µs, but part of that was a cache miss that only moved | Steering 3.55 | 3.19 |
+| Every `bulk` packet had its own inner source port, and so its own VXLAN source port, which prevents GSO. The segments of a TCP connection share one | `single_tunnel` 3.3 Gbit/s | 7.3 Gbit/s |
+
+Process clocks exceed the non-idle time of the same cores by 0.2 to 0.6 cores for this gateway, and by under 0.1 for `ipsec-secgw`. The
+likely cause is that they include the time from a wake-up until the halted vCPU runs. The larger figure counts, and the
+difference is reported as `unattributed_cores`.
+
+**The search** now runs all its trials on one cluster, because 8,000 tunnels take longer to set up than five trials take to run. It first
+rose by a factor of 1.6 until a fifth of the packets were missing. After that overload the gateway still dropped 1 to 2% of `bulk`
+five trials later, at 935 kpps, although it had carried 1,600 before. It now rises by 1.25 and stops at the first queue or loss.
+
+**The limit of 2 ms decides more than saturation does.** On the EPYC VM with intervals of 500 and 300 µs, the p99 delay was 1.8 to 2.3 ms at
+every load. `mixed` took 6.5 µs at 983 kpps but counted only at 596 kpps, with 8.0 µs. `bulk` took 2.8 µs at 1,562 kpps and counted with 3.1.
+
+| Placement of `mixed` | Result |
+|---|---|
+| One queue per link | Saturates at 535 kpps |
+| **Two queues, four NAPI cores, coalescing of 150 µs** | 7.35 at 750 kpps |
+| Coalescing of 0 or 300 µs | 7.96, 7.37 |
+| Three NAPI cores | Saturates at 669 kpps |
+| Eight workers and four queues (EPYC) | 9.0 at 1,103 kpps, against 6.9 at 939. Two of its eight NAPI threads shared a core |
+
+### One fast tunnel
+
+One generator thread offered 57% of 10 Gbit/s. A network that needs more than a core now gets two further threads for its system calls.
+
+| Change, cumulative | Share of 10.1 Gbit/s sent |
+|---|---|
+| The two threads | 73%. I blamed the copy between cores, but it was the checker erasing from the front of a vector for each lost packet |
+| A deque there | 97 to 100% |
+| Filler copied from one random text, and non-temporal stores for the copy | 87%, although a microbenchmark had favored those stores |
+| One long copy per batch in their place (chosen) | 98 to 100% |
+
+The remaining thread takes 0.9 µs a packet, so it cannot offer 20 Gbit/s. That needs the cipher on the other threads too. The worker
+saturates first, at 8.3 to 9.5 Gbit/s.
+
 ## The resulting method
 
-- **Links.** Each run has a new network namespace with two veth pairs. Both ends receive in NAPI threads, and the
-  generator and the gateway have separate cores, so each pays for its own receive work.
-- **Placement.** Each of the three front ends and four workers has a core. The six NAPI threads of `mixed` share three
-  further cores, and the two of `bulk` share one. Controllers, etcd and all other threads share one. The generator has the
-  rest. `ipsec-secgw` has one core for polling and one for its two NAPI threads, which was its best placement.
-- **CPU time** is that of the gateway's processes, its NAPI threads, and `ksoftirqd` on its cores.
-- **Traffic** comes from the peers and the checker of `ipsecgw-load`, over packet sockets, with
-  AES-256-GCM. Every packet is verified, except in `mixed_dpdk_memory`, which uses the program's own counter. Delay
-  includes the interrupt coalescing of both ends: up to 150 µs for this gateway, and 50 µs for the generator.
-- **ipsecgw** runs with every promise on, and rekeys at the rate of hourly lifetimes. `mixed` and `bulk` set
-  `ledger_interval` to 300 µs. `summary.json` also lists the rejected runs.
-- **Competitors** get the same traffic shape on 2,000 tunnels, without VXLAN. Each runs overloaded and then at the rate
-  that it delivered. The better figure counts, whatever its loss and delay. `ipsec-secgw` has one polling core, static
-  keys, raw ESP and no replay check, and is built from Debian's `dpdk-doc` for the local CPU.
-- **Roofline.** The AF_XDP hop is the time of `mixed_dpdk` less that of `mixed_dpdk_memory`. The other stages come from
-  `esp_benchmark`, `packet_io_benchmark` and `node_benchmark`.
+- **Links.** Each run has new network namespaces for the gateway and the generator. Two veth pairs lead to the front ends, and on the direct
+  path one leads to each node machine. Both ends receive in NAPI threads, and the generator and the gateway have separate cores.
+- **Placement.** Each worker, each relaying front end and each of the direct path's NAPI threads has a core. The 16 workers of `fan_out_16`
+  share eight. Controllers, etcd and all other threads share one. The generator has the rest. `ipsec-secgw` has one core for polling and
+  one for its two NAPI threads, which was its best placement.
+- **CPU time** is that of the gateway's processes, its NAPI threads, and `ksoftirqd` on its cores. Steering, the hop and the copy into the
+  worker's ring all run in the NAPI threads.
+- **A check of the accounting.** The frames on the generator's interfaces, those that its NAPI threads polled, and all that the kernel
+  received on its cores must agree within 1%.
+- **Traffic** comes from the peers and the checker of `ipsecgw-load`, over packet sockets, with AES-256-GCM. Every packet is verified,
+  except in the two cases from memory, which use the programs' own counters. Delay includes the interrupt coalescing of both ends.
+- **ipsecgw** runs with every promise on, and rekeys at the rate of hourly lifetimes. From saturation, its load falls in steps of 8% until
+  a trial of 0.7 s and then one of 3 s count. A failed trial in which the host stole over half a core is repeated, at most eight times in
+  a search. A reused number, a duplicate or a misdelivery in any trial ends the benchmark. `summary.json` lists every trial.
+- **One hop** has a front end on each node's machine, and the generator sends to the owner's link. **Fan-out** searches downward from the
+  load of `mixed` with 16 nodes, and then runs four nodes at the load that it found.
+- **Competitors** get the same traffic shape on 2,000 tunnels, without VXLAN. Each runs at its saturation rate and a quarter above it.
+  The better figure counts, whatever its loss and delay. `ipsec-secgw` has one polling core, static keys, raw ESP and no replay check,
+  and is built from Debian's `dpdk-doc` for the local CPU.
+- **Roofline.** The AF_XDP hop is the time of `mixed_dpdk` less that of `mixed_dpdk_memory`. AES-GCM comes from `esp_benchmark`.
