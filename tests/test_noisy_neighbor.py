@@ -104,7 +104,8 @@ def test_kernel_drops_flood_and_spares_other_tenant(
                 run_flood(site.open_socket(source, 0), destination, datagram, math.inf))
         for _ in range(500):
             site.check_round_trip()
-    series = 'ipsecgw_dropped_packets_total{reason="above_fair_share"}'
+    reason = "worker_rate_limit" if data_path == "direct" else "above_fair_share"
+    series = f'ipsecgw_dropped_packets_total{{reason="{reason}"}}'
     assert read_frontend_series(site.gateway, site.cluster, series)[0] > 100_000
 
 

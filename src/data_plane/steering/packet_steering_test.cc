@@ -115,7 +115,7 @@ TEST_F(PacketSteeringTest, HashesFlowsAsRelease020) {
     }
     const auto get_weight = [&](TunnelIndex index) { return mix_bits(mix_bits(hash) ^ index); };
     const TunnelIndex first = is_ipv4 ? 1 : 3;
-    EXPECT_EQ(route_packet(packet), std::ranges::max({first, first + 1}, {}, get_weight));
+    EXPECT_EQ(route_packet(packet), std::ranges::max(first, first + 1, {}, get_weight));
   }
 }
 
