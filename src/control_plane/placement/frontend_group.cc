@@ -66,6 +66,12 @@ void FrontendGroup::remove_commitment(const Rate& rate, std::uint32_t flow_count
 
 bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, const Rate& headroom,
                                  std::uint32_t flow_count) const {
+  // Each direction of a flow arrives on one core.
+  for (auto capacity = capacities_.begin(); const auto& [incarnation, member] : members_) {
+    const double utilization =
+        capacity++->get_utilization(rate.bits_per_second, rate.packets_per_second);
+    if (utilization * member.cost_model().cpu_share() > 2 * flow_count) return false;
+  }
   HashedLoad utilizations = utilizations_;
   add_flows(utilizations, previous_rate, flow_count, -1);
   add_flows(utilizations, rate, flow_count, 1);

@@ -1,6 +1,11 @@
 #include "data_plane/frontend/frontend_calibration.h"
 
+#include <unistd.h>
+
+#include "data_plane/frontend/direct/kernel_steering.h"
+#include "data_plane/frontend/direct/steering_interfaces.h"
 #include "data_plane/packet_io/cpu_throttle.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/rate_control/calibration.h"
 #include "data_plane/steering/forwarder.h"
 #include "shared/common/proto_conversion.h"
@@ -16,12 +21,16 @@ constexpr TimePoint virtual_time{1h};
 // The fastest batch depends least on the other load of the machine. Under real traffic, sending
 // also wakes threads on other cores, packets are in those cores' caches, and the core's other
 // hardware thread is busy. See journal/frontend-admission.md.
-constexpr CalibrationPlan plan{.round_count = 64, .quantile = 0, .load_factor = 3};
+constexpr CalibrationPlan relay_plan{.round_count = 64, .quantile = 0, .load_factor = 3};
+// The program wakes no thread. See journal/capacity-calibration.md.
+constexpr CalibrationPlan direct_plan{.round_count = 64, .quantile = 0, .load_factor = 1};
 
 // A forwarder between sockets that play its workers, and one that plays the peers and VTEPs.
 class Calibration {
  public:
-  Expected<void> start_forwarder(const IpAddress& address, std::size_t mtu) {
+  Expected<void> start_forwarder(const FrontendConfig& config) {
+    const IpAddress& address = config.address;
+    const std::size_t mtu = config.mtu;
     DropCounters& drops = counters_.drops;
     for (auto* socket : {&remote_socket_, &nat_t_socket_, &vxlan_socket_}) {
       ASSIGN_OR_RETURN(*socket, open_calibration_socket(address, drops, /*uses_gso=*/false));
@@ -34,16 +43,36 @@ class Calibration {
       worker.port->add_member(make_link_member_id(incarnation_),
                               link_socket_->get_local_endpoint());
     }
-    forwarder_.emplace(ForwarderConfig{.incarnation = incarnation_, .mtu = mtu}, *link_socket_,
-                       counters_, virtual_time);
+    if (config.data_path == DataPath::direct) RETURN_IF_ERROR(attach_program(mtu));
+    forwarder_.emplace(
+        ForwarderConfig{.incarnation = incarnation_, .mtu = mtu, .mirror = steering_.get()},
+        *link_socket_, counters_, virtual_time);
     forwarder_->handle_message({}, make_steering_update(), virtual_time);
     forwarder_->get_packet_router().open_edge(
         {.ike = *nat_t_socket_, .nat_t = *nat_t_socket_, .vxlan = *vxlan_socket_});
+    if (!steering_) return {};
+    for (const Worker& worker : workers_)
+      steering_->set_worker_kind(make_link_member_id(worker.id), ProbeResponseKind::reads_socket);
+    steering_->set_lease(Clock::now() + 1h);
     return {};
   }
 
-  BatchCost run_batch(std::size_t packet_size) {
-    send_packets(packet_size);
+  // The program runs within the send, whose other work stands in for that of two drivers. A
+  // thread's CPU time may omit software interrupts, so this reads the clock.
+  BatchCost run_steered_batch(std::size_t packet_size) {
+    const EdgeBatch batch = make_edge_batch(packet_size);
+    const TimePoint start_time = Clock::now();
+    remote_socket_->send_batch(batch.datagrams);
+    BatchCost cost{Clock::now() - start_time};
+    for (const Worker& worker : workers_) {
+      drain_input(*worker.socket,
+                  [&](auto datagrams) { cost.forwarded_count += datagrams.size(); });
+    }
+    return cost;
+  }
+
+  BatchCost run_relayed_batch(std::size_t packet_size) {
+    send_packets(make_edge_batch(packet_size));
     PacketRouter& router = forwarder_->get_packet_router();
     const BatchCost start{read_thread_cpu_time(), get_forwarded_count()};
     drain_input(*link_socket_, [&](auto batch) { router.handle_link_segments(batch); });
@@ -63,6 +92,23 @@ class Calibration {
     std::unique_ptr<UdpSocket> socket;
     std::optional<LinkPort> port;
   };
+
+  struct EdgeBatch {
+    std::vector<Bytes> payloads;
+    std::vector<OutgoingDatagram> datagrams;  // ESP and then VXLAN, for each tunnel.
+  };
+
+  // It takes only what arrives on loopback for the ports of this object's sockets.
+  Expected<void> attach_program(std::size_t mtu) {
+    const std::vector<std::string> names{std::string(loopback_interface_name)};
+    const FrontendConfig config{.mtu = mtu,
+                                .edge = {.nat_t_endpoint = nat_t_socket_->get_local_endpoint(),
+                                         .vxlan_endpoint = vxlan_socket_->get_local_endpoint(),
+                                         .interface_names = {names, names}}};
+    ASSIGN_OR_RETURN(steering_, KernelSteering::attach(config, make_link_member_id(incarnation_),
+                                                       link_socket_->get_local_endpoint(), [] {}));
+    return {};
+  }
 
   [[nodiscard]] proto::ControlMessage make_steering_update() const {
     const Endpoint& remote = remote_socket_->get_local_endpoint();
@@ -91,24 +137,37 @@ class Calibration {
     return message;
   }
 
-  // Queues a batch in the edge sockets, and as many packets from the workers in the link socket.
-  void send_packets(std::size_t packet_size) {
+  [[nodiscard]] EdgeBatch make_edge_batch(std::size_t packet_size) const {
     const Endpoint& remote = remote_socket_->get_local_endpoint();
-    const LinkMemberId frontend = make_link_member_id(incarnation_);
     Bytes esp_packet(packet_size);
     Bytes vxlan_packet(vxlan_headers_size + packet_size);
     write_udp_packet_headers(std::span(vxlan_packet).subspan(vxlan_headers_size), remote, remote);
+    EdgeBatch batch;
+    const auto add_datagram = [&](const UdpSocket& socket, const Bytes& payload) {
+      batch.datagrams.push_back({.destination = socket.get_local_endpoint(),
+                                 .payload = batch.payloads.emplace_back(payload)});
+    };
     for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
       write_big_endian(esp_packet.data(), make_inbound_spi(index, 1));
       write_vxlan_headers(
           vxlan_packet, {.vni = index, .ether_type = get_ether_type(remote.address.get_family())});
-      remote_socket_->send_datagram(nat_t_socket_->get_local_endpoint(), esp_packet);
-      remote_socket_->send_datagram(vxlan_socket_->get_local_endpoint(), vxlan_packet);
+      add_datagram(*nat_t_socket_, esp_packet);
+      add_datagram(*vxlan_socket_, vxlan_packet);
+    }
+    return batch;
+  }
+
+  // Queues batch in the edge sockets, and as many packets from the workers in the link socket.
+  void send_packets(const EdgeBatch& batch) {
+    const Endpoint& remote = remote_socket_->get_local_endpoint();
+    const LinkMemberId frontend = make_link_member_id(incarnation_);
+    remote_socket_->send_batch(batch.datagrams);
+    for (std::size_t index = 0; index < tunnel_count; ++index) {
       LinkPort& port = *workers_[index % worker_count].port;
       port.write_record(frontend, {.type = LinkRecordType::peer_datagram, .endpoint = remote},
-                        esp_packet);
+                        batch.payloads[2 * index]);
       port.write_record(frontend, {.type = LinkRecordType::vtep_datagram, .endpoint = remote},
-                        vxlan_packet);
+                        batch.payloads[2 * index + 1]);
       // A worker wakes more often than a loaded front end, so its messages have few packets.
       port.flush_segments();
     }
@@ -126,21 +185,42 @@ class Calibration {
   std::unique_ptr<UdpSocket> vxlan_socket_;
   std::unique_ptr<UdpSocket> link_socket_;
   std::array<Worker, worker_count> workers_;
+  std::unique_ptr<KernelSteering> steering_;
   std::optional<Forwarder> forwarder_;
 };
 
+// The program runs on the cores that take the receive queues, or on loopback's senders. The other
+// half of the cores are their hardware threads, or run workers.
+Expected<unsigned> count_steering_cores(const EdgeConfig& edge) {
+  auto core_count = static_cast<unsigned>(std::max(sysconf(_SC_NPROCESSORS_ONLN) / 2, 1L));
+  for (std::size_t side_index = 0; side_index < edge_side_count; ++side_index) {
+    ASSIGN_OR_RETURN(const auto interfaces, list_steering_interfaces(edge, side_index));
+    for (const auto& [name, index] : interfaces) {
+      if (name == loopback_interface_name) continue;
+      core_count = std::min(core_count, count_receive_queues(name));
+    }
+  }
+  return core_count;
+}
+
 }  // namespace
 
-Expected<proto::CostModel> calibrate_frontend(const IpAddress& address, std::size_t mtu,
-                                              double cpu_share) {
+Expected<proto::CostModel> calibrate_frontend(const FrontendConfig& config, double cpu_share) {
+  const bool is_direct = config.data_path == DataPath::direct;
+  if (is_direct) {
+    ASSIGN_OR_RETURN(cpu_share, count_steering_cores(config.edge));
+  }
   Calibration calibration;
-  RETURN_IF_ERROR(calibration.start_forwarder(address, mtu));
+  RETURN_IF_ERROR(calibration.start_forwarder(config));
   proto::CostModel model;
   model.set_cpu_share(static_cast<float>(cpu_share));
   const auto run_batch = [&](std::size_t /*workload_index*/, std::size_t packet_size) {
-    return calibration.run_batch(packet_size);
+    return is_direct ? calibration.run_steered_batch(packet_size)
+                     : calibration.run_relayed_batch(packet_size);
   };
-  ASSIGN_OR_RETURN(const auto costs, measure_packet_costs(/*workload_count=*/1, plan, run_batch));
+  ASSIGN_OR_RETURN(
+      const auto costs,
+      measure_packet_costs(/*workload_count=*/1, is_direct ? direct_plan : relay_plan, run_batch));
   *model.add_costs() = costs.front();
   return model;
 }

@@ -72,8 +72,7 @@ class FrontendProcess {
   Expected<void> run_until_signal() {
     SecureRandom random;
     const IncarnationId incarnation = IncarnationId::generate(random);
-    ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_.address, config_.mtu,
-                                                     read_thread_cpu_share(/*thread_count=*/1)));
+    ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_, cpu_share_));
     RETURN_IF_ERROR(start_forwarder(incarnation));
     RETURN_IF_ERROR(start_control(incarnation));
     log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
@@ -117,9 +116,8 @@ class FrontendProcess {
     ForwarderThread::Handlers handlers{
         .handle_events = std::bind_front(&FrontendProcess::handle_events, this),
         .handle_edge_opened = std::bind_front(&FrontendProcess::handle_edge_opened, this)};
-    ASSIGN_OR_RETURN(forwarder_,
-                     ForwarderThread::start(loop_, config_, incarnation, cost_model_.cpu_share(),
-                                            std::move(handlers)));
+    ASSIGN_OR_RETURN(forwarder_, ForwarderThread::start(loop_, config_, incarnation, cpu_share_,
+                                                        std::move(handlers)));
     return {};
   }
 
@@ -133,6 +131,10 @@ class FrontendProcess {
     watchdog_.emplace(std::move(watchdog));
     // One of N siblings has an index of at least N - 1, and admission assumes that every front end
     // of a group is like the weakest. So together they stay within the interfaces' speeds.
+    if (config_.data_path == DataPath::direct) {  // Siblings also share the steering cores.
+      cost_model_.set_cpu_share(cost_model_.cpu_share() /
+                                static_cast<float>(watchdog_->get_index() + 1));
+    }
     const proto::CostModel cost_model = apply_interface_speeds(
         cost_model_, list_interface_names(config_), watchdog_->get_index() + 1);
     const proto::FrontendRecord record =
@@ -213,6 +215,7 @@ class FrontendProcess {
   }
 
   const FrontendConfig& config_;
+  const double cpu_share_ = read_thread_cpu_share(/*thread_count=*/1);
   proto::CostModel cost_model_;
   AsioEventLoop loop_;
   DropCounters control_drops_;

@@ -257,7 +257,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
 Expected<void> run_node(const NodeConfig& config) {
   const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
   ASSIGN_OR_RETURN(const proto::CostModel cost_model,
-                   calibrate_worker(config.address, config.mtu, cpu_share));
+                   calibrate_worker(config.address, config.mtu, cpu_share, config.data_path));
   release_free_memory();
   SecureRandom random;
   AsioEventLoop loop;

@@ -76,6 +76,8 @@ SyntheticFrontend::SyntheticFrontend(const Config& config, DatagramOutput& outpu
   proto::FrontendRecord& frontend = *directive_.add_frontends();
   *frontend.mutable_incarnation() = to_proto(incarnation_);
   *frontend.mutable_link_endpoint() = to_proto(config.endpoint);
+  *frontend.mutable_group()->mutable_nat_t_endpoint() = to_proto(get_remote_endpoint());
+  *frontend.mutable_group()->mutable_vxlan_endpoint() = to_proto(get_remote_endpoint());
 }
 
 proto::AcquireCommand SyntheticFrontend::add_tunnel(proto::EspCipher cipher) {

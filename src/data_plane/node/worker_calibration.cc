@@ -1,5 +1,8 @@
 #include "data_plane/node/worker_calibration.h"
 
+#include <net/if.h>
+
+#include "data_plane/node/discarding_edge_output.h"
 #include "data_plane/node/synthetic_frontend.h"
 #include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker.h"
@@ -20,24 +23,32 @@ constexpr double fixed_cpu_share = 0.06;
 // A round has every cipher, so there are too few for the fastest batch to be repeatable. The
 // measurement may run while the cores' other hardware threads are idle, and traffic while they are
 // busy.
-constexpr CalibrationPlan plan{.round_count = 15, .quantile = 0.5, .load_factor = 1.3};
+constexpr CalibrationPlan relay_plan{.round_count = 15, .quantile = 0.5, .load_factor = 1.3};
+// Part of that margin is in the measurement, whose sockets cost more than a ring and AF_XDP.
+constexpr CalibrationPlan direct_plan{.round_count = 15, .quantile = 0.5, .load_factor = 1.1};
 
 // A worker, its witnesses and a front end, all on one thread and in virtual time.
 class Calibration {
  public:
-  Expected<void> start_worker(const IpAddress& address, std::size_t mtu) {
+  Expected<void> start_worker(const IpAddress& address, std::size_t mtu, DataPath data_path) {
     ASSIGN_OR_RETURN(frontend_socket_, open_calibration_socket(address, counters_.drops));
     ASSIGN_OR_RETURN(link_socket_, open_calibration_socket(address, counters_.drops));
     ASSIGN_OR_RETURN(ledger_socket_, open_calibration_socket(address, counters_.drops));
     frontend_.emplace(SyntheticFrontend::Config{frontend_socket_->get_local_endpoint(),
-                                                link_socket_->get_local_endpoint(), mtu},
+                                                link_socket_->get_local_endpoint(), mtu, data_path},
                       *frontend_socket_, random_);
     proto::NodeDirective directive = frontend_->get_directive();
     for (int count = 0; count < witness_count; ++count) {
       RETURN_IF_ERROR(add_witness(address, mtu, directive));
     }
     const NodeOptions options{IncarnationId::generate(random_), mtu};
-    worker_.emplace(WorkerContext{0, options, *link_socket_, *ledger_socket_, random_, counters_},
+    if (data_path == DataPath::direct) {
+      ASSIGN_OR_RETURN(PacketSocket socket,
+                       PacketSocket::open(static_cast<int>(if_nametoindex("lo"))));
+      edge_output_ = std::make_unique<DiscardingEdgeOutput>(std::move(socket), counters_.drops);
+    }
+    worker_.emplace(WorkerContext{0, options, *link_socket_, *ledger_socket_, random_, counters_,
+                                  edge_output_.get()},
                     directive, time_);
     return {};
   }
@@ -63,7 +74,7 @@ class Calibration {
     drain_input(*link_socket_, [&](auto batch) { worker_->handle_link_datagrams(batch, time_); });
     commit_round();
     const Duration cpu_time = read_thread_cpu_time() - start.cpu_time;
-    drain_input(*frontend_socket_, [](auto /*batch*/) {});
+    if (!edge_output_) drain_input(*frontend_socket_, [](auto /*batch*/) {});
     return {cpu_time, get_forwarded_count() - start.forwarded_count};
   }
 
@@ -111,15 +122,16 @@ class Calibration {
   std::unique_ptr<UdpSocket> ledger_socket_;
   std::vector<Witness> witnesses_;
   std::optional<SyntheticFrontend> frontend_;
+  std::unique_ptr<EdgeOutput> edge_output_;
   std::optional<Worker> worker_;
 };
 
 }  // namespace
 
 Expected<proto::CostModel> calibrate_worker(const IpAddress& address, std::size_t mtu,
-                                            double cpu_share) {
+                                            double cpu_share, DataPath data_path) {
   Calibration calibration;
-  RETURN_IF_ERROR(calibration.start_worker(address, mtu));
+  RETURN_IF_ERROR(calibration.start_worker(address, mtu, data_path));
   proto::CostModel model;
   model.set_cpu_share(static_cast<float>(std::max(cpu_share - fixed_cpu_share, cpu_share / 4)));
   std::vector<proto::EspCipher> ciphers;
@@ -132,7 +144,10 @@ Expected<proto::CostModel> calibrate_worker(const IpAddress& address, std::size_
   const auto run_batch = [&](std::size_t index, std::size_t packet_size) {
     return calibration.run_batch(tunnels[index], packet_size);
   };
-  ASSIGN_OR_RETURN(auto costs, measure_packet_costs(ciphers.size(), plan, run_batch));
+  ASSIGN_OR_RETURN(
+      auto costs,
+      measure_packet_costs(ciphers.size(), data_path == DataPath::direct ? direct_plan : relay_plan,
+                           run_batch));
   for (std::size_t index = 0; index < ciphers.size(); ++index) {
     costs[index].set_cipher(ciphers[index]);
     *model.add_costs() = costs[index];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data_plane/packet_io/data_path.h"
 #include "proto/capacity.pb.h"
 #include "shared/common/address.h"
 #include "shared/common/error.h"
@@ -12,6 +13,6 @@ namespace ipsecgw {
 // The cost includes the work of the worker's three witnesses, because on average a node does as
 // much for the three owners that it witnesses.
 [[nodiscard]] Expected<proto::CostModel> calibrate_worker(const IpAddress& address, std::size_t mtu,
-                                                          double cpu_share);
+                                                          double cpu_share, DataPath data_path);
 
 }  // namespace ipsecgw

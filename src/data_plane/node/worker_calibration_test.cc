@@ -3,14 +3,20 @@
 #include <gtest/gtest.h>
 
 #include "data_plane/packet_io/link/link_port.h"
+#include "data_plane/packet_io/testing/private_network.h"
 #include "shared/packet/testing/test_packets.h"
 
 namespace ipsecgw {
 namespace {
 
-TEST(WorkerCalibrationTest, MeasuresEveryCipherWithinCpuShare) {
+using WorkerCalibrationTest = testing::TestWithParam<DataPath>;
+INSTANTIATE_TEST_SUITE_P(, WorkerCalibrationTest,
+                         testing::Values(DataPath::relay, DataPath::direct));
+
+TEST_P(WorkerCalibrationTest, MeasuresEveryCipherWithinCpuShare) {
+  const PrivateNetwork network;
   const auto model =
-      calibrate_worker(make_address("127.0.0.1"), default_link_mtu, /*cpu_share=*/0.2);
+      calibrate_worker(make_address("127.0.0.1"), default_link_mtu, /*cpu_share=*/0.2, GetParam());
   ASSERT_TRUE(model) << model.error().to_string();
   EXPECT_GT(model->cpu_share(), 0);
   EXPECT_LT(model->cpu_share(), 0.2);

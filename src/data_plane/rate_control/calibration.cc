@@ -38,7 +38,11 @@ Expected<double> get_cost_per_packet(const BatchCost& batch) {
 
 proto::CipherCost fit_cost(const CostSamples& samples, const CalibrationPlan& plan) {
   const double small_cost = find_quantile(samples.small_packets, plan.quantile);
-  const double large_cost = find_quantile(samples.large_packets, plan.quantile);
+  // The two batches of a round run on one core, so their ratio varies less than either.
+  std::vector<double> ratios;
+  std::ranges::transform(samples.large_packets, samples.small_packets, std::back_inserter(ratios),
+                         std::divides());
+  const double large_cost = small_cost * find_quantile(std::move(ratios), 0.5);
   const double cost_per_byte =
       std::max((large_cost - small_cost) / (large_packet_size - small_packet_size),
                min_nanoseconds_per_byte);
@@ -76,10 +80,11 @@ Expected<std::vector<proto::CipherCost>> measure_packet_costs(std::size_t worklo
 
 Expected<std::unique_ptr<UdpSocket>> open_calibration_socket(const IpAddress& address,
                                                              DropCounters& drops, bool uses_gso) {
-  return UdpSocket::open({.local_endpoint = {address, 0},
-                          .receive_message_count = receive_message_count,
-                          .uses_gso = uses_gso},
-                         drops);
+  UdpSocketOptions options{.local_endpoint = {address, 0},
+                           .receive_message_count = receive_message_count,
+                           .uses_gso = uses_gso};
+  options.accepts_zero_checksum = true;
+  return UdpSocket::open(options, drops);
 }
 
 void drain_input(DatagramInput& input,

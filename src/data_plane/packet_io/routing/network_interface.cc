@@ -67,4 +67,10 @@ std::optional<std::uint64_t> read_interface_speed(const std::string& name) {
   return std::uint64_t{megabits} * 1'000'000;
 }
 
+unsigned count_receive_queues(const std::string& name) {
+  ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
+  if (!query_interface(name, SIOCETHTOOL, &channels)) return 1;
+  return std::max(channels.combined_count + channels.rx_count, 1U);
+}
+
 }  // namespace ipsecgw

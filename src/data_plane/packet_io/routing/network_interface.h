@@ -25,4 +25,7 @@ struct NetworkInterface {
 // network cards and a card without a carrier have none.
 [[nodiscard]] std::optional<std::uint64_t> read_interface_speed(const std::string& name);
 
+// A driver that does not report its channels has one.
+[[nodiscard]] unsigned count_receive_queues(const std::string& name);
+
 }  // namespace ipsecgw

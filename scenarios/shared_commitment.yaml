@@ -1,0 +1,32 @@
+description: >-
+  One tenant shares 8 Gbit/s between 900 tunnels whose demand shifts, beside a flood and a node's
+  death.
+duration: 40s
+expect_overload: true
+
+cluster: {nodes: 14, frontends: 1}
+
+groups:
+  - name: jivanta
+    count: 900
+    tenants: 1
+    tenant: {committed_rate: 8 Gbit/s, committed_packet_rate: 750 kpps}
+    committed_rate: 100 kbit/s
+    committed_packet_rate: 10
+    traffic: {shape: bulk, rate: 16 Gbit/s, zipf_exponent: 1}
+  - name: flood
+    count: 1
+    node: node-2
+    committed_rate: 1 Mbit/s
+
+events:
+  - {at: 1s, action: flood, group: flood, factor: 2.1, duration: 38s}
+  - {at: 10s, every: 10s, repeat: 3, action: shuffle_load, group: jivanta}
+  - {at: 15s, action: kill, process: node-1}
+
+minimums:
+  tunnel_count: 901
+  min_tenant_delivery_ratio: 0.999
+  delivered_gbps: 15.5
+  flood_read_ratio: 2
+  failed_over_tunnel_count: 50

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "data_plane/packet_io/direct/frame_writer.h"
+#include "data_plane/packet_io/direct/interface_sender.h"
+
+namespace ipsecgw {
+
+// Sends as EthernetOutput does, but to a MAC address that the socket's loopback interface does not
+// have, so the kernel discards every frame.
+class DiscardingEdgeOutput final : public EdgeOutput {
+ public:
+  DiscardingEdgeOutput(PacketSocket socket, DropCounters& drops)
+      : sender_(std::move(socket), drops) {}
+
+  MutableByteSpan reserve_datagram(const EdgeHeader& header, std::size_t payload_size) override {
+    return writer_.reserve_datagram(header, payload_size);
+  }
+
+  void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
+                      bool has_headroom) override {
+    writer_.queue_datagram(header, payload, has_headroom);
+  }
+
+  bool flush_datagrams() override {
+    constexpr EthernetLink link{.destination_mac = {{2, 0, 0, 0, 0, 1}}, .mtu = UINT16_MAX};
+    for (const DatagramRun& run : writer_.get_runs()) {
+      writer_.write_frames(run, link, /*uses_gso=*/false, packet_id_,
+                           [this](const OutgoingFrame& frame) { sender_.queue_frame(frame); });
+    }
+    const bool is_complete = sender_.flush_frames();
+    writer_.clear_runs();
+    return is_complete;
+  }
+
+ private:
+  FrameWriter writer_;
+  InterfaceSender sender_;
+  std::uint32_t packet_id_ = 0;
+};
+
+}  // namespace ipsecgw
