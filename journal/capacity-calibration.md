@@ -91,3 +91,28 @@ its median cost by 1.3, because a core is slower while its other hardware thread
 least cost by 2.4, which also covers waking the receivers.
 Nothing detects other processes that will later compete for the same cores. `node list --output json` shows each
 node's `cost_model`, and as `capacity` the largest commitment in each dimension alone.
+
+## The direct path
+
+Both roles first measured the relay on the direct path too. That understated a front end a hundredfold.
+
+| | Measured work | Result on a busy machine |
+|---|---|---|
+| Front end | Single datagrams through loopback, the kernel program and a worker's socket. The fastest of 64 batches | 2.3 to 2.7 µs a packet in three starts of four |
+| Node | Steered datagrams in, the ledger, and frames through a packet socket that loopback discards. The median of 15, times 1.1 | Ten nodes: 110 to 123 kpps. For 1,400 bytes, 4.1 to 4.9 µs |
+
+A node does not attach rings for this, because each attachment waits for the kernel's lock of network interfaces. The cost per byte is still the noisy part (0.75 to 1.17 ns),
+also now that it comes from the ratio of two batches on one core.
+
+Four nodes that were full to refusal committed 618 kpps. After one died, the others kept P5, lost nothing at 710 kpps, and lost 1.4% at 800 kpps. So commitments
+were between 77% and 87% of what the survivors forward without loss, in one run.
+
+One tunnel of 1 Gbit/s each way in 1,400-byte packets is at the limit: it was admitted, and its move to a node that stated 11% less was refused. 5 Gbit/s is refused, although a
+worker forwards 8 in runs. Admitting it needs a commitment that obliges the tunnel to send runs, and a meter that enforces it. Neither is built.
+
+## Correction while running
+
+| Signal | Verdict |
+|---|---|
+| CPU time over modelled cost | Not built. Wake-ups expand to fill the time, and runs would raise a capacity that single packets must also get |
+| A receive buffer that overflows for 3 s below a utilization of 1, with few other drops (chosen) | It is the loss that P5 forbids, whatever its cause. It only lowers the capacity, and only after the harm has begun |

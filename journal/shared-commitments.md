@@ -54,3 +54,9 @@ A worker that sheds asks the front ends to pass only 1.25 times what it forwards
 
 A bucket measured in time stays empty when its rate rises. A worker that had just got its share then shed at the next burst, and `tests/scenarios/shared_commitment.yaml`
 delivered 95% in its one run. A change of rate now keeps the missing bytes, so the burst allowance moves with the rate, and the test delivers 100%. Without shares it delivers 24%.
+
+## Demand at the total
+
+One run of `scenarios/shared_commitment.yaml` delivered 98.4% in its worst second, while its generator stalled. Without a limited worker, the division then cut only the largest
+shares when noise took the sum above the total, and spread the rest by tunnel count when it was below. So the busiest worker's mean share was below its mean demand. The
+fluid model has no noise, and missed that. Both cases now follow the demands in proportion. The run was not traced, so this is its likely cause and not a proven one.

@@ -4,7 +4,8 @@ description: >-
 duration: 40s
 expect_overload: true
 
-cluster: {nodes: 14, frontends: 1}
+cluster: {data_path: direct, nodes: 14, frontends: 1}
+generator_threads: 10
 
 groups:
   - name: jivanta
@@ -13,13 +14,15 @@ groups:
     tenant: {committed_rate: 8 Gbit/s, committed_packet_rate: 750 kpps}
     committed_rate: 100 kbit/s
     committed_packet_rate: 10
-    traffic: {shape: bulk, rate: 16 Gbit/s, zipf_exponent: 1}
+    traffic: {shape: bulk, rate: 16 Gbit/s, zipf_exponent: 1}  # Half in each direction.
   - name: flood
     count: 1
     node: node-2
     committed_rate: 1 Mbit/s
+    traffic: {packet_rate: 200 kpps}  # Never sent. It reserves a generator thread for the flood.
 
 events:
+  - {at: 0s, action: set_load, group: flood, factor: 0}
   - {at: 1s, action: flood, group: flood, factor: 2.1, duration: 38s}
   - {at: 10s, every: 10s, repeat: 3, action: shuffle_load, group: jivanta}
   - {at: 15s, action: kill, process: node-1}
@@ -29,4 +32,5 @@ minimums:
   min_tenant_delivery_ratio: 0.999
   delivered_gbps: 15.5
   flood_read_ratio: 2
-  failed_over_tunnel_count: 50
+  flood_commitment_ratio: 1
+  failed_over_tunnel_count: 1

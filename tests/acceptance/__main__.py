@@ -10,6 +10,8 @@ import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
+
+import yaml
 from typing import NamedTuple
 from xml.etree import ElementTree
 
@@ -54,7 +56,10 @@ def plan_runs(name: str, output_directory: Path, data_paths: Sequence[str]) -> l
                 f"--basetemp={directory}/tmp", f"--junitxml={directory}/junit.xml",
                 *(f"--data-path={data_path}" for data_path in data_paths)]))
         return runs
+    cluster = yaml.safe_load((SCENARIO_DIRECTORY / f"{name}.yaml").read_text()).get("cluster", {})
     for data_path in data_paths:
+        if cluster.get("data_path", data_path) != data_path:
+            continue
         for seed in random.sample(range(2**32), RUN_COUNT):
             directory = output_directory / f"{name}-{data_path}-{seed}"
             runs.append(Run(directory, [

@@ -59,7 +59,26 @@ void NodeRegistry::reconcile_nodes(const Evictions& evictions) {
   admit_owners(live_owners);
   update_suspicions();
   change_witness_sets();
+  update_capacities();
   delete_unreferenced_owners();
+}
+
+void NodeRegistry::update_capacities() {
+  for (const auto& [incarnation, report] : reports_.nodes.get_reports()) {
+    const OwnerId owner = to_owner_id(report.status.owner());
+    const proto::NodeDescriptor& node = report.status.node();
+    const proto::NodeRecord* stored = state_.nodes.find_record(owner);
+    if (stored == nullptr ||
+        stored->node().cost_model().cpu_share() == node.cost_model().cpu_share() ||
+        stored->state() != proto::OWNER_STATE_ACTIVE || commits_.contains(owner)) {
+      continue;
+    }
+    proto::NodeRecord record = *stored;
+    *record.mutable_node() = node;
+    Transaction transaction;
+    state_.nodes.add_put(transaction, owner, record);
+    commits_.commit_transaction(owner, std::move(transaction));
+  }
 }
 
 void NodeRegistry::evict_owners(const Evictions& evictions, const OwnersByName& live_owners) {

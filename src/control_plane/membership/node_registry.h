@@ -32,6 +32,7 @@ class NodeRegistry {
   void evict_owners(const Evictions& evictions, const OwnersByName& live_owners);
   void seal_ledgers(const OwnersByName& live_owners);
   void admit_owners(const OwnersByName& live_owners);
+  void update_capacities();
   void update_suspicions();
   void change_witness_sets();
   [[nodiscard]] std::ptrdiff_t count_witness_changes() const;

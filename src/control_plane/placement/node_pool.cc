@@ -18,6 +18,14 @@ void NodePool::add_node(const OwnerId& owner, const proto::NodeDescriptor& descr
   refresh_nodes();
 }
 
+void NodePool::update_capacity(const OwnerId& owner, const proto::NodeDescriptor& descriptor) {
+  const CapacityModel capacity = CapacityModel::from_node(descriptor);
+  for (int index = 0; index < descriptor.workers_size(); ++index) {
+    update_worker({owner, static_cast<WorkerIndex>(index)},
+                  [&](auto& worker) { worker.set_capacity(capacity); });
+  }
+}
+
 FailureDomainIndex NodePool::intern_domain(const std::string& name) {
   const auto [entry, is_new] = domain_indexes_.try_emplace(name, domains_.size());
   if (is_new) domains_.push_back({name});

@@ -55,6 +55,7 @@ class NodePool {
   explicit NodePool(const PoolOptions& options) : options_(options) {}
 
   void add_node(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
+  void update_capacity(const OwnerId& owner, const proto::NodeDescriptor& descriptor);
   // An owner is never added again, so what is reserved on its workers is simply dropped.
   void remove_node(const OwnerId& owner);
 

@@ -82,10 +82,15 @@ bool Rate::fits_within(const CapacityModel& capacity, double max_utilization) co
 }
 
 WorkerReservation::WorkerReservation(CapacityModel capacity, double overcommit_ratio)
-    : capacity_(std::move(capacity)),
-      overcommit_ratio_(overcommit_ratio),
-      load_capacity_(std::max(
-          bits_per_load_packet / capacity_.get_utilization(bits_per_load_packet, 1), 1.0)) {}
+    : overcommit_ratio_(overcommit_ratio) {
+  set_capacity(std::move(capacity));
+}
+
+void WorkerReservation::set_capacity(CapacityModel capacity) {
+  capacity_ = std::move(capacity);
+  load_capacity_ =
+      std::max(bits_per_load_packet / capacity_.get_utilization(bits_per_load_packet, 1), 1.0);
+}
 
 void WorkerReservation::add_standby(FailureDomainIndex domain, const Rate& rate) {
   failure_reserve_ = get_maximum(failure_reserve_, standby_[domain] += rate);

@@ -48,6 +48,8 @@ class WorkerReservation {
  public:
   WorkerReservation(CapacityModel capacity, double overcommit_ratio);
 
+  void set_capacity(CapacityModel capacity);
+
   // Tunnels that are assigned to this worker.
   void add_assigned(const Rate& rate) { assigned_ += rate; }
   void remove_assigned(const Rate& rate) { assigned_ -= rate; }
@@ -104,7 +106,7 @@ class WorkerReservation {
 
   CapacityModel capacity_;
   double overcommit_ratio_;
-  Load load_capacity_;
+  Load load_capacity_ = 0;
   Load load_ = 0;
   Rate assigned_;
   Rate shares_;

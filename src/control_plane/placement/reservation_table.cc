@@ -34,8 +34,12 @@ ReservationTable::ReservationTable(const ClusterState& state, const PoolOptions&
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) update_node(owner);
   tunnels_.reserve(state.tunnels.get_entries().size());
-  const auto handle_node = [this](const OwnerId& owner, const auto*... /*entries*/) {
-    if (update_node(owner)) callbacks_.on_node_change();
+  const auto handle_node = [this](const OwnerId& owner, const auto* previous, const auto* current) {
+    const bool has_new_capacity = previous != nullptr && current != nullptr &&
+                                  previous->record.node().cost_model().cpu_share() !=
+                                      current->record.node().cost_model().cpu_share();
+    if (has_new_capacity) pool_.update_capacity(owner, current->record.node());
+    if (update_node(owner) || has_new_capacity) callbacks_.on_node_change();
   };
   const auto handle_tunnel = [this](TunnelIndex index, const auto*... /*entries*/) {
     release_sources(index);

@@ -16,7 +16,7 @@ class ReservationTable {
  public:
   // Each is called from a listener of the mirror.
   struct Callbacks {
-    std::function<void()> on_node_change;      // A node has become active or has failed.
+    std::function<void()> on_node_change;      // A node or its capacity has come or gone.
     std::function<void()> on_move_completion;  // The source of a move is free again.
   };
 

@@ -26,12 +26,17 @@ std::vector<double> divide_total(double total, std::span<const ShareClaim> claim
     limited_count += claim.is_limited ? 1 : 0;
     tunnel_count += claim.tunnel_count;
   }
-  if (unclaimed < 0) return divide_shortage(total, claims);
+  if (unclaimed < 0 && limited_count > 0) return divide_shortage(total, claims);
   std::vector<double> shares;
   for (const ShareClaim& claim : claims) {
-    const double fraction = limited_count > 0 ? (claim.is_limited ? 1 / limited_count : 0)
-                                              : claim.tunnel_count / tunnel_count;
-    shares.push_back(claim.demand + fraction * unclaimed);
+    if (limited_count > 0) {
+      shares.push_back(claim.demand + (claim.is_limited ? unclaimed / limited_count : 0));
+    } else if (unclaimed < 0) {
+      shares.push_back(claim.demand * total / (total - unclaimed));
+    } else {
+      const double weight = claim.demand + unclaimed * claim.tunnel_count / tunnel_count;
+      shares.push_back(claim.demand + unclaimed * weight / total);
+    }
   }
   return shares;
 }

@@ -13,9 +13,10 @@ struct ShareClaim {
   double tunnel_count = 0;  // Positive.
 };
 
-// Returns a share for each claim. The shares add up to total. If the demands fit, each claim gets
-// its own, and the limited ones share the rest equally. Without a limited claim, the rest follows
-// the tunnel counts. If they do not fit, the division is max-min fair.
+// Returns a share for each claim. The shares add up to total, which is positive.
+//
+// Limited claims share equally what no claim demands, and a shortage is then max-min fair. Without
+// one, the shares follow the demands near the total, and the tunnel counts far below it.
 [[nodiscard]] std::vector<double> divide_total(double total, std::span<const ShareClaim> claims);
 
 }  // namespace ipsecgw

@@ -332,5 +332,20 @@ TEST_F(AssignmentTest, OverloadsTheLastNodeAndRelievesItWhenOthersJoin) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST(CapacityCorrectionTest, TunnelsLeaveNodeWhoseCapacityFalls) {
+  AdminHarness harness;
+  harness.add_nodes(4);
+  ASSERT_EQ(harness.create_tunnels(40), 40);
+  proto::NodeRecord record = *harness.state.nodes.find_record(harness.owners[0]);
+  proto::CostModel& model = *record.mutable_node()->mutable_cost_model();
+  model.set_cpu_share(1);
+  model.add_costs()->set_nanoseconds_per_packet(1e6);  // Four tunnels of 100 packets/s each way.
+
+  harness.control_plane.put_record(&ClusterState::nodes, harness.owners[0], record);
+  harness.loop.run_for(1s);
+
+  EXPECT_EQ(harness.count_tunnels_by_node().at("n0"), 4);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -16,6 +16,8 @@ class LoadMeter {
   LoadMeter(TunnelTable& tunnels, CapacityModel capacity, TimePoint current_time)
       : tunnels_(tunnels), capacity_(std::move(capacity)), last_scan_time_(current_time) {}
 
+  void set_capacity(CapacityModel capacity) { capacity_ = std::move(capacity); }
+
   // Examines a bounded number of tunnels. Does nothing before get_deadline().
   void scan_tunnels(TimePoint current_time);
   [[nodiscard]] TimePoint get_deadline() const { return last_scan_time_ + interval; }

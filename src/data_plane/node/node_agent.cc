@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "shared/capacity/capacity_override.h"
 #include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
@@ -186,7 +187,12 @@ void NodeAgent::handle_worker_report(WorkerReport report) {
   if (report.ledger_health.is_sealed) return replace_failed_owner();
   collect_traffic(report.traffic);
   send_tunnel_statuses(std::move(report.statuses));
-  if (report.load) collect_load(report.worker.index, std::move(*report.load));
+  if (report.load) {
+    const auto factor =
+        correctors_[report.worker.index].add_report(report.load->utilization(), report.totals);
+    if (factor && descriptor_.has_cost_model()) lower_capacity(*factor);
+    collect_load(report.worker.index, std::move(*report.load));
+  }
   if (report.demand) collect_demand(report.worker.index, std::move(*report.demand));
   LedgerHealth& health = owner_.worker_healths[report.worker.index];
   if (health == report.ledger_health) return;
@@ -248,6 +254,24 @@ void NodeAgent::collect_load(WorkerIndex index, proto::WorkerLoad load) {
   owner_.unsent_loads[index] = std::move(load);
   // Otherwise the next status precedes the next summary, and this one shares its write.
   if (status_interval_ >= LoadMeter::interval) send_load();
+}
+
+// The cause may be temporary, and a worker below its capacity cannot see that it has ended.
+void NodeAgent::lower_capacity(double factor) {
+  constexpr Duration correction_lifetime = 1h;
+  constexpr float min_capacity_ratio = 0.25;
+  proto::CostModel model = descriptor_.cost_model();
+  const float calibrated_share = calibrated_descriptor_.cost_model().cpu_share();
+  model.set_cpu_share(std::max(model.cpu_share() * static_cast<float>(factor),
+                               calibrated_share * min_capacity_ratio));
+  log_warning(
+      "a worker of node {node} loses packets below its capacity, which is now {percent}% of the "
+      "calibrated one",
+      descriptor_.name(), std::lround(100 * model.cpu_share() / calibrated_share));
+  advertise_capacity(model, workers_.size(), /*capacity_override=*/{}, descriptor_);
+  correctors_.clear();  // Their utilizations refer to the previous capacity.
+  correction_timer_.start_once(correction_lifetime,
+                               [this] { descriptor_ = calibrated_descriptor_; });
 }
 
 void NodeAgent::send_load() {

@@ -79,6 +79,7 @@ class NodeAgent {
   void collect_load(WorkerIndex index, proto::WorkerLoad load);
   void send_load();
   void report_standby_copies();
+  void lower_capacity(double factor);
   void handle_shares(const proto::NodeShares& shares);
   void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
@@ -88,7 +89,8 @@ class NodeAgent {
   EventLoop& loop_;
   Transport& transport_;
   RandomSource& random_;
-  const proto::NodeDescriptor descriptor_;
+  proto::NodeDescriptor descriptor_;
+  const proto::NodeDescriptor calibrated_descriptor_ = descriptor_;
   const Duration status_interval_;
   const std::vector<HostBinding<WorkerHost>> workers_;
   const HostBinding<WitnessHost> witness_;
@@ -104,6 +106,8 @@ class NodeAgent {
   Timer status_timer_;
   Timer departure_timer_{loop_};
   Timer demand_timer_{loop_};
+  std::map<WorkerIndex, CapacityCorrector> correctors_;
+  Timer correction_timer_{loop_};
   CallbackScope scope_;
 };
 

@@ -76,6 +76,10 @@ void WorkerHost::send_report() {
   }
   reported_health_ = report.ledger_health;
   report.traffic = worker_->take_traffic();
+  const WorkerCounters& counters = context_.counters;
+  const std::uint64_t overflow_count = counters.drops.get_count(DropReason::receive_buffer_full);
+  report.totals = {counters.inbound.packets.get_value() + counters.outbound.packets.get_value(),
+                   overflow_count, counters.drops.get_total_count() - overflow_count};
   report_handler_(std::move(report));
 }
 

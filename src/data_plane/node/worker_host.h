@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "data_plane/node/capacity_corrector.h"
 #include "data_plane/node/worker.h"
 
 namespace ipsecgw {
@@ -16,6 +17,7 @@ struct WorkerReport {
   std::optional<proto::WorkerLoad> load;
   std::optional<proto::WorkerDemand> demand;
   TrafficBatch traffic;
+  WorkerTotals totals;
 };
 
 struct WorkerCommands {
