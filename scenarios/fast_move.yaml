@@ -2,8 +2,8 @@ description: A tunnel with 1 Gbit/s each way and a 32-packet window moves 60 tim
 duration: 15s
 measurement: {from: 1s}
 
-# A calibrated front end does not count on the runs that this tunnel sends.
-cluster: {nodes: 4, frontends: 2,
+# Calibration does not count on the runs that this tunnel sends.
+cluster: {nodes: 4, frontends: 2, node_rate: 5G, node_packet_rate: 300k,
           frontend_rate: 10G, frontend_packet_rate: 1M}
 
 peers:

@@ -2,8 +2,8 @@ description: A node with over 2,000 tunnels dies under load and rekeys, and its 
 duration: 10s
 measurement: {from: 1s, until: 3500ms}
 
-# Most tunnels send far less than their commitment, which calibrated front ends would refuse.
-cluster: {nodes: 5, workers_per_node: 2, frontends: 8,
+# Most tunnels send far less than their commitment, which calibrated capacities would refuse.
+cluster: {nodes: 5, workers_per_node: 2, frontends: 8, node_rate: 10G, node_packet_rate: 600k,
           frontend_rate: 10G, frontend_packet_rate: 1M}
 
 peers:
