@@ -38,8 +38,8 @@ Three goals are missed:
 
 ## What the copies cost
 
-- A node needs 1.7 KiB more per tunnel: 12.0 against 10.2 KiB in `rack_loss`.
-- Setups were 6% slower on average over nine pairs of runs, which range from 16% slower to 9% faster. A copy costs its controller a
+- A node needs 1.8 KiB more per tunnel: 12.0 against 10.2 KiB in `rack_loss`.
+- Setups were 5% slower on average over nine pairs of runs, which range from 16% slower to 9% faster. A copy costs its controller a
   decryption, a command and two passes over the tunnel's records.
 - Each key is on two nodes, so a compromised node exposes twice as many tunnels. Any node can already be given any tunnel.
 - A change of fallback, as in a drain, now costs a placement write.

@@ -179,6 +179,20 @@ TEST_F(TunnelPlacementTest, DelayedAcquireNeverNamesAFailedTarget) {
   EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
 }
 
+TEST_F(TunnelPlacementTest, DelayedWriteNeverReplacesTheStandbyOfAFailedOwner) {
+  create_tunnels(1);
+  controllers[0]->store.set_call_policy([] { return MemoryStoreClient::CallBehavior{1s}; });
+  assign_tunnel(1, 0, 2);
+  loop.run_for(TunnelPlacement::deferred_write_delay + 100ms);
+  proto::NodeRecord owner = *state.nodes.find_record(get_worker(0).owner);
+  owner.set_state(proto::OWNER_STATE_FAILED);
+  owner.set_activates_standbys(true);
+  put_record(state.nodes, get_worker(0).owner, owner);
+  loop.run_for(5s);
+  EXPECT_EQ(to_worker_id(get_placement().standby()), get_worker(1));
+  EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
+}
+
 TEST_F(TunnelPlacementTest, KeepsTheCountersOfAPredecessorUntilTheActivationIsStored) {
   create_tunnels(1);
   frontends[1].is_paused = true;
