@@ -23,3 +23,11 @@ IPv6 has a forwarding switch for one interface only since Linux 6.17.
 
 The router and the front ends share a kernel. An ICMPv6 Packet Too Big for the gateway's address therefore also lowers the MTU with which the router
 forwards the nodes' packets. One test forges such a message with a wrong SPI, and lost its next large packet to this. It now flushes that cache.
+
+## Starting and stopping
+
+With 400 nodes, on 32 cores at a load average above 100, `cluster up` took 35 s, of which 19 s made the machines, and `cluster down` took 31 s. The relay took
+10 s and 3 s at a load average of about 70. The likely cause of the slow stop is that each detachment of a tc program waits for an RCU grace period under one global lock.
+
+A killed process also took longer to exit. The audit's `cluster up`, 0.2 s after a SIGKILL, counted a front end as running, and then failed when it
+exited. The command now waits for processes that are exiting.
