@@ -111,7 +111,7 @@ packets/s, which fill a worker's 32 MiB ring in about 20 ms.
 | Design | Result |
 |---|---|
 | Beyond a fixed rate per worker, drop what exceeds commitments. An aggregate's segments count a quarter | The ring overflowed, and committed delivery was 99.85%. A lower rate would cap a fast tunnel, and several front ends multiply any rate |
-| Beyond a budget per worker, mark what exceeds commitments. The node drops marked packets while the ring is over half full | No committed packet lost in three of four runs. In the fourth, delivery was 98.8%, and the generator's own sockets overflowed |
+| Beyond a budget per worker, mark what exceeds commitments. The node drops marked packets while the ring is over half full | No committed packet lost in six of seven runs. In the other, delivery was 98.8%, and the generator's own sockets dropped 356 packets |
 
 Only the node knows its queue, and only the front end can afford to classify, so the second design needs no estimate
 of a worker's speed. The budget only saves the per-tunnel lookups in normal traffic. No state is per flow.
