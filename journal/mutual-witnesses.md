@@ -29,7 +29,7 @@ shared five cores, lost 4 to 6%. They show only the change in the nodes' cost.
 | The shared socket and mutual sets | 700 | 4 | 3.48 | 3.27 |
 | The same | 700 | 16 | 6.19 | 5.49 |
 
-On 16 nodes `udp_sendmsg` fell from 35% to 23%.
+On 16 nodes `udp_sendmsg` fell from 35% to 23%. The default is 400 µs, not 500: a packet can wait for three wake-ups, and with 500 µs the p99 delay on a quiet host was 1.85 to 2.25 ms at every load.
 
 ## The idle control plane
 

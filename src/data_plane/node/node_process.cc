@@ -35,7 +35,7 @@ constexpr std::uint32_t link_ring_size = 32U << 20U;
 constexpr std::uint32_t ledger_ring_size = 2U << 20U;
 
 // No front end's thread delays a packet on the direct path, so a worker can wake up less often.
-constexpr Duration direct_batch_interval = 500us;
+constexpr Duration direct_batch_interval = 400us;
 
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {

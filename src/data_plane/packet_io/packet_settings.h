@@ -23,7 +23,7 @@ inline constexpr Setting<Duration> batch_interval{
     .path = "batch_interval",
     .type = setting_types::duration,
     .description =
-        "Time between a packet thread's wake-ups under load. A direct node's default is 500 us",
+        "Time between a packet thread's wake-ups under load. A direct node's default is 400 us",
     .default_value = default_batch_interval,
     .range = {{10us, 1ms}}};
 
