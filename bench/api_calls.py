@@ -100,6 +100,7 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
         ApiCall("remove_route_network", "POST", f"{tenant_path}/networks/prod/remove-route",
                 {"prefixes": ["10.4.0.7/32"]}),
         ApiCall("get_tunnel_events", "GET", f"{tunnel_path}/events"),
+        ApiCall("get_tunnel_diagnose", "GET", f"{tunnel_path}/diagnose"),
         ApiCall("get_tunnel_device_config", "GET",
                 f"{tunnel_path}/device-config?device=strongswan"),
         ApiCall("apply", "POST", "/v1/apply", {"tunnels": [declaration]}),

@@ -58,13 +58,25 @@ def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:
 
 @pytest.mark.acceptance
 @pytest.mark.parametrize("executable", [PREVIOUS_IPSECGW], ids=["previous"])
-def test_release_is_upgraded(deployment: Deployment) -> None:
+def test_release_is_upgraded_and_rolled_back(deployment: Deployment) -> None:
     with run_under_load(deployment, Timing(has_limits=True)):
         add_routes(deployment, subnet_index=0)
         deployment.executable = IPSECGW
         for index, role in enumerate(ROLES, 1):
             restart_in_turn(deployment, role)
             add_routes(deployment, index)
+
+        expected_routes = [network["routes"]
+                           for network in deployment.read_api("export")["networks"]]
+        deployment.executable = PREVIOUS_IPSECGW
+        restart_in_turn(deployment, "node")
+        name = "{tenant}/{name}".format(**deployment.read_api("export")["networks"][0])
+        assert "0.2.0" in deployment.run_command(IPSECGW, "network", "update", name, "--transit",
+                                                 "on", *deployment.api_options).stderr
+        restart_in_turn(deployment, "frontend", "controller", "store")
+        assert [network["routes"]
+                for network in deployment.read_api("export")["networks"]] == expected_routes
+        add_routes(deployment, len(ROLES) + 1)
 
 
 def test_each_role_is_added_and_replaced(deployment: Deployment, timing: Timing) -> None:

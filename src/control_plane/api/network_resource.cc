@@ -2,6 +2,7 @@
 
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/prefix_lists.h"
+#include "control_plane/api/fields/routing_fields.h"
 #include "control_plane/catalog/route_changes.h"
 #include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
@@ -230,6 +231,7 @@ std::vector<ResourceAction> make_route_actions(const std::string& next_hop_examp
 ResourceType make_network_type() {
   FieldTable<Network> fields;
   add_settings(fields);
+  add_transit_field(fields);
   add_status_fields(fields);
   const std::string next_hop = " \\\n    --vtep 198.51.100.2 --router-mac 02:00:00:00:00:02";
   return {.noun = "network",

@@ -5,13 +5,16 @@
 #include "control_plane/api/fields/gateway_id_field.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/psk_fields.h"
+#include "control_plane/api/fields/routing_fields.h"
 #include "control_plane/api/fields/tunnel_policy_fields.h"
 #include "control_plane/api/fields/tunnel_session_fields.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
+#include "control_plane/api/tunnel_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
 #include "control_plane/device_config/libreswan_config.h"
 #include "control_plane/device_config/swanctl_config.h"
 #include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/transit_prefixes.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
 
@@ -60,6 +63,7 @@ FieldTable<Tunnel> make_tunnel_fields() {
                            required, "PREFIX", nullptr, "--remote-prefix"},
                           "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,
                           set_remote_prefixes, get_remote_prefixes);
+  add_inside_addresses_field(fields);
   add_gateway_id_field(fields, GatewayIdKind::tunnel);
   add_tunnel_policy_fields(
       fields, /*default_child_lifetime_seconds=*/3600,
@@ -131,9 +135,11 @@ Expected<void> get_device_config(ApiCall& call) {
   }
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
   const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
+  const ike::TunnelSelectors selectors = ike::make_tunnel_selectors(
+      *tunnel, ike::list_selector_prefixes(network), list_transit_prefixes(context.state, network));
   if (device == OfficeDevice::libreswan) {
     ASSIGN_OR_RETURN(const std::string content,
-                     render_libreswan_config(tenant, *tunnel, network, *group, psk));
+                     render_libreswan_config(tenant, *tunnel, selectors, *group, psk));
     return call.send_json(
         {{"device", "libreswan"},
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
@@ -142,7 +148,7 @@ Expected<void> get_device_config(ApiCall& call) {
   return call.send_json(
       {{"device", "strongswan"},
        {"file_name", "swanctl.conf"},
-       {"content", render_swanctl_config(tenant, *tunnel, network, *group, psk)}});
+       {"content", render_swanctl_config(tenant, *tunnel, selectors, *group, psk)}});
 }
 
 ResourceAction make_device_config_action() {
@@ -203,7 +209,7 @@ ResourceType make_tunnel_type() {
           .begin_update = begin_update,
           .request_deletion = request_deletion,
           .actions = {make_move_action(example_name), make_device_config_action(),
-                      make_events_action(example_name)},
+                      make_events_action(example_name), make_diagnose_action(example_name)},
           .columns = {"state", "node", "network", "committed_rate", "remote_prefixes"},
           .example_name = example_name,
           .creation_example =

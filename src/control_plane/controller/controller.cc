@@ -70,6 +70,10 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   steering_publisher_.handle_message(sender, message);
   admin_client_.handle_message(sender, message);
   if (scheduler_) scheduler_->handle_message(sender, message);
+  if (message.has_path_check_response()) {
+    admin_client_.get_path_checker().handle_response(sender.incarnation,
+                                                     message.path_check_response());
+  }
 }
 
 void Controller::handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) {

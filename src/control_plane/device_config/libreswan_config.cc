@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "control_plane/device_config/inside_address_notice.h"
 #include "control_plane/ike/algorithm_policy.h"
-#include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -183,7 +183,7 @@ std::string format_port_settings(const proto::FrontendGroupRecord& group) {
 
 Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
                                               const proto::TunnelRecord& tunnel,
-                                              const proto::NetworkRecord& network,
+                                              const ike::TunnelSelectors& selectors,
                                               const proto::FrontendGroupRecord& group,
                                               ByteSpan psk) {
   ike::IkePolicy ike_policy = ike::make_ike_policy(tunnel);
@@ -196,9 +196,6 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
       tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel, connection)
                                  : format_psk_authentication(tunnel, connection, psk);
 
-  std::vector<IpPrefix> device_prefixes;
-  for (const auto& prefix : tunnel.remote_prefixes())
-    device_prefixes.push_back(to_ip_prefix(prefix));
   const std::uint32_t ike_lifetime = std::min(tunnel.ike_lifetime_seconds(), max_lifetime_seconds);
   const std::uint32_t child_lifetime =
       std::min(tunnel.child_lifetime_seconds(), max_lifetime_seconds);
@@ -207,10 +204,10 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
       fmt::arg("name", tunnel.name()), fmt::arg("connection", connection),
       fmt::arg("gateway_address", to_ip_address(group.nat_t_endpoint().address()).to_string()),
       fmt::arg("port_settings", format_port_settings(group)),
-      fmt::arg("notice", authentication.notice),
+      fmt::arg("notice", authentication.notice + format_inside_address_notice(tunnel)),
       fmt::arg("load_commands", authentication.load_commands),
-      fmt::arg("device_subnets", format_subnets(device_prefixes)),
-      fmt::arg("network_subnets", format_subnets(ike::list_selector_prefixes(network))),
+      fmt::arg("device_subnets", format_subnets(selectors.device_prefixes)),
+      fmt::arg("network_subnets", format_subnets(selectors.gateway_prefixes)),
       fmt::arg("ike_proposals", format_ike_proposals(ike_policy)),
       fmt::arg("esp_proposals", format_esp_proposals(esp_policy)),
       fmt::arg("pfs", esp_policy.groups.empty() ? "no" : "yes"),

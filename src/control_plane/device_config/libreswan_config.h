@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "control_plane/ike/network_selectors.h"
 #include "proto/configuration.pb.h"
 #include "proto/membership.pb.h"
 #include "shared/common/bytes.h"
@@ -13,7 +14,7 @@ namespace ipsecgw {
 // load it. Fails with failed_precondition if Libreswan has no group that tunnel allows.
 [[nodiscard]] Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
                                                             const proto::TunnelRecord& tunnel,
-                                                            const proto::NetworkRecord& network,
+                                                            const ike::TunnelSelectors& selectors,
                                                             const proto::FrontendGroupRecord& group,
                                                             ByteSpan psk);
 

@@ -69,7 +69,8 @@ Expected<std::string> render_strongswan_profile(const ClientProfile& profile) {
   proto::TunnelRecord tunnel = profile.endpoint.tunnel_template();
   tunnel.set_tenant(profile.endpoint.tenant());
   tunnel.set_name(profile.endpoint.name());
-  return render_swanctl_connection(tunnel, profile.routes, profile.group, authentication);
+  return render_swanctl_connection(tunnel, {.gateway_prefixes = profile.routes}, profile.group,
+                                   authentication);
 }
 
 }  // namespace ipsecgw

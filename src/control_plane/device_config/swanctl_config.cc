@@ -4,10 +4,9 @@
 
 #include <algorithm>
 
+#include "control_plane/device_config/inside_address_notice.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/negotiation.h"
-#include "control_plane/ike/network_selectors.h"
-#include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -18,7 +17,7 @@ namespace {
 constexpr std::string_view swanctl_template =
     R"(# swanctl.conf for tunnel {tenant}/{name}. {notice}
 # Load it with: swanctl --load-all --file swanctl.conf
-connections {{
+{inside_notice}connections {{
   {connection} {{
     version = 2
     remote_addrs = {gateway_address}
@@ -146,23 +145,26 @@ ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
 
 std::string render_swanctl_config(const proto::TenantRecord& tenant,
                                   const proto::TunnelRecord& tunnel,
-                                  const proto::NetworkRecord& network,
+                                  const ike::TunnelSelectors& selectors,
                                   const proto::FrontendGroupRecord& group, ByteSpan psk) {
-  return render_swanctl_connection(tunnel, ike::list_selector_prefixes(network), group,
+  return render_swanctl_connection(tunnel, selectors, group,
                                    tunnel.uses_certificates()
                                        ? format_certificate_authentication(tenant, tunnel)
                                        : format_psk_authentication(tunnel, psk));
 }
 
 std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
-                                      const std::vector<IpPrefix>& routes,
+                                      const ike::TunnelSelectors& selectors,
                                       const proto::FrontendGroupRecord& group,
                                       const SwanctlAuthentication& authentication) {
   const bool is_laptop = tunnel.remote_prefixes().empty();
-  std::vector<std::string> device_prefixes = format_prefixes(tunnel.remote_prefixes());
+  std::vector<std::string> device_prefixes;
+  std::ranges::transform(selectors.device_prefixes, std::back_inserter(device_prefixes),
+                         &IpPrefix::to_string);
   if (is_laptop) device_prefixes.emplace_back("dynamic");
   std::vector<std::string> network_prefixes;
-  std::ranges::transform(routes, std::back_inserter(network_prefixes), &IpPrefix::to_string);
+  std::ranges::transform(selectors.gateway_prefixes, std::back_inserter(network_prefixes),
+                         &IpPrefix::to_string);
   return fmt::format(
       fmt::runtime(swanctl_template), fmt::arg("tenant", tunnel.tenant()),
       fmt::arg("name", tunnel.name()), fmt::arg("connection", make_section_name(tunnel)),
@@ -179,6 +181,7 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
       fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
       fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),
+      fmt::arg("inside_notice", format_inside_address_notice(tunnel)),
       fmt::arg("secrets", authentication.secrets));
 }
 

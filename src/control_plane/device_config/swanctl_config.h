@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "control_plane/ike/network_selectors.h"
 #include "proto/configuration.pb.h"
 #include "proto/membership.pb.h"
 #include "shared/common/address.h"
@@ -14,7 +15,7 @@ namespace ipsecgw {
 // files of the certificates.
 [[nodiscard]] std::string render_swanctl_config(const proto::TenantRecord& tenant,
                                                 const proto::TunnelRecord& tunnel,
-                                                const proto::NetworkRecord& network,
+                                                const ike::TunnelSelectors& selectors,
                                                 const proto::FrontendGroupRecord& group,
                                                 ByteSpan psk);
 
@@ -28,7 +29,7 @@ struct SwanctlAuthentication {
 // As render_swanctl_config(). A tunnel without remote_prefixes is a laptop's, which leases its
 // address and uses MOBIKE.
 [[nodiscard]] std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
-                                                    const std::vector<IpPrefix>& routes,
+                                                    const ike::TunnelSelectors& selectors,
                                                     const proto::FrontendGroupRecord& group,
                                                     const SwanctlAuthentication& authentication);
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control_plane/ike/encoding/traffic_selector.h"
+#include "shared/common/inside_address.h"
 #include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 
@@ -48,6 +49,18 @@ std::vector<IpPrefix> summarize_host_routes(const std::vector<IpPrefix>& route_p
   return list_outermost_prefixes(prefixes);
 }
 
+bool is_covered(const IpPrefix& prefix, const std::vector<IpPrefix>& selectors) {
+  return std::ranges::any_of(
+      selectors, [&](const IpPrefix& selector) { return is_prefix_within(prefix, selector); });
+}
+
+void add_selector(std::vector<IpPrefix>& selectors, const IpPrefix& prefix) {
+  if (is_covered(prefix, selectors)) return;
+  std::erase_if(selectors, [&](const IpPrefix& other) { return is_prefix_within(other, prefix); });
+  selectors.push_back(prefix);
+  if (selectors.size() > ChildSelectors::max_list_size) selectors = summarize_prefixes(selectors);
+}
+
 }  // namespace
 
 std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network) {
@@ -62,6 +75,33 @@ std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network
   if (network.summarizes_host_routes()) prefixes = summarize_host_routes(prefixes);
   if (prefixes.size() > ChildSelectors::max_list_size) return summarize_prefixes(prefixes);
   return prefixes;
+}
+
+TunnelSelectors make_tunnel_selectors(const proto::TunnelRecord& tunnel,
+                                      const std::vector<IpPrefix>& network_prefixes,
+                                      std::span<const IpPrefix> transit_prefixes) {
+  constexpr std::size_t max_transit_selector_count = 16;
+  TunnelSelectors selectors{.gateway_prefixes = network_prefixes};
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    selectors.device_prefixes.push_back(to_ip_prefix(prefix));
+  }
+  std::vector<IpPrefix> other_prefixes;
+  for (const IpPrefix& prefix : transit_prefixes) {
+    if (std::ranges::count(selectors.device_prefixes, prefix) == 0 &&
+        !is_covered(prefix, network_prefixes)) {
+      other_prefixes.push_back(prefix);
+    }
+  }
+  if (other_prefixes.size() > max_transit_selector_count) {
+    other_prefixes = summarize_prefixes(other_prefixes);
+  }
+  for (const IpPrefix& prefix : other_prefixes) add_selector(selectors.gateway_prefixes, prefix);
+  for (const auto& [address, subnet] : list_inside_addresses(tunnel)) {
+    add_selector(selectors.gateway_prefixes,
+                 {address, static_cast<std::uint8_t>(address.get_bit_count())});
+    add_selector(selectors.device_prefixes, subnet);
+  }
+  return selectors;
 }
 
 }  // namespace ipsecgw::ike

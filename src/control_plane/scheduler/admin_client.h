@@ -7,6 +7,7 @@
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
+#include "control_plane/scheduler/path_checker.h"
 #include "control_plane/scheduler/response_index.h"
 #include "control_plane/store/controller_context.h"
 
@@ -36,6 +37,7 @@ class AdminClient {
   [[nodiscard]] const FrontendUsageTracker& get_frontend_usage() const { return frontend_usage_; }
   // The options by which the scheduler admits commitments.
   [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
+  [[nodiscard]] PathChecker& get_path_checker() { return path_checker_; }
 
  private:
   struct PendingRequest {
@@ -57,6 +59,7 @@ class AdminClient {
   std::map<RequestId, PendingRequest> pending_requests_;
   CallbackScope scope_;
   ResponseIndex responses_;
+  PathChecker path_checker_{context_};
 };
 
 }  // namespace ipsecgw

@@ -2,7 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
-#include "control_plane/ike/network_selectors.h"
+#include "control_plane/store/transit_prefixes.h"
+#include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -18,6 +19,11 @@ bool have_equal_routes(const proto::TunnelRecord& left, const proto::TunnelRecor
                        [](const auto& left_prefix, const auto& right_prefix) {
                          return to_ip_prefix(left_prefix) == to_ip_prefix(right_prefix);
                        });
+}
+
+// A laptop's routes are fixed at its sign-in, so they do not follow the offices.
+bool has_transit_selectors(const TunnelRecords& records) {
+  return records.network.record.allows_transit() && !records.tunnel.record.has_remote_session();
 }
 
 }  // namespace
@@ -36,18 +42,32 @@ NetworkIndex::NetworkIndex(const ClusterState& state, NestedChangeHandler handle
           })};
 }
 
-const std::vector<IpPrefix>& NetworkIndex::get_selector_prefixes(const TunnelRecords& records) {
+ike::TunnelSelectors NetworkIndex::get_selectors(const TunnelRecords& records) {
   const Stored<proto::NetworkRecord>& network = records.network;
   const auto [entry, is_new] = selectors_.try_emplace(network.record.vni());
-  if (is_new) entry->second = {ike::list_selector_prefixes(network.record), network.mod_revision};
-  return entry->second.prefixes;
+  if (is_new) {
+    entry->second = {ike::list_selector_prefixes(network.record), network.mod_revision,
+                     network.record.allows_transit()};
+  }
+  std::span<const IpPrefix> transit_prefixes;
+  if (has_transit_selectors(records)) {
+    std::vector<IpPrefix>& prefixes = transit_prefixes_[network.record.vni()];
+    if (prefixes.empty()) prefixes = list_transit_prefixes(state_, network.record);
+    transit_prefixes = prefixes;
+  }
+  return ike::make_tunnel_selectors(records.tunnel.record, entry->second.prefixes,
+                                    transit_prefixes);
 }
 
 Revision NetworkIndex::get_policy_revision(const TunnelRecords& records) const {
   const auto entry = selectors_.find(records.network.record.vni());
-  return std::max(records.get_settings_revision(), entry != selectors_.end()
-                                                       ? entry->second.revision
-                                                       : records.network.mod_revision);
+  const Revision revision =
+      std::max(records.get_settings_revision(),
+               entry != selectors_.end() ? entry->second.revision : records.network.mod_revision);
+  if (!has_transit_selectors(records)) return revision;
+  const auto change = transit_selector_revisions_.find(records.network.record.vni());
+  return std::max({revision, get_history_revision(),
+                   change != transit_selector_revisions_.end() ? change->second : 0});
 }
 
 Revision NetworkIndex::get_spec_revision(const TunnelRecords& records,
@@ -67,13 +87,15 @@ void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeD
   network.set_tenant(record.tenant());
   network.set_gateway_mac(record.gateway_mac());
   network.set_frontend_group(record.frontend_group());
+  network.set_allows_transit(record.allows_transit());
   if (record.routes_size() <= max_inline_route_count || !node.fetches_route_tables()) {
     *network.mutable_routes() = record.routes();
   } else {
     *spec.mutable_vtep_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_VTEP);
   }
   const auto table = tunnel_tables_.find(record.vni());
-  if (table != tunnel_tables_.end() &&
+  if (table == tunnel_tables_.end()) return;
+  if (record.allows_transit() || !records.tunnel.record.inside_addresses().empty() ||
       absl::c_any_of(records.tunnel.record.remote_prefixes(), [&](const proto::IpPrefix& prefix) {
         return table->second.has_longer_prefix_within(to_ip_prefix(prefix));
       })) {
@@ -103,6 +125,8 @@ std::optional<proto::RouteTableUpdate> NetworkIndex::create_update(
 }
 
 void NetworkIndex::handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network) {
+  transit_prefixes_.erase(vni);
+  if (network == nullptr) transit_selector_revisions_.erase(vni);
   // A snapshot may hide a change and its reversal.
   if (network == nullptr || network->mod_revision <= state_.get_snapshot_revision()) {
     selectors_.erase(vni);
@@ -111,8 +135,9 @@ void NetworkIndex::handle_network_change(Vni vni, const Stored<proto::NetworkRec
   }
   if (const auto entry = selectors_.find(vni); entry != selectors_.end()) {
     std::vector<IpPrefix> prefixes = ike::list_selector_prefixes(network->record);
-    if (prefixes != entry->second.prefixes) {
-      entry->second = {std::move(prefixes), network->mod_revision};
+    const bool allows_transit = network->record.allows_transit();
+    if (prefixes != entry->second.prefixes || allows_transit != entry->second.allows_transit) {
+      entry->second = {std::move(prefixes), network->mod_revision, allows_transit};
     }
   }
   if (const auto table = vtep_tables_.find(vni); table != vtep_tables_.end()) {
@@ -142,18 +167,45 @@ void NetworkIndex::change_tunnel_routes(const proto::TunnelRecord& tunnel, bool 
     table.set_target(prefix, target, revision);
     if (revision > start_revision_) mark_covering_tunnels(table, prefix);
   }
+  transit_prefixes_.erase(tunnel.vni());
+  if (revision > start_revision_) mark_transit_tunnels(table, tunnel);
   if (table.is_empty()) tunnel_tables_.erase(tunnel.vni());
 }
 
-void NetworkIndex::mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix) {
+// A worker passes a packet without a route to a front end. So it needs to know a remote prefix only
+// if that lies within a route.
+void NetworkIndex::mark_transit_tunnels(const VersionedRouteTable& table,
+                                        const proto::TunnelRecord& changed_tunnel) {
+  const proto::NetworkRecord* network = state_.networks.find_record(changed_tunnel.vni());
+  if (network == nullptr || !network->allows_transit()) return;
+  const bool is_office = !changed_tunnel.has_remote_session();
+  const auto selectors =
+      is_office ? ike::list_selector_prefixes(*network) : std::vector<IpPrefix>();
+  bool changes_selectors = false;
+  bool changes_routes = false;
+  for (const proto::IpPrefix& message : changed_tunnel.remote_prefixes()) {
+    const auto contains_prefix = std::bind_front(is_prefix_within, to_ip_prefix(message));
+    changes_selectors |= is_office && absl::c_none_of(selectors, contains_prefix);
+    changes_routes |= absl::c_any_of(network->routes(), [&](const proto::VxlanRoute& route) {
+      return contains_prefix(to_ip_prefix(route.prefix()));
+    });
+  }
+  if (changes_selectors) transit_selector_revisions_[network->vni()] = state_.get_revision();
+  if (!changes_selectors && !changes_routes) return;
+  for (const TunnelIndex index : table.list_tunnel_indexes()) mark_tunnel(index);
+}
+
+void NetworkIndex::mark_tunnel(TunnelIndex index) {
   const Revision revision = state_.get_revision();
+  if (std::exchange(nested_change_revisions_[index], revision) != revision) {
+    handle_nested_change_(index);
+  }
+}
+
+void NetworkIndex::mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix) {
   while (prefix.length > 0) {
     prefix.address = prefix.address.fill_host_bits(--prefix.length, false);
-    for (const TunnelIndex index : table.get_target(prefix).tunnel_indexes) {
-      if (std::exchange(nested_change_revisions_[index], revision) != revision) {
-        handle_nested_change_(index);
-      }
-    }
+    for (const TunnelIndex index : table.get_target(prefix).tunnel_indexes) mark_tunnel(index);
   }
 }
 

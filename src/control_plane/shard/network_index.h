@@ -3,6 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "control_plane/ike/network_selectors.h"
 #include "control_plane/shard/tunnel_records.h"
 #include "control_plane/shard/versioned_route_table.h"
 
@@ -15,13 +16,12 @@ class NetworkIndex {
   // A spec carries this many routes itself, which spares a failover one round trip.
   static constexpr int max_inline_route_count = 8;
 
-  // Called for a tunnel when another tunnel's prefix within one of its own has changed.
+  // Called for a tunnel whose spec or policy depends on another tunnel's prefix that has changed.
   using NestedChangeHandler = std::function<void(TunnelIndex)>;
 
   NetworkIndex(const ClusterState& state, NestedChangeHandler handle_nested_change);
 
-  // The result is valid until the next update of the mirror.
-  [[nodiscard]] const std::vector<IpPrefix>& get_selector_prefixes(const TunnelRecords& records);
+  [[nodiscard]] ike::TunnelSelectors get_selectors(const TunnelRecords& records);
   // Returns the revision of the tunnel's IKE policy, which most route changes do not affect.
   [[nodiscard]] Revision get_policy_revision(const TunnelRecords& records) const;
 
@@ -40,12 +40,16 @@ class NetworkIndex {
   struct Selectors {
     std::vector<IpPrefix> prefixes;
     Revision revision = 0;
+    bool allows_transit = false;
   };
 
   void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network);
   void handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current);
   void change_tunnel_routes(const proto::TunnelRecord& tunnel, bool is_addition);
+  void mark_transit_tunnels(const VersionedRouteTable& table,
+                            const proto::TunnelRecord& changed_tunnel);
+  void mark_tunnel(TunnelIndex index);
   void mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix);
 
   // A deleted tunnel leaves no record, so any tunnel table may have changed up to this revision.
@@ -56,11 +60,13 @@ class NetworkIndex {
   const ClusterState& state_;
   const Revision start_revision_;
   NestedChangeHandler handle_nested_change_;
-  // An element of these two is created on first use.
+  // An element of these three is created on first use.
+  absl::flat_hash_map<Vni, std::vector<IpPrefix>> transit_prefixes_;
   absl::node_hash_map<Vni, Selectors> selectors_;
   absl::node_hash_map<Vni, VersionedRouteTable> vtep_tables_;
   absl::node_hash_map<Vni, VersionedRouteTable> tunnel_tables_;  // None is empty.
   absl::flat_hash_map<TunnelIndex, Revision> nested_change_revisions_;
+  absl::flat_hash_map<Vni, Revision> transit_selector_revisions_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -120,6 +120,31 @@ TEST_F(NetworkIndexTest, OnlyACoveringTunnelGetsTheOtherTunnelsPrefixes) {
   EXPECT_FALSE(get_spec(3).has_tunnel_routes());
 }
 
+TEST_F(NetworkIndexTest, TransitUpdatesOtherTunnelsOnlyForANewSelectorOrAPrefixWithinARoute) {
+  proto::NetworkRecord network = *state.networks.find_record(vni);
+  network.set_allows_transit(true);
+  *network.add_selectors() = to_proto(IpPrefix::parse("10.0.0.0/8").value());
+  put_record(state.networks, vni, network);
+  loop.run_for(1ms);
+  set_routes({{0, 1}});
+  add_tunnel(2, "10.7.0.0/24");
+  EXPECT_THAT(notified_tunnels_, IsEmpty());
+
+  add_tunnel(3, "10.2.0.128/25");
+  EXPECT_THAT(std::exchange(notified_tunnels_, {}), testing::UnorderedElementsAre(1, 2, 3));
+  EXPECT_TRUE(get_spec(1).has_tunnel_routes());
+
+  const auto get_records = [&] { return TunnelRecords::find(state, 1).value(); };
+  EXPECT_EQ(index_->get_selectors(get_records()).gateway_prefixes.size(), 1U);
+  const Revision policy_revision = index_->get_policy_revision(get_records());
+  add_tunnel(4, "172.16.0.0/24");
+  EXPECT_THAT(notified_tunnels_, testing::Contains(1));
+  EXPECT_GT(index_->get_policy_revision(get_records()), policy_revision);
+  EXPECT_THAT(
+      index_->get_selectors(get_records()).gateway_prefixes,
+      ElementsAre(IpPrefix::parse("10.0.0.0/8").value(), IpPrefix::parse("172.16.0.0/24").value()));
+}
+
 TEST_F(NetworkIndexTest, LaterControllerReplacesASpecThatPrecedesADeletion) {
   add_tunnel(2, "10.1.0.128/25");
   const proto::TunnelSpec previous_spec = get_spec(1);

@@ -18,6 +18,7 @@ void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
   spec.set_has_route_priority(is_checked_under_traffic(records.tunnel.record));
   spec.set_dpd_delay_seconds(get_dpd_delay_seconds(records.tunnel.record));
   spec.set_peak_bits_per_second(records.tunnel.record.peak_bits_per_second());
+  *spec.mutable_inside_addresses() = records.tunnel.record.inside_addresses();
   spec.set_mtu(records.tunnel.record.mtu());
   spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
 }

@@ -32,12 +32,9 @@ ike::Policy create_ike_policy(const TunnelContext& context) {
   const proto::TunnelRecord& tunnel = context.tunnel.record;
   ike::Policy policy{.ike = ike::make_ike_policy(tunnel), .esp = ike::make_esp_policy(tunnel)};
   policy.local_prefixes = list_split_routes(context);
-  if (policy.local_prefixes.empty()) {
-    policy.local_prefixes = context.services.networks.get_selector_prefixes(context);
-  }
-  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    policy.remote_prefixes.push_back(to_ip_prefix(prefix));
-  }
+  ike::TunnelSelectors selectors = context.services.networks.get_selectors(context);
+  if (policy.local_prefixes.empty()) policy.local_prefixes = std::move(selectors.gateway_prefixes);
+  policy.remote_prefixes = std::move(selectors.device_prefixes);
   set_session_policy(context, policy);
   policy.inbound_spis = {make_inbound_spi(context.index, 0), spi_slot_count};
   if (tunnel.child_lifetime_seconds() != 0) {

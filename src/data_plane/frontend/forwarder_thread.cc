@@ -199,6 +199,7 @@ void ForwarderThread::post_events() {
 // can be evicted for a silence that follows it.
 void ForwarderThread::maintain_steering(TimePoint status_time) {
   const PerEdgeSide<bool> has_traffic = steering_->collect_counts(counters_);
+  steering_->collect_drops(forwarder_->get_packet_router().get_drop_accounts());
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     if (has_traffic[index]) forwarder_->record_edge_traffic(index);
   }

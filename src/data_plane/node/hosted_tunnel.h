@@ -10,6 +10,7 @@
 #include "data_plane/transfer/ownership.h"
 #include "data_plane/transfer/release_requests.h"
 #include "data_plane/transfer/source_drain.h"
+#include "shared/common/inside_address.h"
 #include "shared/packet/rate_limiter.h"
 
 namespace ipsecgw {
@@ -52,6 +53,7 @@ struct alignas(64) HostedTunnel {
   const std::uint64_t uid;
   ReleaseRequests release_requests;
   KeepaliveState keepalive;
+  std::vector<InsideAddress> inside_addresses;  // Not in settings, which every packet loads.
   RateLimiter icmp_error_limiter{1ms, /*burst_size=*/100};
   // The offered counts at the last load report.
   TrafficCount reported_inbound_count;

@@ -20,7 +20,7 @@ TenantRoutes::TenantRoutes(const proto::NetworkRecord& network, SharedRoutes tab
     if (network.routes_size() > 1) {
       table.insert_prefix(prefix, {next_hop});
     } else {
-      only_route_ = Route{{prefix.address, prefix.get_last_address()}, next_hop};
+      only_route_ = Route{{prefix.address, prefix.get_last_address()}, next_hop, prefix.length};
     }
   }
   if (!table.is_empty()) {
@@ -32,6 +32,21 @@ const NextHop* TenantRoutes::find_next_hop_in_table(const IpAddress& destination
   if (!tables_.vtep_routes) return nullptr;
   const RouteTarget* target = tables_.vtep_routes->find_longest_match(destination);
   return target != nullptr ? &target->next_hop : nullptr;
+}
+
+bool TenantRoutes::is_behind_tunnel(const IpAddress& address, TunnelIndex tunnel_index) const {
+  return tables_.tunnel_routes && tables_.tunnel_routes->find_longest_match(address) != nullptr &&
+         is_source_allowed_by_table(address, tunnel_index);
+}
+
+bool TenantRoutes::is_behind_vtep(const IpAddress& destination) const {
+  const auto get_match_length = [&](const auto& table) {
+    return table ? table->get_match_length(destination) : -1;
+  };
+  const int route_length = only_route_ && only_route_->destinations.contains(destination)
+                               ? only_route_->prefix_length
+                               : get_match_length(tables_.vtep_routes);
+  return route_length > get_match_length(tables_.tunnel_routes);
 }
 
 // A source without a route is a router's, whose ICMP error the selectors have admitted.

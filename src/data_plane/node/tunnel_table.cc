@@ -14,6 +14,8 @@ HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRo
   return {.vni = spec.network().vni(),
           .gateway_mac = to_mac_address(spec.network().gateway_mac()),
           .mtu = static_cast<std::uint16_t>(mtu),
+          .allows_transit = spec.network().allows_transit(),
+          .has_inside_addresses = !spec.inside_addresses().empty(),
           .routes = TenantRoutes(spec.network(), routes),
           .revision = spec.revision(),
           .has_route_priority = spec.has_route_priority(),
@@ -77,6 +79,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   const proto::NetworkRecord& network = spec.network();
   tunnel.egress = {frontends_.monitor_group(network.frontend_group()), tunnel.index};
   tunnel.settings = make_settings(spec, routes);
+  tunnel.inside_addresses = list_inside_addresses(spec);
   tunnel.meters.set_rates(get_commitment(spec), static_cast<double>(spec.peak_bits_per_second()));
   tunnel.meters.tenant = tenants_.get_tenant(network.tenant());
 }

@@ -2,6 +2,7 @@
 
 #include "data_plane/node/adapters/direct_adapter.h"
 #include "data_plane/packet_io/direct/aggregate.h"
+#include "data_plane/packet_io/link/drop_report.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
 
@@ -115,6 +116,8 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
                                           current_time);
     case LinkRecordType::probe_request:
       return handle_probe_request(record);
+    case LinkRecordType::drop_report:
+      return handle_drop_report(record);
     case LinkRecordType::loss_probe:
       return link_.write_record(record.sender, {.type = record.type}, record.payload);
     case LinkRecordType::probe_response:
@@ -123,6 +126,14 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
     default:
       counters_.drops.count_drop(DropReason::unexpected_record);
   }
+}
+
+// The front end's metrics have these drops, so the worker's do not.
+void Worker::handle_drop_report(const ReceivedRecord& record) {
+  const std::optional<DropReport> report = parse_drop_report(record.payload);
+  HostedTunnel* tunnel = tunnels_.find_tunnel(record.tunnel_index);
+  if (!report || tunnel == nullptr || tunnel->settings.vni != record.vni) return;
+  tunnel->traffic.drops.count_drop(report->reason, report->packet_count);
 }
 
 void Worker::handle_probe_request(const ReceivedRecord& record) {

@@ -21,6 +21,11 @@ void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage
     apply_update(body.steering_update(), std::move(message.networks), current_time);
   }
   if (body.has_ike_datagram()) packet_router_.send_ike_datagram(body.ike_datagram());
+  if (body.has_path_check_request()) {
+    if (auto response = packet_router_.check_path(body.path_check_request())) {
+      events_.path_checks.emplace_back(controller, std::move(*response));
+    }
+  }
   for (const proto::Id128& owner : body.steer_command().failed_owners()) {
     table_.remove_node(to_owner_id(owner));
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data_plane/steering/edge_probes.h"
+#include "proto/diagnosis.pb.h"
 #include "proto/session.pb.h"
 #include "proto/steering.pb.h"
 #include "shared/capacity/traffic_rate.h"
@@ -17,6 +18,7 @@ namespace ipsecgw {
 struct ForwarderEvents {
   std::vector<proto::IkeDatagram> ike_datagrams;  // Each payload has at least an IKE header.
   std::map<IncarnationId, proto::SteerAcknowledgement> acknowledgements;  // By controller.
+  std::vector<std::pair<IncarnationId, proto::PathCheckResponse>> path_checks;
   // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
@@ -26,7 +28,8 @@ struct ForwarderEvents {
   std::size_t responsive_node_count = 0;
 
   [[nodiscard]] bool is_empty() const {
-    return ike_datagrams.empty() && acknowledgements.empty() && !silent_owners;
+    return ike_datagrams.empty() && acknowledgements.empty() && path_checks.empty() &&
+           !silent_owners;
   }
 };
 

@@ -41,7 +41,8 @@ FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
 void FrontendControl::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_steering_update()) {
     handle_update(sender.incarnation, message);
-  } else if (message.has_steer_command() || message.has_ike_datagram()) {
+  } else if (message.has_steer_command() || message.has_ike_datagram() ||
+             message.has_path_check_request()) {
     send_to_forwarder_(sender.incarnation, message);
   }
 }
@@ -51,6 +52,11 @@ void FrontendControl::handle_events(ForwarderEvents events) {
   for (auto& [controller, acknowledgement] : events.acknowledgements) {
     proto::ControlMessage message;
     *message.mutable_steer_acknowledgement() = std::move(acknowledgement);
+    transport_.send_message(controller, std::move(message));
+  }
+  for (auto& [controller, response] : events.path_checks) {
+    proto::ControlMessage message;
+    *message.mutable_path_check_response() = std::move(response);
     transport_.send_message(controller, std::move(message));
   }
   relay_ike_datagrams(std::move(events.ike_datagrams));

@@ -44,6 +44,17 @@ class NodeLinks final : public SteeringTable::Listener {
   [[nodiscard]] const std::set<OwnerId>& get_unreachable_owners() const {
     return unreachable_owners_;
   }
+  // Whether the node of worker is in the table, has answered a probe and is not silent.
+  [[nodiscard]] bool is_responsive(LinkMemberId worker) const {
+    const auto owner = owners_by_worker_.find(worker);
+    if (owner == owners_by_worker_.end()) return false;
+    const ProbeState& probe = nodes_.at(owner->second).probe;
+    return probe.has_responded && !probe.is_silent;
+  }
+  // Requires is_responsive(worker).
+  [[nodiscard]] bool accepts_drop_reports(LinkMemberId worker) const {
+    return nodes_.at(owners_by_worker_.at(worker)).kind.has_value();
+  }
   [[nodiscard]] bool is_every_node_responsive_or_silent() const;
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // Counts the nodes that have answered a probe and are not silent.

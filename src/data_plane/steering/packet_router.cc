@@ -44,11 +44,6 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
   datagrams.clear();
 }
 
-Expected<void, DropReason> check_verdict(SteeringVerdict verdict) {
-  if (verdict == verdict_accepted) return {};
-  return make_unexpected(to_drop_reason(verdict));
-}
-
 }  // namespace
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
@@ -149,7 +144,24 @@ void PacketRouter::send_edge_probes(std::span<const EdgeProbe> probes) {
   }
 }
 
+std::optional<proto::PathCheckResponse> PacketRouter::check_path(
+    const proto::PathCheckRequest& request) {
+  if (!request.probe_routes().empty()) {
+    if (edge_) VtepProber::send_probes(table_, request, edge_->vxlan);
+    return std::nullopt;
+  }
+  proto::PathCheckResponse response;
+  response.set_request_id(request.request_id());
+  const std::optional<LinkMemberId> worker = table_.find_worker(request.tunnel_index());
+  response.set_reaches_worker(worker && node_links_.is_responsive(*worker));
+  drop_accounts_.add_network_drops(request.vni(), response);
+  vtep_prober_.add_replies(request.vni(), response);
+  return response;
+}
+
 void PacketRouter::finish_iteration(TimePoint current_time) {
+  drop_accounts_.send_reports(current_time);
+  vtep_prober_.expire_replies(current_time);
   path_mtus_.expire_reports(current_time);
   // In arrival time, a backlog is thinned evenly instead of passing as one burst and then one gap.
   policers_.advance_time(current_time - congestion_.get_queue_delay());
@@ -179,9 +191,10 @@ PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram
       make_steering_packet(datagram.source.address, datagram.payload, /*is_from_tenant=*/true);
   const SteeringVerdict verdict = select_tunnel(table_, datagram.payload, packet);
   if (packet.may_be_neighbor_request) {
+    if (vtep_prober_.record_reply(datagram)) return {};
     if (const std::optional<Verdict> result = answer_neighbor_request(datagram)) return *result;
   }
-  RETURN_IF_ERROR(check_verdict(verdict));
+  RETURN_IF_ERROR(check_verdict(packet, verdict));
   return steer_tenant_packet(
       packet, datagram.payload.subspan(vxlan_headers_size, packet.payload_size), datagram.ds_field);
 }
@@ -201,6 +214,8 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
                             .payload_size = static_cast<std::uint32_t>(record.payload.size())};
       return steer_record(packet, record);
     }
+    case LinkRecordType::transit_datagram:
+      return steer_transit_datagram(record);
     case LinkRecordType::echo_request:
       // The response waits in port_ until after the datagrams of this batch have been sent.
       port_.write_record(record.sender, {.type = LinkRecordType::echo_response,
@@ -221,6 +236,7 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
       node_links_.handle_loss_probe(record);
       return {};
     case LinkRecordType::end_marker:
+    case LinkRecordType::drop_report:
     case LinkRecordType::echo_response:
       break;
   }
@@ -251,7 +267,7 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
 PacketRouter::Verdict PacketRouter::steer_esp_packet(const ReceivedRecord& record) {
   SteeringPacket packet =
       make_steering_packet(record.endpoint.address, record.payload, /*is_from_tenant=*/false);
-  RETURN_IF_ERROR(check_verdict(select_tunnel(table_, record.payload, packet)));
+  RETURN_IF_ERROR(check_verdict(packet, select_tunnel(table_, record.payload, packet)));
   return steer_record(packet, record);
 }
 
@@ -277,6 +293,37 @@ PacketRouter::Verdict PacketRouter::steer_tenant_packet(SteeringPacket& packet,
   return {};
 }
 
+PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord& record) {
+  ASSIGN_OR_RETURN(const VxlanHeaders& headers, parse_vxlan_headers(record.payload));
+  // A worker may still hold a deleted tunnel after its VNI has passed to another tenant.
+  const std::optional<TunnelCommitment> source = table_.find_commitment(record.tunnel_index);
+  const TenantNetwork* network = table_.find_network(headers.vni);
+  if (!source || source->vni != headers.vni || network == nullptr) {
+    return make_unexpected(DropReason::vni_mismatch);
+  }
+  SteeringPacket packet{.source = network->get_entry().first_vtep,
+                        .size = static_cast<std::uint32_t>(record.payload.size()),
+                        .is_from_tenant = true};
+  if (select_tunnel(table_, record.payload, packet) != verdict_accepted ||
+      packet.tunnel_index == record.tunnel_index) {
+    drop_accounts_.count_tunnel_drop(record.tunnel_index, DropReason::no_route);
+    return make_unexpected(DropReason::no_route);
+  }
+  const LinkRecord header{.type = LinkRecordType::tenant_packet,
+                          .tunnel_index = packet.tunnel_index,
+                          .vni = packet.vni};
+  // It has no sender, because both tunnels may be on one worker.
+  return steer_record(packet, {header, /*sender=*/{}, record.payload.subspan(vxlan_headers_size)});
+}
+
+PacketRouter::Verdict PacketRouter::check_verdict(const SteeringPacket& packet,
+                                                  SteeringVerdict verdict) {
+  if (verdict == verdict_accepted) [[likely]]
+    return {};
+  drop_accounts_.count_verdict(packet, verdict);
+  return make_unexpected(to_drop_reason(verdict));
+}
+
 PacketRouter::Verdict PacketRouter::steer_record(SteeringPacket& packet,
                                                  const ReceivedRecord& record) {
   if (record.payload.size() > max_steered_packet_size) {
@@ -289,8 +336,8 @@ PacketRouter::Verdict PacketRouter::steer_record(SteeringPacket& packet,
 }
 
 Expected<LinkMemberId, DropReason> PacketRouter::admit_packet(SteeringPacket& packet) {
-  RETURN_IF_ERROR(check_verdict(select_worker(table_, packet)));
-  RETURN_IF_ERROR(check_verdict(policers_.admit_packet(packet)));
+  RETURN_IF_ERROR(check_verdict(packet, select_worker(table_, packet)));
+  RETURN_IF_ERROR(check_verdict(packet, policers_.admit_packet(packet)));
   return table_.get_workers().get_worker(packet.worker_slot);
 }
 

@@ -2,12 +2,14 @@
 
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/congestion_notifier.h"
+#include "data_plane/steering/drop_accounts.h"
 #include "data_plane/steering/edge_probes.h"
 #include "data_plane/steering/flood_limiter.h"
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
 #include "data_plane/steering/path_mtu_log.h"
 #include "data_plane/steering/soft_policers.h"
+#include "data_plane/steering/vtep_prober.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/packet/neighbor_discovery.h"
 
@@ -64,6 +66,11 @@ class PacketRouter {
   void send_ike_datagram(const proto::IkeDatagram& message);
   void send_edge_probes(std::span<const EdgeProbe> probes);
 
+  // Returns nullopt for a request that only starts probes.
+  [[nodiscard]] std::optional<proto::PathCheckResponse> check_path(
+      const proto::PathCheckRequest& request);
+  [[nodiscard]] DropAccounts& get_drop_accounts() { return drop_accounts_; }
+
   void finish_iteration(TimePoint current_time);
 
  private:
@@ -79,7 +86,10 @@ class PacketRouter {
   Verdict queue_edge_datagram(const ReceivedRecord& record);
   Verdict steer_esp_packet(const ReceivedRecord& record);
   Verdict steer_tenant_packet(SteeringPacket& packet, MutableByteSpan bytes, std::uint8_t ds_field);
+  Verdict steer_transit_datagram(const ReceivedRecord& record);
   Verdict steer_record(SteeringPacket& packet, const ReceivedRecord& record);
+  // Charges a drop to the tunnel or network of packet.
+  Verdict check_verdict(const SteeringPacket& packet, SteeringVerdict verdict);
   // Returns the live worker of the packet's tunnel, unless it has asked to be spared this packet.
   [[nodiscard]] Expected<LinkMemberId, DropReason> admit_packet(SteeringPacket& packet);
 
@@ -95,6 +105,8 @@ class PacketRouter {
   SoftPolicers policers_;
   CongestionNotifier congestion_;
   PathMtuLog path_mtus_;
+  DropAccounts drop_accounts_{table_, port_, node_links_};
+  VtepProber vtep_prober_;
   std::optional<EdgeOutputs> edge_;
   FloodLimiter* flood_limiter_ = nullptr;
   bool is_standby_ = false;

@@ -57,6 +57,29 @@ TEST_F(PacketRouterTest, SteersTenantPacketsByVniAndLongestPrefix) {
   }
 }
 
+TEST_F(PacketRouterTest, SteersTransitOnlyToAnotherTunnelOfTheSameNetwork) {
+  start_forwarding();
+  const Bytes packet = make_udp_packet("10.1.2.5:1", "10.1.1.5:2");
+  const auto send_transit = [&](TunnelIndex source, Vni vni) {
+    workers_[0].port.write_record(frontend_link_id_,
+                                  {.type = transit_datagram, .tunnel_index = source},
+                                  encapsulate_packet(vni, packet));
+  };
+  send_transit(2, 100);
+  send_transit(1, 100);
+  send_transit(3, 100);
+  send_transit(2, 200);
+  receive_segments(workers_[0]);
+  finish_iteration();
+
+  EXPECT_THAT(
+      workers_[0].records,
+      ElementsAre(Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 1, .vni = 100}, packet)));
+  EXPECT_THAT(workers_[2].records, IsEmpty());
+  EXPECT_EQ(counters_.drops.get_count(DropReason::no_route), 1U);
+  EXPECT_EQ(counters_.drops.get_count(DropReason::vni_mismatch), 2U);
+}
+
 TEST_F(PacketRouterTest, CountsEachDropUnderItsReason) {
   using enum DropReason;
   const Bytes packet = make_udp_packet("10.2.0.2:1", "10.1.1.5:2");

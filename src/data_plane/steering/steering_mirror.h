@@ -15,6 +15,13 @@ namespace ipsecgw {
   return {read_big_endian<std::uint64_t>(bytes), read_big_endian<std::uint64_t>(bytes + 8)};
 }
 
+[[nodiscard]] inline IpAddress to_ip_address(const SteeringAddress& address, bool is_ipv4) {
+  std::array<std::uint8_t, IpAddress::ipv6_size> bytes;
+  write_big_endian<std::uint64_t>(&bytes[0], address.high_bits);
+  write_big_endian<std::uint64_t>(&bytes[8], address.low_bits);
+  return is_ipv4 ? IpAddress::read_ipv4(&bytes[12]) : IpAddress::read_ipv6(&bytes[0]);
+}
+
 [[nodiscard]] inline std::int64_t to_steering_time(TimePoint time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }

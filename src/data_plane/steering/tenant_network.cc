@@ -16,13 +16,6 @@ NetworkKey make_prefix_key(NetworkKeyKind kind, Vni vni, const IpAddress& addres
           static_cast<std::uint8_t>(kind)};
 }
 
-IpAddress to_ip_address(const SteeringAddress& address, bool is_ipv4) {
-  std::array<std::uint8_t, IpAddress::ipv6_size> bytes;
-  write_big_endian<std::uint64_t>(&bytes[0], address.high_bits);
-  write_big_endian<std::uint64_t>(&bytes[8], address.low_bits);
-  return is_ipv4 ? IpAddress::read_ipv4(&bytes[12]) : IpAddress::read_ipv6(&bytes[0]);
-}
-
 IpAddress get_slot_address(NetworkKey bucket, std::uint64_t slot) {
   (bucket.prefix_length < 64 ? bucket.address.high_bits : bucket.address.low_bits) |=
       slot << (64U - route_stride - bucket.prefix_length % 64U);

@@ -117,6 +117,7 @@ Expected<Output> run_action(const ResourceType& type, const ResourceAction& acti
   ASSIGN_OR_RETURN(const Json result,
                    is_read ? client->get_resource(path) : client->post_resource(path, body));
   if (result.contains("content")) return Output{result, result.at("content")};
+  if (result.contains("checks")) return Output{result, format_diagnosis(result)};
   if (result.contains("events")) return Output{result, format_events(result, type.noun)};
   return make_item_output(type, result);
 }

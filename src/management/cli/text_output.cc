@@ -124,4 +124,18 @@ std::string format_events(const Json& result, std::string_view noun) {
   return text + fmt::format("The {} is {}.\n", noun, state);
 }
 
+std::string format_diagnosis(const Json& result) {
+  std::string text;
+  for (const Json& check : result.at("checks")) {
+    text += fmt::format("{:12}{:9}{}\n", check.value("leg", ""), check.value("status", ""),
+                        format_value("detail", check.at("detail")));
+  }
+  if (!result.at("drops").empty()) {
+    text +=
+        "\nDropped packets:\n" + format_table(result.at("drops"), {"scope", "reason", "packets"});
+  }
+  if (result.at("failed_leg").is_null()) return text + "\nNo check has found a fault.\n";
+  return text + fmt::format("\nThe first leg that fails is {}.\n", result.value("failed_leg", ""));
+}
+
 }  // namespace ipsecgw::cli

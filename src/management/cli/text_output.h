@@ -22,4 +22,7 @@ namespace ipsecgw::cli {
 // result has "events", and may have the "state" of the resource, which noun names.
 [[nodiscard]] std::string format_events(const nlohmann::json& result, std::string_view noun);
 
+// result is that of `tunnel diagnose`.
+[[nodiscard]] std::string format_diagnosis(const nlohmann::json& result);
+
 }  // namespace ipsecgw::cli

@@ -93,4 +93,14 @@ Bytes build_neighbor_reply(const NeighborRequest& request, const MacAddress& tar
                                             : build_advertisement(request, target_mac)});
 }
 
+Bytes build_arp_probe(const MacAddress& sender_mac, const IpAddress& target) {
+  return concatenate_bytes({arp_request_header, sender_mac.bytes, IpAddress().get_bytes(),
+                            MacAddress().bytes, target.get_bytes()});
+}
+
+bool is_arp_reply(const VxlanHeaders& headers, ByteSpan packet) {
+  return headers.ether_type == EtherType::arp && packet.size() >= arp_packet_size &&
+         std::ranges::equal(packet.first(arp_reply_header.size()), arp_reply_header);
+}
+
 }  // namespace ipsecgw

@@ -23,4 +23,9 @@ struct NeighborRequest {
 [[nodiscard]] Bytes build_neighbor_reply(const NeighborRequest& request,
                                          const MacAddress& target_mac);
 
+// Returns an ARP packet that asks for target and claims no address (RFC 5227, section 2.1.1).
+[[nodiscard]] Bytes build_arp_probe(const MacAddress& sender_mac, const IpAddress& target);
+// packet follows headers.
+[[nodiscard]] bool is_arp_reply(const VxlanHeaders& headers, ByteSpan packet);
+
 }  // namespace ipsecgw

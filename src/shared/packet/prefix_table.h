@@ -43,14 +43,14 @@ class PrefixTable {
 
   // Returns null if there is no match. The result is valid until the next change.
   [[nodiscard]] const Value* find_longest_match(const IpAddress& address) const {
-    const Key host = make_key({address, static_cast<std::uint8_t>(address.get_bit_count())});
-    if (!inline_entries_.empty()) return find_first_match(inline_entries_, host);
-    for (const Level& level : levels_) {
-      if (level.family != host.family) continue;
-      const Value* value = find_first_match(find_bucket(host.truncate(level.length)), host);
-      if (value != nullptr) return value;
-    }
-    return nullptr;
+    const Entry* entry = find_longest_entry(address);
+    return entry != nullptr ? &entry->value : nullptr;
+  }
+
+  // Returns the length of the longest prefix that contains address, or -1.
+  [[nodiscard]] int get_match_length(const IpAddress& address) const {
+    const Entry* entry = find_longest_entry(address);
+    return entry != nullptr ? entry->key.length : -1;
   }
 
   [[nodiscard]] bool is_empty() const { return inline_entries_.empty() && levels_.empty(); }
@@ -115,9 +115,20 @@ class PrefixTable {
     return key.truncate(static_cast<std::uint8_t>(std::max(key.length - 1, 0) / stride * stride));
   }
 
-  static const Value* find_first_match(std::span<const Entry> entries, const Key& host) {
+  const Entry* find_longest_entry(const IpAddress& address) const {
+    const Key host = make_key({address, static_cast<std::uint8_t>(address.get_bit_count())});
+    if (!inline_entries_.empty()) return find_first_match(inline_entries_, host);
+    for (const Level& level : levels_) {
+      if (level.family != host.family) continue;
+      const Entry* entry = find_first_match(find_bucket(host.truncate(level.length)), host);
+      if (entry != nullptr) return entry;
+    }
+    return nullptr;
+  }
+
+  static const Entry* find_first_match(std::span<const Entry> entries, const Key& host) {
     for (const Entry& entry : entries) {
-      if (host.truncate(entry.key.length) == entry.key) return &entry.value;
+      if (host.truncate(entry.key.length) == entry.key) return &entry;
     }
     return nullptr;
   }

@@ -39,10 +39,11 @@ void add_tunnel_traffic_fields(FieldTable<proto::TunnelRecord>& fields) {
   add_field({"outbound_packets", integer, "Total to the device"}, &Traffic::outbound_packets);
   add_field({"outbound_bytes", integer, "Total of inner IP packets to the device"},
             &Traffic::outbound_bytes);
-  add_field(make_object_spec("drops", "Packets that its nodes dropped, by reason", FieldFlag::list,
-                             {{"reason", text, "Such as replayed or above_peak_rate"},
-                              {"packets", integer, "Total of both directions"}}),
-            list_drops);
+  add_field(
+      make_object_spec("drops", "Packets that the gateway dropped, by reason", FieldFlag::list,
+                       {{"reason", text, "Such as replayed or above_peak_rate"},
+                        {"packets", integer, "Total of both directions"}}),
+      list_drops);
   add_field(
       {"traffic_time", text, "When the totals last grew, in RFC 3339 form", FieldFlag::nullable},
       get_update_time);

@@ -142,6 +142,7 @@ PerEdgeSide<bool> KernelSteering::collect_counts(PacketCounters& counters) {
             .increment(count);
       } else {
         counters.drops.count_drop(to_drop_reason(static_cast<SteeringVerdict>(verdict)), count);
+        drop_count_ += count;
       }
     }
   }
@@ -190,8 +191,7 @@ void KernelSteering::retry_missing_entries() {
 
 void KernelSteering::set_network_entry(Vni vni, const NetworkEntry* entry) {
   set_entry(networks_, vni, entry);
-  const std::uint32_t account_key = network_account_offset + vni;
-  if (entry == nullptr) bpf_map_delete_elem(accounts_, &account_key);
+  if (entry == nullptr) drop_reader_.erase_account(network_account_offset + vni);
 }
 
 void KernelSteering::set_network_value(const NetworkKey& key, const NetworkValue* value) {
@@ -231,7 +231,7 @@ void KernelSteering::retry_missing_values() {
 void KernelSteering::set_commitment(TunnelIndex tunnel_index, const TunnelCommitment* commitment) {
   if (commitment == nullptr) {
     set_entry<TunnelIndex, CommitmentEntry>(commitments_, tunnel_index, nullptr);
-    bpf_map_delete_elem(accounts_, &tunnel_index);
+    drop_reader_.erase_account(tunnel_index);
     return;
   }
   const CommitmentEntry entry{

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "data_plane/frontend/direct/kernel_drop_reader.h"
 #include "data_plane/frontend/direct/steering_fence.h"
 #include "data_plane/frontend/direct/worker_paths.h"
 #include "data_plane/frontend/frontend_config.h"
@@ -29,6 +30,8 @@ class KernelSteering final : public SteeringMirror {
 
   // Adds what the program has counted since the last call. Returns whether each side had traffic.
   PerEdgeSide<bool> collect_counts(PacketCounters& counters);
+  // Call it after each collect_counts().
+  void collect_drops(DropAccounts& accounts) { drop_reader_.collect_drops(drop_count_, accounts); }
   // Returns what the program has dropped of a tunnel or of a network since it was added.
   [[nodiscard]] std::map<DropReason, std::uint64_t> read_tunnel_drops(TunnelIndex index) const;
   [[nodiscard]] std::map<DropReason, std::uint64_t> read_network_drops(Vni vni) const {
@@ -82,6 +85,8 @@ class KernelSteering final : public SteeringMirror {
   const int commitments_ = object_.get_map_descriptor("commitments");
   const int limits_ = object_.get_map_descriptor("limits");
   const int accounts_ = object_.get_map_descriptor("accounts");
+  KernelDropReader drop_reader_{accounts_};
+  std::uint64_t drop_count_ = 0;
   std::vector<FileDescriptor> attachments_;
   TimePoint lease_expiry_time_;
   // Values that a full map has refused, by map and key. While there is one, the program is idle.

@@ -156,6 +156,7 @@ static __always_inline enum Outcome count_verdict(struct SteeringCpuState* cpu,
   struct SteeringAccount* account = 0;
   if (verdict == verdict_unknown_vtep || verdict == verdict_no_route) {
     account = open_account(network_account_offset + packet->vni);
+    if (account && verdict == verdict_unknown_vtep) account->unknown_vtep = packet->source;
   } else if (verdict >= verdict_no_worker) {
     account = open_account(packet->tunnel_index);
   }

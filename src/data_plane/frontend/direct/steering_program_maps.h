@@ -65,6 +65,7 @@ struct SteeringAccount {
   struct MeterState limit_meters[steering_class_count];
   struct MeterState commitment_meters[steering_side_count];
   __u64 drop_counts[verdict_count];
+  struct SteeringAddress unknown_vtep;  // The source of the latest such drop.
 };
 
 struct SteeringCpuState {

@@ -37,20 +37,28 @@ Expected<MutableByteSpan, DropReason> DirectAdapter::reserve_datagram(const Outp
 Expected<void, DropReason> DirectAdapter::queue_datagram(const OutputHeader& header,
                                                          MutableByteSpan payload,
                                                          bool has_headroom) {
+  if (header.transit_source != 0) [[unlikely]] {
+    return relay_.queue_datagram(header, payload, has_headroom);
+  }
   if (!can_send(header)) return make_unexpected(DropReason::raw_esp_disabled);
   edge_.queue_datagram(make_edge_header(header), payload, has_headroom);
   return {};
 }
 
-bool DirectAdapter::write_barrier(const Egress& /*egress*/, const OutputBarrier& barrier) {
-  barriers_.push_back(barrier);
+bool DirectAdapter::write_barrier(const Egress& egress, const OutputBarrier& barrier) {
+  barriers_.emplace_back(egress, barrier);
   return true;
 }
 
 PacketOutput::FlushResult DirectAdapter::flush_output() {
-  FlushResult result = relay_.flush_output();
-  result.has_unsent_output = !edge_.flush_datagrams();
-  if (!result.has_unsent_output) result.completed_barriers = std::exchange(barriers_, {});
+  FlushResult result{.has_unsent_output = !edge_.flush_datagrams()};
+  if (!result.has_unsent_output) {
+    for (const auto& [egress, barrier] : std::exchange(barriers_, {})) {
+      if (barrier.follows_transit && relay_.write_barrier(egress, barrier)) continue;
+      result.completed_barriers.push_back(barrier);
+    }
+  }
+  std::ignore = relay_.flush_output();
   return result;
 }
 

@@ -6,7 +6,8 @@
 namespace ipsecgw {
 
 // Sends to peers and VTEPs from this machine, with the group's endpoints as the source. A barrier
-// completes once the interfaces have taken everything before it. Late packets still use the link.
+// completes once the interfaces have taken everything before it. Late packets and transit
+// packets still use the link.
 class DirectAdapter final : public PacketOutput {
  public:
   // Both arguments must outlive this object.
@@ -27,7 +28,7 @@ class DirectAdapter final : public PacketOutput {
  private:
   EdgeOutput& edge_;
   RelayAdapter relay_;
-  std::vector<OutputBarrier> barriers_;
+  std::vector<std::pair<Egress, OutputBarrier>> barriers_;
 };
 
 }  // namespace ipsecgw

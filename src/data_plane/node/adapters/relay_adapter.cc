@@ -9,6 +9,12 @@ static_assert(max_worker_packet_size == max_steered_packet_size);
 Expected<MutableByteSpan, DropReason> RelayAdapter::reserve_datagram(const OutputHeader& header,
                                                                      std::size_t payload_size) {
   if (!link_.has_member(header.egress.frontend)) return make_unexpected(DropReason::no_frontend);
+  if (header.transit_source != 0) [[unlikely]] {
+    return link_.reserve_record(
+        header.egress.frontend,
+        {.type = LinkRecordType::transit_datagram, .tunnel_index = header.transit_source},
+        payload_size);
+  }
   const bool is_vxlan = header.source_port == GatewayPort::vxlan;
   return link_.reserve_record(
       header.egress.frontend,

@@ -1,5 +1,6 @@
 #include "data_plane/node/packet_path/decryption_stage.h"
 
+#include "shared/packet/icmp_echo.h"
 #include "shared/packet/ipv4_fragmentation.h"
 #include "shared/packet/tcp_header.h"
 
@@ -44,6 +45,9 @@ PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
   packet.is_expedited = is_expedited_forwarding(get_ds_field(bytes));
   RETURN_IF_ERROR(context_.enforcer.check_peak_rates(
       tunnel.meters, {proto::TRAFFIC_CLASS_FROM_PEER, packet.is_expedited, bytes.size()}));
+  if (tunnel.settings.has_inside_addresses) [[unlikely]] {
+    if (const auto result = handle_inside_packet(tunnel, inner_packet)) return *result;
+  }
   if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index)) {
     return make_unexpected(DropReason::selector_mismatch);
   }
@@ -54,10 +58,34 @@ PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
   if (get_hop_limit(bytes) <= 1 || bytes.size() > tunnel.settings.mtu) [[unlikely]] {
     if (const auto result = enforce_limits(tunnel, inner_packet)) return *result;
   }
-  decrement_hop_limit(bytes);
-  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info));
+  // The other tunnel's encryption decrements the hop limit of a transit packet.
+  const bool is_transit = tunnel.settings.is_transit(info.destination);
+  if (!is_transit) decrement_hop_limit(bytes);
+  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit));
   count_packet(tunnel, bytes.size());
   return bytes.size();
+}
+
+std::optional<PacketResult> DecryptionStage::handle_inside_packet(HostedTunnel& tunnel,
+                                                                  const esp::InnerPacket& packet) {
+  const auto& [bytes, info] = packet;
+  for (const auto& [address, subnet] : tunnel.inside_addresses) {
+    const bool is_from_subnet = subnet.contains(info.source);
+    if (info.destination == address) {
+      const Bytes reply = is_from_subnet ? build_echo_reply(bytes, info) : Bytes();
+      if (reply.empty()) return make_unexpected(DropReason::no_route);
+      count_packet(tunnel, bytes.size());
+      if (tunnel.icmp_error_limiter.take_tokens(context_.current_time)) {
+        encryption_.encrypt_generated_packet(tunnel, reply);
+      }
+      return bytes.size();
+    }
+    // The selectors admit the subnet, but its addresses may belong to another tunnel or to a VM.
+    if (is_from_subnet && !tunnel.settings.routes.is_behind_tunnel(info.source, tunnel.index)) {
+      return make_unexpected(DropReason::selector_mismatch);
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel,
@@ -75,7 +103,7 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
   }
 
   // The packet lies in the space of the next delivery, so all fragments are made before the first.
-  decrement_hop_limit(packet.bytes);
+  if (!tunnel.settings.is_transit(packet.info.destination)) decrement_hop_limit(packet.bytes);
   fragments_.clear_packets();
   fragment_ipv4_packet(packet.bytes, packet.info, mtu,
                        [&](std::size_t size) { return fragments_.append_packet(size); });

@@ -34,6 +34,9 @@ class DecryptionStage {
 
   [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                          const esp::ExpectedIcv* icv);
+  // Answers or drops a packet to an inside address or from its subnet. Otherwise returns nullopt.
+  [[nodiscard]] std::optional<PacketResult> handle_inside_packet(HostedTunnel& tunnel,
+                                                                 const esp::InnerPacket& packet);
   // Returns nullopt if packet is to be delivered whole, and otherwise disposes of it.
   [[nodiscard]] std::optional<PacketResult> enforce_limits(HostedTunnel& tunnel,
                                                            const esp::InnerPacket& packet);

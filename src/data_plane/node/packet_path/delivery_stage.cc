@@ -36,8 +36,10 @@ MutableByteSpan DeliveryStage::reserve_packet(const HostedTunnel& tunnel, std::s
 }
 
 Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunnel,
-                                                        const IpPacketInfo& info) {
-  const NextHop* next_hop = tunnel.settings.routes.find_next_hop(info.destination);
+                                                        const IpPacketInfo& info, bool is_transit) {
+  static constexpr NextHop transit_next_hop;
+  const NextHop* next_hop =
+      is_transit ? &transit_next_hop : tunnel.settings.routes.find_next_hop(info.destination);
   if (next_hop == nullptr) return make_unexpected(DropReason::no_route);
   open_batch_.skip_bytes(reserved_headroom_size_);
   auto& [header, datagram, has_headroom] =
@@ -57,13 +59,15 @@ Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunn
   header.ds_field = get_ds_field(packet) & ecn_mask;
   header.allows_fragmentation = allows_outer_fragmentation(packet);
   header.flow_hash = hash_inner_flow(info);
+  header.transit_source = is_transit ? tunnel.index : 0;
   return {};
 }
 
 void DeliveryStage::deliver_generated_packet(HostedTunnel& tunnel, ByteSpan packet) {
   if (is_full()) return context_.count_drop(tunnel, DropReason::ledger_backlog_full);
   copy_bytes(packet, reserve_packet(tunnel, packet.size()));
-  const auto result = commit_packet(tunnel, *parse_ip_packet(packet));
+  const IpPacketInfo info = *parse_ip_packet(packet);
+  const auto result = commit_packet(tunnel, info, tunnel.settings.is_transit(info.destination));
   if (!result) context_.count_drop(tunnel, result.error());
 }
 

@@ -20,7 +20,7 @@ class DeliveryStage {
   [[nodiscard]] MutableByteSpan reserve_packet(const HostedTunnel& tunnel, std::size_t max_size);
   // Delivers the packet at the start of the reserved space, which info describes.
   [[nodiscard]] Expected<void, DropReason> commit_packet(const HostedTunnel& tunnel,
-                                                         const IpPacketInfo& info);
+                                                         const IpPacketInfo& info, bool is_transit);
   // Delivers a packet that the worker has made, or counts its drop.
   void deliver_generated_packet(HostedTunnel& tunnel, ByteSpan packet);
   // Writes barrier to the output after every packet that has been committed so far.

@@ -30,12 +30,15 @@ struct OutputHeader {
   bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
   std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
   std::uint16_t flow_hash = 0;        // Of the inner packet of VXLAN.
+  // If nonzero, the VXLAN payload is from this tunnel, and egress.frontend steers it to another.
+  TunnelIndex transit_source = 0;
 };
 
 // A position in a tunnel's output. It completes once everything before it has left the gateway.
 struct OutputBarrier {
   TunnelIndex tunnel_index = 0;
   Epoch epoch = 0;
+  bool follows_transit = false;  // It also waits until the front end has steered those packets.
 };
 
 // Whatever is written for one egress leaves in order. Only flush_output() sends.

@@ -231,8 +231,9 @@ void PacketPath::drop_waiting_packets(HostedTunnel& tunnel) {
 
 void PacketPath::write_barrier(HostedTunnel& tunnel) {
   if (!tunnel.egress.select_frontend()) return;
-  delivery_.add_barrier(tunnel.egress.get_egress(),
-                        {tunnel.index, tunnel.ownership.get_acquired_epoch()});
+  delivery_.add_barrier(
+      tunnel.egress.get_egress(),
+      {tunnel.index, tunnel.ownership.get_acquired_epoch(), tunnel.settings.allows_transit});
   context_.ledger.expedite_round();
 }
 

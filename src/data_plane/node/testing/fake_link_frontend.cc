@@ -109,7 +109,11 @@ void FakeLinkFrontend::handle_record(const ReceivedRecord& record) {
       IPSECGW_CHECK(record.is_forwarded, "a worker returned a packet without is_forwarded");
       if (make_link_member_id(get_target(record, record.payload)) == record.sender) return;
       return steer_packet(record, record.payload);
+    case LinkRecordType::transit_datagram:
+      log_.transit_datagrams.emplace_back(record.payload.begin(), record.payload.end());
+      return;
     case LinkRecordType::echo_request:
+      ++log_.echo_request_count;
       response.type = LinkRecordType::echo_response;
       return link_.write_record(record.sender, response);
     case LinkRecordType::probe_request:

@@ -21,6 +21,8 @@ struct EdgeLog {
   std::vector<RecordedDatagram> peer_datagrams;
   std::vector<RecordedDatagram> vtep_datagrams;
   std::vector<LinkRecord> keepalives;
+  std::vector<Bytes> transit_datagrams;
+  std::size_t echo_request_count = 0;
 };
 
 // The link side of a front end, with a steering table that the test sets.

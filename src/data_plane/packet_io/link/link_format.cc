@@ -27,6 +27,8 @@ FieldLayout get_field_layout(LinkRecordType type) {
     case LinkRecordType::vtep_datagram:
       return FieldLayout::endpoint;
     case LinkRecordType::tenant_packet:
+    case LinkRecordType::transit_datagram:
+    case LinkRecordType::drop_report:
       return FieldLayout::tunnel_and_vni;
     case LinkRecordType::end_marker:
     case LinkRecordType::echo_request:

@@ -37,6 +37,12 @@ enum class LinkRecordType : std::uint8_t {
   // payload. A worker returns it unchanged. Only a worker whose probe_response has a payload, which
   // is a ProbeResponseKind, knows this type.
   loss_probe = 16,
+
+  // From a worker to a front end, which steers it like a VTEP's datagram: tunnel_index (the tunnel
+  // that it came from), payload (a VXLAN payload).
+  transit_datagram = 17,
+  // To a worker that knows loss_probe: tunnel_index, vni, payload (see drop_report.h).
+  drop_report = 18,
 };
 
 // How a worker receives steered datagrams. One of version 0.2.0 sends neither value.
