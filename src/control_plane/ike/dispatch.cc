@@ -154,6 +154,13 @@ Expected<void> dispatch_message(Transition& transition, const Datagram& datagram
   ASSIGN_OR_RETURN(const Header header, parse_header(datagram.payload));
   IkeSa* sa = transition.state.find_ike_sa(header.get_receiver_spi());
   if (sa == nullptr) {
+    for (IkeSa& predecessor : transition.state.ike_sas) {
+      const auto* task = predecessor.find_task<RekeyIkeTask>();
+      if (task != nullptr && task->new_local_spi == header.get_receiver_spi() &&
+          !header.is_response) {
+        repeat_ike_rekey(transition, predecessor, datagram.path);
+      }
+    }
     return make_error(ErrorCode::not_found, "no IKE SA has SPI {:#018x}",
                       header.get_receiver_spi());
   }

@@ -64,6 +64,20 @@ void follow_path(Transition& transition, IkeSa& sa, const Path& path) {
   if (sa.request) transition.transmit_request_on_path(sa, path);
 }
 
+void repeat_ike_rekey(Transition& transition, IkeSa& sa, const Path& path) {
+  PendingRequest& request = *sa.request;
+  if (!is_new_path(sa, path) || sa.unverified_path == path ||
+      request.prompted_transmission_count >= transition.policy.max_transmission_count) {
+    return;
+  }
+  ++request.prompted_transmission_count;
+  if (request.route == RequestRoute::unverified_path) {
+    request.route = RequestRoute::unrelated;  // Its nonce no longer proves that path.
+    transition.effects.must_store = true;
+  }
+  transition.transmit_request_on_path(sa, path);
+}
+
 void start_path_check(Transition& transition, IkeSa& sa) {
   LivenessTask task;
   Payloads request;

@@ -13,6 +13,10 @@ void probe_path(Transition& transition, IkeSa& sa, const Path& path);
 // For the source of a packet that cannot be a replay. Another port of the same address needs no
 // check.
 void follow_path(Transition& transition, IkeSa& sa, const Path& path);
+// For a request from path on the successor that the pending rekey of sa proposes. The peer's
+// response was then lost, and the peer may have left the old path. Such a request cannot be
+// authenticated, so it changes no path, and one rekey answers at most max_transmission_count.
+void repeat_ike_rekey(Transition& transition, IkeSa& sa, const Path& path);
 
 // Sends the INFORMATIONAL request of a check. sa has an unverified_path and no pending request.
 void start_path_check(Transition& transition, IkeSa& sa);

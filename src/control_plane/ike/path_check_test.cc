@@ -41,6 +41,17 @@ struct PathCheckTest : testing::Test, SessionPair {
     ASSERT_EQ(gateway.output_queue.back().path.remote, new_endpoint);
   }
 
+  // Returns the peer's first request on the successor, as it arrives from new_endpoint.
+  Datagram lose_rekey_response() {
+    gateway.start_ike_rekey();
+    deliver_from(gateway);
+    peer.output_queue.clear();
+    peer.start_child_rekey();
+    Datagram request = take_datagram(peer);
+    request.path.remote = new_endpoint;
+    return request;
+  }
+
   const Endpoint old_endpoint{peer.address, 4500};
   const Endpoint new_endpoint = Endpoint::parse("198.51.100.9:4500").value();
 };
@@ -114,6 +125,30 @@ TEST_F(PathCheckTest, IkeAuthFromAnotherAddressThanIkeSaInitIsChecked) {
   EXPECT_EQ(get_peer_endpoint(), old_endpoint);
   run_until_idle();
   EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, RekeyWhoseResponseWasLostFollowsARequestOnTheSuccessor) {
+  connect_peer();
+  gateway.receive_datagram(lose_rekey_response());
+  ASSERT_EQ(gateway.output_queue.size(), 1);
+  EXPECT_EQ(gateway.output_queue.front().path.remote, new_endpoint);
+  deliver_from(gateway);
+  deliver_from(peer);
+  EXPECT_EQ(gateway.count_events(EventKind::ike_sa_rekeyed), 1);
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+}
+
+TEST_F(PathCheckTest, RequestsOnAProposedSuccessorCauseBoundedTransmissions) {
+  gateway.fails_over_before_each_message = false;
+  connect_peer();
+  Datagram request = lose_rekey_response();
+  const Revision store_revision = gateway.store_revision;
+  for (int count = 0; count < 100; ++count) {
+    ++request.path.remote.port;
+    gateway.receive_datagram(request);
+  }
+  EXPECT_EQ(gateway.output_queue.size(), gateway.policy.max_transmission_count);
+  EXPECT_EQ(gateway.store_revision, store_revision);
 }
 
 }  // namespace

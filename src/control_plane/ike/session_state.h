@@ -134,6 +134,7 @@ struct PendingRequest {
   RequestRoute route = RequestRoute::unrelated;
   // Not stored: a restored request is retransmitted at once and gets the full timeout.
   unsigned transmission_count = 0;
+  unsigned prompted_transmission_count = 0;  // See repeat_ike_rekey().
   TimePoint timeout_time = TimePoint::min();
 };
 

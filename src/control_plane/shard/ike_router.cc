@@ -35,6 +35,10 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   }
   const ike::IkeSpi spi = header->get_receiver_spi();
   if (route_datagram(spi, datagram)) return;
+  // It is also deferred, because it may merely have overtaken the response to the rekey.
+  if (const std::optional<TunnelReference> tunnel = directory_.find_by_proposed_spi(spi)) {
+    std::ignore = forward_datagram(*tunnel, datagram, /*half_open_sa=*/{});
+  }
   if (header->exchange_type == ike::ExchangeType::ike_auth &&
       deferred_count_ < max_deferred_count) {
     // The front ends' choice of controller may have changed since IKE_SA_INIT, and then every

@@ -46,6 +46,12 @@ AuthenticationFailure describe_certificate_failure(const proto::TunnelRecord& tu
           .may_show_peer = true};
 }
 
+std::optional<TunnelReference> get_first_reference(const ClusterState& state,
+                                                   const std::vector<TunnelIndex>& indexes) {
+  if (indexes.empty()) return std::nullopt;
+  return TunnelReference{indexes.front(), state.tunnels.find_record(indexes.front())->uid()};
+}
+
 }  // namespace
 
 TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& master_key)
@@ -95,13 +101,15 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
 }
 
 std::optional<TunnelReference> TunnelDirectory::find_by_spi(ike::IkeSpi local_spi) const {
-  const std::vector<TunnelIndex> indexes = tunnels_by_spi_.list_values(local_spi, 1);
-  if (indexes.empty()) return std::nullopt;
-  return TunnelReference{indexes.front(), state_.tunnels.find_record(indexes.front())->uid()};
+  return get_first_reference(state_, tunnels_by_spi_.list_values(local_spi, 1));
+}
+
+std::optional<TunnelReference> TunnelDirectory::find_by_proposed_spi(ike::IkeSpi local_spi) const {
+  return get_first_reference(state_, tunnels_by_proposed_spi_.list_values(local_spi, 1));
 }
 
 bool TunnelDirectory::is_known_spi(ike::IkeSpi local_spi) const {
-  return find_by_spi(local_spi) || !tunnels_by_proposed_spi_.list_values(local_spi, 1).empty();
+  return find_by_spi(local_spi) || find_by_proposed_spi(local_spi);
 }
 
 TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& request,

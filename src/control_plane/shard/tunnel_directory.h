@@ -43,7 +43,9 @@ class TunnelDirectory {
       const ike::AuthRequest& request) const;
   // Searches the stored sessions.
   [[nodiscard]] std::optional<TunnelReference> find_by_spi(ike::IkeSpi local_spi) const;
-  // Whether a stored session has that IKE SA, or a pending rekey that creates it.
+  // Searches the stored sessions' pending rekeys for the one that creates that IKE SA.
+  [[nodiscard]] std::optional<TunnelReference> find_by_proposed_spi(ike::IkeSpi local_spi) const;
+  // Whether either search finds it.
   [[nodiscard]] bool is_known_spi(ike::IkeSpi local_spi) const;
 
   // The candidate is the tunnel whose gateway_id the request names as IDr. If there is none, the

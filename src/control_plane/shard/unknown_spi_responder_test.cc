@@ -84,6 +84,16 @@ TEST_F(UnknownSpiResponderTest, IgnoresTheSpiOfAPendingRekey) {
   loop.run_for(900ms);
   EXPECT_EQ(get_metric("ipsecgw_ike_refused_messages_total", "no_session"), 1);
   EXPECT_TRUE(rekeyed_peer.received_datagrams.empty());
+
+  // From another endpoint, the request makes the session repeat its rekey there.
+  ike::Datagram moved_request = rekeyed_peer.sent_datagrams.back();
+  ++moved_request.path.local.port;
+  send_from_peer(moved_request);
+  loop.run_for(20ms);
+  ASSERT_EQ(rekeyed_peer.received_datagrams.size(), 1);
+  const ike::Datagram& rekey = rekeyed_peer.received_datagrams.front();
+  EXPECT_EQ(rekey.path.local, moved_request.path.local);
+  EXPECT_FALSE(ike::parse_header(rekey.payload)->is_response);
 }
 
 }  // namespace
