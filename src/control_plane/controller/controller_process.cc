@@ -6,6 +6,7 @@
 #include "control_plane/controller/cluster_bootstrap.h"
 #include "control_plane/controller/controller.h"
 #include "control_plane/controller/gateway_authority_creator.h"
+#include "control_plane/controller/huge_page_heap.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/etcd_store.h"
 #include "shared/common/asio_event_loop.h"
@@ -161,6 +162,7 @@ Expected<ControllerConfig> read_controller_config(FieldReader& reader) {
 }
 
 Expected<void> run_controller(const ControllerConfig& config, const ServiceFactory& start_service) {
+  use_huge_pages_for_heap();
   return ControllerProcess(config, start_service).run_until_signal();
 }
 
