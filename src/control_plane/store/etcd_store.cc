@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <map>
 
 #include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/etcd_member_monitor.h"
@@ -72,13 +73,7 @@ class EtcdStore final : public Store {
     IPSECGW_CHECK(watcher_, "start_watch() must precede commit_transaction()");
     check_transaction_limits(transaction);
     const CommitPriority priority = transaction.priority;
-    const auto position =
-        priority == CommitPriority::normal
-            ? queued_commits_.end()
-            : std::ranges::find_if(queued_commits_, [priority](const QueuedCommit& commit) {
-                return commit.transaction.priority < priority;
-              });
-    queued_commits_.insert(position, {std::move(transaction), std::move(callback)});
+    queued_commits_.emplace(priority, QueuedCommit{std::move(transaction), std::move(callback)});
     schedule_flush();
   }
 
@@ -107,6 +102,8 @@ class EtcdStore final : public Store {
     Transaction transaction;
     CommitCallback callback;
   };
+
+  using QueuedCommits = std::multimap<CommitPriority, QueuedCommit, std::greater<>>;
 
   struct PendingBatch {
     explicit PendingBatch(TransactionBatch empty_batch) : batch(std::move(empty_batch)) {}
@@ -157,10 +154,9 @@ class EtcdStore final : public Store {
   // Returns false, and schedules another flush, if the queued transactions should wait for more.
   bool admit_batch() {
     std::size_t write_count = 0;
-    for (const auto& [transaction, callback] : queued_commits_) {
-      write_count += transaction.writes.size();
-      if (transaction.priority != CommitPriority::normal ||
-          write_count >= large_batch_write_count) {
+    for (const auto& [priority, commit] : queued_commits_) {
+      write_count += commit.transaction.writes.size();
+      if (priority != CommitPriority::normal || write_count >= large_batch_write_count) {
         return true;
       }
     }
@@ -179,8 +175,8 @@ class EtcdStore final : public Store {
     PendingBatch& pending = *slots_[slot_index];
     std::size_t skipped_count = 0;
     for (auto commit = queued_commits_.begin(); commit != queued_commits_.end();) {
-      if (pending.batch.add_transaction(commit->transaction)) {
-        pending.callbacks.push_back(std::move(commit->callback));
+      if (pending.batch.add_transaction(commit->second.transaction)) {
+        pending.callbacks.push_back(std::move(commit->second.callback));
         commit = queued_commits_.erase(commit);
       } else if (pending.batch.is_full() || ++skipped_count == max_skipped_transaction_count) {
         break;
@@ -216,9 +212,9 @@ class EtcdStore final : public Store {
   // The queued transactions fail too, so that an outage of the store builds no backlog.
   void expire_batch(std::unique_ptr<PendingBatch> expired) {
     log_timeout();
-    const std::list<QueuedCommit> unsent_commits = std::exchange(queued_commits_, {});
+    const QueuedCommits unsent_commits = std::exchange(queued_commits_, {});
     for (const CommitCallback& callback : expired->callbacks) callback(CommitOutcome::unknown);
-    for (const QueuedCommit& commit : unsent_commits) commit.callback(CommitOutcome::unknown);
+    for (const auto& [priority, commit] : unsent_commits) commit.callback(CommitOutcome::unknown);
   }
 
   void start_read() {
@@ -348,7 +344,7 @@ class EtcdStore final : public Store {
   std::unique_ptr<EtcdConnection> connection_;
   EtcdMemberMonitor member_monitor_;
   std::optional<EtcdWatcher> watcher_;
-  std::list<QueuedCommit> queued_commits_;
+  QueuedCommits queued_commits_;
   std::array<std::unique_ptr<PendingBatch>, slot_count> slots_;
   std::vector<SynchronizeCallback> queued_reads_;
   std::unique_ptr<PendingRead> read_;
