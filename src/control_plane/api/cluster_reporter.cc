@@ -67,14 +67,16 @@ Json describe_version(const LivenessTracker& liveness, const IncarnationId& inca
 
 }  // namespace
 
-ClusterReporter::ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+ClusterReporter::ClusterReporter(EventLoop& loop, const ClusterState& state,
+                                 const LivenessTracker& liveness,
                                  const FrontendUsageTracker& frontend_usage,
                                  std::size_t configured_controller_count)
     : state_(state),
       liveness_(liveness),
       frontend_usage_(frontend_usage),
       references_(state),
-      redundancy_(state, configured_controller_count) {
+      redundancy_(state, configured_controller_count),
+      interruptions_(loop, state) {
   const auto on_change = [this](TunnelIndex index, const auto*... /*entries*/) {
     count_tunnel(index);
   };
@@ -151,6 +153,10 @@ Json ClusterReporter::describe_cluster(bool is_store_available,
   if (!store_diagnosis.cause.empty()) add_unready_reason(cluster, store_diagnosis.cause);
   for (std::string& loss : redundancy_.list_losses(cluster["controllers"].size())) {
     add_unready_reason(cluster, std::move(loss));
+  }
+  if (const std::size_t count = interruptions_.count_tunnels(); count > 0) {
+    add_unready_reason(cluster, fmt::format("{} of {} tunnels have not resumed after a failure",
+                                            count, state_.assignments.get_entries().size()));
   }
   cluster["is_ready"] = cluster["unready_reasons"].empty();
   return cluster;

@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
+#include "control_plane/api/interruption_tracker.h"
 #include "control_plane/api/redundancy_reporter.h"
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/placement/reservation.h"
@@ -32,7 +33,7 @@ struct NodeUsage {
 class ClusterReporter {
  public:
   // The references must outlive this object.
-  ClusterReporter(const ClusterState& state, const LivenessTracker& liveness,
+  ClusterReporter(EventLoop& loop, const ClusterState& state, const LivenessTracker& liveness,
                   const FrontendUsageTracker& frontend_usage,
                   std::size_t configured_controller_count);
 
@@ -86,6 +87,7 @@ class ClusterReporter {
   const FrontendUsageTracker& frontend_usage_;
   OwnerReferences references_;
   RedundancyReporter redundancy_;
+  InterruptionTracker interruptions_;
   absl::flat_hash_map<TunnelIndex, CountedTunnel> counted_tunnels_;
   absl::flat_hash_map<OwnerId, Usage> usage_;
   std::vector<Subscription> subscriptions_;
