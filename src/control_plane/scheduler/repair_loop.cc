@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/repair_loop.h"
 
+#include "control_plane/store/traffic_records.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -10,9 +12,11 @@ constexpr Duration max_debounce_delay = 1s;
 
 }  // namespace
 
-RepairLoop::RepairLoop(EventLoop& loop, const ReservationTable& reservations,
-                       AssignmentPlanner& planner, CommitQueue& commits)
+RepairLoop::RepairLoop(EventLoop& loop, const ClusterState& state,
+                       const ReservationTable& reservations, AssignmentPlanner& planner,
+                       CommitQueue& commits)
     : loop_(loop),
+      state_(state),
       reservations_(reservations),
       planner_(planner),
       commits_(commits),
@@ -58,15 +62,20 @@ void RepairLoop::start_repair() {
 }
 
 void RepairLoop::collect_tunnels() {
+  absl::btree_set<TunnelIndex> affected_indexes;
   for (const OwnerId& owner : planner_.list_owners_to_repair()) {
     const auto& indexes = reservations_.get_tunnels_by_owner().at(owner);
-    pending_indexes_.insert(indexes.begin(), indexes.end());
+    affected_indexes.insert(indexes.begin(), indexes.end());
+  }
+  pending_indexes_.clear();
+  for (const TunnelIndex index : affected_indexes) {
+    pending_indexes_.emplace(count_stored_packets(state_, index), index);
   }
 }
 
 bool RepairLoop::repair_next_tunnel() {
   if (pending_indexes_.empty()) return false;
-  const TunnelIndex index = *pending_indexes_.begin();
+  const TunnelIndex index = pending_indexes_.begin()->second;
   pending_indexes_.erase(pending_indexes_.begin());
   if (reservations_.find_tunnel(index) == nullptr) return true;
   if (auto change = planner_.repair_tunnel(index)) commits_.enqueue_change(std::move(*change));

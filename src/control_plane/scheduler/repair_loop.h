@@ -1,16 +1,18 @@
 // Decides when assignments are repaired, and spreads that work over many tasks of the event loop.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "control_plane/scheduler/assignment_planner.h"
 #include "control_plane/scheduler/incremental_job.h"
 
 namespace ipsecgw {
 
-// A repair visits only the tunnels of AssignmentPlanner::list_owners_to_repair().
+// A repair visits only the tunnels of AssignmentPlanner::list_owners_to_repair(), busiest first.
 class RepairLoop {
  public:
-  RepairLoop(EventLoop& loop, const ReservationTable& reservations, AssignmentPlanner& planner,
-             CommitQueue& commits);
+  RepairLoop(EventLoop& loop, const ClusterState& state, const ReservationTable& reservations,
+             AssignmentPlanner& planner, CommitQueue& commits);
 
   // Call when a node has become usable or has failed.
   void handle_pool_change();
@@ -29,13 +31,15 @@ class RepairLoop {
   bool repair_next_tunnel();
 
   EventLoop& loop_;
+  const ClusterState& state_;
   const ReservationTable& reservations_;
   AssignmentPlanner& planner_;
   CommitQueue& commits_;
   std::optional<TimePoint> first_pool_change_time_;  // Since the last complete repair.
   bool has_new_capacity_ = false;                    // Since the start of the last repair.
   bool is_paused_ = false;
-  absl::btree_set<TunnelIndex> pending_indexes_;  // What remains of the present pass.
+  // What remains of the present pass, by packet count.
+  absl::btree_multimap<std::uint64_t, TunnelIndex, std::greater<>> pending_indexes_;
   Timer debounce_timer_;
   IncrementalJob job_;
 };

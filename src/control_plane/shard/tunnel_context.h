@@ -11,6 +11,7 @@
 #include "control_plane/shard/pacing.h"
 #include "control_plane/shard/placement_index.h"
 #include "control_plane/shard/shard_telemetry.h"
+#include "control_plane/shard/timeout_pacer.h"
 #include "control_plane/shard/tunnel_records.h"
 #include "control_plane/shard/work_queue.h"
 #include "control_plane/store/controller_context.h"
@@ -49,7 +50,7 @@ struct ShardServices {
   CommandOutbox outbox;
   WorkQueue work_queue;
   MoveLimiter move_limiter{work_queue};
-  Pacer ike_timeout_pacer{ike_timeout_interval};
+  TimeoutPacer ike_timeout_pacer{controller.loop, work_queue, ike_timeout_interval};
   Pacer liveness_pacer{liveness_check_interval};
   Pacer deferred_write_pacer{deferred_write_interval};
   InitiationLimiter initiation_limiter{controller.loop};

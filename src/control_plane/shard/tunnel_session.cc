@@ -7,6 +7,7 @@
 #include "control_plane/shard/remote_session.h"
 #include "control_plane/shard/session_record.h"
 #include "control_plane/shard/tunnel_policy.h"
+#include "control_plane/store/traffic_records.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
 
@@ -19,6 +20,12 @@ bool is_response(const ike::Datagram& datagram) {
 
 std::uint64_t generate_state_id(const TunnelContext& context) {
   return context.services.controller.random.generate_integer<std::uint64_t>();
+}
+
+// Working tunnels go first, so that their SAs do not expire. Of the others, the busiest do.
+std::uint64_t get_timeout_priority(const TunnelContext& context) {
+  if (context.session.child_sa_count() > 0) return std::numeric_limits<std::uint64_t>::max();
+  return count_stored_packets(context.state, context.index);
 }
 
 void report_discarded_session(const TunnelContext& context, const Error& error) {
@@ -147,8 +154,9 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   const bool is_write_delayed = unstored_state_id_ && context.current_time < next_write_time_;
   if (unstored_state_id_ && !writer_.is_busy() && !is_write_delayed) store_session(context);
   schedule_handshake(context);
-  const bool awaits_token = token_request_ && !token_request_->is_granted;
-  const TimePoint timeout_deadline = awaits_token ? no_deadline : get_timeout_deadline(context);
+  const bool awaits_grant = (token_request_ && !token_request_->is_granted) ||
+                            (timeout_permit_ && !timeout_permit_->is_granted);
+  const TimePoint timeout_deadline = awaits_grant ? no_deadline : get_timeout_deadline(context);
   return std::min(is_write_delayed ? next_write_time_ : timeout_deadline, liveness_.get_deadline());
 }
 
@@ -237,17 +245,17 @@ void TunnelSession::queue_handshake(const TunnelContext& context) {
 }
 
 void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
-  if (get_timeout_deadline(context) > context.current_time && !paced_timeout_time_) {
-    return token_request_.reset();
-  }
-  if (!poll_initiation_token(context) || get_timeout_deadline(context) > context.current_time)
+  if (get_timeout_deadline(context) > context.current_time) {
+    if (!timeout_permit_) token_request_.reset();
     return;
-  if (!paced_timeout_time_) {
-    paced_timeout_time_ =
-        context.services.ike_timeout_pacer.reserve_start_time(context.current_time);
-    if (*paced_timeout_time_ > context.current_time) return;
   }
-  paced_timeout_time_.reset();
+  if (!poll_initiation_token(context)) return;
+  if (!timeout_permit_) {
+    timeout_permit_ = context.services.ike_timeout_pacer.request_permit(
+        context.index, get_timeout_priority(context));
+  }
+  if (!timeout_permit_->is_granted) return;
+  timeout_permit_.reset();
   token_request_.reset();
   if (initiation_.get_start_time() <= context.current_time) return queue_handshake(context);
   queued_steps_.push_back(
@@ -276,7 +284,6 @@ bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
   // While the store or the node delays a request, the peer must not be declared dead for it.
   if (is_step_running_ || unstored_state_id_ || !held_datagrams_.empty()) return no_deadline;
-  if (paced_timeout_time_) return *paced_timeout_time_;
   if (!session_) return get_stored_deadline(context);
   const WallTime wall_time = context.services.lifetime_clock.get_time();
   return std::min(

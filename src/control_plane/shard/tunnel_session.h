@@ -103,7 +103,7 @@ class TunnelSession {
   std::string frontend_group_;
   std::optional<FormerGroup> former_group_;
   IncarnationId last_ingress_frontend_;
-  std::optional<TimePoint> paced_timeout_time_;
+  std::shared_ptr<const TimeoutPacer::Permit> timeout_permit_;
   CallbackScope scope_;
 };
 

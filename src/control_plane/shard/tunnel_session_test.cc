@@ -275,6 +275,22 @@ TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
   }
 }
 
+TEST_F(TunnelSessionTest, ReplacesTheLostChildOfTheBusiestTunnelFirst) {
+  constexpr TunnelIndex tunnel_count = 100;
+  for (TunnelIndex index = 1; index <= tunnel_count; ++index) connect_tunnel(index);
+  proto::TrafficRecord traffic;
+  proto::TunnelTraffic& totals = *traffic.add_tunnels();
+  totals.set_tunnel_index(tunnel_count);
+  totals.set_tunnel_uid(state.tunnels.find_record(tunnel_count)->uid());
+  totals.set_inbound_packets(1);
+  put_record(state.traffic, 0U, traffic);
+  fail_node(0);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  const auto has_request = [](const TestPeer& peer) { return peer.received_datagrams.size() > 2; };
+  ASSERT_TRUE(loop.run_until([&] { return has_request(peers.back()); }, 1s));
+  EXPECT_LT(std::count_if(peers.begin(), peers.end(), has_request), tunnel_count / 5);
+}
+
 TEST_F(TunnelSessionTest, ClosesTheSasIfThePeerRefusesTheRekeyOfAnExpiredOne) {
   TestPeer& peer = connect_tunnel(1);
   peer.policy.esp.ciphers = {ike::Cipher::aes_128_cbc};

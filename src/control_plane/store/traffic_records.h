@@ -37,4 +37,13 @@ inline constexpr TunnelIndex traffic_chunk_size = 1024;
   return get_traffic_totals(state, tunnel.index(), tunnel.uid());
 }
 
+// It ranks tunnels by traffic even when no running process has measured their rates.
+[[nodiscard]] inline std::uint64_t count_stored_packets(const ClusterState& state,
+                                                        TunnelIndex index) {
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
+  if (tunnel == nullptr) return 0;
+  const proto::TunnelTraffic& totals = get_traffic_totals(state, *tunnel);
+  return totals.inbound_packets() + totals.outbound_packets();
+}
+
 }  // namespace ipsecgw
