@@ -10,7 +10,8 @@ constexpr std::size_t min_core_count = 16;
 
 // Of every 32 cores, in proportion to their use in scenarios/full_scale.yaml. Nodes get the rest.
 constexpr std::size_t total_share = 32;
-constexpr std::size_t edge_share = 13;
+constexpr std::size_t relay_edge_share = 13;
+constexpr std::size_t direct_edge_share = 9;  // Nodes send for themselves.
 constexpr std::size_t control_plane_share = 6;
 
 CoreIndexes list_thread_cores() {
@@ -59,7 +60,7 @@ CorePartition partition_cores(const LocalClusterOptions& options, const CoreInde
     std::advance(next_core, cores.size() * share / total_share);
     return CoreIndexes(first_core, next_core);
   };
-  return {.edge = take_cores(edge_share),
+  return {.edge = take_cores(options.uses_direct_path() ? direct_edge_share : relay_edge_share),
           .control_plane = take_cores(control_plane_share),
           .nodes = CoreIndexes(next_core, cores.end())};
 }
