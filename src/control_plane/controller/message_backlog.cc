@@ -25,8 +25,11 @@ constexpr Duration failover_throttle_duration = 150ms;
 
 bool is_failover(const ClusterState& state, const Stored<proto::PlacementRecord>* placement) {
   if (placement == nullptr || placement->record.predecessors().empty()) return false;
-  return !state.is_owner_active(
+  const proto::NodeRecord* node = state.nodes.find_record(
       to_owner_id(placement->record.predecessors().rbegin()->worker().owner()));
+  // A tunnel whose counters are lost needs IKE to resume.
+  return node != nullptr && node->state() >= proto::OWNER_STATE_FAILED &&
+         node->state() != proto::OWNER_STATE_LOST;
 }
 
 // Returns nullopt if message must not wait.

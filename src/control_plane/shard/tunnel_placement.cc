@@ -3,9 +3,17 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+namespace {
+
+bool is_lost(const TunnelContext& context, const proto::WorkerId& worker) {
+  return get_owner_state(context.state, worker) == proto::OWNER_STATE_LOST;
+}
+
+}  // namespace
 
 TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context,
                                              bool is_activation_awaited) {
@@ -86,7 +94,10 @@ TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
   if (writer_.is_busy() || !target || *target == progress_.target) return no_deadline;
 
   ShardTelemetry& telemetry = context.services.telemetry;
-  if (context.state.is_owner_active(progress_.target.owner)) {
+  CommitPriority priority = CommitPriority::normal;
+  if (context.placement == nullptr) {
+    telemetry.count_acquire("first_placement");
+  } else if (context.state.is_owner_active(progress_.target.owner)) {
     // Packets stay in order only if the source of a planned move is the one that is steered to.
     const TimePoint activation_deadline = progress_.start_time + activation_timeout;
     if (!context.placement->is_active() && context.current_time < activation_deadline) {
@@ -95,19 +106,26 @@ TimePoint TunnelPlacement::change_target(const TunnelContext& context) {
     move_permit_ = context.services.move_limiter.acquire_permit(*target, context.index);
     if (!move_permit_) return no_deadline;
     telemetry.count_acquire("move");
+    priority = CommitPriority::placement;
   } else {
     move_permit_.reset();
-    telemetry.count_acquire(context.placement != nullptr ? "failover" : "first_placement");
+    if (is_lost(context, context.placement->worker())) {
+      move_permit_ = context.services.move_limiter.acquire_recovery_permit(
+          context.index, count_stored_packets(context.state, context.index));
+      if (!move_permit_) return no_deadline;
+    } else {
+      priority = CommitPriority::failover;
+    }
+    telemetry.count_acquire("failover");
   }
-  commit_acquire(context, *target);
+  commit_acquire(context, *target, priority);
   return no_deadline;
 }
 
-void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerId& target) {
+void TunnelPlacement::commit_acquire(const TunnelContext& context, const WorkerId& target,
+                                     CommitPriority priority) {
   Transaction transaction = context.create_transaction();
-  if (context.placement != nullptr) {
-    transaction.priority = move_permit_ ? CommitPriority::placement : CommitPriority::failover;
-  }
+  transaction.priority = priority;
   // The acquire precedes the target's failure in the store, so the scheduler sees it before it
   // decides whether any placement still needs the target's record.
   transaction.conditions.push_back(context.state.nodes.get_condition(target.owner));
@@ -199,8 +217,11 @@ void TunnelPlacement::commit_activation(const TunnelContext& context) {
   activation.set_is_active(true);
   activation.clear_predecessors();
   Transaction transaction = context.create_transaction();
-  // Packets flow already, so it yields to the remaining acquires of a failover.
-  if (context.placement->is_active() || !context.placement->predecessors().empty()) {
+  // Packets flow already, so it yields to the remaining acquires of a failover. After a loss of
+  // counters, it must not overtake the sessions of the tunnels before it either.
+  const auto& predecessors = context.placement->predecessors();
+  if (context.placement->is_active() ||
+      (!predecessors.empty() && !is_lost(context, predecessors.rbegin()->worker()))) {
     transaction.priority = CommitPriority::placement;
   }
   activation.clear_standby();

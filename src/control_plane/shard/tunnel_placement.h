@@ -75,7 +75,8 @@ class TunnelPlacement {
 
   void track_placement(const TunnelContext& context);
   [[nodiscard]] TimePoint change_target(const TunnelContext& context);
-  void commit_acquire(const TunnelContext& context, const WorkerId& target);
+  void commit_acquire(const TunnelContext& context, const WorkerId& target,
+                      CommitPriority priority);
   [[nodiscard]] TimePoint command_target(const TunnelContext& context);
   [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context, bool is_awaited);
   [[nodiscard]] TimePoint replace_standby(const TunnelContext& context);

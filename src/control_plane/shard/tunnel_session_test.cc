@@ -276,7 +276,7 @@ TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {
 }
 
 TEST_F(TunnelSessionTest, ReplacesTheLostChildOfTheBusiestTunnelFirst) {
-  constexpr TunnelIndex tunnel_count = 100;
+  constexpr TunnelIndex tunnel_count = 2 * MoveLimiter::max_recovery_count + 1;
   for (TunnelIndex index = 1; index <= tunnel_count; ++index) connect_tunnel(index);
   proto::TrafficRecord traffic;
   proto::TunnelTraffic& totals = *traffic.add_tunnels();
