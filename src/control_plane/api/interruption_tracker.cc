@@ -21,7 +21,9 @@ InterruptionTracker::InterruptionTracker(EventLoop& loop, const ClusterState& st
   }
   subscriptions_ = {
       state.sessions.add_listener(
-          std::bind_front(&InterruptionTracker::handle_session_change, this)),
+          [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
+            handle_session_change(index, current);
+          }),
       state.placements.add_listener([this](TunnelIndex index, const auto*... /*entries*/) {
         // If the same update removes the child SA, handle_session_change() needs the old owner.
         if (!is_childless(state_.sessions.find_entry(index))) update_owner(index);
@@ -34,7 +36,6 @@ std::size_t InterruptionTracker::count_tunnels() const {
 }
 
 void InterruptionTracker::handle_session_change(TunnelIndex index,
-                                                const Stored<proto::SessionRecord>* /*previous*/,
                                                 const Stored<proto::SessionRecord>* current) {
   const auto owner = owners_.find(index);
   if (!is_childless(current)) {
