@@ -12,7 +12,7 @@ class IncrementalJob {
   // Each call does one unit of work and returns true, or returns false if none is left.
   using Phase = std::function<bool()>;
 
-  explicit IncrementalJob(EventLoop& loop) : timer_(loop) {}
+  explicit IncrementalJob(EventLoop& loop) : loop_(loop), timer_(loop) {}
 
   // Runs phases in order, and then on_completion, which may destroy this object. Nothing runs
   // before this call returns.
@@ -22,10 +22,12 @@ class IncrementalJob {
   [[nodiscard]] bool is_running() const { return timer_.is_pending(); }
 
  private:
-  void run_task();
+  void schedule_task();
+  void run_task(Duration wait_time);
 
   std::vector<Phase> phases_;
   Task on_completion_;
+  EventLoop& loop_;
   Timer timer_;
 };
 
