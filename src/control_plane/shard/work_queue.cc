@@ -9,6 +9,10 @@ namespace {
 constexpr Duration min_timer_delay = 2ms;
 // The event loop keeps a cancelled timer until it expires, so a long one would accumulate.
 constexpr Duration max_timer_delay = 1s;
+// In a storm of handshakes, some tunnel is always ready. Resends and standbys' copies must still
+// run, so one step in overdue_step_interval goes to a tunnel that is this long overdue.
+constexpr Duration max_overdue_time = 100ms;
+constexpr std::size_t overdue_step_interval = 4;
 
 }  // namespace
 
@@ -59,7 +63,11 @@ void WorkQueue::run_batch() {
   is_batch_posted_ = true;  // Keeps the handler's calls from scheduling another batch.
   const TimePoint start_time = loop_.get_time();
   for (std::size_t count = 0; count < max_batch_size; ++count) {
-    const std::optional<TunnelIndex> tunnel_index = take_next_tunnel(start_time);
+    const bool takes_overdue = (count + 1) % overdue_step_interval == 0 &&
+                               !deadline_queue_.empty() &&
+                               deadline_queue_.begin()->first < start_time - max_overdue_time;
+    const std::optional<TunnelIndex> tunnel_index =
+        takes_overdue ? deadline_queue_.begin()->second : take_next_tunnel(start_time);
     if (!tunnel_index) break;
     // A deadline that has already passed waits for the timer, so it cannot cause a busy loop.
     store_deadline(*tunnel_index, std::max(handler_(*tunnel_index), start_time + 1ns));

@@ -29,6 +29,14 @@ TEST_F(WorkQueueTest, RunsEachReadyTunnelOnceAndBeforeOverdueOnes) {
   EXPECT_THAT(handled_tunnels, ElementsAre(3, 2, 1));
 }
 
+TEST_F(WorkQueueTest, ManyReadyTunnelsDoNotStarveOneThatIsLongOverdue) {
+  queue.set_deadline(1, loop.get_time() - 1s);
+  queue.set_deadline(2, loop.get_time() - 10ms);
+  for (const TunnelIndex index : {3, 4, 5, 6, 7, 8, 9}) queue.add_ready(index);
+  loop.run_for(0s);
+  EXPECT_THAT(handled_tunnels, ElementsAre(3, 4, 5, 1, 6, 7, 8, 9, 2));
+}
+
 TEST_F(WorkQueueTest, AlternatesBetweenTenants) {
   for (const TunnelIndex index : {1, 2, 3, 4, 1001, 1002}) queue.add_ready(index);
   loop.run_for(0s);
