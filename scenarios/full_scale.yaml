@@ -5,7 +5,7 @@ measurement: {from: 2s, until: 5s}
 # 400 nodes share the cores that each would count as its own, and most tunnels send far less than
 # their commitment, so the capacities are set rather than calibrated.
 cluster: {nodes: 400, nodes_per_failure_domain: 10, node_rate: 10G, node_packet_rate: 1M,
-          frontends: 8, frontend_rate: 20G, frontend_packet_rate: 4M}
+          frontends: 8, frontend_rate: 20G, frontend_packet_rate: 4M, data_path: direct}
 
 peers:
   - {name: office, liveness_interval: 10s}
