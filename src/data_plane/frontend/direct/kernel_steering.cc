@@ -151,17 +151,6 @@ PerEdgeSide<bool> KernelSteering::collect_counts(PacketCounters& counters) {
   return has_traffic;
 }
 
-std::map<DropReason, std::uint64_t> KernelSteering::read_tunnel_drops(TunnelIndex index) const {
-  SteeringAccount account{};
-  bpf_map_lookup_elem(accounts_, &index, &account);
-  std::map<DropReason, std::uint64_t> counts;
-  for (int verdict = verdict_accepted + 1; verdict < verdict_count; ++verdict) {
-    if (account.drop_counts[verdict] == 0) continue;
-    counts[to_drop_reason(static_cast<SteeringVerdict>(verdict))] = account.drop_counts[verdict];
-  }
-  return counts;
-}
-
 template <typename Key, typename Value>
 void KernelSteering::set_entry(int map_descriptor, const Key& key, const Value* value) {
   const bool was_complete = missing_entries_.empty();

@@ -32,11 +32,6 @@ class KernelSteering final : public SteeringMirror {
   PerEdgeSide<bool> collect_counts(PacketCounters& counters);
   // Call it after each collect_counts().
   void collect_drops(DropAccounts& accounts) { drop_reader_.collect_drops(drop_count_, accounts); }
-  // Returns what the program has dropped of a tunnel or of a network since it was added.
-  [[nodiscard]] std::map<DropReason, std::uint64_t> read_tunnel_drops(TunnelIndex index) const;
-  [[nodiscard]] std::map<DropReason, std::uint64_t> read_network_drops(Vni vni) const {
-    return read_tunnel_drops(network_account_offset + vni);
-  }
 
   [[nodiscard]] const BpfObject& get_object() const { return object_; }
 
@@ -84,8 +79,7 @@ class KernelSteering final : public SteeringMirror {
   const int relayed_networks_ = object_.get_map_descriptor("relayed_networks");
   const int commitments_ = object_.get_map_descriptor("commitments");
   const int limits_ = object_.get_map_descriptor("limits");
-  const int accounts_ = object_.get_map_descriptor("accounts");
-  KernelDropReader drop_reader_{accounts_};
+  KernelDropReader drop_reader_{object_.get_map_descriptor("accounts")};
   std::uint64_t drop_count_ = 0;
   std::vector<FileDescriptor> attachments_;
   TimePoint lease_expiry_time_;

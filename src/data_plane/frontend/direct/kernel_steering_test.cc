@@ -155,6 +155,17 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
     return unmarked_count;
   }
 
+  std::map<DropReason, std::uint64_t> read_account_drops(std::uint32_t key) const {
+    SteeringAccount account{};
+    bpf_map_lookup_elem(steering->get_object().get_map_descriptor("accounts"), &key, &account);
+    std::map<DropReason, std::uint64_t> counts;
+    for (int verdict = verdict_accepted + 1; verdict < verdict_count; ++verdict) {
+      if (account.drop_counts[verdict] == 0) continue;
+      counts[to_drop_reason(static_cast<SteeringVerdict>(verdict))] = account.drop_counts[verdict];
+    }
+    return counts;
+  }
+
   std::optional<DropReason> take_kernel_drop() {
     PacketCounters counters;
     steering->collect_counts(counters);
@@ -344,7 +355,7 @@ TEST_F(KernelSteeringTest, DivertsToTheStandbyOfARemovedWorker) {
   receive_nat_t(make_esp_packet(1));
   EXPECT_EQ(compare_with_relay(packet), Action::steered);
   EXPECT_EQ(run_program(make_nat_t_packet(make_esp_packet(2))).action, Action::dropped);
-  EXPECT_THAT(steering->read_tunnel_drops(2), ElementsAre(Pair(DropReason::no_worker, 1)));
+  EXPECT_THAT(read_account_drops(2), ElementsAre(Pair(DropReason::no_worker, 1)));
 }
 
 TEST_F(KernelSteeringTest, SendsTheEndMarkerAfterTheFence) {
@@ -400,7 +411,7 @@ TEST_F(KernelSteeringTest, AppliesTheRateLimitOfAWorker) {
 
   const Bytes packet = make_vxlan_packet(make_tenant_payload("10.1.0.1:1"));
   EXPECT_EQ(count_unmarked_packets(packet, 100), 1);
-  EXPECT_THAT(steering->read_tunnel_drops(1), ElementsAre(Pair(DropReason::worker_rate_limit, 99)));
+  EXPECT_THAT(read_account_drops(1), ElementsAre(Pair(DropReason::worker_rate_limit, 99)));
   EXPECT_EQ(count_unmarked_packets(make_nat_t_packet(make_esp_packet(1)), 100), 100);
   steer_tunnel(make_tunnel_target(1, initial_epoch + 1, workers_[2].id));
   EXPECT_EQ(count_unmarked_packets(packet, 100), 100);
@@ -409,7 +420,7 @@ TEST_F(KernelSteeringTest, AppliesTheRateLimitOfAWorker) {
 TEST_F(KernelSteeringTest, CountsTheDropsOfANetwork) {
   run_program(make_vxlan_packet(make_tenant_payload("10.7.0.1:1")));
   run_program(make_vxlan_packet(make_tenant_payload("10.1.0.1:1"), "198.51.100.3"));
-  EXPECT_THAT(steering->read_network_drops(100),
+  EXPECT_THAT(read_account_drops(network_account_offset + 100),
               ElementsAre(Pair(DropReason::unknown_vtep, 1), Pair(DropReason::no_route, 1)));
 }
 
