@@ -24,8 +24,12 @@ class SocketTransport final : public PollingTransport {
   explicit SocketTransport(std::string device_name) : device_name_(std::move(device_name)) {}
 
   Expected<Port> open_port(PortKind kind, bool uses_gso) override {
-    const UdpSocketOptions options{
-        .device_name = device_name_, .uses_gso = uses_gso, .has_receive_timestamps = true};
+    // It holds what one worker forwards of a flood while a thread stalls for 100 ms.
+    constexpr std::size_t buffer_size = std::size_t{128} << 20U;
+    const UdpSocketOptions options{.kernel_buffer_size = buffer_size,
+                                   .device_name = device_name_,
+                                   .uses_gso = uses_gso,
+                                   .has_receive_timestamps = true};
     ASSIGN_OR_RETURN(std::unique_ptr<UdpSocket> socket, UdpSocket::open(options, drops_));
     const Port port{socket->get_local_endpoint().port, socket.get()};
     add_input(kind, *socket);
