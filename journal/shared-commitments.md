@@ -60,3 +60,12 @@ delivered 95% in its one run. A change of rate now keeps the missing bytes, so t
 One run of `scenarios/shared_commitment.yaml` delivered 98.4% in its worst second, while its generator stalled. Without a limited worker, the division then cut only the largest
 shares when noise took the sum above the total, and spread the rest by tunnel count when it was below. So the busiest worker's mean share was below its mean demand. The
 fluid model has no noise, and missed that. Both cases now follow the demands in proportion. The run was not traced, so this is its likely cause and not a proven one.
+
+## Failovers
+
+On 18 cores of a busy machine, the scenario then delivered 100%, 100% and 99.78% of 8 Gbit/s each way in the worst second. Three more runs delivered 100%, but the generator's
+sockets dropped flood packets. In both runs below 99.9%, the dead node held a single tunnel, which the model rated at about a whole worker.
+
+Fallbacks are chosen without the shares. So a large tunnel or a flood can fail over to a worker whose shares then do not fit, and they are cut until tunnels have moved. The checker
+allows no time for that. The scheduler now divides at once when a node fails, but a run that killed the flooded node still delivered 98.9% in one second. Closing the gap
+needs fallbacks that follow large shares, which costs a store write for each. That is not built.

@@ -47,6 +47,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                          [this] {
                            repair_loop_.handle_pool_change();
                            failback_planner_.handle_pool_change();
+                           divide_shared_commitments();  // The fallbacks need the shares now.
                          },
                      .on_move_completion = [this] { repair_loop_.handle_capacity_release(); }}),
       planner_(state_, reservations_, context.random.generate_integer<std::uint64_t>()),
