@@ -125,6 +125,9 @@ class FrontendProcess {
     ASSIGN_OR_RETURN(transport_, create_grpc_transport(loop_, {.role = Role::frontend,
                                                                .incarnation = incarnation,
                                                                .member = config_.member}));
+    // Once the watchdog is open, a sibling kills this process if it blocks.
+    const std::vector<InterfaceUse> interface_uses =
+        read_interface_uses(list_interface_names(config_));
     ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
                      SiblingWatchdog::open(config_.edge.nat_t_endpoint,
                                            config_.member.failure_timeout, loop_.get_time()));
@@ -135,8 +138,8 @@ class FrontendProcess {
       cost_model_.set_cpu_share(cost_model_.cpu_share() /
                                 static_cast<float>(watchdog_->get_index() + 1));
     }
-    const proto::CostModel cost_model = apply_interface_speeds(
-        cost_model_, list_interface_names(config_), watchdog_->get_index() + 1);
+    const proto::CostModel cost_model =
+        apply_interface_speeds(cost_model_, interface_uses, watchdog_->get_index() + 1);
     const proto::FrontendRecord record =
         make_frontend_record(config_, incarnation, cost_model, forwarder_->get_link_endpoint());
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,

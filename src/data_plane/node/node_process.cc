@@ -214,8 +214,9 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
   // Both directions of a tunnel enter and leave through the one interface.
   const std::vector<std::string> interface_names(2,
                                                  find_interface_name(config.address).value_or(""));
-  advertise_capacity(apply_interface_speeds(cost_model, interface_names, config.worker_count),
-                     config.worker_count, config.capacity, descriptor);
+  advertise_capacity(
+      apply_interface_speeds(cost_model, read_interface_uses(interface_names), config.worker_count),
+      config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
 }

@@ -27,15 +27,21 @@ proto::CostModel apply_interface_cost(proto::CostModel model, const InterfaceUse
   return model;
 }
 
-proto::CostModel apply_interface_speeds(proto::CostModel model,
-                                        std::span<const std::string> interface_names,
-                                        std::size_t thread_count) {
+std::vector<InterfaceUse> read_interface_uses(std::span<const std::string> interface_names) {
+  std::vector<InterfaceUse> uses;
   for (const std::string& name : interface_names) {
-    const std::optional<std::uint64_t> speed = read_interface_speed(name);
-    if (!speed) continue;
-    const auto traversal_count =
-        static_cast<std::size_t>(std::ranges::count(interface_names, name));
-    model = apply_interface_cost(std::move(model), {*speed, traversal_count, thread_count});
+    if (const std::optional<std::uint64_t> speed = read_interface_speed(name)) {
+      uses.push_back({*speed, static_cast<std::size_t>(std::ranges::count(interface_names, name))});
+    }
+  }
+  return uses;
+}
+
+proto::CostModel apply_interface_speeds(proto::CostModel model, std::span<const InterfaceUse> uses,
+                                        std::size_t thread_count) {
+  for (InterfaceUse use : uses) {
+    use.thread_count = thread_count;
+    model = apply_interface_cost(std::move(model), use);
   }
   return model;
 }

@@ -20,10 +20,14 @@ struct InterfaceUse {
 [[nodiscard]] proto::CostModel apply_interface_cost(proto::CostModel model,
                                                     const InterfaceUse& use);
 
-// Applies the cost of each interface whose speed the kernel reports. interface_names has one
-// element per traversal. A name is empty if the interface is unknown.
+// Returns each interface whose speed the kernel reports. interface_names has one element per
+// traversal. A name is empty if the interface is unknown. It can wait seconds for the RTNL lock.
+[[nodiscard]] std::vector<InterfaceUse> read_interface_uses(
+    std::span<const std::string> interface_names);
+
+// Applies the cost of each element of uses, with thread_count in place of its own.
 [[nodiscard]] proto::CostModel apply_interface_speeds(proto::CostModel model,
-                                                      std::span<const std::string> interface_names,
+                                                      std::span<const InterfaceUse> uses,
                                                       std::size_t thread_count);
 
 }  // namespace ipsecgw

@@ -31,8 +31,9 @@ TEST(InterfaceCostTest, FastInterfaceKeepsTheCpuCosts) {
 
 TEST(InterfaceCostTest, InterfaceWithoutASpeedKeepsTheCpuCosts) {
   const std::array<std::string, 2> names{"lo", ""};
-  EXPECT_EQ(apply_interface_speeds(make_cpu_model(), names, 64).SerializeAsString(),
-            make_cpu_model().SerializeAsString());
+  EXPECT_EQ(
+      apply_interface_speeds(make_cpu_model(), read_interface_uses(names), 64).SerializeAsString(),
+      make_cpu_model().SerializeAsString());
 }
 
 }  // namespace
