@@ -4,9 +4,12 @@ namespace ipsecgw {
 
 std::shared_ptr<const TimeoutPacer::Permit> TimeoutPacer::request_permit(TunnelIndex tunnel_index,
                                                                          std::uint64_t priority) {
-  const bool is_granted = requests_.empty() && bucket_.take_tokens(loop_.get_time());
+  const bool is_granted = requests_.empty() && next_grant_time_ <= loop_.get_time();
   auto permit = std::make_shared<Permit>(Permit{tunnel_index, is_granted});
-  if (is_granted) return permit;
+  if (is_granted) {
+    next_grant_time_ = loop_.get_time() + interval_;
+    return permit;
+  }
   requests_.emplace(priority, permit);
   if (!timer_.is_pending()) timer_.start_once(0s, [this] { grant_permits(); });
   return permit;
@@ -17,10 +20,10 @@ void TimeoutPacer::grant_permits() {
   for (; !requests_.empty(); requests_.erase(requests_.begin())) {
     const std::shared_ptr<Permit> permit = requests_.begin()->second.lock();
     if (!permit) continue;
-    if (!bucket_.take_tokens(current_time)) {
-      return timer_.start_once(bucket_.get_available_time() - current_time,
-                               [this] { grant_permits(); });
+    if (next_grant_time_ > current_time) {
+      return timer_.start_once(next_grant_time_ - current_time, [this] { grant_permits(); });
     }
+    next_grant_time_ += interval_;
     permit->is_granted = true;
     work_queue_.add_ready(permit->tunnel_index);
   }

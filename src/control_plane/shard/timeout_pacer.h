@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "control_plane/shard/work_queue.h"
-#include "shared/packet/rate_limiter.h"
 
 namespace ipsecgw {
 
@@ -18,21 +17,20 @@ class TimeoutPacer {
   };
 
   TimeoutPacer(EventLoop& loop, WorkQueue& work_queue, Duration interval)
-      : loop_(loop), work_queue_(work_queue), bucket_(interval, burst_size) {}
+      : loop_(loop), work_queue_(work_queue), interval_(interval) {}
 
   // Unless the result is granted, the grant adds the tunnel to the work queue.
   [[nodiscard]] std::shared_ptr<const Permit> request_permit(TunnelIndex tunnel_index,
                                                              std::uint64_t priority);
 
  private:
-  // Keeps the rate when a busy event loop runs the timer late.
-  static constexpr std::int64_t burst_size = 8;
-
   void grant_permits();
 
   EventLoop& loop_;
   WorkQueue& work_queue_;
-  RateLimiter bucket_;
+  Duration interval_;
+  // While requests wait, it may be in the past, so that a late timer does not lower the rate.
+  TimePoint next_grant_time_;
   absl::btree_multimap<std::uint64_t, std::weak_ptr<Permit>, std::greater<>> requests_;
   Timer timer_{loop_};
 };
