@@ -66,7 +66,6 @@ class Case:
 
 MIXED = Case(data_path="direct", frontends=2, queues=2, napi_cores=4, coalescing_us=150)
 BULK = replace(MIXED, shape="bulk", gso=1, queues=1, napi_cores=2, packet_rate=800_000)
-FAN_OUT = replace(MIXED, nodes=16, worker_cores=8, load_of="mixed", search="down")
 RELAY = Case(queues=4, napi_cores=4, packet_rate=100_000)
 # A competitor has the tunnels of one node.
 DPDK = Case(system="dpdk", tunnels=2000, napi_cores=1, coalescing_us=200)
@@ -75,7 +74,7 @@ STANDARD_CASES = {
     "mixed": MIXED,
     "mixed_dpdk": DPDK,
     "one_hop": replace(MIXED, one_hop=1, frontends=4),
-    "fan_out_16": FAN_OUT,
+    "fan_out_16": replace(MIXED, nodes=16, worker_cores=11, load_of="mixed", search="down"),
     "fan_out_4": replace(MIXED, load_of="fan_out_16", search="none"),
     "mixed_strongswan": Case(system="strongswan", tunnels=2000, packet_rate=2000),
     "bulk": BULK,

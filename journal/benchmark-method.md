@@ -125,6 +125,15 @@ five trials later, at 935 kpps, although it had carried 1,600 before. It now ris
 **The limit of 2 ms decides more than saturation does.** On the EPYC VM with intervals of 500 and 300 µs, the p99 delay was 1.8 to 2.3 ms at
 every load. `mixed` took 6.5 µs at 983 kpps but counted only at 596 kpps, with 8.0 µs. `bulk` took 2.8 µs at 1,562 kpps and counted with 3.1.
 
+| Batch and ledger interval (EPYC) | `mixed`, 950 kpps | `one_hop`, 900 kpps | `bulk`, 1,500 kpps |
+|---|---|---|---|
+| 500 µs | 6.57, p99 2.1 ms | 6.31, 2.2 ms | 2.95, 2.2 ms |
+| **400 µs** | 6.82, 2.2 ms with 0.8 cores stolen | 6.62, 1.8 ms | 3.35, 1.8 ms |
+| 300 µs | 7.01, 6.1 ms | | 3.44, 1.5 ms |
+
+The last two runs of `bulk` also had coalescing of 50 µs, which accounts for 0.23 of their time and was not kept. At 500 µs,
+16 nodes took 8.7 at 900 kpps. In one hop, a NAPI thread on its worker's core saturated at 481 kpps and took 8.2.
+
 | Placement of `mixed` | Result |
 |---|---|
 | One queue per link | Saturates at 535 kpps |
@@ -152,7 +161,7 @@ saturates first, at 8.3 to 9.5 Gbit/s.
 - **Links.** Each run has new network namespaces for the gateway and the generator. Two veth pairs lead to the front ends, and on the direct
   path one leads to each node machine. Both ends receive in NAPI threads, and the generator and the gateway have separate cores.
 - **Placement.** Each worker, each relaying front end and each of the direct path's NAPI threads has a core. The 16 workers of `fan_out_16`
-  share eight. Controllers, etcd and all other threads share one. The generator has the rest. `ipsec-secgw` has one core for polling and
+  share eleven. Controllers, etcd and all other threads share one. The generator has the rest. `ipsec-secgw` has one core for polling and
   one for its two NAPI threads, which was its best placement.
 - **CPU time** is that of the gateway's processes, its NAPI threads, and `ksoftirqd` on its cores. Steering, the hop and the copy into the
   worker's ring all run in the NAPI threads.
@@ -160,7 +169,8 @@ saturates first, at 8.3 to 9.5 Gbit/s.
   received on its cores must agree within 1%.
 - **Traffic** comes from the peers and the checker of `ipsecgw-load`, over packet sockets, with AES-256-GCM. Every packet is verified,
   except in the two cases from memory, which use the programs' own counters. Delay includes the interrupt coalescing of both ends.
-- **ipsecgw** runs with every promise on, and rekeys at the rate of hourly lifetimes. From saturation, its load falls in steps of 8% until
+- **ipsecgw** runs with every promise on, and rekeys at the rate of hourly lifetimes. The standard cases change no setting.
+  From saturation, its load falls in steps of 8% until
   a trial of 0.7 s and then one of 3 s count. A failed trial in which the host stole over half a core is repeated, at most eight times in
   a search. A reused number, a duplicate or a misdelivery in any trial ends the benchmark. `summary.json` lists every trial.
 - **One hop** has a front end on each node's machine, and the generator sends to the owner's link. **Fan-out** searches downward from the

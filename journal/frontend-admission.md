@@ -48,8 +48,8 @@ survivor 7.2 µs, with no single large item: a factor of 3.
 | 3 (chosen) | 221 to 232 | 0.93 to 0.94 | 0.8 to 0.9 ms | 4 to 10 ms | 3 |
 | 3, earlier, just before a run in which the host stole 2 cores | 222 to 239 | 0.96 | 0.9 to 14 ms | 4 to 508 ms | 1 |
 
-The scenario now bounds the delay, because one run had an outage of only 0.38 s but a median delay of 352 ms. The EPYC VM was not available
-again. By calculation it would admit 79 to 89 tunnels, which is at the scenario's minimum.
+The scenario now bounds the delay, because one run had an outage of only 0.38 s but a median delay of 352 ms. One run on an idle EPYC VM
+then passed with 110 tunnels, a p99 delay of 1.2 ms, and the survivor at 0.74 of a core.
 
 ## How many front ends count
 
