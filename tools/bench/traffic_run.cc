@@ -77,6 +77,7 @@ class TrafficRun {
     ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(options_.state_directory));
     ASSIGN_OR_RETURN(const ApiClientConfig api_config, cluster.get_api_config());
     load::GatewayApi api(api_config, plan_, "bench-");
+    api.allow_default_ciphers();  // The tag `baseline` has no fields for them.
     load::Synchronized<load::RunRecord> setup_record;
     const load::RunContext context{
         scenario_, plan_, ids_, load::TestedCluster(cluster), api, *generator_, setup_record};

@@ -200,8 +200,10 @@ Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
             {"child_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.child).count()},
             {"ike_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.ike).count()}};
   // The commitment is charged for the costliest allowed cipher.
-  body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});
-  body["esp_hashes"] = Json::array({ike::to_string(config.profile.esp_hash)});
+  if (!allows_default_ciphers_) {
+    body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});
+    body["esp_hashes"] = Json::array({ike::to_string(config.profile.esp_hash)});
+  }
   ASSIGN_OR_RETURN(const Json tunnel, post_resource(get_tunnels_path(id), body));
   return peer::Credentials{get_field(tunnel, "gateway_id"), psk};
 }

@@ -31,6 +31,9 @@ class GatewayApi {
         tenant_prefix_(std::move(tenant_prefix)),
         frontend_group_(std::move(frontend_group)) {}
 
+  // Makes new tunnels allow the default ciphers, and not only their peer's. Call it first.
+  void allow_default_ciphers() { allows_default_ciphers_ = true; }
+
   [[nodiscard]] Expected<peer::GatewayEndpoints> get_gateway_endpoints();
   [[nodiscard]] Expected<std::vector<NodeStatus>> list_nodes();
   // Returns the active nodes, ordered by name, as TestedCluster takes them.
@@ -79,6 +82,7 @@ class GatewayApi {
   const scenario::Plan& plan_;
   const std::string tenant_prefix_;
   const std::string frontend_group_;  // Of every network.
+  bool allows_default_ciphers_ = false;
   std::atomic<std::size_t> client_count_ = 0;
   Synchronized<std::vector<std::unique_ptr<ApiClient>>> idle_clients_;
 };
