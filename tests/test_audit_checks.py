@@ -12,13 +12,16 @@ from audit.check_safety import Packet, check_safety, decrement_ttl
 from audit.check_service import check_service
 from audit.esp import EspCipher
 from audit.external_faults import read_episodes
-from audit.record import (INBOUND, LABEL, OUTBOUND, Call, CapturedDatagram, Episode, Findings,
-                          Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
-from audit.traffic import build_packet
+from audit.record import (ECHO, INBOUND, LABEL, OUTBOUND, TRANSIT, Call, CapturedDatagram, Episode,
+                          Findings, Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
+from audit.traffic import ICMP_ECHO_REPLY, ICMP_ECHO_REQUEST, build_echo_packet, build_packet
 from harness.ike_initiator import ChildSa
 
 SA = ChildSa(1, b"o" * 36, 2, b"i" * 36)
 VNI, PEER_PORT = 100, 5000
+TRANSIT_PACKET = build_packet("10.1.0.1", "10.1.1.1", LABEL.pack(0, TRANSIT, 1))
+ECHO_REQUEST = build_echo_packet("10.0.0.2", "10.0.0.1", ICMP_ECHO_REQUEST, LABEL.pack(0, ECHO, 1))
+ECHO_REPLY = build_echo_packet("10.0.0.1", "10.0.0.2", ICMP_ECHO_REPLY, LABEL.pack(0, ECHO, 1))
 
 
 @pytest.fixture
@@ -70,6 +73,28 @@ def test_deliveries_of_replayed_packet(record: Record, vnis: list[int], suffix: 
     check_safety(record, findings := Findings())
     assert list(findings.violations) == expected_violations
     assert findings.figures["replayed_packet_count"] == 1
+
+
+@pytest.mark.parametrize("sent, received, tunnel_indices, expected_violations", [
+    (TRANSIT_PACKET, decrement_ttl(TRANSIT_PACKET), [1], []),
+    (TRANSIT_PACKET, decrement_ttl(TRANSIT_PACKET), [1, 1], ["P2"]),
+    (TRANSIT_PACKET, decrement_ttl(TRANSIT_PACKET), [0], ["P6"]),
+    (TRANSIT_PACKET, TRANSIT_PACKET, [1], ["P6"]),
+    (ECHO_REQUEST, ECHO_REPLY, [0], []), (ECHO_REQUEST, ECHO_REPLY, [0, 0], ["P2"]),
+    (ECHO_REQUEST, ECHO_REPLY, [1], ["P6"]), (ECHO_REQUEST, ECHO_REQUEST, [0], ["P6"])])
+def test_packet_that_returns_to_a_device(record: Record, sent: bytes, received: bytes,
+                                         tunnel_indices: list[int],
+                                         expected_violations: list[str]) -> None:
+    record.tunnels.append(TunnelRecord("acme/b", VNI, PEER_PORT + 1, False, 10, [SaRecord(SA, 0)]))
+    record.tunnels[0].transit_index = 1
+    esp_packet = EspCipher(SA.outbound_spi, SA.outbound_key, False).encrypt_packet(sent, 1, 1)
+    record.wan_datagrams.append(CapturedDatagram(0, False, 4500, esp_packet))
+    cipher = EspCipher(SA.inbound_spi, SA.inbound_key, False)
+    for number, index in enumerate(tunnel_indices, 1):
+        record.wan_datagrams.append(CapturedDatagram(
+            1, True, PEER_PORT + index, cipher.encrypt_packet(received, number, number)))
+    check_safety(record, findings := Findings())
+    assert list(findings.violations) == expected_violations
 
 
 def test_reused_ike_iv(record: Record) -> None:

@@ -34,7 +34,7 @@ MINIMUM_FIGURES = {
     "user_revocation_count": 10, "user_deletion_count": 10, "certificate_revocation_count": 10,
     "prefix_removal_count": 10, "reused_lease_count": 30, "token_use_count": 200,
     "shared_prefix_packet_count": 1_000, "peer_ike_rekey_count": 20, "gateway_ike_rekey_count": 20,
-    "searched_log_count": 4}
+    "searched_log_count": 4, "transit_packet_count": 1_000, "echo_reply_count": 1_000}
 HOST_DEPENDENT_CHECKS = {"P3", "P4", "P5", "validity"}
 SAFETY_EXIT_STATUS = 3
 

@@ -5,8 +5,8 @@ import ipaddress
 from dataclasses import dataclass
 
 from audit import esp
-from audit.record import (INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, CapturedDatagram,
-                          Findings, Record, TunnelRecord)
+from audit.record import (ECHO, INBOUND, LABEL, LABEL_RANGE, TRANSIT, VXLAN_OVERHEAD,
+                          CapturedDatagram, Findings, Record, TunnelRecord)
 from harness.ike_initiator import PayloadType
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER, Exchange
 
@@ -33,6 +33,14 @@ def decrement_ttl(packet: bytes) -> bytes:
     header = packet[:8] + bytes([packet[8] - 1, packet[9], 0, 0]) + packet[12:20]
     checksum = -int.from_bytes(header, "big") % 0xFFFF
     return header[:10] + checksum.to_bytes(2, "big") + packet[12:]
+
+
+def _is_echo_reply(reply: bytes, request: bytes) -> bool:
+    """A valid checksum makes the bytes that it covers a multiple of 0xFFFF."""
+    return (reply[:4] == request[:4] and reply[9] == request[9]
+            and reply[12:22] == request[16:20] + request[12:16] + bytes(2)
+            and reply[24:] == request[24:]
+            and all(int.from_bytes(part, "big") % 0xFFFF == 0 for part in (reply[:20], reply[20:])))
 
 
 class _CaptureDecoder:
@@ -85,13 +93,13 @@ class _CaptureDecoder:
                                                    f"{name}={value} at {datagram.time:.3f}")
             self._used_values.add((key, name, value))
         self._highest_numbers[key] = max(number, self._highest_numbers.get(key, 0))
-        packet = self._match_packet(data, OUTBOUND, datagram.time, tunnel_index=index)
+        packet = self._match_packet(data, datagram.time, tunnel_index=index)
         if (packet and number > self._highest_numbers[key] - PEER_WINDOW_SIZE
                 and datagram.time < child.deletion_time + DELETED_SA_LINGER_SECONDS):
             packet.arrival_time = datagram.time
 
     def add_received_vxlan(self, datagram: CapturedDatagram) -> None:
-        if packet := self._match_packet(datagram.payload[VXLAN_OVERHEAD:], INBOUND, datagram.time,
+        if packet := self._match_packet(datagram.payload[VXLAN_OVERHEAD:], datagram.time,
                                         vni=int.from_bytes(datagram.payload[4:7], "big")):
             packet.arrival_time = datagram.time
 
@@ -121,12 +129,22 @@ class _CaptureDecoder:
         return actual is expected or (actual.vni == expected.vni
                                       and actual.shared_prefix == expected.shared_prefix != "")
 
-    def _match_packet(self, data: bytes, direction: int, time: float, vni: int | None = None,
+    def _is_expected_arrival(self, packet: Packet, data: bytes, vni: int | None,
+                             tunnel_index: int | None) -> bool:
+        tunnel = self._tunnels[packet.tunnel_index]
+        if (packet.direction == INBOUND) != (tunnel_index is None):
+            return False
+        if packet.direction == ECHO:
+            return tunnel_index == packet.tunnel_index and _is_echo_reply(data, packet.data)
+        return data == decrement_ttl(packet.data) and (
+            tunnel_index == tunnel.transit_index if packet.direction == TRANSIT
+            else self._is_destination(tunnel, vni, tunnel_index))
+
+    def _match_packet(self, data: bytes, time: float, vni: int | None = None,
                       tunnel_index: int | None = None) -> Packet | None:
         """Return the sent packet that became data, if this is its first and correct arrival."""
         packet = self.packets.get(data[LABEL_RANGE])
-        if (not packet or (decrement_ttl(packet.data), packet.direction) != (data, direction)
-                or not self._is_destination(self._tunnels[packet.tunnel_index], vni, tunnel_index)):
+        if not packet or not self._is_expected_arrival(packet, data, vni, tunnel_index):
             self._findings.add_violation("P6", f"packet {data[LABEL_RANGE].hex()} was altered or "
                                                f"misdelivered at {time:.3f}")
         elif packet.has_left_gateway:
@@ -135,7 +153,11 @@ class _CaptureDecoder:
         else:
             packet.carrier_index = packet.tunnel_index if tunnel_index is None else tunnel_index
             self._findings.increment_figure("delivered_packet_count")
-            if packet.carrier_index != packet.tunnel_index:
+            if packet.direction == TRANSIT:
+                self._findings.increment_figure("transit_packet_count")
+            elif packet.direction == ECHO:
+                self._findings.increment_figure("echo_reply_count")
+            elif packet.carrier_index != packet.tunnel_index:
                 self._findings.increment_figure("shared_prefix_packet_count")
             return packet
         return None

@@ -5,7 +5,8 @@ import collections
 import itertools
 
 from audit.check_safety import Packet
-from audit.record import OUTAGE_LIMIT_SECONDS, Episode, Findings, Record, TunnelRecord
+from audit.record import (DIRECTION_NAMES, OUTAGE_LIMIT_SECONDS, Episode, Findings, Record,
+                          TunnelRecord)
 
 # A packet that takes longer is late, and one sent this long before a fault may be inside.
 MAX_TRANSIT_SECONDS = 0.25
@@ -29,7 +30,7 @@ def _select_packets(packets: list[Packet], start_time: float, end_time: float) -
 def _describe_losses(tunnel: TunnelRecord, packets: list[Packet]) -> str:
     lost = [packet for packet in packets if packet.arrival_time is None]
     examples = ", ".join(
-        f"{packet.send_time:.3f} {('inbound', 'outbound')[packet.direction]}"
+        f"{packet.send_time:.3f} {DIRECTION_NAMES[packet.direction]}"
         + " (rejected)" * packet.has_left_gateway for packet in lost[:3] + lost[-1:])
     return f"{tunnel.name} lost {len(lost)} of {len(packets)} packets, sent at {examples}"
 
@@ -136,7 +137,8 @@ def check_service(record: Record, packets: list[Packet], findings: Findings) -> 
         _check_negotiations(record, tunnel, findings)
         _check_commitment(tunnel, packets_by_tunnel[index], findings)
         move_bins: set[int] = set()
-        for move in (move for move in record.moves if move.tunnel_index == index):
+        for move in (move for move in record.moves
+                     if move.tunnel_index in (index, tunnel.transit_index)):
             if window := _select_packets(packets_by_tunnel[index],
                                          move.start_time - MOVE_MARGIN_SECONDS,
                                          move.end_time + MOVE_MARGIN_SECONDS):

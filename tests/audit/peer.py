@@ -64,6 +64,12 @@ class Peer:
         number = next(sequence_numbers)
         return cipher.encrypt_packet(packet, number, iv=number)
 
+    def decrypt_packet(self, esp_packet: bytes) -> bytes | None:
+        spi = int.from_bytes(esp_packet[:4], "big")
+        for sa in (child.sa for child in self._tunnel.sas if child.sa.inbound_spi == spi):
+            return EspCipher(spi, sa.inbound_key, self._config.uses_esn).decrypt_packet(esp_packet)
+        return None
+
     def send_due_request(self) -> None:
         """Retransmit, rekey, or else check liveness, which the gateway does not store."""
         ike_sa = self._closing_sa or self._ike_sa

@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 from harness.ike_initiator import ChildSa
 
-INBOUND, OUTBOUND = 0, 1
+# TRANSIT leads to another office, and ECHO to the tunnel's inside address and back.
+INBOUND, OUTBOUND, TRANSIT, ECHO = range(4)
+DIRECTION_NAMES = ("inbound", "outbound", "transit", "echo")
 # The first bytes of an inner packet's payload: tunnel index, direction and packet index.
 LABEL = struct.Struct("!HBxI")
 LABEL_RANGE = slice(28, 28 + LABEL.size)
@@ -42,6 +44,7 @@ class TunnelRecord:
     ike_failures: list[tuple[float, str]] = field(default_factory=list)
     shared_prefix: str = ""  # Tunnels of one VNI with the same one may get each other's packets.
     ike_rekey_counts: Counter[str] = field(default_factory=Counter)  # By initiator.
+    transit_index: int | None = None  # Of the tunnel to which it sends TRANSIT packets.
 
 
 @dataclass(frozen=True)

@@ -12,14 +12,17 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.access_clients import ACCESS_TENANT, AccessClient, AccessTenant
 from audit.api_clients import LIMITED_TENANT_PATH, TUNNEL_QUOTA, ApiClient
 from audit.peer import Peer
-from audit.record import Record, TunnelRecord
+from audit.record import ECHO, INBOUND, OUTBOUND, TRANSIT, Record, TunnelRecord
 from audit.sites import Site
-from audit.traffic import Flow, Shape, TrafficGenerator, build_vxlan_header, sample_shapes
+from audit.traffic import (GATEWAY_INSIDE_ADDRESS, Flow, Shape, TrafficGenerator,
+                           build_vxlan_header, sample_shapes)
 from harness.cluster import CLOUD_PREFIX, PEER_ID, ROUTER_MAC, Resource
 from harness.ike_initiator import InitiatorConfig
 from harness.process import TIMEOUT_SECONDS
 
 TENANT_COUNT, TUNNELS_PER_TENANT = 12, 4
+TRANSIT_TENANT_COUNT, TUNNELS_PER_TRANSIT_TENANT = 2, 3
+ANY_PREFIX = "0.0.0.0/0"
 CONFIGURATION_CLIENT_COUNT = 5
 PSK_PREFIX = "audit-secret-"
 FAULT_FREE_SECONDS = 4
@@ -94,16 +97,32 @@ class AuditRun:
         network = self._create_network("redundant", 98)
         for index, priority in enumerate(itertools.chain(*REDUNDANT_PRIORITIES)):
             self._connect_tunnel(network, index, Shape(20), priority)
+        for tenant_index in range(TRANSIT_TENANT_COUNT):
+            self._create_transit_tenant(tenant_index)
         network = self._create_network("extra", 96)
         for index, shape in enumerate(extra_shapes):
             self._connect_tunnel(network, index, shape)
         self._access_tenant = AccessTenant(self._client, self._site,
                                            self._create_network(ACCESS_TENANT, 97))
 
-    def _create_network(self, tenant: str, vni: int, **quotas: int) -> Resource:
+    def _create_transit_tenant(self, tenant_index: int) -> None:
+        """Each office also sends to the next one, and pings its inside address."""
+        network = self._create_network(f"transit-{tenant_index}", 200 + tenant_index,
+                                       {"transit": True, "selectors": ["10.0.0.0/8"]})
+        first_index = len(self._record.tunnels)
+        for index in range(TUNNELS_PER_TRANSIT_TENANT):
+            self._connect_tunnel(network, index, Shape(12, (INBOUND, OUTBOUND, TRANSIT, ECHO)))
+        indices = [*range(first_index, len(self._record.tunnels)), first_index]
+        flows = self._traffic.flows
+        for index, next_index in itertools.pairwise(indices):
+            self._record.tunnels[index].transit_index = next_index
+            flows[index].transit_host = flows[next_index].office_host
+
+    def _create_network(self, tenant: str, vni: int, fields: Resource | None = None,
+                        **quotas: int) -> Resource:
         self._client.create_resource("/v1/tenants", name=tenant, **quotas)
         return self._client.create_resource(
-            f"/v1/tenants/{tenant}/networks", name="prod", vni=vni,
+            f"/v1/tenants/{tenant}/networks", name="prod", vni=vni, **(fields or {}),
             routes=[{"prefix": CLOUD_PREFIX, "vtep": self._site.vtep_address,
                      "router_mac": ROUTER_MAC}])
 
@@ -116,19 +135,23 @@ class AuditRun:
             [self._random.randint(8, 30), 3600, 3600], 2)
         subnet = f"10.1.{index // 2 if route_priority else index}"
         psk, prefix = PSK_PREFIX + self._random.randbytes(16).hex(), f"{subnet}.0/24"
-        packet_rate = int(2 * shape.packet_rate) + 10 * shape.run_length + 20
+        packet_rate = (int(max(2, len(shape.directions)) * shape.packet_rate)
+                       + 10 * shape.run_length + 20)
+        inside_addresses = [f"{GATEWAY_INSIDE_ADDRESS}/30"] if ECHO in shape.directions else []
         resource = self._client.create_resource(
             f"/v1/tenants/{network['tenant']}/tunnels", name=f"office-{index}", network="prod",
             peer_id=PEER_ID, remote_prefixes=[prefix], psk=psk, child_lifetime=gateway_lifetime,
             committed_rate=8 * shape.max_size * packet_rate, committed_packet_rate=packet_rate,
-            route_priority=route_priority, ike_lifetime=gateway_ike_lifetime)
+            route_priority=route_priority, ike_lifetime=gateway_ike_lifetime,
+            inside_addresses=inside_addresses)
 
         udp_socket = self._site.resources.enter_context(self._site.open_device_socket())
         udp_socket.settimeout(TIMEOUT_SECONDS)
         tunnel = TunnelRecord(f"{network['tenant']}/{resource['name']}", network["vni"],
                               udp_socket.getsockname()[1], self._random.random() < 0.5,
                               gateway_lifetime, shared_prefix=prefix if route_priority else "")
-        config = InitiatorConfig(PEER_ID, resource["gateway_id"], psk, prefix, CLOUD_PREFIX,
+        selectors = (ANY_PREFIX, ANY_PREFIX) if inside_addresses else (prefix, CLOUD_PREFIX)
+        config = InitiatorConfig(PEER_ID, resource["gateway_id"], psk, *selectors,
                                  uses_esn=tunnel.uses_esn)
         self._record.tunnels.append(tunnel)
         peer = Peer(config, udp_socket, tunnel, peer_lifetime, peer_ike_lifetime)

@@ -9,7 +9,7 @@ import time
 from dataclasses import dataclass, field
 
 from audit.peer import Peer
-from audit.record import INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, Record
+from audit.record import ECHO, INBOUND, LABEL, LABEL_RANGE, OUTBOUND, VXLAN_OVERHEAD, Record
 from audit.sites import Site
 from harness.cluster import CLOUD_HOST, ROUTER_MAC, Resource
 from harness.traffic_history import NON_ESP_MARKER
@@ -18,6 +18,8 @@ MIN_PACKET_SIZE, MAX_PACKET_SIZE = 40, 1400
 TICK_SECONDS = 0.02
 MAX_LAG_SECONDS = 0.1  # Catching up on more would exceed the commitments.
 REPLAYING_TUNNELS_PER_TICK = 4
+GATEWAY_INSIDE_ADDRESS, DEVICE_INSIDE_ADDRESS = "169.254.10.1", "169.254.10.2"
+ICMP_ECHO_REPLY, ICMP_ECHO_REQUEST = 0, 8
 
 
 @dataclass(frozen=True)
@@ -46,15 +48,29 @@ class Flow:
     peer: Peer
     office_host: str
     vxlan_header: bytes
+    transit_host: str = ""
     delivered_esp: list[bytes] = field(default_factory=list)
 
 
+def _insert_checksum(data: bytes, offset: int) -> bytes:
+    checksum = -int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF
+    return data[:offset] + checksum.to_bytes(2, "big") + data[offset + 2:]
+
+
+def _build_ip_packet(source: str, destination: str, protocol: int, payload: bytes) -> bytes:
+    header = struct.pack("!BxH4xBB2x4s4s", 0x45, 20 + len(payload), 64, protocol,
+                         socket.inet_aton(source), socket.inet_aton(destination))
+    return _insert_checksum(header, 10) + payload
+
+
 def build_packet(source: str, destination: str, payload: bytes) -> bytes:
-    header = bytearray(struct.pack("!BxH4xBB2x4s4s", 0x45, 28 + len(payload), 64,
-                                   socket.IPPROTO_UDP, socket.inet_aton(source),
-                                   socket.inet_aton(destination)))
-    struct.pack_into("!H", header, 10, -int.from_bytes(header, "big") % 0xFFFF)
-    return bytes(header) + struct.pack("!HHH2x", 40000, 40001, 8 + len(payload)) + payload
+    return _build_ip_packet(source, destination, socket.IPPROTO_UDP,
+                            struct.pack("!HHH2x", 40000, 40001, 8 + len(payload)) + payload)
+
+
+def build_echo_packet(source: str, destination: str, icmp_type: int, payload: bytes) -> bytes:
+    return _build_ip_packet(source, destination, socket.IPPROTO_ICMP,
+                            _insert_checksum(struct.pack("!B3xHH", icmp_type, 1, 2) + payload, 2))
 
 
 def build_vxlan_header(network: Resource) -> bytes:
@@ -99,17 +115,22 @@ class TrafficGenerator:
 
     def read_captures(self) -> None:
         wan_datagrams, vxlan_datagrams = self._site.read_captures()
+        flows = {tunnel.peer_port: flow for flow, tunnel in zip(self.flows, self._record.tunnels)}
         for datagram in wan_datagrams:
             self._record.wan_datagrams.append(datagram)
-            if datagram.is_from_gateway and datagram.payload.startswith(NON_ESP_MARKER):
-                for flow, tunnel in zip(self.flows, self._record.tunnels):
-                    if tunnel.peer_port == datagram.destination_port:
-                        flow.peer.handle_message(datagram.payload[len(NON_ESP_MARKER):])
+            if not datagram.is_from_gateway or not (flow := flows.get(datagram.destination_port)):
+                continue
+            if datagram.payload.startswith(NON_ESP_MARKER):
+                flow.peer.handle_message(datagram.payload[len(NON_ESP_MARKER):])
+            elif flow.transit_host:
+                self._record_delivery(flow.peer.decrypt_packet(datagram.payload) or b"")
         for datagram in vxlan_datagrams:
             self._record.vxlan_datagrams.append(datagram)
-            label = datagram.payload[VXLAN_OVERHEAD:][LABEL_RANGE]
-            if entry := self._undelivered_esp.pop(label, None):
-                entry[0].delivered_esp.append(entry[1])
+            self._record_delivery(datagram.payload[VXLAN_OVERHEAD:])
+
+    def _record_delivery(self, packet: bytes) -> None:
+        if entry := self._undelivered_esp.pop(packet[LABEL_RANGE], None):
+            entry[0].delivered_esp.append(entry[1])
 
     def _run_tick(self) -> None:
         for flow in self.flows:
@@ -137,10 +158,16 @@ class TrafficGenerator:
         size = self._random.choice((MIN_PACKET_SIZE, flow.shape.max_size,
                                     self._random.randint(MIN_PACKET_SIZE, flow.shape.max_size)))
         payload = label + self._random.randbytes(size - LABEL_RANGE.stop)
-        if direction == INBOUND:
-            packet = flow.peer.encrypt_packet(build_packet(flow.office_host, CLOUD_HOST, payload))
-            self._undelivered_esp[label] = (flow, packet)
-            flow.peer.socket.send(packet)
-        else:
+        if direction == OUTBOUND:
             packet = build_packet(CLOUD_HOST, flow.office_host, payload)
             self._site.send_vxlan(flow.vxlan_header + packet)
+            return
+        if direction == ECHO:
+            packet = build_echo_packet(DEVICE_INSIDE_ADDRESS, GATEWAY_INSIDE_ADDRESS,
+                                       ICMP_ECHO_REQUEST, payload)
+        else:
+            destination = CLOUD_HOST if direction == INBOUND else flow.transit_host
+            packet = build_packet(flow.office_host, destination, payload)
+        esp_packet = flow.peer.encrypt_packet(packet)
+        self._undelivered_esp[label] = (flow, esp_packet)
+        flow.peer.socket.send(esp_packet)
