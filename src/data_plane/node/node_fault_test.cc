@@ -9,9 +9,10 @@
 namespace ipsecgw {
 namespace {
 
-class NodeFaultTest : public testing::TestWithParam<std::uint64_t>, public NodeCluster {
+class NodeFaultTest : public testing::TestWithParam<std::tuple<DataPaths, std::uint64_t>>,
+                      public NodeCluster {
  public:
-  NodeFaultTest() : NodeCluster(static_cast<DataPaths>(GetParam() % 3), GetParam()) {}
+  NodeFaultTest() : NodeCluster(std::get<0>(GetParam()), std::get<1>(GetParam())) {}
 
   std::size_t draw_index(std::size_t count) {
     return random.generate_integer<std::uint32_t>() % count;
@@ -131,7 +132,10 @@ TEST_P(NodeFaultTest, NeverReusesNumberOrDeliversTwiceAndConverges) {
   EXPECT_EQ(sent_packets.back().id, last_id);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, NodeFaultTest, testing::Range<std::uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeFaultTest,
+                         testing::Combine(testing::Values(DataPaths::relay, DataPaths::direct,
+                                                          DataPaths::mixed),
+                                          testing::Range<std::uint64_t>(1, 13)));
 
 }  // namespace
 }  // namespace ipsecgw
