@@ -19,7 +19,7 @@ class Case:
     load_of: str = ""
     load_percent: int = 100
     # With "down", the load falls from packet_rate until the efficiency counts. With "full" it first
-    # rises to saturation. With "none" there is one trial.
+    # rises to saturation. With "none" it stays at packet_rate.
     search: str = "full"
     packet_size: int = 0  # 0 selects the sizes of shape.
     inbound_percent: int = 50

@@ -51,8 +51,16 @@ class LoadSearch:
         """
         rate = self._raise_until(
             first_rate, lambda trial: RISE_FACTOR * trial.packets_per_second < trial.offered_rate)
-        trials = [self._add_trial(factor * rate, self._seconds) for factor in (1, RISE_FACTOR)]
+        trials = [self._run_until_not_void(factor * rate) for factor in (1, RISE_FACTOR)]
         return self._attach_other_trials(max(trials, key=Measurement.compute_efficiency))
+
+    def measure_load(self, rate: float) -> Measurement:
+        return self._attach_other_trials(self._run_until_not_void(rate))
+
+    def _run_until_not_void(self, rate: float) -> Measurement:
+        """A stall in the second case of a ratio would raise that ratio."""
+        self._test_load(rate, self._seconds, has_failed=lambda _: True)
+        return self._trials[-1]
 
     def _raise_until(self, rate: float, is_saturated: Callable[[Measurement], bool]) -> float:
         """Return the highest rate that the gateway delivered."""

@@ -36,8 +36,6 @@ def run_case(case: Case, seed: int, report_trial: Callable[[Measurement], None],
         if case.system == "dpdk_memory":
             return measure_from_memory(testbed, seed)
         session = TrafficSession(GATEWAYS[case.system](testbed), seed, profile_path)
-        if case.search == "none":
-            return session.run_trial(case.packet_rate, case.seconds)
 
         def run_trial(packet_rate: int, seconds: float) -> Measurement:
             trial = session.run_trial(packet_rate, seconds)
@@ -45,6 +43,8 @@ def run_case(case: Case, seed: int, report_trial: Callable[[Measurement], None],
             return trial
 
         search = LoadSearch(run_trial, case.seconds)
+        if case.search == "none":
+            return search.measure_load(case.packet_rate)
         if case.search == "down":
             return search.lower_until_counted(case.packet_rate)
         return (search.find_highest_counted_load(case.packet_rate) if case.system == "ipsecgw"

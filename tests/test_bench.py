@@ -82,6 +82,11 @@ def test_competitor_is_measured_at_saturation_whatever_its_delay() -> None:
     assert run.packets_per_second == 700_000
 
 
+def test_second_case_of_a_ratio_repeats_void_trials() -> None:
+    run = make_search(1000, 1000, stalled_trial_count=2).measure_load(900)
+    assert run.cpu.stolen_cores == 0 and len(run.other_trials) == 2
+
+
 def test_receive_work_on_wrong_side_is_found() -> None:
     begin = FrameCounts(0, 0, 0)
     assert find_misplaced_work(begin, FrameCounts(1000, 1000, 1005)) == []
