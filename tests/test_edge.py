@@ -1,19 +1,31 @@
 """Both data paths over IPv4 and IPv6, raw ESP, and changes of routes and neighbors."""
 
 import contextlib
+import ctypes
 import signal
+import socket
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, scrape_metrics
+from harness.process import wait_until
 from harness.routed_site import WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import build_udp_packet
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
 FRAGMENTED_PAYLOAD_SIZE = 3000
+BPF_TCX_INGRESS = 46
 
 for_each_ip_version = pytest.mark.parametrize("ip_version", [4, 6])
+
+
+def count_ingress_programs(interface: str) -> int:
+    program_count = ctypes.c_uint32()
+    assert ctypes.CDLL("libbpf.so.1").bpf_prog_query(
+        socket.if_nametoindex(interface), BPF_TCX_INGRESS, 0, None, None,
+        ctypes.byref(program_count)) == 0
+    return program_count.value
 
 
 def kill_receiving_frontend(site: RoutedSite) -> None:
@@ -93,8 +105,12 @@ def test_direct_path_follows_routes_and_neighbors(tmp_path: Path, resources: con
     site.check_round_trip(1372)
 
 
-def test_sibling_steers_after_front_end_dies(tmp_path: Path,
-                                             resources: contextlib.ExitStack) -> None:
+def test_sibling_steers_and_last_program_leaves_with_it(tmp_path: Path,
+                                                        resources: contextlib.ExitStack) -> None:
+    def count_programs() -> int:
+        return site.gateway.call_function(
+            lambda: sum(map(count_ingress_programs, ("wan0", "vtep0"))))
+
     site = RoutedSite(tmp_path, resources, ip_version=4, queue_count=1, data_path="direct")
     site.connect_peer()
     site.check_round_trip()
@@ -103,3 +119,8 @@ def test_sibling_steers_after_front_end_dies(tmp_path: Path,
 
     with site.block_relay():
         site.check_round_trip()
+    assert count_programs() > 0
+
+    kill_receiving_frontend(site)
+
+    wait_until(lambda: count_programs() == 0, "the programs are detached")
