@@ -1,6 +1,7 @@
 """A tenant at every documented limit changes its configuration, and the others do not notice."""
 
 import contextlib
+import ipaddress
 import itertools
 import json
 import subprocess
@@ -12,8 +13,9 @@ from pathlib import Path
 import pytest
 
 from bench.api_calls import ApiConnection
-from harness.cluster import Cluster, Resource
-from harness.large_tenant import LargeTenant, Update
+from harness.cluster import CLOUD_PREFIX, Cluster
+from harness.large_tenant import (ROUTE_COUNT, SELECTOR_COUNT, TUNNEL_COUNT, LargeTenant, Update,
+                                  call_api)
 from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION
 
 pytestmark = pytest.mark.acceptance
@@ -65,7 +67,7 @@ def run_scenario(cluster: Cluster, scenario: str, report_path: Path) -> Iterator
 
 
 def measure_during_updates(cluster: Cluster, tenant: LargeTenant, scenario: str,
-                           report_path: Path) -> Resource:
+                           report_path: Path) -> None:
     updates = tenant.list_updates()
     connections = [connection for token in tenant.tokens[:CONCURRENT_REQUEST_COUNT]
                    for connection in connect_to_controllers(cluster, token)]
@@ -82,23 +84,51 @@ def measure_during_updates(cluster: Cluster, tenant: LargeTenant, scenario: str,
     print(f"applied updates of the tenant and of an operator: {applied_counts}")
     assert min(applied_counts) >= len(updates)
     tenant.check_connections(connections[-1])
-    report: Resource = json.loads(report_path.read_text())
-    assert report["refused_tunnel_count"] == 0
-    return report
+
+
+def measure_during_rekeys(cluster: Cluster, scenario: str, report_path: Path) -> None:
+    """The /31 routes divide the devices' remote subnet, so each child SA gets them as selectors."""
+    operator, stop_event = connect_to_controllers(cluster)[0], threading.Event()
+    prefixes = [*map(str, ipaddress.ip_network(CLOUD_PREFIX).subnets(new_prefix=31)),
+                *(f"fd00:0:{index:x}::/48" for index in range(ROUTE_COUNT))]
+    with run_scenario(cluster, scenario, report_path):
+        threading.Timer(DURATION_SECONDS - 1, stop_event.set).start()
+        networks = call_api(operator, "GET", "/v1/networks?limit=1000")["items"]
+        # They belong to the first tenant of the scenario.
+        updates = [(f"/v1/tenants/{network['tenant']}/networks/{network['name']}",
+                    {"routes": [{**network["routes"][0], "prefix": prefix}
+                                for prefix in prefixes[:route_count]]})
+                   for route_count in (SELECTOR_COUNT, ROUTE_COUNT) for network in networks
+                   if network["tenant"].endswith("-0")]
+        assert send_updates(operator, updates, 0, stop_event) >= 15
+
+
+def check_reports(directory: Path) -> None:
+    steady_report, fault_report = (json.loads((directory / name).read_text())
+                                   for name in ("steady.json", "node_death.json"))
+    assert steady_report["loss_ratio"] == 0
+    assert steady_report["p99_delay_us"] < 20_000
+    assert fault_report["failed_over_tunnel_count"] > 0
+    assert fault_report["max_outage_ms"] < 1000
+    for report in (steady_report, fault_report):
+        assert report["false_eviction_count"] == report["refused_tunnel_count"] == 0
 
 
 def test_other_tenants_do_not_notice(new_cluster: Cluster, tmp_path: Path) -> None:
     new_cluster.run_json("cluster up", nodes=5)
     with contextlib.ExitStack() as resources:
         tenant = LargeTenant(connect_to_controllers(new_cluster)[0], resources)
-        steady_report = measure_during_updates(new_cluster, tenant, SCENARIO,
-                                               tmp_path / "steady.json")
-        fault_report = measure_during_updates(new_cluster, tenant, SCENARIO + NODE_DEATH,
-                                              tmp_path / "node_death.json")
+        measure_during_updates(new_cluster, tenant, SCENARIO, tmp_path / "steady.json")
+        measure_during_updates(new_cluster, tenant, SCENARIO + NODE_DEATH,
+                               tmp_path / "node_death.json")
+    check_reports(tmp_path)
 
-    assert steady_report["loss_ratio"] == 0
-    assert steady_report["p99_delay_us"] < 20_000
-    assert steady_report["false_eviction_count"] == 0
-    assert fault_report["failed_over_tunnel_count"] > 0
-    assert fault_report["max_outage_ms"] < 1000
-    assert fault_report["false_eviction_count"] == 0
+
+def test_other_tenants_do_not_notice_devices_that_respond(new_cluster: Cluster,
+                                                          tmp_path: Path) -> None:
+    new_cluster.run_json("cluster up", nodes=5)
+    scenario = SCENARIO.replace("groups:", f"""groups:
+  - {{name: responding, count: {TUNNEL_COUNT}, tenants: 1, committed_rate: 10 kbit/s}}""")
+    measure_during_rekeys(new_cluster, scenario, tmp_path / "steady.json")
+    measure_during_rekeys(new_cluster, scenario + NODE_DEATH, tmp_path / "node_death.json")
+    check_reports(tmp_path)
