@@ -75,9 +75,7 @@ std::optional<PacketResult> DecryptionStage::handle_inside_packet(HostedTunnel& 
       const Bytes reply = is_from_subnet ? build_echo_reply(bytes, info) : Bytes();
       if (reply.empty()) return make_unexpected(DropReason::no_route);
       count_packet(tunnel, bytes.size());
-      if (tunnel.icmp_error_limiter.take_tokens(context_.current_time)) {
-        encryption_.encrypt_generated_packet(tunnel, reply);
-      }
+      queue_reply(tunnel, reply);
       return bytes.size();
     }
     // The selectors admit the subnet, but its addresses may belong to another tunnel or to a VM.
@@ -121,10 +119,26 @@ bool DecryptionStage::send_error_to_peer(HostedTunnel& tunnel, const IcmpError& 
   if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) {
     return false;
   }
-  if (tunnel.icmp_error_limiter.take_tokens(context_.current_time)) {
-    encryption_.encrypt_generated_packet(tunnel, reply);
-  }
+  queue_reply(tunnel, reply);
   return true;
+}
+
+void DecryptionStage::queue_reply(HostedTunnel& tunnel, ByteSpan reply) {
+  if (!tunnel.icmp_error_limiter.take_tokens(context_.current_time)) return;
+  if (replies_.size() == max_reply_count) {
+    return context_.count_drop(tunnel, DropReason::ledger_backlog_full);
+  }
+  replies_.push_back({context_.ledger.get_required_round(), tunnel.index,
+                      tunnel.ownership.get_acquired_epoch(), Bytes(reply.begin(), reply.end())});
+}
+
+std::optional<DecryptionStage::Reply> DecryptionStage::pop_committed_reply() {
+  if (replies_.empty() || replies_.front().round > context_.ledger.get_committed_round()) {
+    return std::nullopt;
+  }
+  Reply reply = std::move(replies_.front());
+  replies_.pop_front();
+  return reply;
 }
 
 void DecryptionStage::count_packet(HostedTunnel& tunnel, std::size_t size) {

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "data_plane/node/packet_path/encryption_stage.h"
+#include <deque>
+
+#include "data_plane/node/packet_path/delivery_stage.h"
 
 namespace ipsecgw {
 
@@ -10,9 +12,18 @@ class DecryptionStage {
  public:
   using ResultHandler = absl::FunctionRef<void(HostedTunnel&, const Packet&, const PacketResult&)>;
 
-  // Every argument must outlive this object. encryption takes the ICMP errors.
-  DecryptionStage(StageContext& context, DeliveryStage& delivery, EncryptionStage& encryption)
-      : context_(context), delivery_(delivery), encryption_(encryption) {}
+  // An ICMP message to the peer. It waits for the mark of its cause, as a delivery does, or the
+  // next owner could answer a replay of that packet.
+  struct Reply {
+    LedgerRound round = 0;
+    TunnelIndex tunnel_index = 0;
+    Epoch epoch = 0;
+    Bytes bytes;
+  };
+
+  // Every argument must outlive this object.
+  DecryptionStage(StageContext& context, DeliveryStage& delivery)
+      : context_(context), delivery_(delivery) {}
 
   // tunnel is forwarding and has an egress, and !is_full(). An AES-CBC packet is deferred: its
   // bytes must stay valid until finish_deferred_packets(), which gives its result.
@@ -20,6 +31,7 @@ class DecryptionStage {
   [[nodiscard]] bool is_full() const { return deferred_count_ == deferred_packets_.size(); }
   // Requires that the context's CBC jobs have run.
   void finish_deferred_packets(ResultHandler handle_result);
+  [[nodiscard]] std::optional<Reply> pop_committed_reply();
 
  private:
   struct DeferredPacket {
@@ -31,6 +43,7 @@ class DecryptionStage {
   // Twice the lanes of AVX-512. A tunnel can exceed its share by this many packets, because they
   // are charged after their verification.
   static constexpr std::size_t max_deferred_count = 32;
+  static constexpr std::size_t max_reply_count = 4096;
 
   [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                          const esp::ExpectedIcv* icv);
@@ -43,11 +56,12 @@ class DecryptionStage {
   // Returns false if cause permits no ICMP error, or if no SA carries it.
   bool send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                           const esp::InnerPacket& cause);
+  void queue_reply(HostedTunnel& tunnel, ByteSpan reply);
   void count_packet(HostedTunnel& tunnel, std::size_t size);
 
   StageContext& context_;
   DeliveryStage& delivery_;
-  EncryptionStage& encryption_;
+  std::deque<Reply> replies_;
   PacketBuffer<> fragments_;
   std::size_t deferred_count_ = 0;
   std::array<DeferredPacket, max_deferred_count> deferred_packets_;

@@ -59,11 +59,7 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
 }
 
 void EncryptionStage::encrypt_generated_packet(HostedTunnel& tunnel, ByteSpan packet) {
-  const PacketResult result =
-      encrypt_packet(tunnel, {.bytes = packet,
-                              .ingress = tunnel.egress.get_egress().frontend,
-                              .tunnel_index = tunnel.index,
-                              .vni = tunnel.settings.vni});
+  const PacketResult result = encrypt_packet(tunnel, make_generated_packet(tunnel, packet));
   if (!result) context_.count_drop(tunnel, result.error());
 }
 

@@ -190,13 +190,11 @@ void PacketPath::charge_result(HostedTunnel& tunnel, const Packet& packet,
   }
 }
 
-// An ICMP error about a deferred packet adds a further job.
 void PacketPath::finish_cbc_packets() {
-  while (!context_.cbc_jobs.empty()) {
-    CbcHmacKey::run_jobs(context_.cbc_jobs);
-    context_.cbc_jobs.clear();
-    decryption_.finish_deferred_packets(std::bind_front(&PacketPath::charge_result, this));
-  }
+  if (context_.cbc_jobs.empty()) return;
+  CbcHmacKey::run_jobs(context_.cbc_jobs);
+  context_.cbc_jobs.clear();
+  decryption_.finish_deferred_packets(std::bind_front(&PacketPath::charge_result, this));
 }
 
 void PacketPath::resume_packets(TunnelIndex index) {
@@ -210,6 +208,12 @@ void PacketPath::resume_unless_acquiring(TunnelIndex index) {
 
 void PacketPath::handle_commit() {
   while (const auto index = encryption_.pop_unblocked_tunnel()) resume_unless_acquiring(*index);
+  while (const auto reply = decryption_.pop_committed_reply()) {
+    const HostedTunnel* tunnel = tunnels_.find_tunnel(reply->tunnel_index);
+    if (tunnel == nullptr || tunnel->ownership.get_acquired_epoch() != reply->epoch) continue;
+    const Packet packet = make_generated_packet(*tunnel, reply->bytes);
+    readmit_packets(tunnel->index, {&packet, 1});
+  }
 }
 
 void PacketPath::finish_egress_switch(TunnelIndex index) {

@@ -16,6 +16,7 @@
 #pragma once
 
 #include "data_plane/node/packet_path/decryption_stage.h"
+#include "data_plane/node/packet_path/encryption_stage.h"
 #include "data_plane/node/tunnel_table.h"
 #include "data_plane/rate_control/rate_enforcer.h"
 
@@ -41,8 +42,8 @@ class PacketPath {
   // reports is a list of PathMtuReport.
   void add_path_mtu_reports(ByteSpan reports) { context_.path_mtus.add_reports(reports); }
 
-  // Encrypts what waited for sequence numbers that have committed. Call it before any further
-  // packet is processed, or that packet could overtake them.
+  // Encrypts what waited for sequence numbers or marks that have committed. Call it before any
+  // further packet is processed, or that packet could overtake them.
   void handle_commit();
   // Sends all output but the plaintext whose marks have yet to commit.
   [[nodiscard]] PacketOutput::FlushResult flush_output() { return delivery_.flush_output(); }
@@ -85,7 +86,7 @@ class PacketPath {
   EgressSwitches egress_switches_{context_.output};
   DeliveryStage delivery_{context_};
   EncryptionStage encryption_{context_, delivery_, egress_switches_};
-  DecryptionStage decryption_{context_, delivery_, encryption_};
+  DecryptionStage decryption_{context_, delivery_};
   std::vector<ClassifiedPacket> batch_;
   std::vector<TunnelIndex> paused_tunnels_;
 };

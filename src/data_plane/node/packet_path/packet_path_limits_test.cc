@@ -101,6 +101,30 @@ TEST_P(PacketPathLimitsTest, SendsNoIcmpErrorAboutAnIcmpError) {
   EXPECT_THAT(collect_delivered_ids(), SizeIs(1));
 }
 
+TEST_P(PacketPathLimitsTest, RepliesToThePeerOnlyAfterTheMarkCommits) {
+  place_tunnel(worker);
+  isolate_from_nodes(0);
+  send_from_peer(make_udp_packet("10.1.0.1:1", "10.2.0.1:2", test_mtu));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.peer_datagrams, IsEmpty());
+
+  heal_network();
+  loop.run_for(50ms);
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
+}
+
+TEST_P(PacketPathLimitsTest, WaitingReplyFollowsAMove) {
+  place_tunnel(worker);
+  for (int index = 0; index < 80; ++index) {
+    loop.post_delayed_task(index * 50us, [this] {
+      send_from_peer(make_udp_packet("10.1.0.1:1", "10.2.0.1:2", test_mtu));
+    });
+  }
+  move_tunnel(get_worker(1));
+  loop.run_for(50ms);
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(80));
+}
+
 TEST_P(PacketPathLimitsTest, EncryptsIcmpErrorThatACbcBatchCauses) {
   proto::ChildSaParameters& parameters = *sa.mutable_parameters();
   parameters.set_cipher(proto::ESP_CIPHER_AES_CBC_SHA256);

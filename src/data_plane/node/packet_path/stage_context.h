@@ -25,6 +25,14 @@ using PacketResult = Expected<std::size_t, DropReason>;
   return {traffic_class, packet.is_expedited, packet.bytes.size()};
 }
 
+// Describes an outbound packet that the worker has made.
+[[nodiscard]] inline Packet make_generated_packet(const HostedTunnel& tunnel, ByteSpan bytes) {
+  return {.bytes = bytes,
+          .ingress = tunnel.egress.get_egress().frontend,
+          .tunnel_index = tunnel.index,
+          .vni = tunnel.settings.vni};
+}
+
 // Whether routers may fragment the outer packet, which copies DF (RFC 4301, section 8.1). An IPv6
 // host cannot be asked to send less than min_ipv6_mtu.
 [[nodiscard]] inline bool allows_outer_fragmentation(ByteSpan packet) {
