@@ -73,3 +73,59 @@ failures beside 0.2.0.
 | Nodes of 0.2.0 do not check sources under nested prefixes, and the API accepts those during an upgrade | Open. The packets stay within one tenant's network |
 
 The later change to the flood filter, which added four tests, was read only before it was committed.
+
+## Second review: the direct path, standbys and shared commitments
+
+Another language model that wrote none of the changes read the changed checks and the benchmark from 3dc050c on, and compared the test
+names of both versions. It ran the tests that it repaired, and the audit (`promise-audit.md`). Nobody reviewed its own repairs.
+
+### Weaker checks that remain
+
+| Check | Change | Consequence |
+|---|---|---|
+| `node_death`, `fast_move` | They now set the nodes' capacities too, on both paths, because the direct path's calibration refuses them | Traffic and limits are the same. They are no evidence that a calibrated pool admits these tunnels. `node_death` states about 2.6 times a direct node's calibrated packet rate |
+| `full_scale` | It names the direct path | `make acceptance` no longer runs it on the relay |
+| Minimum `loss_ratio` of an untimed scenario | It applies only if the generator sent 99% | On a slow host, `make test` can pass `full_pool` without overload. The timed variant still requires both |
+| Simulator seeds | The same number now covers three kinds of cluster, and half of the crashes close their connections | The relay has a third of its former seeds. The enumerations run only on the relay |
+| `RejectsCorruptedIpv4HeaderAndVxlanPayload` | Removed with the AF_XDP edge | The steering program's check of the IPv4 header has a test. But the direct path does not verify VXLAN's UDP checksum, which `security.md` now says |
+| Frames from a bond's member | Removed with the XDP program | No test runs the direct path on a bond, although `configuration.md` permits it |
+
+### Weaker checks that were restored
+
+| Check | Fault | Repair |
+|---|---|---|
+| `NodeFaultTest` | The relay had 4 of its 12 seeds | Each of the three modes has all 12 |
+| `test_edge.py` | Nothing checked that a killed front end leaves no program attached | It counts the interfaces' programs |
+| `test_large_tenant.py` | The rewritten tenant is larger, but its devices ignore requests. The 1,000 devices that answer each change of selectors were gone | A second test has them, with the same limits |
+| The benchmark's void trials | Only this gateway's search repeated them. A stall of `ipsec-secgw` or of `fan_out_4` could raise a ratio | Both cases of a ratio repeat them, except those from memory |
+
+### All other changes
+
+| Change | Verdict |
+|---|---|
+| Restore tests pass `--revive all` | As strict. That is the former behavior, and the new default has its own test and an asserted refusal |
+| `test_apply.py` allows password hashes in an operator's export | A change of design. The password itself is still refused there, and a tenant's export has the former check |
+| The change-over with keepalived declares four restarts as faults | A new test, and `operations.md` states that loss. It bounds each by 3 s, not by the documented tens of milliseconds. The other upgrade tests declare none |
+| `check_data_path()` counts bytes on the relay | A new check, which can fail on either path |
+| The two retargeted mutants | They remove the same conditions in the renamed files |
+| The refusal of AF_XDP without addresses | Moved to `test_direct_cluster.py` |
+| Field case 10's NAT zeroes the UDP checksum | Sound. Its stateless rule corrupted a zero checksum, which RFC 3948 recommends. The other interop tests keep the checksums |
+| `test_kernel_esp.py` allows one protocol error for each dummy packet | Sound. Linux's `esp_input_done2()` returns `-EINVAL` for a dummy, and `xfrm_input()` counts every negative result as that error. Only a lost dummy could conceal a wrong ICV |
+| The audit's partitions spare metrics | Stricter otherwise: no new connection works, and the outage includes the injector's start. Nothing in a local audit reads the metrics |
+| The generator reads on a timer | As exact. Every transport gives kernel timestamps, from which delays and outages are computed |
+| A test packet's filler is a window of one text | As strict in practice. Every byte is still compared, and 1 in 32,768 pairs of packets has the same filler |
+| `test_kernel_drops_flood...` expects `worker_rate_limit` on the direct path | As strict. That is the steering program's reason, and the bound is the same |
+| `test_inner_packets.py` flushes the router's IPv6 cache; `test_edge.py` sets the route's MTU on the nodes | Sound. Both follow from which machine sends |
+| `ScaleRunTest`: a failover acquires at the eviction, not after it | A change of design, and still exact |
+| Tests of the backlog clock, the path selector and zero-copy | Removed with their mechanisms |
+| `frontend_loss`, the simulator's monitors, the rollback, and tests that run on both paths | Stricter |
+
+### The benchmark
+
+| Question | Answer |
+|---|---|
+| Is all of the gateway's CPU time counted? | Its processes, etcd, its NAPI threads and `ksoftirqd` are. Interrupts on an idle core and `kworker` threads are not. They would raise `unattributed_cores`, which is reported and was negative |
+| Is `ipsec-secgw` treated fairly? | Yes on `mixed`. It needs to meet no limit on loss or delay, and has a quarter of the tunnels, no VXLAN and no replay check |
+| And on `bulk`? | This gateway's links carry a run as one GSO frame in both directions. AF_XDP cannot, so `ipsec-secgw` gets single frames. The ratio includes that offload, and needs a network that keeps runs together |
+| Are trials hidden? | No. Each is printed and is in `summary.json`. A figure comes from the first of up to 14 falling loads that counts for 0.7 s and then for 3 s, so it may not count every time |
+| Do the ratios follow their definitions? | Yes. The worker from memory runs its witnesses on its own thread, so it pays for the ledger's code but not for its system calls |
