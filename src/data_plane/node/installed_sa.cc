@@ -81,8 +81,10 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
     if (!window.accept_number(number)) return make_unexpected(DropReason::replayed);
     counters_.inbound_byte_count += packet.size();
     if (number == window.get_highest_number()) {
+      bool has_new_peer = false;
       // Only a NAT can move a peer without IKE, and raw ESP crosses none (RFC 7296, section 2.23).
       if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
+        has_new_peer = source != ike_peer_ && source != counters_.observed_peer;
         counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
         if (counters_.observed_peer.port != 0) [[unlikely]] {
           unverified_credit_ = std::min(
@@ -90,6 +92,10 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
         }
       }
       ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
+      // Further changes do not extend the wait, or a peer that alternates ports would get nothing.
+      if (has_new_peer && peer_round_ <= ledger.get_committed_round()) [[unlikely]] {
+        peer_round_ = ledger.get_required_round();
+      }
     }
   }
   if (!inner_packet) return make_unexpected(to_drop_reason(inner_packet.error()));
@@ -133,7 +139,9 @@ OutboundState InstalledSa::prepare_outbound(LedgerReplicator& ledger) {
     committed_limit_ = requested_limit_;
     reserve_outbound_numbers(ledger);
   }
-  return number < committed_limit_ ? OutboundState::ready : OutboundState::awaiting_commit;
+  return number < committed_limit_ && peer_round_ <= ledger.get_committed_round()
+             ? OutboundState::ready
+             : OutboundState::awaiting_commit;
 }
 
 void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,

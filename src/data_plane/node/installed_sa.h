@@ -15,7 +15,7 @@ class ChildSa;
 
 enum class OutboundState : std::uint8_t {
   ready,
-  awaiting_commit,  // The next number is usable once get_reservation_round() has committed.
+  awaiting_commit,  // The next packet can be sent once get_awaited_round() has committed.
   exhausted,        // The sequence number or the IV would wrap.
 };
 
@@ -58,7 +58,11 @@ class InstalledSa {
     return outbound_.get_packet_size(inner_size);
   }
   [[nodiscard]] std::size_t get_payload_offset() const { return outbound_.get_payload_offset(); }
-  [[nodiscard]] LedgerRound get_reservation_round() const { return reservation_round_; }
+  [[nodiscard]] LedgerRound get_awaited_round() const {
+    return counters_.next_outbound_number < committed_limit_
+               ? peer_round_
+               : std::max(reservation_round_, peer_round_);
+  }
   [[nodiscard]] bool is_outbound_enabled() const { return is_outbound_enabled_; }
   [[nodiscard]] bool can_send(const IpPacketInfo& packet) {
     return is_outbound_enabled_ && (packet.is_fragment ? admit_outbound_fragment(packet)
@@ -116,6 +120,8 @@ class InstalledSa {
   esp::SequenceNumber requested_limit_ = 0;  // It commits in reservation_round_.
   esp::SequenceNumber committed_limit_ = 0;
   LedgerRound reservation_round_ = 0;
+  // Commits a new observed_peer. To a failed owner, a replay of its successor's packet looks new.
+  LedgerRound peer_round_ = 0;
   Epoch first_epoch_;
   Epoch epoch_ = 0;  // Of the latest registration.
   LedgerHandle ledger_handle_{};

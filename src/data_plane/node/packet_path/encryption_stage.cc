@@ -29,7 +29,7 @@ PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet&
   if (state == OutboundState::exhausted) {
     return make_unexpected(DropReason::sequence_range_exhausted);
   }
-  reservation_waiters_.add_waiter(sa->get_reservation_round(), tunnel.index);
+  reservation_waiters_.add_waiter(sa->get_awaited_round(), tunnel.index);
   return context_.hold_packet(tunnel, packet);
 }
 

@@ -272,6 +272,29 @@ TEST_P(PacketPathTest, PeerEndpointFollowsOnlyPacketsThatAdvanceTheMark) {
   EXPECT_EQ(to_endpoint(get_status().observed_peer()), expected_peer);
 }
 
+TEST_P(PacketPathTest, SendsToANewEndpointOnlyAfterItsMarkCommits) {
+  place_tunnel(worker);
+  isolate_from_nodes(0);
+  send_esp(1, make_inbound_packet(1), "203.0.113.1:1000");
+  send_outbound(1);
+  EXPECT_THAT(collect_sent_packets(), IsEmpty());
+
+  heal_network();
+  loop.run_for(50ms);
+  ASSERT_THAT(edge.peer_datagrams, SizeIs(1));
+  EXPECT_EQ(probe_peer_endpoint(), make_endpoint("203.0.113.1:1000"));
+}
+
+TEST_P(PacketPathTest, PeerThatAlternatesPortsKeepsReceiving) {
+  place_tunnel(worker);
+  for (PacketId id = 1; id <= 1000; ++id) {
+    send_esp(id, make_inbound_packet(id), id % 2 == 0 ? "203.0.113.1:1000" : "203.0.113.1:1001");
+    send_outbound(id);
+    loop.run_for(20us);
+  }
+  EXPECT_GT(edge.peer_datagrams.size(), 900);
+}
+
 TEST_P(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
   place_tunnel(worker);
   const std::string_view source = "198.51.100.77:1000";
