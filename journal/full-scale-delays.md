@@ -105,3 +105,40 @@ shorter timeout. Detection and the one store write per tunnel take about equally
 | **Worst outage** | **460** | **430** | **575** |
 | `activated`: its last tunnel is stored as active | 509 | 533 | 684 |
 | `reassigned`: every tunnel has a fallback again | 611 | 632 | 835 |
+
+## The direct path, with standbys
+
+Each row is one run with a fresh seed, on a 32-vCPU EPYC VM that ran nothing else. No run lost a packet in a move. Outages are those of the three nodes and the scheduler.
+
+| Path and change | Stolen cores | Worst bin | Outages, ms | p99 pause, ms | Drain, s | Setups/s | Verdict |
+|---|---|---|---|---|---|---|---|
+| Relay, without standbys | 2 | 79% | At most 841 | 11.4 | 10.8 | 1,307 | **P4**, and void |
+| Direct, without standbys | 0.5 | 96.5% | 1,304, 572, 1,082, **4,090** | 5.6 | 7.8 | 1,635 | **P3, P5**, and two false evictions during the setup |
+| Standbys, and 17 cores for nodes | 0.2 | 95.4% | 1,775, 225, 337, 319 | 4.8 | 11.6 | 1,050 | Passed |
+| The same | 0.3 | 97.6% | 185, 202, 449, 259 | 4.2 | 9.6 | 1,229 | Passed |
+| No starvation of deadlines or of the drain's planning | 0.5 | 94.8% | 290, 222, 496, 1,597 | 5.3 | 7.4 | 1,012 | Every promise held. **953 overlapping rekeys** of the required 1,000 |
+| Also the final [pacing of IKE timeouts](power-loss-recovery.md) | 0.3 | 95.9% | 149, 194, 596, 1,838 | 4.4 | 9.4 | 1,092 | Passed |
+
+**A bin falls when a thread on the packet's way waits over 10 ms.** The relay's one slow bin was in a move of the 1 Gbit/s tunnel, on a VM that stalled for 770 ms in all.
+The direct path has no front end's thread on that way, and no bin of it fell. The 0% of release 0.2.0 did not recur, and is unexplained.
+
+**The cores were divided for the relay.** A direct node also sends its packets. The edge used 5 to 7 of its 13 cores while the probes after a fault took the nodes to 12.6 of 13.
+A direct cluster now gives the edge 9. The three outages of 1.6 to 1.8 s hit busy nodes that had not failed. In the first, the nodes used up to 16 of their 17 cores.
+The two after the scheduler's kill came with shed packets, and were not traced. Those runs also have other changes of the same day, such as a batch interval of 400 µs.
+
+**The count of overlapping rekeys is a race** between a device's rekey and the move that the tool requests next. It ranged from 953 to 1,338 of 1,500.
+
+**A reconnect storm starved deadlines.** A shard ran overdue tunnels only while none was ready. The activations after the kill in the storm were stored after 10.5 and 22 s,
+and a move's resends wait in the same queue. Every fourth step now goes to a tunnel that is 100 ms overdue, and the activations took 5.9 and 3.8 s.
+
+**Two more runs failed at their start.** Siblings killed a front end that had opened its watchdog and not yet logged its start. It read the interfaces' speeds there,
+which needs the lock that 400 starting nodes hold. It now reads them first.
+
+**Setups depend on the pool's size.** With 30 nodes and no division of cores, the same 60,000 tunnels connected at 5,089 and 5,620 a second with backups and claims,
+so those are not the main limit here. With 400 nodes, each controller's loop ran 60% of the time and waited 30% for one of the control plane's six cores.
+With standbys and 30 nodes, huge pages for a controller's heap gave 4,505 and 5,086 against 4,063 and 4,226, in alternation, for about 1 KiB more per tunnel.
+
+**The drain** of 7.8 s was about 1.5 s of planning, 4 s of moves and 2.3 s of witness changes. Those start only when the whole plan is stored, because a drain counts only then.
+
+**Idle workers** take 3.4 to 3.8 cores in all, and the nodes' other threads 1.3. Not tried: sending a heartbeat with the answer to a mutual witness, which would also make all nodes wake up together.
+A wrong guess was that ledger resends feed an overload: they were under 0.3% of the datagrams.

@@ -12,7 +12,7 @@ namespace {
 template <typename T>
 T read_allocator_value(const char* name) {
   T value{};
-  std::size_t size = sizeof(T);
+  std::size_t size = sizeof(T);  // NOLINT(bugprone-sizeof-expression): T may be a pointer.
   mallctl(name, static_cast<void*>(&value), &size, nullptr, 0);
   return value;
 }
