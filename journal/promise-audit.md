@@ -294,3 +294,28 @@ Two reviewers who did not write the audit's own changes, the first three, read t
 | Fragment and prefix-table tests observe behavior, not removed accessors | As strict. |
 | Stale reads no longer excuse a revoked token | Stricter. |
 | `make test` runs its steps in another order | The same tests run. No existing scenario file changed, and no test is skipped. |
+
+## The fourth audit: the direct path, standbys, transit and inside addresses
+
+Two further tenants with the same prefixes have three offices each. Each office also sends to the next one, and pings its inside address.
+Those packets are replayed like the others, and P1 to P6 apply to them. The runs shared 32 cores with other work, at load averages of 40 to 70.
+
+| Seed | Path | Code | Delivered, replayed | Moves | Worst outage, s | Verdict |
+|---|---|---|---|---|---|---|
+| 401 | Direct | `ed7255c` | 312,946, 37,356 | 1,272 | 0.28 | **Failed:** finding 20 |
+| 401 | Direct | That fixed | 469,726, 63,900 | 1,464 | 0.42 | **Failed:** finding 21 |
+| 401 | Direct | Both fixed | 351,415, 43,116 | 1,381 | 0.44 | Passed |
+| 402 | Direct | The same, with 14 episodes of overlapping faults | 727,297, 107,643 | 2,074 | 1.22 | Passed |
+
+No run lost a packet outside an outage. The audit ignores delays under 250 ms, so it understates the outages that a standby keeps shorter than that.
+A fault can also hit a drained node or the idle front end, and then shows nothing. Shared commitments, overload, ECMP, diagnosis and usage records are not covered.
+
+### Findings
+
+20. **A replayed ping was answered twice,** three times in one run. The owner replied before the request's mark had committed, and then
+    failed, so the replay was new to its successor. ICMP errors had the same fault. Every reply now waits for the mark
+    (`RepliesToThePeerOnlyAfterTheMarkCommits`), and follows the tunnel if it moves meanwhile.
+21. **An evicted node sent one ESP packet to the port of a replay.** It resumed after a pause, and a front end that was cut off had
+    kept steering to it. Its backlog had a copy of a packet that only its successor had seen, so it took the source for the peer's new port.
+    Outbound packets now wait until the new endpoint's mark commits, which a failed owner's never does (`SendsToANewEndpointOnlyAfter...`).
+    Sending to the former endpoint meanwhile was rejected, because after a real NAT rebinding those packets would be lost.
