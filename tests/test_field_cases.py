@@ -11,7 +11,7 @@ import pytest
 from harness.cluster import make_tunnel_options
 from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS
 from harness.office import (CLOUD_HOSTS, NO_RESTART, OFFICE_HOSTS, RESPONDER_ONLY, Office,
-                            get_prefix)
+                            OfficeSite, get_prefix)
 from harness.process import wait_until
 from harness.traffic_history import NAT_T_PORT, Exchange
 
@@ -20,6 +20,14 @@ pytestmark = pytest.mark.interop
 # Matches an IKE message on the NAT traversal port, if its exchange type and flags follow.
 IKE_MATCH = "udp dport 4500 @th,64,32 0 @th,240,16"
 SIX_PROPOSALS = "aes128-sha1, aes256-sha1, aes128-sha256, aes256-sha256, aes128gcm16, aes256gcm16"
+
+
+@pytest.fixture(scope="module")
+def office_site(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterator[OfficeSite]:
+    # One tunnel can fill the pool only if the front ends admit less than a worker, as relays do.
+    options = {"frontend_rate": "100M"} if data_path == "direct" else {}
+    with contextlib.ExitStack() as resources:
+        yield OfficeSite(tmp_path_factory.mktemp("site"), resources, data_path, **options)
 
 
 def fill_pool(office: Office) -> None:
