@@ -1,7 +1,7 @@
 // `ipsecgw-load fault`, which gives other test programs the link faults of scenarios.
 #pragma once
 
-#include <CLI/App.hpp>
+#include <CLI/CLI.hpp>
 
 #include "shared/common/error.h"
 
