@@ -102,7 +102,9 @@ Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
     attachments_.push_back(std::move(attachment));
     if (!config.uses_xdp_steering || name == loopback_interface_name) continue;
     constexpr std::uint32_t native_mode_flag = 4;  // XDP_FLAGS_DRV_MODE.
-    const bpf_link_create_opts options{.sz = sizeof(options), .flags = native_mode_flag};
+    bpf_link_create_opts options{};
+    reset_bpf_options(options);
+    options.flags = native_mode_flag;
     attachments_.emplace_back(bpf_link_create(object_.get_program_descriptor("ipsecgw_steer_xdp"),
                                               static_cast<int>(index), BPF_XDP, &options));
     if (!attachments_.back().is_open()) {

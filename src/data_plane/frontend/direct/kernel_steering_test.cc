@@ -107,13 +107,14 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
                                      packet[0] >> 4U == 6 ? EtherType::ipv6 : EtherType::ipv4));
     frame.insert(frame.end(), packet.begin(), packet.end());
     Bytes output(frame.size() + 256);
-    bpf_test_run_opts options{.sz = sizeof(options),
-                              .data_in = frame.data(),
-                              .data_out = output.data(),
-                              .data_size_in = static_cast<std::uint32_t>(frame.size()),
-                              .data_size_out = static_cast<std::uint32_t>(output.size()),
-                              .ctx_in = uses_xdp ? nullptr : &context,
-                              .ctx_size_in = uses_xdp ? 0 : std::uint32_t{sizeof(context)}};
+    bpf_test_run_opts options{};
+    reset_bpf_options(options);
+    options.data_in = frame.data();
+    options.data_out = output.data();
+    options.data_size_in = static_cast<std::uint32_t>(frame.size());
+    options.data_size_out = static_cast<std::uint32_t>(output.size());
+    options.ctx_in = uses_xdp ? nullptr : &context;
+    options.ctx_size_in = uses_xdp ? 0 : std::uint32_t{sizeof(context)};
     const char* name = uses_xdp ? "ipsecgw_steer_xdp" : "ipsecgw_steer";
     EXPECT_EQ(bpf_prog_test_run_opts(steering->get_object().get_program_descriptor(name), &options),
               0);

@@ -62,8 +62,9 @@ Expected<FileDescriptor> BpfObject::attach_tc_ingress(const char* program_name,
   if (interface_index == 0) {
     return make_system_error(fmt::format("find interface '{}'", interface_name));
   }
-  const bpf_link_create_opts options{
-      .sz = sizeof(options), .flags = position == ProgramPosition::first ? attach_before_flag : 0};
+  bpf_link_create_opts options{};
+  reset_bpf_options(options);
+  options.flags = position == ProgramPosition::first ? attach_before_flag : 0;
   FileDescriptor link(bpf_link_create(get_program_descriptor(program_name), interface_index,
                                       tcx_ingress, &options));
   if (link.is_open()) return link;

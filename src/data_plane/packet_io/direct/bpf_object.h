@@ -1,6 +1,7 @@
 // The programs and maps of a file that ipsecgw_embed_bpf_object() in cmake/targets.cmake embeds.
 #pragma once
 
+#include <cstring>
 #include <memory>
 
 #include "data_plane/packet_io/direct/memory_mapping.h"
@@ -10,6 +11,13 @@ struct bpf_map;
 struct bpf_object;
 
 namespace ipsecgw {
+
+// libbpf refuses options whose padding is not zero, which no C++ initializer ensures.
+template <typename Options>
+void reset_bpf_options(Options& options) {
+  std::memset(&options, 0, sizeof(options));
+  options.sz = sizeof(options);
+}
 
 // Among the tc programs of one interface.
 enum class ProgramPosition : std::uint8_t { first, last };
