@@ -393,10 +393,12 @@ TEST_F(KernelSteeringTest, SteersOnlyAggregatesOfOneTunnel) {
   EXPECT_EQ(counters_.steered_from_peers.get_value(), 3U);
   EXPECT_EQ(counters_.steered_from_tenants.get_value(), 2U);
 
-  // The first segment claims to be a TCP aggregate that includes another network's datagram.
+  // The first segment claims to be a TCP aggregate that includes another tunnel's datagram.
   vxlan[vxlan_headers_size + 9] = ip_protocol_tcp;
   write_big_endian(&vxlan[vxlan_headers_size + ipv4_total_length_offset],
                    static_cast<std::uint16_t>(2 * vxlan.size() - vxlan_headers_size));
+  EXPECT_EQ(send_aggregate({vxlan, make_tenant_payload("10.1.2.1:1")}, false), Action::ignored);
+  // Neither datagram is valid, because this VTEP is not one of VNI 200.
   EXPECT_EQ(send_aggregate({vxlan, make_tenant_payload("10.1.0.1:1", 200)}, false),
             Action::dropped);
 }

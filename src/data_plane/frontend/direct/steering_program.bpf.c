@@ -84,6 +84,15 @@ __noinline int find_xdp_tunnel(struct xdp_md* buffer, struct SteeringPacket* pac
   return packet ? find_packet_tunnel(&context, packet) : verdict_malformed_esp;
 }
 
+static __always_inline struct SteeringPacket get_segment(const struct SteeringPacket* whole,
+                                                         __u32 position, __u32 segment_size) {
+  struct SteeringPacket segment = *whole;
+  segment.offset += position;
+  segment.size -= position;
+  if (segment.size > segment_size) segment.size = segment_size;
+  return segment;
+}
+
 // GRO joins datagrams by their outer addresses and ports alone.
 __noinline int is_aggregate_of_one_tunnel(struct __sk_buff* buffer,
                                           const struct SteeringPacket* whole) {
@@ -91,14 +100,25 @@ __noinline int is_aggregate_of_one_tunnel(struct __sk_buff* buffer,
   for (__u32 index = 1; index <= max_segment_count; ++index) {
     const __u32 position = index * buffer->gso_size;
     if (position >= whole->size) return 1;
-    struct SteeringPacket segment = *whole;
-    segment.offset += position;
-    segment.size -= position;
-    if (segment.size > buffer->gso_size) segment.size = buffer->gso_size;
+    struct SteeringPacket segment = get_segment(whole, position, buffer->gso_size);
     if (find_tc_tunnel(buffer, &segment) != verdict_accepted || segment.may_be_neighbor_request ||
         segment.tunnel_index != whole->tunnel_index) {
       break;
     }
+  }
+  return 0;
+}
+
+// A forged inner length in the first datagram can cover valid datagrams of other tenants.
+// add_header_room() detects that only after it has changed the frame, which must then be dropped.
+__noinline int has_later_datagram(struct __sk_buff* buffer, const struct SteeringPacket* whole) {
+  if (!whole) return 0;
+  for (__u32 index = 1; index <= max_segment_count; ++index) {
+    const __u32 position = index * buffer->gso_size;
+    if (position >= whole->size) break;
+    struct SteeringPacket segment = get_segment(whole, position, buffer->gso_size);
+    // Random TCP data often gets the other verdicts, and a detour through the agent reorders it.
+    if (find_tc_tunnel(buffer, &segment) == verdict_accepted) return 1;
   }
   return 0;
 }
@@ -127,7 +147,10 @@ static __always_inline int measure_aggregate(const struct SteeringContext* conte
   __u32 common_size = frame->ip_size - packet->size;
   if (packet->is_from_tenant && overhead + packet->payload_size > frame->segment_size) {
     const __u32 headers_size = get_tcp_headers_size(context, packet);
-    if (headers_size == 0 || overhead + packet->payload_size != packet->size) return 0;
+    if (headers_size == 0 || overhead + packet->payload_size != packet->size ||
+        has_later_datagram(context->buffer, packet)) {
+      return 0;
+    }
     frame->is_inner_aggregate = 1;
     common_size += overhead + headers_size;
   } else if (!is_aggregate_of_one_tunnel(context->buffer, packet)) {
