@@ -1,5 +1,7 @@
 #include "data_plane/node/worker_host.h"
 
+#include "data_plane/packet_io/direct/aggregate.h"
+
 namespace ipsecgw {
 
 void WorkerHost::stop_owner() {
@@ -18,7 +20,7 @@ void WorkerHost::queue_commands(std::shared_ptr<WorkerCommands> commands) {
 void WorkerHost::handle_link_datagrams(std::span<const ReceivedDatagram> datagrams,
                                        TimePoint current_time) {
   if (worker_) return worker_->handle_link_datagrams(datagrams, current_time);
-  context_.counters.drops.count_drop(DropReason::unknown_link, datagrams.size());
+  context_.counters.drops.count_drop(DropReason::unknown_link, count_packets(datagrams));
 }
 
 void WorkerHost::handle_ledger_datagrams(std::span<const ReceivedDatagram> datagrams,

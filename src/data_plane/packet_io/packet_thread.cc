@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "data_plane/packet_io/cpu_throttle.h"
+#include "data_plane/packet_io/direct/aggregate.h"
 #include "shared/common/file_descriptor.h"
 #include "shared/common/text.h"
 #include "shared/common/units.h"
@@ -173,7 +174,7 @@ class PollingThread final : public PacketThread {
       const ReceivedBatch batch = input.source->receive_batch();
       if (batch.is_full) state = InputState::backlogged;
       if (is_stale) [[unlikely]] {
-        stall_drops_->count_drop(DropReason::thread_stalled, batch.datagrams.size());
+        stall_drops_->count_drop(DropReason::thread_stalled, count_packets(batch.datagrams));
         if (!batch.is_full) input.discard_deadline = {};
         continue;
       }

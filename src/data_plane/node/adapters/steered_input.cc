@@ -3,6 +3,7 @@
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 
+#include "data_plane/packet_io/direct/aggregate.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_forwarding.h"
@@ -45,13 +46,6 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   return {};
 }
 
-// Whether the aggregate is one inner packet, as a kernel VTEP sends TCP, and not many datagrams.
-bool is_inner_aggregate(ByteSpan payload, std::size_t segment_size) {
-  if (payload.size() < vxlan_headers_size) return false;
-  const auto info = parse_ip_packet(payload.subspan(vxlan_headers_size));
-  return info && vxlan_headers_size + info->total_size > segment_size;
-}
-
 // The lower bound keeps a sender's tiny MSS from turning one aggregate into thousands of packets.
 std::size_t get_tcp_packet_size(ByteSpan packet, const IpPacketInfo& info, std::size_t tcp_mss) {
   if (tcp_mss == 0) return segmented_packet_size;
@@ -68,7 +62,7 @@ std::span<Packet> SteeredInput::read_datagrams(std::span<const ReceivedDatagram>
   for (const ReceivedDatagram& datagram : datagrams) {
     const auto steered = link_.read_steered_datagram(datagram);
     if (!steered) {
-      drops_.count_drop(steered.error());
+      drops_.count_drop(steered.error(), count_packets({&datagram, 1}));
     } else if (const Verdict verdict = remove_outer_headers(*steered, packets_.emplace_back());
                !verdict) {
       drop_last_packet(verdict.error());
@@ -88,7 +82,7 @@ void SteeredInput::drop_last_packet(DropReason reason) {
 
 void SteeredInput::split_last_packet(std::size_t segment_size) {
   const Packet aggregate = packets_.back();
-  if (!aggregate.is_esp && is_inner_aggregate(aggregate.bytes, segment_size)) {
+  if (!aggregate.is_esp && get_inner_headers_size(aggregate.bytes, segment_size) != 0) {
     return decapsulate_last_packet(/*tcp_mss=*/segment_size);
   }
   packets_.pop_back();

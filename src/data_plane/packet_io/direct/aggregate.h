@@ -18,4 +18,11 @@ namespace ipsecgw {
 void split_aggregate(ReceivedDatagram message, bool keeps_steered_aggregates,
                      std::vector<ReceivedDatagram>& datagrams);
 
+// Takes the UDP payload of a VXLAN aggregate. If that is one inner packet, as a kernel VTEP sends
+// TCP, it returns the size of the headers before the segments. For many datagrams, it returns zero.
+[[nodiscard]] std::size_t get_inner_headers_size(ByteSpan payload, std::size_t segment_size);
+
+// Counts each segment of a steered aggregate, and any other datagram once.
+[[nodiscard]] std::size_t count_packets(std::span<const ReceivedDatagram> datagrams);
+
 }  // namespace ipsecgw
