@@ -26,6 +26,15 @@ transit packets could still be on their way to the front end. The barrier of a t
 The cost is that transit passes through the front end's process even on the direct path. Other tunnels test three fields that are
 in cache lines which they already load.
 
+## Commitments
+
+At first, transit broke P5 on the direct path twice. Admission counted only the kernel program's capacity. And a direct worker shed no
+steered packet for a congested front end, so nothing limited a transit flood in the link socket that also carries probes.
+
+A direct front end now also advertises its calibration as a relay, and each group has a second budget for the commitments of networks with
+transit. It charges both directions, although only one enters transit, because a shared commitment is reserved as the mean of two unequal directions.
+A worker sheds such a network's ESP above its commitments while the egress front end is congested. It decides before decryption, so that includes ESP for VTEPs.
+
 ## Which table decides
 
 Giving every worker a current table of all remote prefixes would send a spec to every tunnel at each laptop's sign-in. A worker instead

@@ -180,3 +180,18 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
             site.check_round_trip()
         site.check_round_trip()
         wait_until(lambda: count_drops("duplicate_segment"), "the node has dropped a copy")
+
+
+def test_transit_must_fit_the_packet_threads_of_the_front_ends(cluster: Cluster) -> None:
+    capacities = {f"{role}_{name}": value for role in ("node", "frontend")
+                  for name, value in (("rate", "1000gbit"), ("packet_rate", 10**9))}
+    cluster.run_json("cluster up", **OPTIONS, **capacities, nodes=3)
+    cluster.run_json("tenant create acme", committed_rate="500gbit")
+    cluster.run_json("network create acme/prod", vni=100, prefix="10.2.0.0/24", vtep="127.0.0.3",
+                     router_mac="02:00:00:00:00:02")
+
+    error = cluster.run_expecting_error("network update acme/prod", transit="on")
+    assert "the transit capacity that front-end group 'default' has free" in error
+
+    cluster.run_json("tenant update acme", committed_rate="1mbit")
+    assert cluster.run_json("network update acme/prod", transit="on")["transit"]

@@ -207,8 +207,10 @@ Expected<Change> Catalog::update_network(
                             "{} is also a remote prefix of a tunnel of the network",
                             to_ip_prefix(route.prefix()).to_string());
   }
-  if (record.frontend_group() != network.record.frontend_group())
+  if (record.frontend_group() != network.record.frontend_group() ||
+      record.allows_transit() != network.record.allows_transit()) {
     RETURN_IF_ERROR(admit_group(record));
+  }
   load_network(record);
   Change change;
   state_.networks.add_put(change.transaction, vni, record);
@@ -377,7 +379,7 @@ SharedCommitment Catalog::make_shared_commitment(const Tenant& tenant) const {
   const std::string& name = tenant.record.name();
   for (auto entry = vnis_.lower_bound({name, ""});
        entry != vnis_.end() && entry->first.tenant == name; ++entry) {
-    commitment.frontend_groups.insert(get_frontend_group(entry->second));
+    commitment.add_network(get_network(entry->second));
   }
   return commitment;
 }

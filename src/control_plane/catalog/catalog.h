@@ -43,7 +43,8 @@ class Catalog {
                                                SharedAdmission admit_commitment);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
-  // admit_group takes the new record if its frontend_group differs. It is the last check.
+  // admit_group takes the new record if frontend_group or allows_transit differs. It is the last
+  // check.
   [[nodiscard]] Expected<Change> update_network(
       const proto::UpdateNetworkRequest& request,
       absl::FunctionRef<Expected<void>(const proto::NetworkRecord&)> admit_group);
@@ -60,9 +61,6 @@ class Catalog {
       const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Change update_tunnel(const proto::TunnelRecord& tunnel);
 
-  [[nodiscard]] const std::string& get_frontend_group(Vni vni) const {
-    return networks_.at(vni).record.frontend_group();
-  }
   // It is empty if the tenant does not exist.
   [[nodiscard]] SharedCommitment get_shared_commitment(const std::string& tenant) const;
   // Returns compute_quota_headroom() of the tenant, as if the prepared tunnel were admitted.

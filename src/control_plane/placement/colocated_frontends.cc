@@ -37,7 +37,7 @@ bool RemainingFrontends::remove_machine(const PoolNode& node) {
   const proto::FrontendRecord& frontend = *frontends_.at(node.owner);
   FrontendGroup& group = groups_.get_group(frontend.group().name());
   group.remove_frontend(frontend);
-  if (group.get_frontend_count() >= 2 && group.has_capacity({}, {})) return true;
+  if (group.get_frontend_count() >= 2 && group.holds_commitments()) return true;
   group.add_frontend(frontend);
   return false;
 }

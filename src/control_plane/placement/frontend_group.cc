@@ -50,13 +50,56 @@ void FrontendGroup::remove_frontend(const proto::FrontendRecord& record) {
   if (!members_.empty()) update_capacity();
 }
 
-void FrontendGroup::add_commitment(const Rate& rate, std::uint32_t flow_count) {
+void FrontendGroup::add_commitment(const Rate& rate, bool allows_transit,
+                                   std::uint32_t flow_count) {
+  steering_.add_commitment(rate, flow_count);
+  if (allows_transit) transit_.add_commitment(rate, flow_count);
+}
+
+void FrontendGroup::remove_commitment(const Rate& rate, bool allows_transit,
+                                      std::uint32_t flow_count) {
+  steering_.remove_commitment(rate, flow_count);
+  if (allows_transit) transit_.remove_commitment(rate, flow_count);
+}
+
+bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, const Rate& headroom,
+                                 std::uint32_t flow_count) const {
+  // Each direction of a flow arrives on one core.
+  for (auto capacity = steering_.get_capacities().begin();
+       const auto& [incarnation, member] : members_) {
+    const double utilization =
+        capacity++->get_utilization(rate.bits_per_second, rate.packets_per_second);
+    if (utilization * member.cost_model().cpu_share() > 2 * flow_count) return false;
+  }
+  return steering_.has_capacity(previous_rate, rate, headroom, flow_count);
+}
+
+bool FrontendGroup::has_transit_capacity(const Rate& previous_rate, const Rate& rate,
+                                         std::uint32_t flow_count) const {
+  return transit_.has_capacity(previous_rate, rate, /*headroom=*/{}, flow_count);
+}
+
+void FrontendGroup::update_capacity() {
+  std::vector<CapacityModel> capacities;
+  std::vector<CapacityModel> transit_capacities;
+  for (const auto& [incarnation, member] : members_) {
+    capacities.push_back(CapacityModel::from_frontend(member));
+    transit_capacities.push_back(member.has_transit_cost_model()
+                                     ? CapacityModel(member.transit_cost_model())
+                                     : capacities.back());
+  }
+  const std::size_t share_count = count_shares_after_failure(members_);
+  steering_.set_capacities(std::move(capacities), share_count);
+  transit_.set_capacities(std::move(transit_capacities), share_count);
+}
+
+void FrontendGroup::Budget::add_commitment(const Rate& rate, std::uint32_t flow_count) {
   total_commitment_ += rate;
   ++commitment_counts_[{rate.bits_per_second, rate.packets_per_second, flow_count}];
   add_flows(utilizations_, rate, flow_count, 1);
 }
 
-void FrontendGroup::remove_commitment(const Rate& rate, std::uint32_t flow_count) {
+void FrontendGroup::Budget::remove_commitment(const Rate& rate, std::uint32_t flow_count) {
   total_commitment_ -= rate;
   const auto entry =
       commitment_counts_.find({rate.bits_per_second, rate.packets_per_second, flow_count});
@@ -64,14 +107,8 @@ void FrontendGroup::remove_commitment(const Rate& rate, std::uint32_t flow_count
   add_flows(utilizations_, rate, flow_count, -1);
 }
 
-bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, const Rate& headroom,
-                                 std::uint32_t flow_count) const {
-  // Each direction of a flow arrives on one core.
-  for (auto capacity = capacities_.begin(); const auto& [incarnation, member] : members_) {
-    const double utilization =
-        capacity++->get_utilization(rate.bits_per_second, rate.packets_per_second);
-    if (utilization * member.cost_model().cpu_share() > 2 * flow_count) return false;
-  }
+bool FrontendGroup::Budget::has_capacity(const Rate& previous_rate, const Rate& rate,
+                                         const Rate& headroom, std::uint32_t flow_count) const {
   HashedLoad utilizations = utilizations_;
   add_flows(utilizations, previous_rate, flow_count, -1);
   add_flows(utilizations, rate, flow_count, 1);
@@ -80,12 +117,10 @@ bool FrontendGroup::has_capacity(const Rate& previous_rate, const Rate& rate, co
   return max_utilization + get_utilization(headroom) / static_cast<double>(share_count_) <= 1;
 }
 
-void FrontendGroup::update_capacity() {
-  capacities_.clear();
-  for (const auto& [incarnation, member] : members_) {
-    capacities_.push_back(CapacityModel::from_frontend(member));
-  }
-  share_count_ = count_shares_after_failure(members_);
+void FrontendGroup::Budget::set_capacities(std::vector<CapacityModel> capacities,
+                                           std::size_t share_count) {
+  capacities_ = std::move(capacities);
+  share_count_ = share_count;
   utilizations_ = HashedLoad(share_count_);
   for (const auto& [key, count] : commitment_counts_) {
     const auto& [bits, packets, flow_count] = key;
@@ -93,7 +128,7 @@ void FrontendGroup::update_capacity() {
   }
 }
 
-double FrontendGroup::get_utilization(const Rate& rate) const {
+double FrontendGroup::Budget::get_utilization(const Rate& rate) const {
   double utilization = 0;
   for (const CapacityModel& capacity : capacities_) {
     utilization = std::max(utilization,

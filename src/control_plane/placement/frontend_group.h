@@ -36,34 +36,64 @@ class FrontendGroup {
   [[nodiscard]] const auto& get_frontends() const { return members_; }
 
   // rate is the total of flow_count equal flows. A tunnel is one flow.
-  void add_commitment(const Rate& rate, std::uint32_t flow_count = 1);
-  void remove_commitment(const Rate& rate, std::uint32_t flow_count = 1);
+  void add_commitment(const Rate& rate, bool allows_transit = false, std::uint32_t flow_count = 1);
+  void remove_commitment(const Rate& rate, bool allows_transit = false,
+                         std::uint32_t flow_count = 1);
 
   // Whether every front end carries its tunnels after any one failure, if one commitment
   // changes from previous_rate to rate, and the group keeps headroom free. A group that never had a
   // front end has no known limit.
   [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
                                   const Rate& headroom = {}, std::uint32_t flow_count = 1) const;
+  // The same for the packet threads, which carry transit on both data paths. A commitment that
+  // allows transit must pass both checks.
+  [[nodiscard]] bool has_transit_capacity(const Rate& previous_rate, const Rate& rate,
+                                          std::uint32_t flow_count = 1) const;
+  [[nodiscard]] bool holds_commitments() const {
+    return has_capacity({}, {}) && has_transit_capacity({}, {});
+  }
   // Of the front end for which it is highest.
-  [[nodiscard]] double get_utilization(const Rate& rate) const;
-
- private:
-  void update_capacity();
-  // A negative count removes commitments.
-  void add_flows(HashedLoad& utilizations, const Rate& rate, double flow_count,
-                 double count) const {
-    utilizations.add_items(get_utilization(rate) / flow_count, count * flow_count);
+  [[nodiscard]] double get_utilization(const Rate& rate) const {
+    return steering_.get_utilization(rate);
+  }
+  [[nodiscard]] double get_transit_utilization(const Rate& rate) const {
+    return transit_.get_utilization(rate);
   }
 
-  FrontendRecords members_;
-  Rate total_commitment_;
-  // By bit rate, packet rate and flow count.
-  absl::btree_map<std::array<std::uint64_t, 3>, std::uint32_t> commitment_counts_;
+ private:
+  // One resource of every front end, and the commitments that use it.
+  class Budget {
+   public:
+    void set_capacities(std::vector<CapacityModel> capacities, std::size_t share_count);
+    [[nodiscard]] const std::vector<CapacityModel>& get_capacities() const { return capacities_; }
+    void add_commitment(const Rate& rate, std::uint32_t flow_count);
+    void remove_commitment(const Rate& rate, std::uint32_t flow_count);
+    [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
+                                    const Rate& headroom, std::uint32_t flow_count) const;
+    [[nodiscard]] double get_utilization(const Rate& rate) const;
 
-  std::vector<CapacityModel> capacities_;
-  // After any one failure, no front end is selected with a probability above 1 / share_count_.
-  std::size_t share_count_ = 1;
-  HashedLoad utilizations_;
+   private:
+    // A negative count removes commitments.
+    void add_flows(HashedLoad& utilizations, const Rate& rate, double flow_count,
+                   double count) const {
+      utilizations.add_items(get_utilization(rate) / flow_count, count * flow_count);
+    }
+
+    Rate total_commitment_;
+    // By bit rate, packet rate and flow count.
+    absl::btree_map<std::array<std::uint64_t, 3>, std::uint32_t> commitment_counts_;
+
+    std::vector<CapacityModel> capacities_;
+    // After any one failure, no front end is selected with a probability above 1 / share_count_.
+    std::size_t share_count_ = 1;
+    HashedLoad utilizations_;
+  };
+
+  void update_capacity();
+
+  FrontendRecords members_;
+  Budget steering_;
+  Budget transit_;
 };
 
 }  // namespace ipsecgw

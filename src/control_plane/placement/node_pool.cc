@@ -66,7 +66,7 @@ void NodePool::add_reservation(const TunnelReservation& tunnel) {
   }
   add_load(tunnel.worker, tunnel.load);
   replace_share(tunnel.worker, {}, tunnel.share);
-  frontend_groups_.get_group(tunnel.frontend_group).add_commitment(rate);
+  frontend_groups_.get_group(tunnel.frontend_group).add_commitment(rate, tunnel.allows_transit);
   ++domains_.at(tunnel.domain).tunnel_count;
   ++tunnel_counts_[tunnel.tenant][tunnel.domain];
 }
@@ -80,7 +80,7 @@ void NodePool::remove_reservation(const TunnelReservation& tunnel) {
   }
   add_load(tunnel.worker, -tunnel.load);
   replace_share(tunnel.worker, tunnel.share, {});
-  frontend_groups_.get_group(tunnel.frontend_group).remove_commitment(rate);
+  frontend_groups_.get_group(tunnel.frontend_group).remove_commitment(rate, tunnel.allows_transit);
   --domains_.at(tunnel.domain).tunnel_count;
   CountsByDomain& counts = tunnel_counts_.at(tunnel.tenant);
   if (--counts.at(tunnel.domain) == 0) counts.erase(tunnel.domain);
@@ -136,7 +136,7 @@ void NodePool::count_shared_commitment(const SharedCommitment& commitment, bool 
   for (const std::string& name : commitment.frontend_groups) {
     FrontendGroup& group = frontend_groups_.get_group(name);
     (group.*(is_added ? &FrontendGroup::add_commitment : &FrontendGroup::remove_commitment))(
-        booked_rate, FrontendGroup::shared_flow_count);
+        booked_rate, commitment.transit_groups.contains(name), FrontendGroup::shared_flow_count);
   }
 }
 

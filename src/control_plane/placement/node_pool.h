@@ -28,6 +28,7 @@ namespace ipsecgw {
 struct TunnelReservation {
   std::string tenant;
   std::string frontend_group;
+  bool allows_transit = false;
   Rate rate;
   WorkerId worker;
   FailureDomainIndex domain = 0;  // Of worker, or zero if unknown.

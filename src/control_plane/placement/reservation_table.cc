@@ -143,6 +143,7 @@ void ReservationTable::load_tunnel(const proto::TunnelRecord& record) {
   insert_tunnel(record.index(),
                 {.tenant = record.tenant(),
                  .frontend_group = network.frontend_group(),
+                 .allows_transit = network.allows_transit(),
                  .rate = get_reserved_rate(record),
                  .worker = worker,
                  .domain = node == nullptr ? 0 : pool_.intern_domain(node->node().failure_domain()),

@@ -16,8 +16,13 @@ inline constexpr std::uint64_t default_bits_per_packet = 500 * 8;
 }
 
 struct SharedCommitment {
-  // Leaves tier and frontend_groups unset.
+  // Leaves tier and the groups unset.
   [[nodiscard]] static SharedCommitment from_record(const proto::TenantRecord& tenant);
+
+  void add_network(const proto::NetworkRecord& network) {
+    frontend_groups.insert(network.frontend_group());
+    if (network.allows_transit()) transit_groups.insert(network.frontend_group());
+  }
 
   [[nodiscard]] bool is_empty() const {
     return peak_bits_per_second == 0 && get_max_rate() == Rate{};
@@ -39,6 +44,7 @@ struct SharedCommitment {
   WallTime extra_end_time;
   std::size_t tier = 0;                   // The highest of the tenant's tunnels.
   std::set<std::string> frontend_groups;  // Of its networks. Each must carry the whole rate.
+  std::set<std::string> transit_groups;   // Of its networks that allow transit.
 };
 
 }  // namespace ipsecgw

@@ -35,7 +35,7 @@ Expected<void> check_backing(const NodePool& pool, const Rate& added_rate) {
 Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
                               const AdmissionConstraints& constraints, const Rate& previous_rate,
                               const Rate& rate) {
-  const auto& [group_name, headroom] = constraints;
+  const auto& [group_name, allows_transit, headroom] = constraints;
   if (headroom == Rate{} || pool.get_nodes().empty()) return {};
   if (pool.get_frontend_groups()
           .get_group(group_name)
@@ -50,9 +50,12 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
                     tenant);
 }
 
+enum class GroupResource : std::uint8_t { steering, transit };
+
 Expected<void> check_frontend_group(const NodePool& pool, const std::string& name,
-                                    const Rate& previous_rate, const Rate& rate,
-                                    ShortageHandler handle_shortage, std::uint32_t flow_count = 1) {
+                                    GroupResource resource, const Rate& previous_rate,
+                                    const Rate& rate, ShortageHandler handle_shortage,
+                                    std::uint32_t flow_count = 1) {
   const FrontendGroup& group = pool.get_frontend_groups().get_group(name);
   if (group.get_frontend_count() == 0) {
     return make_error(ErrorCode::resource_exhausted,
@@ -60,17 +63,21 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
                       "start one, or use a network with another frontend_group",
                       name);
   }
+  const bool is_transit = resource == GroupResource::transit;
   const auto has_capacity = [&](const Rate& candidate_rate) {
-    return group.has_capacity(previous_rate, candidate_rate, /*headroom=*/{}, flow_count);
+    return is_transit
+               ? group.has_transit_capacity(previous_rate, candidate_rate, flow_count)
+               : group.has_capacity(previous_rate, candidate_rate, /*headroom=*/{}, flow_count);
   };
   if (has_capacity(rate)) return {};
   const auto refusal = explain_shortage(
       rate,
-      fmt::format("the capacity that front-end group '{}' has free beside its failure reserve",
-                  name),
+      fmt::format("the {}capacity that front-end group '{}' has free beside its failure reserve",
+                  is_transit ? "transit " : "", name),
       has_capacity);
-  const bool needs_growth =
-      group.get_utilization(rate) <= flow_count && grows_with_pool(pool, group);
+  const double utilization =
+      is_transit ? group.get_transit_utilization(rate) : group.get_utilization(rate);
+  const bool needs_growth = utilization <= flow_count && grows_with_pool(pool, group);
   return needs_growth ? make_unexpected(handle_shortage(refusal.value(), 1)) : refusal;
 }
 
@@ -123,14 +130,19 @@ Expected<proto::AssignmentRecord> admit_commitment(const ReservationTable& reser
   if (!rate.fits_within(previous_rate)) {
     RETURN_IF_ERROR(check_headroom(pool, tunnel.tenant(), constraints, previous_rate, rate));
     RETURN_IF_ERROR(check_backing(pool, rate - previous_rate));
-    RETURN_IF_ERROR(
-        check_frontend_group(pool, frontend_group, previous_rate, rate, handle_shortage));
+    RETURN_IF_ERROR(check_frontend_group(pool, frontend_group, GroupResource::steering,
+                                         previous_rate, rate, handle_shortage));
+    if (constraints.allows_transit) {
+      RETURN_IF_ERROR(check_frontend_group(pool, frontend_group, GroupResource::transit,
+                                           previous_rate, rate, handle_shortage));
+    }
     if (pool.get_booked_shared_rate() != Rate{}) {
       RETURN_IF_ERROR(check_pool_total(pool, {previous_rate, rate}, handle_shortage));
     }
   }
-  const auto assignment = previous == nullptr ? planner.admit_tunnel(tunnel, frontend_group)
-                                              : planner.change_commitment(tunnel.index(), rate);
+  const auto assignment =
+      previous == nullptr ? planner.admit_tunnel(tunnel, frontend_group, constraints.allows_transit)
+                          : planner.change_commitment(tunnel.index(), rate);
   return assignment.map_error([&](const Error& refusal) {
     return pool.fits_empty_worker(rate) ? handle_shortage(refusal, 1) : refusal;
   });
@@ -144,13 +156,22 @@ Expected<void> admit_shared_commitment(ReservationTable& reservations, const std
   const PoolChange change{pool.get_required_rate(previous), pool.get_required_rate(commitment),
                           previous.get_max_rate(pool.get_wall_time()),
                           commitment.get_max_rate(pool.get_wall_time())};
-  for (const std::string& group : commitment.frontend_groups) {
-    const Rate previous_rate =
-        previous.frontend_groups.contains(group) ? change.previous_booked_rate : Rate{};
-    if (change.booked_rate.fits_within(previous_rate)) continue;
-    RETURN_IF_ERROR(check_frontend_group(pool, group, previous_rate, change.booked_rate,
-                                         handle_shortage, FrontendGroup::shared_flow_count));
-  }
+  const auto check_groups = [&](GroupResource resource,
+                                const std::set<std::string>& previous_groups,
+                                const std::set<std::string>& groups) -> Expected<void> {
+    for (const std::string& group : groups) {
+      const Rate previous_rate =
+          previous_groups.contains(group) ? change.previous_booked_rate : Rate{};
+      if (change.booked_rate.fits_within(previous_rate)) continue;
+      RETURN_IF_ERROR(check_frontend_group(pool, group, resource, previous_rate, change.booked_rate,
+                                           handle_shortage, FrontendGroup::shared_flow_count));
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(
+      check_groups(GroupResource::steering, previous.frontend_groups, commitment.frontend_groups));
+  RETURN_IF_ERROR(
+      check_groups(GroupResource::transit, previous.transit_groups, commitment.transit_groups));
   if (!change.required_rate.fits_within(change.previous_required_rate) ||
       !change.booked_rate.fits_within(change.previous_booked_rate)) {
     RETURN_IF_ERROR(check_backing(pool, change.booked_rate - change.previous_required_rate));
@@ -162,19 +183,32 @@ Expected<void> admit_shared_commitment(ReservationTable& reservations, const std
 
 Expected<void> change_frontend_group(ReservationTable& reservations,
                                      const std::set<TunnelIndex>& indexes,
-                                     const std::string& name) {
+                                     const proto::NetworkRecord& network) {
+  if (indexes.empty()) return {};
+  const std::string& name = network.frontend_group();
+  const bool is_new_group = reservations.find_tunnel(*indexes.begin())->frontend_group != name;
   FrontendGroup group = reservations.get_pool().get_frontend_groups().get_group(name);
-  for (const TunnelIndex index : indexes)
-    group.add_commitment(reservations.find_tunnel(index)->rate);
-  if (!indexes.empty() && (group.get_frontend_count() == 0 || !group.has_capacity({}, {}))) {
-    return make_field_error(ErrorCode::resource_exhausted, "frontend_group",
-                            "the {} running front ends of group '{}' lack the capacity for the "
-                            "commitments of the network's {} tunnels",
-                            group.get_frontend_count(), name, indexes.size());
+  for (const TunnelIndex index : indexes) {
+    const TunnelReservation& tunnel = *reservations.find_tunnel(index);
+    if (!is_new_group) group.remove_commitment(tunnel.rate, tunnel.allows_transit);
+    group.add_commitment(tunnel.rate, network.allows_transit());
+  }
+  const bool lacks_capacity =
+      is_new_group && (group.get_frontend_count() == 0 || !group.has_capacity({}, {}));
+  const bool lacks_transit_capacity =
+      network.allows_transit() &&
+      (group.get_frontend_count() == 0 || !group.has_transit_capacity({}, {}));
+  if (lacks_capacity || lacks_transit_capacity) {
+    return make_field_error(
+        ErrorCode::resource_exhausted, is_new_group ? "frontend_group" : "transit",
+        "the {} running front ends of group '{}' lack the {}capacity for the "
+        "commitments of the network's {} tunnels",
+        group.get_frontend_count(), name, lacks_capacity ? "" : "transit ", indexes.size());
   }
   for (const TunnelIndex index : indexes) {
     TunnelReservation tunnel = reservations.extract_tunnel(index);
     tunnel.frontend_group = name;
+    tunnel.allows_transit = network.allows_transit();
     reservations.insert_tunnel(index, std::move(tunnel));
   }
   return {};

@@ -8,6 +8,7 @@ namespace ipsecgw {
 
 struct AdmissionConstraints {
   std::string frontend_group;
+  bool allows_transit = false;
   Rate headroom;  // What must stay free after an increase. See compute_quota_headroom().
 };
 
@@ -26,10 +27,10 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
                                                      const SharedCommitment& commitment,
                                                      ShortageHandler handle_shortage);
 
-// Moves the commitments of all tunnels in indexes to another front-end group, or of none.
+// Applies a new frontend_group or allows_transit of network to all tunnels in indexes, or to none.
 [[nodiscard]] Expected<void> change_frontend_group(ReservationTable& reservations,
                                                    const std::set<TunnelIndex>& indexes,
-                                                   const std::string& name);
+                                                   const proto::NetworkRecord& network);
 
 // Fails unless the nodes that are not draining hold every shared commitment.
 [[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool);

@@ -30,11 +30,13 @@ AssignmentPlanner::AssignmentPlanner(const ClusterState& state, ReservationTable
       pool_(reservations.get_pool()),
       policy_(pool_, seed) {}
 
-Expected<proto::AssignmentRecord> AssignmentPlanner::admit_tunnel(
-    const proto::TunnelRecord& record, const std::string& frontend_group) {
+Expected<proto::AssignmentRecord> AssignmentPlanner::admit_tunnel(const proto::TunnelRecord& record,
+                                                                  const std::string& frontend_group,
+                                                                  bool allows_transit) {
   RETURN_IF_ERROR(check_failure_reserve(pool_));
   ASSIGN_OR_RETURN(const TunnelReservation tunnel, place_tunnel({.tenant = record.tenant(),
                                                                  .frontend_group = frontend_group,
+                                                                 .allows_transit = allows_transit,
                                                                  .rate = get_reserved_rate(record)},
                                                                 accepts_tunnels));
   reservations_.insert_tunnel(record.index(), tunnel);

@@ -14,7 +14,8 @@ class AssignmentPlanner {
   AssignmentPlanner(const ClusterState& state, ReservationTable& reservations, std::uint64_t seed);
 
   [[nodiscard]] Expected<proto::AssignmentRecord> admit_tunnel(const proto::TunnelRecord& record,
-                                                               const std::string& frontend_group);
+                                                               const std::string& frontend_group,
+                                                               bool allows_transit);
 
   // Keeps the tunnel's worker and fallback where they have capacity. A decrease always succeeds.
   [[nodiscard]] Expected<proto::AssignmentRecord> change_commitment(TunnelIndex index,

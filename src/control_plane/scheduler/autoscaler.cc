@@ -16,7 +16,7 @@ std::set<std::string> Autoscaler::resize_pool(bool is_load_known) {
   const TimePoint current_time = loop_.get_time();
   PoolSummary summary = summarize_pool(pool_);
   for (const auto& [name, group] : pool_.get_frontend_groups().get_groups()) {
-    summary.has_deficit |= !group.has_capacity({}, {}) && grows_with_pool(pool_, group);
+    summary.has_deficit |= !group.holds_commitments() && grows_with_pool(pool_, group);
   }
   const std::size_t current_count = summary.node_count + lifecycle_.count_starting_nodes();
   // A new scheduler does not know what was required before it, so it assumes the whole pool.

@@ -206,8 +206,9 @@ Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
       return attribute_refusal("esp_ciphers", std::move(error));
     }));
   }
-  return callbacks_.reserve_capacity(
-      tunnel, {catalog_.get_frontend_group(tunnel.vni()), catalog_.get_required_headroom(tunnel)});
+  const proto::NetworkRecord& network = catalog_.get_network(tunnel.vni());
+  return callbacks_.reserve_capacity(tunnel, {network.frontend_group(), network.allows_transit(),
+                                              catalog_.get_required_headroom(tunnel)});
 }
 
 Expected<void> ResourceModel::reserve_shared_capacity(const std::string& tenant,
@@ -218,9 +219,10 @@ Expected<void> ResourceModel::reserve_shared_capacity(const std::string& tenant,
 
 Expected<void> ResourceModel::reserve_frontend_group(const proto::NetworkRecord& network) {
   SharedCommitment commitment = catalog_.get_shared_commitment(network.tenant());
-  commitment.frontend_groups.insert(network.frontend_group());
-  return reserve_shared_capacity(network.tenant(), commitment).map_error([](Error error) {
-    return attribute_refusal("frontend_group", std::move(error));
+  const bool is_new_group = !commitment.frontend_groups.contains(network.frontend_group());
+  commitment.add_network(network);
+  return reserve_shared_capacity(network.tenant(), commitment).map_error([&](Error error) {
+    return attribute_refusal(is_new_group ? "frontend_group" : "transit", std::move(error));
   });
 }
 
@@ -228,8 +230,7 @@ Expected<Change> ResourceModel::update_network(const proto::UpdateNetworkRequest
   RETURN_IF_ERROR(remote_access_.check_outside_pools(request.network()));
   return catalog_.update_network(request, [this](const auto& network) -> Expected<void> {
     RETURN_IF_ERROR(reserve_frontend_group(network));
-    return callbacks_.change_frontend_group(catalog_.list_tunnel_indexes(network.vni()),
-                                            network.frontend_group());
+    return callbacks_.change_frontend_group(catalog_.list_tunnel_indexes(network.vni()), network);
   });
 }
 

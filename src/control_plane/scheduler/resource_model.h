@@ -28,7 +28,7 @@ class ResourceModel {
     // A decrease always succeeds.
     std::function<Expected<void>(const std::string& tenant, const SharedCommitment&)>
         reserve_shared_capacity;
-    std::function<Expected<void>(const std::set<TunnelIndex>&, const std::string& group)>
+    std::function<Expected<void>(const std::set<TunnelIndex>&, const proto::NetworkRecord&)>
         change_frontend_group;
     std::function<void(TunnelIndex)> release_capacity;
     // Takes a change that no request asks for. The deletion of a session precedes the change that

@@ -192,5 +192,64 @@ TEST_F(SharedCommitmentTest, OneWayCommitmentReservesHalf) {
   EXPECT_EQ(create_other_tunnels(60), 50);
 }
 
+// Its front end steers without a limit, and carries 100.5 Mbit/s of transit commitments.
+class TransitAdmissionTest : public SharedCommitmentTest {
+ protected:
+  TransitAdmissionTest() {
+    const auto [incarnation, entry] = *state.frontends.get_entries().begin();
+    proto::FrontendRecord record = entry.record;
+    proto::CostModel& model = *record.mutable_transit_cost_model();
+    model.set_cpu_share(1);
+    model.add_costs()->set_nanoseconds_per_byte(
+        static_cast<float>(committable_share * 4e9 / 100.5e6));
+    control_plane.put_record(&ClusterState::frontends, incarnation, record);
+    add_nodes(4);
+  }
+
+  std::string set_transit(bool allows_transit) {
+    proto::AdminRequest request;
+    proto::NetworkRecord& network = *request.mutable_update_network()->mutable_network();
+    network.set_tenant("acme");
+    network.set_name("prod");
+    network.set_allows_transit(allows_transit);
+    request.mutable_update_network()->add_paths("allows_transit");
+    return format_outcome(run_request(request));
+  }
+};
+
+TEST_F(TransitAdmissionTest, LimitsOnlyNetworksWithTransit) {
+  EXPECT_EQ(create_other_tunnels(20), 20);
+  ASSERT_EQ(set_transit(true), "ok");
+  EXPECT_EQ(create_tunnels(6, {.rate = {10 * mbit, 100}}), 6);
+  replace_scheduler();
+  EXPECT_EQ(create_tunnels(6, {.rate = {10 * mbit, 100}}), 4);
+  EXPECT_THAT(
+      format_outcome(run_request(make_update_commitment({"acme", "t20"}, {11 * mbit, 100}))),
+      HasSubstr("the transit capacity that front-end group 'default' has free"));
+  EXPECT_EQ(create_other_tunnels(20), 20);
+}
+
+TEST_F(TransitAdmissionTest, TurningTransitOnRequiresCapacityForExistingCommitments) {
+  ASSERT_EQ(create_tunnels(11, {.rate = {10 * mbit, 100}}), 11);
+  EXPECT_THAT(set_transit(true), testing::StartsWith("transit: "));
+  EXPECT_FALSE(state.networks.find_record(1)->allows_transit());
+  ASSERT_TRUE(run_request(make_delete_tunnel({"acme", "t0"})));
+  EXPECT_EQ(set_transit(true), "ok");
+  EXPECT_EQ(create_tunnels(1), 0);
+  EXPECT_EQ(set_transit(false), "ok");
+  EXPECT_EQ(create_tunnels(1), 1);
+}
+
+TEST_F(TransitAdmissionTest, CountsTheSharedCommitment) {
+  ASSERT_TRUE(run_request(make_share_commitment(101 * mbit)));
+  EXPECT_THAT(set_transit(true),
+              HasSubstr("transit: the tenant's shared commitment would not fit"));
+  ASSERT_TRUE(run_request(make_share_commitment(90 * mbit)));
+  EXPECT_EQ(set_transit(true), "ok");
+  EXPECT_EQ(create_tunnels(11), 10);
+  EXPECT_THAT(format_outcome(run_request(make_share_commitment(91 * mbit))),
+              HasSubstr("transit capacity"));
+}
+
 }  // namespace
 }  // namespace ipsecgw

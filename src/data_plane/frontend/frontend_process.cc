@@ -73,6 +73,11 @@ class FrontendProcess {
     SecureRandom random;
     const IncarnationId incarnation = IncarnationId::generate(random);
     ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_, cpu_share_));
+    if (config_.data_path == DataPath::direct) {
+      FrontendConfig relay_config = config_;
+      relay_config.data_path = DataPath::relay;
+      ASSIGN_OR_RETURN(transit_cost_model_, calibrate_frontend(relay_config, cpu_share_));
+    }
     RETURN_IF_ERROR(start_forwarder(incarnation));
     RETURN_IF_ERROR(start_control(incarnation));
     log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
@@ -140,8 +145,12 @@ class FrontendProcess {
     }
     const proto::CostModel cost_model =
         apply_interface_speeds(cost_model_, interface_uses, watchdog_->get_index() + 1);
-    const proto::FrontendRecord record =
+    proto::FrontendRecord record =
         make_frontend_record(config_, incarnation, cost_model, forwarder_->get_link_endpoint());
+    if (transit_cost_model_) {
+      *record.mutable_transit_cost_model() =
+          apply_interface_speeds(*transit_cost_model_, interface_uses, watchdog_->get_index() + 1);
+    }
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
                      control_drops_);
@@ -220,6 +229,7 @@ class FrontendProcess {
   const FrontendConfig& config_;
   const double cpu_share_ = read_thread_cpu_share(/*thread_count=*/1);
   proto::CostModel cost_model_;
+  std::optional<proto::CostModel> transit_cost_model_;
   AsioEventLoop loop_;
   DropCounters control_drops_;
   Expected<void> edge_result_;

@@ -53,11 +53,13 @@ class WorkerOverloadTest : public testing::Test {
     proto::ChildSa inbound_sa = make_test_sa(1);
   };
 
-  explicit WorkerOverloadTest(bool is_direct = false) : is_direct_(is_direct) {
+  explicit WorkerOverloadTest(bool is_direct = false, bool allows_transit = false)
+      : is_direct_(is_direct) {
     frontend_.add_member(make_link_member_id(worker_id), {});
     *command_.mutable_worker() = to_proto(worker_id);
     *command_.mutable_spec()->mutable_committed_rate() =
         to_proto(TrafficRate{1e6, committed_packet_rate});
+    command_.mutable_spec()->mutable_network()->set_allows_transit(allows_transit);
     worker_.handle_acquire(command_, time_);
     std::ignore = worker_.run_iteration(time_);
   }
@@ -189,8 +191,42 @@ TEST_F(WorkerOverloadTest, AsksFrontendToLimitOnlyWhatItSheds) {
 }
 
 struct DirectWorkerOverloadTest : WorkerOverloadTest {
-  DirectWorkerOverloadTest() : WorkerOverloadTest(/*is_direct=*/true) {}
+  explicit DirectWorkerOverloadTest(bool allows_transit = false)
+      : WorkerOverloadTest(/*is_direct=*/true, allows_transit) {}
+
+  // Runs for 2 s at four times the commitment.
+  void steer_esp_from_congested_frontend() {
+    SteeredFields fields{
+        steered_kind_esp, test_tunnel_index, /*counter=*/0,
+        make_link_id(make_link_member_id(frontend_id), make_link_member_id(worker_id)),
+        make_endpoint(test_peer)};
+    while (fields.counter < 8000) {
+      for (int count = 0; count < 4; ++count, ++fields.counter) {
+        Bytes datagram = make_steered_datagram(
+            fields, make_esp_packet(make_test_sa(1), fields.counter + 1, make_inbound_packet(0)));
+        const ReceivedDatagram received{.source = frontend_endpoint, .payload = datagram};
+        worker_.handle_link_datagrams({&received, 1}, time_);
+      }
+      report_congestion();
+      run_traffic(1ms, {.inbound_sa = make_test_sa(1)});
+    }
+  }
 };
+
+struct DirectTransitOverloadTest : DirectWorkerOverloadTest {
+  DirectTransitOverloadTest() : DirectWorkerOverloadTest(/*allows_transit=*/true) {}
+};
+
+TEST_F(DirectTransitOverloadTest, ShedsEspAboveTheCommitmentForACongestedFrontend) {
+  steer_esp_from_congested_frontend();
+  EXPECT_GT(get_drop_count(DropReason::above_fair_share), 4000);
+  EXPECT_GE(counters_.inbound.packets.get_value(), 2 * committed_packet_rate);
+}
+
+TEST_F(DirectWorkerOverloadTest, ShedsNoSteeredEspWithoutTransit) {
+  steer_esp_from_congested_frontend();
+  EXPECT_EQ(counters_.inbound.packets.get_value(), 8000);
+}
 
 TEST_F(DirectWorkerOverloadTest, ShedsOnlyRelayedPacketsForACongestedFrontend) {
   const Bytes payload = make_vxlan_datagram({.vni = test_vni}, make_outbound_packet(0));

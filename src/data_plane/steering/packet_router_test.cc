@@ -57,6 +57,22 @@ TEST_F(PacketRouterTest, SteersTenantPacketsByVniAndLongestPrefix) {
   }
 }
 
+TEST_F(PacketRouterTest, SteersIpv6TransitBetweenTunnelsOfOneWorker) {
+  start_forwarding();
+  const Bytes packet = make_udp_packet("[fd00::5]:1", "[2001:db8::5]:2");
+  for (const Bytes& payload : {packet, make_udp_packet("[fd00::5]:1", "[fd01::5]:2")}) {
+    workers_[2].port.write_record(frontend_link_id_, {.type = transit_datagram, .tunnel_index = 3},
+                                  encapsulate_packet(200, payload, EtherType::ipv6));
+  }
+  receive_segments(workers_[2]);
+  finish_iteration();
+
+  EXPECT_THAT(
+      workers_[2].records,
+      ElementsAre(Pair(LinkRecord{.type = tenant_packet, .tunnel_index = 4, .vni = 200}, packet)));
+  EXPECT_EQ(counters_.drops.get_count(DropReason::no_route), 1U);
+}
+
 TEST_F(PacketRouterTest, SteersTransitOnlyToAnotherTunnelOfTheSameNetwork) {
   start_forwarding();
   const Bytes packet = make_udp_packet("10.1.2.5:1", "10.1.1.5:2");

@@ -111,7 +111,10 @@ void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
   packet.is_expedited = is_expedited_forwarding(get_visible_ds_field(packet));
   const MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
   if (enforcer_.is_overloaded()) [[unlikely]] {
-    const auto egress = context_.output.is_relay() ? tunnel.egress.select_frontend() : std::nullopt;
+    // Only its decryption shows whether ESP is a transit packet.
+    const bool may_use_egress =
+        context_.output.is_relay() || (packet.is_esp && tunnel.settings.allows_transit);
+    const auto egress = may_use_egress ? tunnel.egress.select_frontend() : std::nullopt;
     enforcer_.set_packet_path(tunnel.meters.classes[metered_packet.traffic_class],
                               packet.is_steered ? FrontendId{} : packet.ingress,
                               egress.value_or(FrontendId{}));
