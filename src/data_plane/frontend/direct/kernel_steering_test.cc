@@ -100,13 +100,17 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
     return make_vxlan_datagram({.vni = vni}, make_udp_packet("10.2.0.2:1", destination));
   }
 
-  ProgramResult run_program(ByteSpan packet, __sk_buff context = {}, bool uses_xdp = false) const {
+  ProgramResult run_program(ByteSpan packet, unsigned interface_index = 0,
+                            bool uses_xdp = false) const {
     Bytes frame(ethernet_header_size);
     std::ranges::copy(destination_mac_.bytes, frame.begin());
     write_big_endian(&frame[12], static_cast<std::uint16_t>(
                                      packet[0] >> 4U == 6 ? EtherType::ipv6 : EtherType::ipv4));
     frame.insert(frame.end(), packet.begin(), packet.end());
     Bytes output(frame.size() + 256);
+    __sk_buff context{};
+    std::memset(&context, 0, sizeof(context));  // The kernel also checks its unnamed fields.
+    context.ifindex = interface_index;
     bpf_test_run_opts options{};
     reset_bpf_options(options);
     options.data_in = frame.data();
@@ -323,7 +327,7 @@ TEST_F(KernelSteeringTest, IgnoresWhatOnlyTheAgentOrTheKernelCanHandle) {
 }
 
 TEST_F(KernelSteeringTest, AcceptsEachSideOnlyOnItsInterfaces) {
-  const __sk_buff outside{.ifindex = if_nametoindex("outside0")};
+  const unsigned outside = if_nametoindex("outside0");
   PrivateNetwork::run_commands("ip link set outside0 address 02:00:00:00:00:01");
   destination_mac_ = test_gateway_mac;
   EXPECT_EQ(run_program(make_nat_t_packet(make_esp_packet(1)), outside).action, Action::steered);
