@@ -76,7 +76,7 @@ The later change to the flood filter, which added four tests, was read only befo
 
 ## Second review: the direct path, standbys and shared commitments
 
-Another language model that wrote none of the changes read the changed checks and the benchmark from 3dc050c on, and compared the test
+Another language model that wrote none of the changes read the changed checks and the benchmark from 3dc050c to e0eabdf, and compared the test
 names of both versions. It ran the tests that it repaired, and the audit (`promise-audit.md`). Nobody reviewed its own repairs.
 
 ### Weaker checks that remain
@@ -117,6 +117,8 @@ names of both versions. It ran the tests that it repaired, and the audit (`promi
 | `test_kernel_drops_flood...` expects `worker_rate_limit` on the direct path | As strict. That is the steering program's reason, and the bound is the same |
 | `test_inner_packets.py` flushes the router's IPv6 cache; `test_edge.py` sets the route's MTU on the nodes | Sound. Both follow from which machine sends |
 | `ScaleRunTest`: a failover acquires at the eviction, not after it | A change of design, and still exact |
+| The field cases set a front end's rate on the direct path | Sound. It only lets `fill_pool()` fill the pool, and no assertion changed. On both paths the front ends are then full, and not the nodes |
+| New pinned seeds for the mutants | As strict. No mutant was removed |
 | Tests of the backlog clock, the path selector and zero-copy | Removed with their mechanisms |
 | `frontend_loss`, the simulator's monitors, the rollback, and tests that run on both paths | Stricter |
 

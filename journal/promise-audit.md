@@ -306,6 +306,8 @@ Those packets are replayed like the others, and P1 to P6 apply to them. The runs
 | 401 | Direct | That fixed | 469,726, 63,900 | 1,464 | 0.42 | **Failed:** finding 21 |
 | 401 | Direct | Both fixed | 351,415, 43,116 | 1,381 | 0.44 | Passed |
 | 402 | Direct | The same, with 14 episodes of overlapping faults | 727,297, 107,643 | 2,074 | 1.22 | Passed |
+| 403 | Direct | `e0eabdf` | 451,871, 66,222 | 1,400 | 0.31 | **Passed** |
+| 404 | Relay | `e0eabdf` | 430,807, 64,167 | 1,406 | 1.24 | **Passed** |
 
 No run lost a packet outside an outage. The audit ignores delays under 250 ms, so it understates the outages that a standby keeps shorter than that.
 A fault can also hit a drained node or the idle front end, and then shows nothing. Shared commitments, overload, ECMP, diagnosis and usage records are not covered.
