@@ -179,3 +179,41 @@ saturates first, at 8.3 to 9.5 Gbit/s.
   The better figure counts, whatever its loss and delay. `ipsec-secgw` has one polling core, static keys, raw ESP and no replay check,
   and is built from Debian's `dpdk-doc` for the local CPU.
 - **Roofline.** The AF_XDP hop is the time of `mixed_dpdk` less that of `mixed_dpdk_memory`. AES-GCM comes from `esp_benchmark`.
+
+## The runs for release 0.3.0
+
+These are the three rounds of `make bench` at bee5407, each run as `scripts/bench.sh --summary FILE`, on an otherwise idle EPYC VM with 32 vCPUs.
+They took 231, 225 and 268 s. Times are CPU µs per packet. The last column counts the search's other trials: all, those that missed a
+condition, and those of the latter in which the host stole over half a core. ipsecgw's loss was 0.000% in every row.
+
+| Case | Round | kpps | Time | NAPI | Nodes | Front ends | Controllers | etcd | p99, ms | Stolen cores | Other trials |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `mixed` | 1 | 672 | 7.91 | 3.65 | 3.49 | 0.10 | 0.28 | 0.38 | 1.75 | 0.16 | 11, 4, 0 |
+| | 2 | 624 | 8.25 | 3.74 | 3.69 | 0.11 | 0.33 | 0.37 | 2.00 | **0.62** | 15, 10, 5 |
+| | 3 | 695 | 7.19 | 3.39 | 3.17 | 0.09 | 0.24 | 0.30 | 1.74 | 0.02 | 14, 7, 0 |
+| `one_hop` | 1 | 757 | 7.26 | 3.12 | 3.34 | 0.17 | 0.31 | 0.32 | 1.99 | 0.12 | 14, 10, 3 |
+| | 2 | 708 | 7.33 | 3.21 | 3.33 | 0.18 | 0.31 | 0.29 | 1.94 | 0.04 | 15, 10, 0 |
+| | 3 | 588 | 8.14 | 3.40 | 3.75 | 0.21 | 0.38 | 0.39 | 1.95 | **0.66** | 22, 17, 13 |
+| `fan_out_16` | 1 | 672 | 11.57 | 3.79 | 6.96 | 0.13 | 0.34 | 0.35 | 1.94 | 0.26 | 1, 0, 0 |
+| | 2 | 625 | 11.70 | 3.76 | 7.16 | 0.13 | 0.33 | 0.32 | 1.72 | 0.07 | 1, 0, 0 |
+| | 3 | 497 | 13.99 | 4.19 | 8.71 | 0.16 | 0.45 | 0.48 | 1.82 | 0.46 | 15, 12, 12 |
+| `fan_out_4` | 1 | 672 | 7.66 | 3.56 | 3.36 | 0.10 | 0.28 | 0.35 | 1.74 | 0.04 | 0 |
+| | 2 | 625 | 8.14 | 3.70 | 3.66 | 0.11 | 0.29 | 0.37 | 1.82 | 0.09 | 0 |
+| | 3 | 498 | 8.83 | 3.99 | 3.91 | 0.13 | 0.35 | 0.43 | 1.68 | 0.22 | 0 |
+| `bulk` | 1 | 1,280 | 3.23 | 0.82 | 2.02 | 0.06 | 0.16 | 0.18 | 1.94 | 0.07 | 12, 8, 1 |
+| | 2 | 1,445 | 3.01 | 0.74 | 1.93 | 0.05 | 0.13 | 0.16 | 1.92 | 0.01 | 11, 7, 0 |
+| | 3 | 1,439 | 3.01 | 0.74 | 1.95 | 0.05 | 0.13 | 0.15 | 1.92 | 0.03 | 11, 6, 0 |
+
+The two runs in bold met every condition, so the search kept them, although that much stolen time makes a run void. Each is its case's worst.
+
+| Rounds 1, 2 and 3 | kpps | Time | Loss, % | p99, ms | Stolen cores |
+|---|---|---|---|---|---|
+| `mixed_dpdk` | 451, 444, 485 | 4.26, 4.51, 3.76 | 7.7, 22.8, 3.2 | 8.4, 46, 4.8 | 0.08, 0.08, 0.01 |
+| `bulk_dpdk` | 419, 461, 454 | 4.37, 3.69, 4.13 | 10.2, 0.7, 2.4 | 44, 5.0, 38 | 0.03, 0.01, 0 |
+| `mixed_strongswan` | 4.3, 4.5, 3.8 | 449, 443, 516 | 0 | 713, 725, 930 | 0.01, 0.02, 0.01 |
+| `worker_memory` | 1,825, 1,909, 1,870 | 0.548, 0.524, 0.535 | | | |
+| `mixed_dpdk_memory` | 1,657, 1,886, 1,938 | 0.605, 0.530, 0.517 | | | |
+| Roofline: AES-GCM | | 0.27, 0.18, 0.22 | | | |
+| Roofline: the AF_XDP hop | | 3.65, 3.98, 3.24 | | | |
+
+The p99 delay of `mixed` is 1.6 to 1.8 ms at 400 kpps already, so small variations around the limit of 2 ms choose the load. It saturates at 870 to 1,150 kpps.
