@@ -36,27 +36,27 @@ A clear refusal past a stated limit is not a fault. Nor is a missing feature, a 
 | Two strangers' addresses could lock a user out of every new address | Loss of service. Reproduced | Each of 256 groups of networks has exempt attempts. That doubles the sustained rate of guesses to two a minute, and raises their burst from 20 to 532. `PasswordThrottleTest` |
 | Unreachable VTEPs filled the neighbor table, and `make install` left the socket buffers small | Loss for other tenants | Both kinds of installation have the kernel settings, now with a million neighbors. Not reproduced, because those limits are global to a host |
 | An `Idempotency-Key` did not outlive a key rotation | Wrong result: a repeat ran again | Request IDs use the cluster's first key. A token's secret must not, because that key may have leaked, so such a repeat fails with `already_exists`. `ReencryptionTest` |
+| ESP that waited was not charged | Wrong result: up to a tunnel's buffer passed above `peak_rate` | It is charged once it is authenticated |
+| A tunnel's `drops` omitted those of front ends | Wrong result: under a sustained excess the count was too low | Front ends report them by tunnel and network, except those of sockets and of the relay's flood filter |
+| A device moved by MOBIKE after it had answered the gateway's IKE rekey, and the controller died before that answer | Loss of the session | The rekey is also repeated to the new address, a bounded number of times |
+| A relay front end saturated in `frontend_loss.yaml` | Wrong result (P3, P5) | It [admits a fifth less](frontend-admission.md), and the generator no longer has it wake a thread for each packet |
 
 ## Faults that remain open
 
 | Caveat | Verdict and reason | What remains |
 |---|---|---|
 | Calibration does not know a link whose speed the kernel does not report at the start, or the outside link of a keepalived standby | Wrong result (P5) where that link is slower than the CPU | The operator must set `capacity` |
-| A front end's calibration has a fixed allowance for waking local receivers | Wrong result (P3, P5): `frontend_loss.yaml` [fails on an idle host](frontend-admission.md#the-factor-does-not-hold-on-an-idle-host) | Capacity must follow the running cost |
 | A flood of over 1,024 flows on one front end | Loss of other tenants' committed packets | It needs filtering upstream. Spoofed sources suffice, or 61 networks with 17 destinations each |
 | The flood filter can drop committed packets of the flooding network | Loss (P5). A quiet tunnel can share the limit of a flood to over 16 destinations. A rule outlasts its flood by tens of milliseconds, or by a stall of the front end | A socket filter has no state and no clock |
 | A flood from a tunnel that commits over half of a front end overflows its queue at first | Loss (P5) for other tenants, for about 300 ms in virtual time | Its burst allowance and sampling margin leave little capacity to drain the queue |
 | On a badly overloaded host, forgeries from a peer's own address can exhaust its failure budget | Loss (P5) of that tunnel's inbound packets | [Probably](flood-filter.md#commitments-on-a-host-that-stalls) a stall turns them into a burst |
-| ESP that waits is not charged | Wrong result: up to a tunnel's buffer passes above `peak_rate` | Charging after the wait |
 | Outside links are probed only as far as the group's other machines, and only with a scheduler | Loss, if the fault is further out, or with `addressing: local`, which has no probes | Probes to outside targets |
 | Without a controller for 1 s, a node sends everything to an unverified address | Leak: a key holder can direct encrypted traffic at a third party | Deliberate, because the alternative stops each roaming device for the outage. [No rule gives both](unverified-addresses.md) |
 | A chunk of traffic totals that is cut to exactly one byte reads as empty | Loss without an alert | Indistinguishable while 0.2.0's records must be read |
 | Unstored audit entries are in one controller's memory, up to 1,000 per tenant | Loss if it dies during the outage, or past that limit | Only its log has them, from at most 5 s after the call |
 | Totals and usage omit a failed node's last 3 s, and more if the scheduler fails too | Loss of counts, always in the tenant's favor | The ledger would have to carry the counts |
-| A tunnel's `drops` omit those of front ends, such as `worker_rate_limit` | Wrong result: under a sustained excess the count is too low | Front ends report nothing per tunnel |
 | Above 500 TLS handshakes a second from one address, that address's new connections fail. etcd's ports have no limit | Loss of access for clients behind the same NAT | Clients cannot be told apart before the handshake. etcd is on the trusted network |
 | An internal link that loses under a sixth of its round trips evicts nobody | Loss until the repair | A lower threshold is no fix. An eviction costs an outage and the failure reserve, and cures nothing if the whole network loses 3%, as in `chaos.yaml`. It needs a comparison between members, and so loss rates in their reports |
-| A device moves by MOBIKE after it has answered the gateway's IKE rekey, and the controller dies before that answer | Loss of the session, seen in `test_roaming.py` | The rekey is repeated only to the old address. A request on the proposed SPI should redirect it |
 
 ## Not faults
 
