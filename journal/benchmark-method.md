@@ -217,3 +217,37 @@ The two runs in bold met every condition, so the search kept them, although that
 | Roofline: the AF_XDP hop | | 3.65, 3.98, 3.24 | | | |
 
 The p99 delay of `mixed` is 1.6 to 1.8 ms at 400 kpps already, so small variations around the limit of 2 ms choose the load. It saturates at 870 to 1,150 kpps.
+
+### The comparison with release 0.2.0
+
+970a54d and 05fcbc4 (`executable=`) ran alternately under the same harness, on another such VM, whose host stole up to ten cores at times.
+The columns are as above, and the loss was again 0.000%. A run with stolen cores in bold is void.
+
+| Case | Round | kpps | Time | NAPI | Nodes | Front ends | Controllers | etcd | p99, ms | Stolen cores | Other trials |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `relay` | 1 | 155 | 36.56 | 6.17 | 11.35 | 15.89 | 1.63 | 1.50 | 5.86 | **9.86** | 32, 31, 27 |
+| | 2 | 355 | 22.64 | 4.85 | 6.07 | 10.44 | 0.60 | 0.69 | 1.62 | 0.07 | 11, 2, 0 |
+| | 3 | 301 | 25.64 | 5.40 | 7.13 | 11.53 | 0.77 | 0.80 | 1.78 | 0.41 | 18, 10, 7 |
+| `relay`, 0.2.0 | 1 | 213 | 30.09 | 5.95 | 9.09 | 13.42 | 0.79 | 0.83 | 1.46 | 0.02 | 26, 21, 21 |
+| | 2 | 384 | 20.58 | 4.66 | 5.44 | 9.55 | 0.44 | 0.48 | 1.84 | 0.04 | 11, 2, 0 |
+| | 3 | 346 | 22.50 | 4.95 | 6.12 | 10.33 | 0.54 | 0.55 | 1.72 | 0.15 | 12, 4, 0 |
+| `relay_bulk` | 1 | 528 | 9.05 | 0.85 | 3.89 | 3.60 | 0.33 | 0.38 | 1.98 | 0.02 | 12, 6, 0 |
+| | 2 | 477 | 9.75 | 0.95 | 4.12 | 3.81 | 0.40 | 0.46 | 1.66 | 0.01 | 18, 10, 0 |
+| | 3 | 511 | 9.32 | 0.90 | 3.87 | 3.73 | 0.38 | 0.44 | 1.89 | 0.02 | 14, 6, 0 |
+| `relay_bulk`, 0.2.0 | 1 | 606 | 8.28 | 0.81 | 3.50 | 3.43 | 0.26 | 0.26 | 1.91 | 0.02 | 15, 8, 0 |
+| | 2 | 437 | 10.77 | 1.00 | 4.60 | 4.29 | 0.43 | 0.45 | 1.77 | 0.05 | 19, 12, 0 |
+| | 3 | 473 | 9.85 | 0.97 | 4.13 | 3.97 | 0.35 | 0.43 | 1.83 | 0.03 | 13, 6, 0 |
+| `night` | 1 | 134 | 18.52 | 7.43 | 7.92 | 0.47 | 1.20 | 1.49 | 1.46 | 0.01 | 1, 0, 0 |
+| | 2 | 134 | 20.70 | 8.12 | 9.03 | 0.52 | 1.35 | 1.67 | 1.70 | 0.11 | 1, 0, 0 |
+| | 3 | 134 | 26.74 | 8.63 | 10.98 | 0.87 | 2.68 | 3.57 | 2.38 | **4.47** | 9, 8, 8 |
+| `relay_xdp`, 0.2.0, at that load | 1 | 134 | 33.38 | 5.31 | 14.31 | 11.19 | 1.22 | 1.34 | 1.30 | 0.06 | 1, 0, 0 |
+| | 2 | 134 | 33.82 | 5.35 | 14.50 | 11.17 | 1.27 | 1.52 | 1.32 | 0.08 | 2, 0, 0 |
+| `relay_xdp`, 0.2.0 | 1 | 380 | 14.63 | 2.90 | 5.68 | 4.98 | 0.51 | 0.55 | 2.88 | **3.88** | 29, 26, 26 |
+| | 2 | 650 | 10.40 | 2.41 | 3.80 | 3.56 | 0.30 | 0.33 | 1.76 | **0.53** | 22, 18, 18 |
+| `mixed` | 1 | 848 | 7.10 | 3.34 | 3.15 | 0.08 | 0.24 | 0.29 | 2.00 | 0.18 | 15, 11, 6 |
+
+The load of `night` was fixed at a fifth of the earlier median of `mixed`. The time limit of the whole comparison interrupted the third run of `relay_xdp` at that load,
+and the other missing runs were not started. So `mixed` has no valid pair with `relay_xdp` at full load. The ratio to `ipsec-secgw` that 0.2.0 published was 0.51, against 0.54 now.
+
+`relay` took 2.1 and 3.1 µs more than on 0.2.0 in the two valid pairs, at a lower load. Controllers and etcd account for 0.4 and 0.5 µs of that, and the rest
+was not profiled. In `relay_bulk`, both releases delivered 2 to 4% more packets than the nominal load, and the cause was not examined.
