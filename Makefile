@@ -4,7 +4,7 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 FORMATTED_FILES = $(shell find proto scripts src tools -name '*.cc' -o -name '*.h' -o -name '*.proto')
 GUEST_IMAGE := build/guest/initramfs.cpio
 PREFIX := /usr/local
-PREVIOUS_RELEASE := 05fcbc45fe918ff6cd44f7f601a2eb605da91fab
+PREVIOUS_RELEASE := 959b475455cdf336f5cfa20455b263767bc7485c
 FUZZ_SECONDS := 600
 SIMULATOR := build/release/bin/ipsecgw-sim
 TIDY_PLUGIN := build/skip_system_headers.so
@@ -106,14 +106,14 @@ simulator: test-packages build
 # The comparison shows that a seed gives the same trace in a process with other addresses and hash
 # salts, and after other seeds.
 simulation-test: simulator
-	$(SIMULATOR) seeds --count 3600
+	$(SIMULATOR) seeds --count 10800
 	$(SIMULATOR) seeds --count 100 --jobs 2 > build/simulation-summary.txt
 	$(SIMULATOR) seeds --count 100 --jobs 5 | diff build/simulation-summary.txt -
 	$(SIMULATOR) interleavings --stride 7
 	$(SIMULATOR) takeovers
 
 simulation-full: simulator
-	$(SIMULATOR) seeds --count 120000
+	$(SIMULATOR) seeds --count 360000
 	$(SIMULATOR) interleavings
 	$(SIMULATOR) takeovers
 

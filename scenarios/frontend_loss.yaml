@@ -6,12 +6,12 @@ measurement: {from: 4s}
 cluster: {nodes: 8, frontends: 2}
 
 groups:
-  # Far more than fit. Each sends 98% of its commitment both ways.
+  # Far more than fit, also on the direct path. Each sends 98% of its commitment both ways.
   - name: offices
-    count: 1000
+    count: 5000
     committed_rate: 1 Mbit/s
     committed_packet_rate: 250
-    traffic: {packet_rate: 490 kpps, arrivals: periodic, sizes: [{min: 500, max: 500}]}
+    traffic: {packet_rate: 2450 kpps, arrivals: periodic, sizes: [{min: 500, max: 500}]}
 
 events:
   - {at: 1s, action: kill, role: frontend, probed_tunnels: 20}

@@ -5,7 +5,7 @@ duration: 20s
 expect_overload: true
 measurement: {from: 4s}
 
-cluster: {nodes: 4, node_cpu_limit: 10%, frontends: 6}
+cluster: {nodes: 4, node_cpu_limit: 18%, frontends: 6}
 generator_threads: 6
 
 groups:

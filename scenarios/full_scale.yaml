@@ -5,7 +5,7 @@ measurement: {from: 2s, until: 5s}
 # 400 nodes share the cores that each would count as its own, and most tunnels send far less than
 # their commitment, so the capacities are set rather than calibrated.
 cluster: {nodes: 400, nodes_per_failure_domain: 10, node_rate: 10G, node_packet_rate: 1M,
-          frontends: 8, frontend_rate: 20G, frontend_packet_rate: 4M, data_path: direct}
+          frontends: 8, frontend_rate: 20G, frontend_packet_rate: 4M}
 
 peers:
   - {name: office, liveness_interval: 10s}
@@ -70,7 +70,10 @@ events:
   - {after: pause, delay: 7s, every: 207ms, repeat: 20, action: move, group: data-center}
   - {after: move, delay: 1s, action: set_load, group: data-center, factor: 0}
 
-  - {after: move, delay: 2s, action: move, group: rekeying, with_rekey: true, name: move during a rekey}
+  # Each move races with its rekey, and only about two of three overlap it.
+  - {after: move, delay: 2s, action: move, group: rekeying, with_rekey: true, name: first move during a rekey}
+  - {after: first move during a rekey, delay: 2s, action: move, group: rekeying, with_rekey: true,
+     name: move during a rekey}
   - {after: move during a rekey, delay: 1s, action: restart_peer, group: offices}
   - {after: move during a rekey, delay: 1s, action: kill, process: node-21, name: second kill}
   - {after: second kill, action: measure_recovery}
@@ -79,7 +82,7 @@ events:
   - {after: restart_peer, delay: 1s, action: drain, count: 50}
   - {after: restart_peer, delay: 2s, action: drain, process: node-61, name: drain of a loaded node}
   - {after: drain, delay: 1s, action: kill, role: controller, select: leader, probed_tunnels: 1000,
-     name: kill of the scheduler}
+     max_interruption: 0s, name: kill of the scheduler}
   - {after: kill of the scheduler, action: measure_recovery}
 
 minimums:

@@ -1,7 +1,7 @@
 description: >-
   One tenant shares 8 Gbit/s between 900 tunnels whose demand shifts, beside a flood and a node's
   death.
-duration: 40s
+duration: 50s
 expect_overload: true
 
 cluster: {data_path: direct, nodes: 14, frontends: 1}
@@ -23,9 +23,13 @@ groups:
 
 events:
   - {at: 0s, action: set_load, group: flood, factor: 0}
-  - {at: 1s, action: flood, group: flood, factor: 2.1, duration: 38s}
+  - {at: 1s, action: flood, group: flood, factor: 2.1, duration: 48s}
   - {at: 10s, every: 10s, repeat: 3, action: shuffle_load, group: jivanta}
   - {at: 15s, action: kill, process: node-1}
+  # That node may hold one large tunnel and no other. It returns, and dies with many.
+  - {at: 40s, action: restart, process: node-1}
+  - {at: 43s, action: move, group: jivanta, count: 64, to: node-1}
+  - {after: move, delay: 1100ms, action: kill, process: node-1, name: second kill}
 
 minimums:
   tunnel_count: 901
@@ -33,4 +37,4 @@ minimums:
   delivered_gbps: 15.5
   flood_read_ratio: 2
   flood_commitment_ratio: 1
-  failed_over_tunnel_count: 1
+  failed_over_tunnel_count: 50

@@ -4,7 +4,7 @@ measurement: {from: 1s}
 
 # A calibrated member does not count on the runs that this tunnel sends.
 cluster: {nodes: 4, frontends: 2, frontend_rate: 20G, frontend_packet_rate: 2M,
-          node_rate: 20G, node_packet_rate: 2M, vxlan_gro: true}
+          node_rate: 20G, node_packet_rate: 2M}
 
 groups:
   - name: data-center

@@ -16,9 +16,19 @@ tests:
       - {series: ipsecgw_ledger_sent_datagrams_total, values: 0+1000x21}
       - {series: ipsecgw_ledger_resent_datagrams_total, values: 0+10x10 110+300x10}
       - {series: 'etcd_server_quota_backend_bytes{job="ipsecgw"}', values: 100+0x21}
-      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"}', values: 50+0x10 90+0x10}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"}', values: 50+0x10 99+0x10}
     promql_expr_test:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 12}]
+  - name: 90% of the store's quota raises the warning without the critical alert
+    interval: 1m
+    input_series:
+      - {series: 'etcd_server_quota_backend_bytes{job="ipsecgw"}', values: 100+0x10}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"}', values: 90+0x10}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname, alertstate, severity) (ALERTS{alertname=~"IpsecgwStore(Full|NearQuota)"})
+        exp_samples:
+          - {labels: '{alertname="IpsecgwStoreNearQuota", alertstate="firing", severity="warning"}', value: 1}

@@ -13,40 +13,58 @@ from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 BURST_PACKET_COUNT = 20  # More than twice the credit of an unverified address.
 MARKER_PAYLOAD_SIZE = 1200  # Larger than any ESP packet of a burst.
+CONTROLLERS = ["controller-1", "controller-2", "controller-3"]
 
 
-@pytest.mark.parametrize("names", [STORE_MEMBERS, ["controller-1", "controller-2", "controller-3"]],
-                         ids=["store", "controllers"])
+def send_from_new_address(site: LoopbackSite, new_socket: socket.socket) -> None:
+    new_socket.bind(("127.0.0.77", 0))
+    new_socket.settimeout(0.5)
+    packet = site.peer.encrypt_packet(build_udp_packet(OFFICE_HOST, CLOUD_HOST, b"moved"))
+    new_socket.sendto(packet, site.peer.socket.getpeername())
+    site.vtep.receive_packet()
+
+
+def receive_burst(site: LoopbackSite, new_socket: socket.socket) -> int:
+    for _ in range(BURST_PACKET_COUNT):
+        site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(1000)))
+    count = 0
+    with pytest.raises(TimeoutError):
+        while True:
+            datagram = new_socket.recv(2000)
+            count += datagram != NAT_KEEPALIVE and not datagram.startswith(NON_ESP_MARKER)
+    return count
+
+
+@pytest.mark.parametrize("names", [STORE_MEMBERS, CONTROLLERS], ids=["store", "controllers"])
 def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster: Cluster,
                                                                      names: list[str]) -> None:
-    def receive_burst() -> int:
-        for _ in range(BURST_PACKET_COUNT):
-            site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(1000)))
-        count = 0
-        with pytest.raises(TimeoutError):
-            while True:
-                datagram = new_socket.recv(2000)
-                count += datagram != NAT_KEEPALIVE and not datagram.startswith(NON_ESP_MARKER)
-        return count
-
     def is_marker_delivered() -> bool:
         site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(MARKER_PAYLOAD_SIZE)))
         return len(site.peer.socket.recv(2000)) > MARKER_PAYLOAD_SIZE
 
     new_cluster.run_json("cluster up", controllers=3)
     with LoopbackSite(new_cluster) as site, socket.socket(type=socket.SOCK_DGRAM) as new_socket:
-        new_socket.bind(("127.0.0.77", 0))
-        new_socket.settimeout(0.5)
-        packet = site.peer.encrypt_packet(build_udp_packet(OFFICE_HOST, CLOUD_HOST, b"moved"))
-        new_socket.sendto(packet, site.peer.socket.getpeername())
-        site.vtep.receive_packet()
-        assert 0 < sum(receive_burst() for _ in range(7)) < BURST_PACKET_COUNT
+        send_from_new_address(site, new_socket)
+        assert 0 < sum(receive_burst(site, new_socket) for _ in range(7)) < BURST_PACKET_COUNT
 
         kill_processes(new_cluster, *names)
 
-        wait_until(lambda: receive_burst() == BURST_PACKET_COUNT, "a whole burst arrives")
+        wait_until(lambda: receive_burst(site, new_socket) == BURST_PACKET_COUNT,
+                   "a whole burst arrives")
 
         new_cluster.run_json("cluster up")
 
-        wait_until(lambda: receive_burst() == 0, "the limit applies again")
+        wait_until(lambda: receive_burst(site, new_socket) == 0, "the limit applies again")
         wait_until(is_marker_delivered, "traffic returns to the verified address")
+
+
+@pytest.mark.xfail(reason="a node suspends the limit while no controller answers",
+                   raises=AssertionError, strict=False)
+def test_unverified_address_is_limited_without_controllers(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", controllers=3)
+    with LoopbackSite(new_cluster) as site, socket.socket(type=socket.SOCK_DGRAM) as new_socket:
+        kill_processes(new_cluster, *CONTROLLERS)
+
+        send_from_new_address(site, new_socket)
+
+        assert sum(receive_burst(site, new_socket) for _ in range(7)) < BURST_PACKET_COUNT

@@ -134,6 +134,10 @@ def test_pem_is_exported_as_block_and_survives_empty_file(cluster: Cluster, tmp_
     ("child_lifetime", "lifetime", "lifetime: unknown field"),
     ("    vni: 9004\n", "", "networks[0] (network invalid/prod): vni: is required"),
     ("network: prod", "network: test", "network invalid/test is neither in the cluster nor in"),
+    ("tunnels:", "users: [{tenant: invalid, name: a, networks: [prod, test]}]\ntunnels:",
+     "(user invalid/a): network invalid/test is neither"),
+    ("tunnels:", "endpoints: [{tenant: invalid, name: test, address_pools: 10.9.0.0/24, "
+     "committed_rate: 1M}]\ntunnels:", "(endpoint invalid/test): network invalid/test is neither"),
     ("tunnels:", "tunnel:", 'got "tunnel"'),
     ("name: office", "name: a/b", "tunnels[0]: name: expected"),
     ("networks:", "  - name: INVALID\nnetworks:", "tenants[1]: tenant invalid is declared twice"),
@@ -164,6 +168,68 @@ def test_dry_run_finds_a_conflict_between_batches(cluster: Cluster, tmp_path: Pa
     assert "2 of 203 resources" in error and "(tunnel planned/office-1): committed" in error
     assert "(tunnel planned/office-200): remote_prefixes: 10.1.0.0/24 is also a prefix" in error
     assert "does not exist" in cluster.run_expecting_error("tenant show planned")
+
+
+def write_peer_address_file(directory: Path, tenant: str, vni: int, vtep: str,
+                            peer_address: str | None) -> Path:
+    path = write_example(directory, tenant, vni)
+    document = yaml.safe_load(path.read_text())
+    document["networks"][0]["routes"][0]["vtep"] = vtep
+    document["tunnels"][0]["peer_address"] = peer_address
+    path.write_text(json.dumps(document))
+    return path
+
+
+def test_peer_address_may_be_a_vtep_that_the_file_removes(cluster: Cluster, tmp_path: Path) -> None:
+    apply_file(cluster, write_peer_address_file(tmp_path, "moved", 9031, "198.51.100.7", None))
+    path = write_peer_address_file(tmp_path, "moved", 9031, "198.51.100.8", "198.51.100.7")
+
+    dry_run = cluster.run_json(f"apply -f {path} --dry-run")
+    result = cluster.run_json(f"apply -f {path}")
+
+    assert [change["changed_fields"] for change in result["changes"]] == [
+        ["routes"], ["peer_address"]]
+    assert dry_run["changes"] == result["changes"]
+    cluster.run_json("tunnel delete moved/office")
+
+
+def test_peer_address_that_is_a_vtep_of_the_file_changes_nothing(cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    path = write_peer_address_file(tmp_path, "looped", 9032, "198.51.100.9:4790", "198.51.100.9")
+
+    for option in ("--dry-run", ""):
+        assert "peer_address" in cluster.run_expecting_error(f"apply -f {path} {option}")
+    assert "does not exist" in cluster.run_expecting_error("tenant show looped")
+
+
+def test_vtep_of_another_tenant_fails_only_the_tunnel(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_peer_address_file(tmp_path, "caller", 9034, "198.51.100.11", "198.51.100.12")
+    document = json.loads(path.read_text())
+    path = write_peer_address_file(tmp_path, "owner", 9035, "198.51.100.12", None)
+    path.write_text(json.dumps({kind: document[kind] + resources
+                                for kind, resources in json.loads(path.read_text()).items()}))
+
+    assert "(tunnel caller/office): peer_address" in cluster.run_expecting_error(f"apply -f {path}")
+    cluster.run_json("tenant show owner")
+    assert "does not exist" in cluster.run_expecting_error("tunnel show caller/office")
+    assert "the others were applied" in cluster.run_expecting_error(f"apply -f {path}")
+    assert "peer_address" in cluster.run_expecting_error(f"apply -f {path} --dry-run")
+
+
+def test_routes_of_an_endpoint_remove_no_vtep(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_peer_address_file(tmp_path, "split", 9033, "198.51.100.10", None)
+    document = json.loads(path.read_text())
+    endpoint = ENDPOINT | {"tenant": "split"}
+    path.write_text(json.dumps(document | {"tunnels": [], "endpoints": [endpoint]}))
+    apply_file(cluster, path)
+    path.write_text(json.dumps({
+        "endpoints": [endpoint | {"routes": [document["networks"][0]["routes"][0]["prefix"]]}],
+        "tunnels": [document["tunnels"][0] | {"peer_address": "198.51.100.10"}]}))
+    expected_export = cluster.run_json("export split")
+
+    for option in ("--dry-run", ""):
+        assert "peer_address" in cluster.run_expecting_error(f"apply -f {path} {option}")
+    assert cluster.run_json("export split") == expected_export
 
 
 def test_refusal_by_admission_leaves_the_other_changes(cluster: Cluster, tmp_path: Path) -> None:

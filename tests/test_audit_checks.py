@@ -15,7 +15,8 @@ from audit.external_faults import read_episodes
 from audit.record import (ECHO, INBOUND, LABEL, OUTBOUND, TRANSIT, Call, CapturedDatagram, Episode,
                           Findings, Grant, Move, Record, SaRecord, TokenUse, TunnelRecord)
 from audit.traffic import ICMP_ECHO_REPLY, ICMP_ECHO_REQUEST, build_echo_packet, build_packet
-from harness.ike_initiator import ChildSa
+from harness.ike_initiator import ChildSa, PayloadType
+from harness.traffic_history import NON_ESP_MARKER, Exchange
 
 SA = ChildSa(1, b"o" * 36, 2, b"i" * 36)
 VNI, PEER_PORT = 100, 5000
@@ -95,6 +96,24 @@ def test_packet_that_returns_to_a_device(record: Record, sent: bytes, received: 
             1, True, PEER_PORT + index, cipher.encrypt_packet(received, number, number)))
     check_safety(record, findings := Findings())
     assert list(findings.violations) == expected_violations
+
+
+@pytest.mark.parametrize("exchange, first_payloads, ivs, violation_count", [
+    (Exchange.IKE_AUTH, (PayloadType.NOTIFY, PayloadType.NOTIFY), (1, 2), 0),
+    (Exchange.IKE_AUTH, (PayloadType.IDR, PayloadType.NOTIFY), (1, 2), 1),
+    (Exchange.IKE_AUTH, (PayloadType.IDR, PayloadType.NOTIFY), (1, 1), 2),
+    (Exchange.IKE_AUTH, (PayloadType.IDR, PayloadType.IDR), (1, 2), 1),
+    (Exchange.CREATE_CHILD_SA, (PayloadType.NOTIFY, PayloadType.NOTIFY), (1, 2), 1),
+])
+def test_two_responses_with_one_message_id(record: Record, exchange: int,
+                                           first_payloads: tuple[int, int], ivs: tuple[int, int],
+                                           violation_count: int) -> None:
+    header = NON_ESP_MARKER + bytes(16) + bytes([PayloadType.SK, 0x20, exchange, 0x20]) + bytes(8)
+    record.wan_datagrams = [
+        CapturedDatagram(1, True, PEER_PORT, header + bytes([payload, 0, 0, 0]) + iv.to_bytes(8))
+        for payload, iv in zip(first_payloads, ivs)]
+    check_safety(record, findings := Findings())
+    assert len(findings.violations.get("P1", [])) == violation_count
 
 
 def test_reused_ike_iv(record: Record) -> None:

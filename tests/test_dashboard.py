@@ -2,6 +2,7 @@
 
 import dataclasses
 import signal
+import time
 from collections.abc import Iterator
 from urllib.parse import quote
 
@@ -340,4 +341,71 @@ def test_cluster_is_ready_only_with_current_data_and_every_member(new_cluster: C
     browser.wait_for_text(".statistic", "is lost")
     new_cluster.run_json("cluster forget frontend-2")
     browser.wait_for_text(".statistic", "Ready", "1 front end")
+    browser.find_element("#sign-out").click()
+
+
+def test_total_outage_is_down_and_its_reasons_fit_a_phone(new_cluster: Cluster,
+                                                          browser: Browser) -> None:
+    endpoint = new_cluster.run_json("cluster up", nodes=2)["api_endpoints"][0]
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 390, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    browser.sign_in(endpoint, CheckedConnection(new_cluster).token)
+    browser.wait_for_texts("[aria-label='Front-end groups'] strong", ["default"])
+    assert browser.driver.execute_script(
+        "const name = document.querySelector(\"[aria-label='Front-end groups'] strong\");"
+        "const range = new Range(); range.selectNodeContents(name);"
+        "return range.getClientRects().length") == 1
+
+    kill_processes(new_cluster, "frontend-1", "frontend-2")
+
+    browser.wait_for_text(".statistic:first-child", "ClusterDown", "frontend-1", "frontend-2")
+    assert browser.driver.execute_script(
+        "const reasons = document.querySelector('.statistic :last-child');"
+        "return reasons.scrollHeight - reasons.clientHeight") == 0
+    browser.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    browser.find_element("#sign-out").click()
+
+
+def test_stale_totals_are_not_charted_as_idle(new_cluster: Cluster, browser: Browser) -> None:
+    def has_rate() -> bool:
+        return any(set(text) & set("123456789")
+                   for text in browser.list_texts(".legend .series-primary strong"))
+
+    def send_and_check_rate() -> bool:
+        busy_site.check_round_trip(payload_size=1000)
+        return has_rate()
+
+    endpoint = new_cluster.run_json("cluster up")["api_endpoints"][0]
+    with LoopbackSite(new_cluster) as busy_site:
+        browser.sign_in(endpoint, CheckedConnection(new_cluster).token,
+                        f"/tunnels/{busy_site.tunnel_name}")
+        wait_until(send_and_check_rate, "the rate is above zero")
+
+        kill_processes(new_cluster, "store-1", "store-2")
+        browser.wait_for_text("[role=alert]", "cannot reach the store")
+        for _ in range(8):  # Beyond the idle timeout.
+            time.sleep(1)
+            assert send_and_check_rate()
+        new_cluster.run_json("cluster up")
+    browser.find_element("#sign-out").click()
+
+
+def test_outage_leaves_no_rows_of_another_filter_and_no_sign_in_error(new_cluster: Cluster,
+                                                                      browser: Browser) -> None:
+    endpoint = new_cluster.run_json("cluster up")["api_endpoints"][0]
+    token = CheckedConnection(new_cluster).token
+    with LoopbackSite(new_cluster) as site:
+        browser.sign_in(endpoint, token, "/tunnels")
+        browser.wait_for_texts("tbody a", [site.tunnel_name])
+
+        kill_processes(new_cluster, "controller-1")
+        browser.press_keys("absent")
+        browser.wait_for_texts("tbody a", [])
+        browser.find_element("#sign-out").click()
+        browser.press_keys(token, Keys.ENTER)
+        browser.wait_for_text("[role=alert]", "does not answer")
+
+        new_cluster.run_json("cluster up")
+        browser.wait_for_text("#identity", "Operator")
+    assert "".join(browser.list_texts("[role=alert]")) == ""
     browser.find_element("#sign-out").click()

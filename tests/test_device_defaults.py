@@ -1,11 +1,15 @@
 """Settings that are common on routers connect to a tunnel with default settings."""
 
+import contextlib
 import re
 
 import pytest
 
-from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS
-from harness.office import RESPONDER_ONLY, Office
+from harness.cluster import CLOUD_HOST, ROUTER_MAC
+from harness.laptop import ADDRESS_POOL, ENDPOINT, Laptop, RemoteEndpoint
+from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS, VTEP_ADDRESS
+from harness.office import CLOUD_HOSTS, OFFICE_HOSTS, RESPONDER_ONLY, Office, OfficeSite
+from harness.process import wait_until
 
 pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
 
@@ -55,3 +59,142 @@ def test_cbc_is_accepted_unless_the_device_has_gcm(office: Office, esp_proposals
                                                    expected_cipher: str) -> None:
     office.connect_device(esp_proposals=esp_proposals)
     assert f"selected proposal: ESP:{expected_cipher}" in office.read_device_log()
+
+
+@pytest.mark.parametrize("peer_id", [
+    "C=US, O=Acme\\, Inc., CN=office", "C=DE, O=Müller A/S, street=Hof 1, CN=office"])
+def test_generated_file_keeps_a_distinguished_name(office: Office, peer_id: str) -> None:
+    office.update_tunnel(peer_id=peer_id)
+    office.connect_device()
+    assert office.show_tunnel()["state"] == "up"
+
+
+@pytest.mark.parametrize("peer_id", ["0.0.0.0", "::", "1.2.3.4-5.6.7.8"])
+def test_generated_file_has_no_wildcard_identity(office: Office, peer_id: str) -> None:
+    office.update_tunnel(peer_id=peer_id)
+    office.connect_device()
+    assert office.show_tunnel()["state"] == "up"
+
+
+def test_device_leaves_reconnection_to_an_initiating_gateway(office: Office) -> None:
+    """Otherwise it would duplicate each IKE SA that the gateway's reauthentication replaces."""
+    office.update_tunnel(peer_address=DEVICE_ADDRESS, reauth_lifetime="10s")
+    office.connect_device(start_action="none")
+
+    wait_until(lambda: "IKE_SA deleted" in office.read_device_log(), "an IKE SA is replaced")
+
+    assert "restarting CHILD_SA" not in office.read_device_log()
+
+
+def test_gateway_creates_each_child_within_a_wide_selector(office: Office) -> None:
+    config = office.get_device_config(**RESPONDER_ONLY)
+    child = re.findall(r"(?s)      acme-office \{.*?\}\n", config)[0]
+    office.start_device(config.replace(child, "".join(
+        re.sub("local_ts = .*", f"local_ts = {host}", child.replace("acme-office", f"c{index}"))
+        for index, host in enumerate(OFFICE_HOSTS))))
+
+    office.update_tunnel(remote_prefix="10.1.0.0/16", peer_address=DEVICE_ADDRESS)
+    office.wait_for_paths(OFFICE_HOSTS)
+
+    assert len(office.device.list_sa_ids("INSTALLED")) == len(OFFICE_HOSTS)
+
+
+def test_merged_children_are_not_reopened(office: Office) -> None:
+    """Each route takes 65 of the IKE SA's 1,024 selectors."""
+    office.resources.callback(office.site.set_cloud_prefixes, [CLOUD_HOST])
+    office.update_tunnel(remote_prefix=",".join(f"10.1.{index}.0/25" for index in range(64)))
+    for index in range(len(OFFICE_HOSTS), 64):
+        office.namespace.run_commands(f"ip address add 10.1.{index}.1 dev lo")
+    office.connect_device(remote_ts="10.2.0.0/16")
+
+    for count in range(2, 15):
+        office.site.set_cloud_prefixes([f"10.2.{index}.1" for index in range(count)])
+        wait_until(lambda: f"10.2.{count - 1}.0/24" in office.device.run_swanctl("--list-sas"),
+                   "the route has a child SA")
+
+    wait_until(lambda: office.read_device_log().count("N(NO_ADD_SAS)") == 14,
+               "each duplicate is refused")
+    office.wait_for_paths(cloud_hosts=CLOUD_HOSTS)
+    assert len(office.device.list_sa_ids("INSTALLED")) == 1
+
+
+@pytest.mark.xfail(reason="the generated file reopens the IKE SA that the limit has deleted",
+                   raises=AssertionError, strict=True)
+def test_fourth_ike_sa_starts_no_loop_of_handshakes(office: Office) -> None:
+    office.connect_device(daemon_settings="reuse_ikesa = no")
+    for _ in range(3):
+        office.device.run_swanctl("--initiate --child acme-office")
+
+    wait_until(lambda: "IKE_SA deleted" in office.read_device_log(), "an IKE SA is deleted")
+
+    assert "restarting CHILD_SA" not in office.read_device_log()
+
+
+def test_profile_gets_a_route_that_is_added_later(office_site: OfficeSite,
+                                                  resources: contextlib.ExitStack) -> None:
+    laptop = Laptop(RemoteEndpoint(office_site, resources, route="10.2.0.128/25"), "password")
+    laptop.start_daemon(child_settings="start_action = none")
+    office_site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.128/25,10.2.0.0/26")
+
+    laptop.daemon.run_swanctl("--initiate --child acme-prod")
+
+    wait_until(lambda: all(laptop.probe_paths()), "the added route carries packets")
+
+
+def test_laptop_recovers_when_its_only_route_returns(office_site: OfficeSite,
+                                                     resources: contextlib.ExitStack) -> None:
+    laptop = Laptop(RemoteEndpoint(office_site, resources, route="10.2.0.0/24"), "password")
+    laptop.sign_in()
+
+    office_site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.3.0.0/24")
+    wait_until(lambda: not any(laptop.probe_paths()), "the route is closed")
+    assert laptop.daemon.list_sa_ids("INSTALLED")
+    office_site.cluster.run_json(f"endpoint update {ENDPOINT}", route="10.2.0.0/24")
+
+    wait_until(lambda: all(laptop.probe_paths()), "the restored route carries packets")
+
+
+@pytest.mark.parametrize("ipv4_count, ipv6_count, child_count",
+                         [(120, 120, 1), (1, 185, 1), (1, 254, 2)])
+def test_laptop_signs_in_to_a_network_with_many_routes(office_site: OfficeSite,
+                                                       resources: contextlib.ExitStack,
+                                                       ipv4_count: int, ipv6_count: int,
+                                                       child_count: int) -> None:
+    prefixes = ([f"10.2.{index}.0/24" for index in range(ipv4_count)]
+                + [f"fd00:2:0:{index + 1}::/64" for index in range(ipv6_count)])
+    resources.callback(office_site.set_cloud_prefixes, [CLOUD_HOST])
+    office_site.cluster.run_json("network update acme/prod", prefix=",".join(prefixes),
+                                 vtep=VTEP_ADDRESS, router_mac=ROUTER_MAC)
+    endpoint = RemoteEndpoint(office_site, resources)
+    endpoint.cluster.run_json(f"endpoint update {ENDPOINT}",
+                              address_pool=f"{ADDRESS_POOL},fd00:9::/64")
+
+    laptop = Laptop(endpoint, "password")
+    laptop.start_daemon()
+    wait_until(lambda: re.search("is too large|established with SPIs", laptop.read_log()),
+               "the last response arrives")
+
+    assert "is too large" not in laptop.read_log()
+    assert len(laptop.wait_for_session()["addresses"]) == 2
+    wait_until(lambda: len(laptop.daemon.list_sa_ids("INSTALLED")) == child_count,
+               f"the laptop has {child_count} child SAs")
+    assert set(prefixes) <= set(laptop.daemon.run_swanctl("--list-sas").split())
+
+
+@pytest.mark.parametrize("options, expected_pattern", [
+    ({"esp_groups": "ecp384"}, r"ike=[^,]*-dh20,.*-dh20\n"),
+    ({"esp_groups": "ecp384,ecp256"}, r"-dh19\+dh20\n +esp=.*-dh19\n"),
+    ({"authentication": "certificate"}, r"(?s)leftauth=ecdsa.*authby=rsasig,ecdsa"),
+    ({"esp_groups": "ecp384", "ike_groups": "x25519"}, "in both ike_groups and esp_groups"),
+    ({"remote_prefix": ",".join(f"10.3.{index}.0/25" for index in range(51)),
+      "inside_address": "169.254.10.1/30"}, "for each of 104 pairs")])
+def test_file_avoids_what_libreswan_cannot_do(office: Office, options: dict[str, str],
+                                              expected_pattern: str) -> None:
+    office.update_tunnel(**options)
+    try:
+        output = office.site.cluster.run_text(f"tunnel device-config {office.tunnel}",
+                                              device="libreswan")
+    except AssertionError as refusal:
+        output = str(refusal)
+
+    assert re.search(expected_pattern, output), output

@@ -182,6 +182,36 @@ def test_link_faults_affect_steered_and_directly_sent_packets(namespace: Network
         wait_until(lambda: count_drops("duplicate_segment"), "the node has dropped a copy")
 
 
+def test_link_fault_affects_a_nodes_datagrams_to_a_frontend(namespace: NetworkNamespace,
+                                                            cluster: Cluster) -> None:
+    def count_datagrams(name: str) -> int:
+        output = run_command([*namespace.command_prefix, "nft", f"list chain links {name}"]).stdout
+        return int(output.partition("packets ")[2].split()[0])
+
+    def wait_for_probes() -> None:
+        expected_count = count_datagrams("others") + 9
+        wait_until(lambda: count_datagrams("others") >= expected_count, "other nodes answer probes")
+
+    prepare_link_faults(namespace, cluster)
+    cluster.run_json("cluster up", **OPTIONS, failure_timeout="2s")
+    node_address, frontend_address = (
+        cluster.read_role_config(role)["address"] for role in ("node", "frontend"))
+    namespace.run_commands("nft add table links")
+    for name, operator in (("impaired", "=="), ("others", "!=")):
+        namespace.run_commands(
+            f"nft add chain links {name} {{ type filter hook input priority 0 ; }}",
+            f"nft add rule links {name} iif != lo ip saddr {operator} {node_address} "
+            f"ip daddr {frontend_address} counter")
+    wait_until(lambda: count_datagrams("impaired"), "node-1 answers a probe")
+
+    with inject_fault(namespace, "impair", state_dir=cluster.state_directory, process="node-1",
+                      peer="frontend-1,frontend-2", loss="100%", direction="send"):
+        wait_for_probes()  # A datagram may have passed the hook already.
+        expected_count = count_datagrams("impaired")
+        wait_for_probes()
+        assert count_datagrams("impaired") == expected_count
+
+
 def test_transit_must_fit_the_packet_threads_of_the_front_ends(cluster: Cluster) -> None:
     capacities = {f"{role}_{name}": value for role in ("node", "frontend")
                   for name, value in (("rate", "1000gbit"), ("packet_rate", 10**9))}
@@ -195,3 +225,14 @@ def test_transit_must_fit_the_packet_threads_of_the_front_ends(cluster: Cluster)
 
     cluster.run_json("tenant update acme", committed_rate="1mbit")
     assert cluster.run_json("network update acme/prod", transit="on")["transit"]
+
+
+def test_crash_of_a_node_releases_a_udp_port_before_its_rings(cluster: Cluster) -> None:
+    """The kernel releases the file with the highest descriptor first."""
+    cluster.run_json("cluster up", **OPTIONS, nodes=1, frontends=1)
+    directory = Path(f"/proc/{cluster.list_processes()['node-1']['pid']}")
+
+    highest = max((directory / "fd").iterdir(), key=lambda path: int(path.name))
+
+    udp_sockets = (directory / "net" / "udp").read_text().splitlines()[1:]
+    assert highest.stat().st_ino in [int(line.split()[9]) for line in udp_sockets]

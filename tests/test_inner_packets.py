@@ -8,14 +8,15 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import pytest
-from scapy.layers.inet import ICMP, IP, TCP, UDP, defragment, fragment
+from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
 from scapy.layers.inet6 import (ICMPv6PacketTooBig, ICMPv6TimeExceeded, IPv6, IPv6ExtHdrFragment,
                                 fragment6)
 
 from harness.cluster import CLOUD_HOST
 from harness.process import wait_until
 from harness.routed_site import CLOUD_IPV6_HOST, WAN_SUBNET, RoutedSite
-from harness.scapy_endpoints import ScapyPeer, ScapyVtep, parse_ip_packet
+from harness.scapy_endpoints import (VXLAN_INNER_MTU, ScapyPeer, ScapyVtep, parse_ip_packet,
+                                     reassemble_packet)
 
 pytestmark = pytest.mark.interop
 
@@ -125,11 +126,8 @@ class Direction:
         return make_header(self._sender.host, self._receiver.host, **fields)
 
     def _check_fragmentation(self, packet: bytes, mtu: int) -> None:
-        fragments = [IP(self.pass_packet(packet))]
-        while fragments[-1].flags.MF:
-            fragments.append(IP(self._receiver.endpoint.receive_packet()))
-        assert max(map(len, fragments)) <= mtu
-        assert [bytes(datagram) for datagram in defragment(fragments)] == [packet]
+        self._sender.endpoint.send_packet(packet)
+        assert reassemble_packet(self._receiver.endpoint, mtu) == packet
 
     def _check_icmp_error(self, packet: bytes, icmp_header: Any) -> None:
         self._sender.endpoint.send_packet(packet)
@@ -198,7 +196,7 @@ def test_field_case_12_large_packets_are_never_lost_silently(tmp_path: Path, dat
         tunnels = [ScapyTunnel(site, inner_version, uses_raw_esp)
                    for inner_version in (4, 6) for uses_raw_esp in (False, True)]
         for tunnel in tunnels:
-            tunnel.check_sizes(inbound_mtu=9000, outbound_mtu=9000)
+            tunnel.check_sizes(VXLAN_INNER_MTU if outer_version == 4 else 9000, outbound_mtu=9000)
             site.cluster.run_json(f"tunnel update {tunnel.name}", mtu=TUNNEL_MTU)
             tunnel.check_sizes(TUNNEL_MTU, TUNNEL_MTU)
             for direction in (tunnel.inbound, tunnel.outbound):

@@ -6,22 +6,29 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import yaml
 
-from harness.cluster import Cluster, make_network_options, make_tunnel_options, manage_cluster
+from harness.cluster import (IPSECGW, Cluster, Resource, make_network_options, make_tunnel_options,
+                             manage_cluster)
 from harness.namespace import NetworkNamespace
+from harness.process import run_in_background, wait_until
 
 SPEED_MBITS = 10  # Far below what any CPU forwards.
 COMMITTABLE_MBITS = 0.82 * SPEED_MBITS
 FIRST_NODE_ADDRESS = "127.19.0.1"
 
 
+def add_slow_interface(namespace: NetworkNamespace, address: str) -> None:
+    namespace.run_commands(
+        "ip tuntap add slow mode tap", f"ethtool -s slow speed {SPEED_MBITS} duplex full",
+        "ip link set slow up", f"ip address add {address}/32 dev slow")
+
+
 @contextlib.contextmanager
 def manage_slow_cluster(state_directory: Path, address: str) -> Iterator[Cluster]:
     """Yield a cluster in a namespace where address is on an interface of SPEED_MBITS."""
     with contextlib.closing(NetworkNamespace()) as namespace:
-        namespace.run_commands(
-            "ip tuntap add slow mode tap", f"ethtool -s slow speed {SPEED_MBITS} duplex full",
-            "ip link set slow up", f"ip address add {address}/32 dev slow")
+        add_slow_interface(namespace, address)
         with manage_cluster(state_directory, namespace.command_prefix) as cluster:
             yield cluster
 
@@ -50,3 +57,46 @@ def test_frontends_of_one_machine_share_the_outside_interface(tmp_path: Path) ->
         assert limit, error
         assert float(limit[1]) == pytest.approx(COMMITTABLE_MBITS / 2, rel=0.01)
         cluster.run_json("tunnel create acme/office", **make_tunnel_options(committed_rate="2mbit"))
+
+
+def test_standby_stays_within_the_link_of_its_virtual_addresses(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
+        add_slow_interface(namespace, "192.0.2.2")
+        namespace.run_commands("ip route add 192.0.2.0/24 dev slow")
+        cluster = resources.enter_context(
+            manage_cluster(tmp_path / "cluster", namespace.command_prefix))
+        cluster.run_json("cluster up", controllers=1, frontends=1, nodes=1)
+        path = cluster.state_directory / "config" / "standby.yaml"
+        path.write_text(yaml.safe_dump(cluster.read_role_config("frontend") | {
+            "name": "standby", "group": "other", "virtual_addresses": True,
+            "metrics_endpoint": "127.0.0.1:7499", "ike_endpoint": "192.0.2.1:500",
+            "nat_t_endpoint": "192.0.2.1:4500", "vxlan_endpoint": "192.0.2.1:4789"}))
+
+        resources.enter_context(run_in_background(
+            [*namespace.command_prefix, IPSECGW, "serve", "frontend", "--config", path],
+            tmp_path / "standby.log"))
+
+        standby: Resource = wait_until(
+            lambda: next((frontend for frontend in cluster.run_json("frontend list")["frontends"]
+                          if frontend["name"] == "standby"), None), "the standby has joined")
+        assert standby["capacity"]["rate"] == pytest.approx(COMMITTABLE_MBITS * 1e6 / 2, rel=1e-3)
+
+
+@pytest.mark.parametrize("shaped_interface", [
+    "slow",
+    pytest.param("other", marks=pytest.mark.xfail(
+        reason="admission knows only the limits that the kernel reports for the interface",
+        raises=AssertionError, strict=True))])
+def test_capacity_stays_within_a_link_that_is_slower_than_it_reports(
+        tmp_path: Path, shaped_interface: str) -> None:
+    with contextlib.closing(NetworkNamespace()) as namespace:
+        namespace.run_commands(
+            "ip link add slow type veth peer name other", "ip link set slow up",
+            f"tc qdisc add dev {shaped_interface} root "
+            f"tbf rate {SPEED_MBITS}mbit burst 10kb latency 50ms",
+            f"ip address add {FIRST_NODE_ADDRESS}/32 dev slow")
+        with manage_cluster(tmp_path / "cluster", namespace.command_prefix) as cluster:
+            cluster.run_json("cluster up", controllers=1, frontends=1)
+
+            assert cluster.run_json("node show node-1")["capacity"]["rate"] <= SPEED_MBITS * 1e6

@@ -68,7 +68,10 @@ def flood(cluster: Cluster) -> Iterator[Flood]:
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
     with contextlib.ExitStack() as sockets:
-        yield Flood(cluster, sockets)
+        connections = Flood(cluster, sockets)
+        wait_until(lambda: connections.count_descriptors() < 150,
+                   "the controller has closed the connections of the previous test")
+        yield connections
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 

@@ -69,11 +69,7 @@ def test_release_is_upgraded_and_rolled_back(deployment: Deployment) -> None:
         expected_routes = [network["routes"]
                            for network in deployment.read_api("export")["networks"]]
         deployment.executable = PREVIOUS_IPSECGW
-        restart_in_turn(deployment, "node")
-        name = "{tenant}/{name}".format(**deployment.read_api("export")["networks"][0])
-        assert "0.2.0" in deployment.run_command(IPSECGW, "network", "update", name, "--transit",
-                                                 "on", *deployment.api_options).stderr
-        restart_in_turn(deployment, "frontend", "controller", "store")
+        restart_in_turn(deployment, "node", "frontend", "controller", "store")
         assert [network["routes"]
                 for network in deployment.read_api("export")["networks"]] == expected_routes
         add_routes(deployment, len(ROLES) + 1)

@@ -64,13 +64,20 @@ def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
             drop_packets(active.namespace, FAULTS[fault])
             wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses move")
 
+        def is_withdrawal_reported() -> bool:
+            reasons = site.cluster.run_json("cluster show")["unready_reasons"]
+            return any("takes no traffic" in reason for reason in reasons)
+
         assert not active.passes_check("forwarding")
+        wait_until(is_withdrawal_reported, "the cluster reports the withdrawal")
+        assert "withdrawn" in site.cluster.run_text("frontend list")
         active.namespace.run_commands("nft delete table ip edge")
         wait_until(lambda: active.passes_check("forwarding"), "the repaired machine is healthy")
+        wait_until(lambda: not is_withdrawal_reported(), "the cluster reports no withdrawal")
 
 
-@pytest.mark.parametrize("fault", FAULTS)
-def test_load_balancer_avoids_the_front_end(tmp_path: Path, fault: str, timing: Timing) -> None:
+def check_load_balancer_avoids_fault(tmp_path: Path, rules: list[tuple[str, str]],
+                                     timing: Timing) -> None:
     with manage_deployment(tmp_path) as deployment:
         scenario_path = tmp_path / "scenario.yaml"
         scenario_path.write_text(SCENARIO)
@@ -84,9 +91,24 @@ def test_load_balancer_avoids_the_front_end(tmp_path: Path, fault: str, timing: 
         log_path = deployment.directory / "load.log"
         wait_until(lambda: "expecting the fault" in log_path.read_text(), "the traffic runs")
 
-        drop_packets(deployment.namespace, [*FAULTS[fault], WATCHED_PORT], "127.0.1.3")
+        drop_packets(deployment.namespace, [*rules, WATCHED_PORT], "127.0.1.3")
 
         assert generator.wait(RUN_TIMEOUT_SECONDS) == 0, log_path.read_text()
         outage_ms = json.loads((tmp_path / "report.json").read_text())["max_outage_ms"]
         print(f"outage: {outage_ms / 1000:.3f} s")
         assert outage_ms > 0
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_load_balancer_avoids_the_front_end(tmp_path: Path, fault: str, timing: Timing) -> None:
+    check_load_balancer_avoids_fault(tmp_path, FAULTS[fault], timing)
+
+
+@pytest.mark.acceptance
+@pytest.mark.xfail(reason="outside links are probed only as far as the group's other machines",
+                   raises=AssertionError, strict=False)
+def test_load_balancer_avoids_a_front_end_that_reaches_only_its_group(tmp_path: Path,
+                                                                      timing: Timing) -> None:
+    hook, match = PEER_OUTPUT
+    rule = (hook, f"{match} ip daddr != 127.0.1.0/24")
+    check_load_balancer_avoids_fault(tmp_path, [rule], timing)

@@ -50,10 +50,47 @@ def test_only_a_newer_revocation_list_ends_a_revocation(operator: CheckedConnect
             ({"revocation_lists": stored_list + second.encode_revocation_list([])}, 1),
             ({"revocation_lists": first.encode_revocation_list([], number=6, age_days=3)}, 0),
             ({"revocation_lists": ""}, 0),
-            ({"revocation_lists": stored_list}, 1),
-            ({"revocation_lists": second.encode_revocation_list([]),
-              "ca_certificates": second.encode_certificate()}, 0)):
+            ({"revocation_lists": stored_list}, 1)):
         assert operator.call_api("PATCH", path, body)["revoked_certificate_count"] == expected_count
+
+
+def test_export_restores_lists_that_an_upload_would_refuse(operator: CheckedConnection) -> None:
+    current, retired = create_authority("current"), create_authority("retired")
+    device, old_device = issue_credential("device", current), issue_credential("old", retired)
+    tenant = {"name": "outdated", "ca_certificates": current.encode_certificate(),
+              "revocation_lists": current.encode_revocation_list([device], remaining_days=-1)
+              + retired.encode_revocation_list([old_device])}
+    assert "expired" in operator.send_request("POST", "/v1/tenants", tenant).body["detail"]
+
+    [result] = operator.call_api("POST", "/v1/apply", {"tenants": [tenant]})["results"]
+
+    assert result["action"] == "create"
+    stored = operator.call_api("GET", "/v1/tenants/outdated")
+    assert (stored["revoked_certificate_count"], stored["has_stale_revocation_list"]) == (2, True)
+    tenant["revocation_lists"] += current.encode_revocation_list([device], remaining_days=-1)
+    [result] = operator.call_api("POST", "/v1/apply", {"tenants": [tenant]})["results"]
+    assert "expired" in result["error"]["detail"]
+
+
+def test_revocation_outlasts_the_removal_of_its_authority(operator: CheckedConnection) -> None:
+    root = create_authority("root")
+    issuer = create_authority("issuer", root)
+    stored_list = issuer.encode_revocation_list([issue_credential("device", issuer)])
+    path = "/v1/tenants/chained"
+    operator.call_api("POST", "/v1/tenants", {
+        "name": "chained", "revocation_lists": stored_list,
+        "ca_certificates": root.encode_certificate() + issuer.encode_certificate()})
+    root_list = root.encode_revocation_list([])
+
+    def check_refusal(body: Resource) -> None:
+        response = operator.send_request("PATCH", path, body | {"revocation_lists": root_list})
+        assert response.status == 400 and "lacks 1 revocations" in response.body["detail"]
+
+    check_refusal({"ca_certificates": root.encode_certificate()})
+    operator.call_api("PATCH", path, {"ca_certificates": root.encode_certificate()})
+    check_refusal({})
+    tenant = operator.call_api("PATCH", path, {"revocation_lists": root_list + stored_list})
+    assert tenant["revoked_certificate_count"] == 1
 
 
 def test_device_connects_to_a_tunnel_from_an_export(office: Office, tmp_path: Path) -> None:
@@ -138,6 +175,80 @@ def test_apply_names_the_secrets_that_an_export_lacks(cluster: Cluster, tmp_path
     assert "user partial/alice cannot sign in" in warnings
 
 
+def test_apply_lowers_max_peak_rate_with_the_peak_rates(cluster: Cluster, tmp_path: Path) -> None:
+    tenant = create_tenant(cluster, "lowered", 9280)
+    tenant.call_api("POST", "/v1/tenants/lowered/tunnels",
+                    make_tunnel("prod") | {"peak_rate": "9M"})
+    cluster.run_json("tenant update lowered", max_peak_rate="9M", max_tunnels=1)
+    document, path = cluster.run_json("export lowered"), tmp_path / "export.json"
+    document["tenants"][0] |= {"max_peak_rate": "5M", "max_tunnels": 2}
+    path.write_text(json.dumps(document))
+    for suffix in (" --dry-run", ""):
+        assert "max_peak_rate is 5" in cluster.run_expecting_error(f"apply -f {path}{suffix}")
+    assert cluster.run_json("tenant show lowered")["max_tunnels"] == 1
+    document["tunnels"].append(make_tunnel("second", "10.77.0.0/24") | {"tenant": "lowered"})
+    for tunnel in document["tunnels"]:
+        tunnel["peak_rate"] = "5M"
+    path.write_text(json.dumps(document))
+
+    expected_changes = cluster.run_json(f"apply -f {path} --dry-run")["changes"]
+    assert cluster.run_json(f"apply -f {path}")["changes"] == expected_changes
+
+    assert len(expected_changes) == 3
+    assert set(expected_changes[0]["changed_fields"]) == {"max_peak_rate", "max_tunnels"}
+    assert cluster.run_json(f"apply -f {path}")["changes"] == []
+
+    cluster.run_json("tenant update lowered", max_peak_rate="unlimited")
+    document["tunnels"][0]["peak_rate"] = "500M"
+    path.write_text(json.dumps(document))
+    assert "(tunnel lowered/prod)" in cluster.run_expecting_error(f"apply -f {path}")
+    assert cluster.run_json("tenant show lowered")["max_peak_rate"] == 5_000_000
+    del document["tunnels"][0]["peak_rate"]  # Its is_peak_rate_locked remains.
+    path.write_text(json.dumps(document))
+    assert cluster.run_json(f"apply -f {path}")["changes"] == []
+
+    cluster.run_json("tenant update lowered", max_peak_rate="unlimited")
+    cluster.run_json("tunnel update lowered/prod", peak_rate="100M")  # It refuses the limit.
+    document["tunnels"][0]["peak_rate"] = "500M"
+    path.write_text(json.dumps(document))
+    assert "(tunnel lowered/prod)" in cluster.run_expecting_error(f"apply -f {path}")
+    assert cluster.run_json("tunnel show lowered/prod")["peak_rate"] == 100_000_000
+
+
+def test_export_without_secrets_creates_a_tenant_without_its_gateway_certificate(
+        cluster: Cluster, operator: CheckedConnection, tmp_path: Path) -> None:
+    credential = issue_credential("vpn.keyless.example", create_authority("keyless"))
+    operator.call_api("POST", "/v1/tenants", {
+        "name": "keyless", "verified_identities": ["C=KE, O=Acme, CN=vpn.keyless.example"],
+        "gateway_certificate": credential.encode_certificate(),
+        "gateway_key": credential.encode_key()})
+    path = tmp_path / "export.yaml"
+    export = run_command([IPSECGW, "export", "keyless", "--state-dir", cluster.state_directory])
+    assert "omits the gateway_certificate of tenant keyless" in export.stderr
+    path.write_text(export.stdout)
+    assert cluster.run_json(f"apply -f {path}")["changes"] == []
+    assert "gateway_certificate" in cluster.run_text("export keyless --secrets")
+    cluster.run_json("tenant delete keyless")
+
+    cluster.run_json(f"apply -f {path}")
+
+    assert cluster.run_json("tenant show keyless")["gateway_certificate"] is None
+
+
+def test_tunnel_from_an_export_keeps_its_tenants_peak_rate_unlocked(cluster: Cluster,
+                                                                    tmp_path: Path) -> None:
+    tenant = create_tenant(cluster, "exported-rate", 9279)
+    path = "/v1/tenants/exported-rate/tunnels"
+    tenant.call_api("POST", path, make_body("tunnels") | {"peak_rate": "9M"})
+    export_path = tmp_path / "export.yaml"
+    export_path.write_text(cluster.run_text("export exported-rate --secrets"))
+    cluster.run_json("tunnel delete exported-rate/prod")
+
+    cluster.run_json(f"apply -f {export_path}")
+
+    assert not cluster.run_json("tunnel show exported-rate/prod")["is_peak_rate_locked"]
+
+
 @pytest.mark.parametrize("collection, vni", [("tunnels", 9230), ("endpoints", 9231)])
 def test_tenant_cannot_lift_an_operators_peak_rate(cluster: Cluster, operator: CheckedConnection,
                                                    collection: str, vni: int) -> None:
@@ -149,6 +260,13 @@ def test_tenant_cannot_lift_an_operators_peak_rate(cluster: Cluster, operator: C
 
     assert operator.call_api("PATCH", path, {"peak_rate": "20M"})["is_peak_rate_locked"]
 
+    unlock = {"peak_rate": "20M", "is_peak_rate_locked": False}
+    assert tenant.send_request("PATCH", path, unlock).status == 403
+    assert tenant.send_request("PATCH", path, {"is_peak_rate_locked": False}).status == 400
+    assert not operator.call_api("PATCH", path, unlock)["is_peak_rate_locked"]
+    lock = unlock | {"is_peak_rate_locked": True}
+    assert tenant.send_request("PATCH", path, lock).status == 400
+    assert operator.call_api("PATCH", path, lock)["is_peak_rate_locked"]
     tenant.call_api("PATCH", path, {"peak_rate": "20M", "mtu": 1300})
     for rate in ("unlimited", "516M"):
         assert tenant.send_request("PATCH", path, {"peak_rate": rate}).status == 403

@@ -109,6 +109,21 @@ def test_revoking_user_or_deleting_session_disconnects(endpoint: RemoteEndpoint)
     laptop.wait_for_disconnection()
 
 
+def test_laptop_does_not_reopen_a_session_that_the_gateway_ended(endpoint: RemoteEndpoint) -> None:
+    """Otherwise each laptop that max_sessions disconnects would disconnect the next one."""
+    laptop = Laptop(endpoint, "password")
+    endpoint.cluster.run_json(f"session delete acme/{laptop.sign_in()['name']}")
+
+    # strongSwan starts its close_action before it answers the DELETE.
+    wait_until(lambda: "generating INFORMATIONAL response"
+               in laptop.read_log().partition("received DELETE for IKE_SA")[2],
+               "the laptop has answered the DELETE")
+
+    assert "restarting CHILD_SA" not in laptop.read_log()
+    assert laptop.read_log().count("initiating IKE_SA") == 1
+    assert endpoint.list_sessions() == []
+
+
 def test_only_trusted_certificates_of_users_sign_in(endpoint: RemoteEndpoint) -> None:
     laptop = Laptop(endpoint, "certificate")
     laptop.sign_in()
@@ -169,7 +184,7 @@ def test_reauthentication_keeps_address(endpoint: RemoteEndpoint, make_before_br
 
     wait_until(lambda: laptop.daemon.list_sa_ids("ESTABLISHED") == [2], "the IKE SA is replaced")
     new_session = laptop.wait_for_session()
-    assert new_session["name"] != session["name"]
+    assert (new_session["name"] == session["name"]) == (make_before_break == "yes")
     assert new_session["addresses"] == session["addresses"]
 
 

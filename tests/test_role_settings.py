@@ -1,6 +1,7 @@
 """The roles' settings in inventories, in `cluster up` and in the reference."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -49,6 +50,18 @@ def test_reference_is_current() -> None:
     table = run_command([IPSECGW, "settings"]).stdout
     assert "| `workers` | node | 1 |" in table
     assert f"\n\n{table}\n" in (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text()
+
+
+def test_failure_domain_size_omits_nodes_above_max_nodes(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    inventory |= {"max_nodes": 6, "controller": {"provisioner": PROVISIONER}}
+    inventory["machines"] += [{"name": str(number), "address": f"10.0.77.{number}",
+                               "roles": ["node"], "failure_domain": f"pool-{number % 2}"}
+                              for number in range(1, 21)]
+    generate_files(tmp_path, inventory).check_returncode()
+
+    name = next(entry["name"] for entry in inventory["machines"] if "controller" in entry["roles"])
+    assert read_role_file(tmp_path, name, "controller")["pool"]["failure_domain_size"] == 3
 
 
 def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) -> None:
@@ -120,6 +133,60 @@ def test_manual_edit_is_not_discarded(tmp_path: Path) -> None:
     assert read_role_file(tmp_path, "n1", "node")["workers"] == 2
 
 
+def test_manual_deletion_is_not_discarded(tmp_path: Path) -> None:
+    generate_files(tmp_path, load_inventory()).check_returncode()
+    path = get_role_path(tmp_path, "n1", "node")
+    path.write_text(re.sub("metrics_endpoint:.*\n", "", path.read_text()))
+
+    assert "gives it: metrics_endpoint;" in generate_files(tmp_path, load_inventory()).stderr
+    assert "metrics_endpoint" not in path.read_text()
+
+
+def test_machine_keeps_no_file_of_a_former_role(tmp_path: Path) -> None:
+    def list_paths(directory: Path) -> set[Path]:
+        return {path.relative_to(directory) for path in read_output_files(directory)}
+
+    inventory, expected_directory = load_inventory(), tmp_path / "expected"
+    generate_files(tmp_path, inventory).check_returncode()
+    inventory["machines"][0]["roles"] = "node"
+    inventory["machines"][-1]["roles"] = ["store", "controller"]
+    expected_directory.mkdir()
+    generate_files(expected_directory, inventory).check_returncode()
+    edit_role_file(tmp_path, "c1", "controller", AUTOSCALER)
+    assert "--overwrite" in generate_files(tmp_path, inventory).stderr
+
+    generate_files(tmp_path, inventory, "--overwrite").check_returncode()
+
+    assert list_paths(tmp_path) == list_paths(expected_directory)
+
+
+def test_secrets_of_a_former_role_are_removed_without_its_role_file(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    generate_files(tmp_path, inventory).check_returncode()
+    inventory["machines"][0]["roles"] = "node"
+    inventory["machines"][-1]["roles"] = ["store", "controller"]
+    for role in ("store", "controller"):
+        get_role_path(tmp_path, "c1", role).unlink()
+
+    generate_files(tmp_path, inventory).check_returncode()
+
+    def list_credentials(machine: str) -> set[str]:
+        directory = get_role_path(tmp_path, machine, "node").parents[1] / "credentials"
+        return {path.name for path in directory.iterdir()}
+
+    assert list_credentials("c1") == list_credentials("n1")
+
+
+def test_operators_own_file_with_the_name_of_a_credential_stays(tmp_path: Path) -> None:
+    generate_files(tmp_path, load_inventory()).check_returncode()
+    path = get_role_path(tmp_path, "n1", "node").parents[1] / "credentials" / "api-token"
+    path.write_text("a token for a shutdown script")
+
+    generate_files(tmp_path, load_inventory()).check_returncode()
+
+    assert path.exists()
+
+
 def test_defaults_that_release_0_2_0_wrote_are_not_edits(tmp_path: Path) -> None:
     inventory = load_inventory()
     del inventory["mtu"]
@@ -137,6 +204,21 @@ def test_return_to_the_relay_revokes_the_privileges(tmp_path: Path) -> None:
     assert count_privileged_units() == 8
     generate_files(tmp_path, load_inventory() | {"data_path": "relay"}).check_returncode()
     assert count_privileged_units() == 0
+
+
+def test_end_of_bgp_addressing_removes_only_generated_bird_files(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    generate_files(tmp_path, inventory).check_returncode()
+    own_path, *generated_paths = tmp_path.glob("out/machines/*/bird.conf")
+    assert generated_paths
+    own_path.write_text("router id 192.0.2.9;\n")
+    inventory["frontend_groups"][0]["addressing"] = "local"
+    for section in (*inventory["frontend_groups"], *inventory["machines"]):
+        section.pop("bgp", None)
+
+    generate_files(tmp_path, inventory).check_returncode()
+
+    assert list(tmp_path.glob("out/machines/*/bird.conf")) == [own_path]
 
 
 @pytest.mark.parametrize("group_fields, machine_fields, expected_error", [

@@ -11,10 +11,11 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
+import yaml
 
 from harness.cluster import Cluster, Resource
 from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, wait_until
-from harness.timing import Timing
+from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
 TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
@@ -103,11 +104,51 @@ def test_demo_measures_every_promise(load_tool: LoadTool, timing: Timing) -> Non
         assert (len(set(re.findall(r",([\d.]+)", loss_path.attrib["d"]))) > 1) == has_loss
 
 
+@pytest.mark.acceptance
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_tunnels_resume_within_the_outage_limit(load_tool: LoadTool, data_path: str,
+                                                action: str) -> None:
+    path = load_tool.write_scenario(
+        GROUP + f"duration: 2s\nevents: [{{at: 1s, action: {action}, select: busiest}}]")
+    load_tool.run_command("run", path, "--data-path", data_path, "--untimed")
+    assert 0 < load_tool.read_report()["max_outage_ms"] < 1000 * OUTAGE_LIMIT_SECONDS
+
+
+@pytest.mark.acceptance
+@pytest.mark.xfail(reason="packet threads wait for a core", raises=AssertionError, strict=False)
+def test_move_keeps_its_throughput_on_two_cores(load_tool: LoadTool) -> None:
+    """The processes, rates and moves that the demo has with 8 cores or more, scaled to two."""
+    path = load_tool.write_scenario("""
+duration: 5s
+cluster: {nodes: 5, frontends: 2, frontend_rate: 10G, frontend_packet_rate: 1M}
+generator_threads: 1
+peers: [{name: short-lived, child_lifetime: 4s}]
+groups:
+  - {name: offices, count: 200, committed_rate: 1M, traffic: {shape: mixed, packet_rate: 2000}}
+  - {name: branches, count: 20, peer: short-lived, committed_rate: 1M, traffic: {packet_rate: 200}}
+  - {name: busiest, count: 1, peer: short-lived, committed_rate: 100M, traffic: {packet_rate: 1600}}
+events:
+  - {at: 1s, every: 200ms, repeat: 15, action: move, group: busiest}
+  - {at: 2500ms, action: move, group: branches, with_rekey: true}
+""")
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:2])
+    try:
+        load_tool.run_command("run", path)
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
 @pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])
 def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
                                timing: Timing) -> None:
     load_tool.run_command("run", path, "--data-path", data_path, *timing.get_arguments())
-    assert load_tool.read_report()["failures"] == []
+    report = load_tool.read_report()
+    assert report["failures"] == []
+    # Without time limits, ipsecgw-load waives this minimum if its generator was too slow.
+    minimums = yaml.safe_load(path.read_text()).get("minimums", {})
+    if "loss_ratio" in minimums and report["loss_ratio"] < minimums["loss_ratio"]:
+        pytest.skip(f"no overload: generator_sent_ratio is {report['generator_sent_ratio']}")
 
 
 @pytest.mark.parametrize("path", LARGE_SCENARIOS, ids=[path.stem for path in LARGE_SCENARIOS])

@@ -1,20 +1,22 @@
 """Backup, restore, and the other events that start a new cluster generation."""
 
+import json
 import shutil
 from pathlib import Path
 
 import pytest
 import yaml
 
-from bench.api_calls import ROUTE, USER, make_tunnel
+from bench.api_calls import ENDPOINT, ROUTE, USER, make_tunnel
 from harness.api import CheckedConnection
-from harness.cluster import Cluster
+from harness.cluster import Cluster, make_network_options
 from harness.loopback_site import LoopbackSite
 from harness.pki import create_authority, issue_credential
 from harness.process import run_command, wait_until
-from harness.store import (STORE_MEMBERS, kill_processes, list_tenant_names, make_etcdctl_command,
-                           read_log, reconnect_in_new_generation, require_lossless_tunnel,
-                           wait_for_new_generation)
+from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
+                           make_etcdctl_command, read_log, reconnect_in_new_generation,
+                           require_lossless_tunnel, serve_members, wait_for_new_generation,
+                           wait_for_voters)
 
 INVALID_IKE_SPI = 4
 RESTORING_CLUSTER_RECORD = "\x01\x18\x01"  # Format version 1, and is_restoring.
@@ -73,6 +75,61 @@ def test_restore_keeps_later_revocations(new_cluster: Cluster, tmp_path: Path) -
         assert api.send_request("PATCH", path, {}).status == expected_status
 
 
+def test_restore_gives_no_tenant_what_is_now_anothers(new_cluster: Cluster, tmp_path: Path) -> None:
+    def create_tenant(authority: str, vni: int) -> None:
+        api.call_api("POST", "/v1/tenants", {"name": "acme", "ca_certificates": authority})
+        api.call_api("POST", f"{path}/networks", {"name": "prod", "vni": vni, "routes": [ROUTE]})
+
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    api, path = CheckedConnection(new_cluster), "/v1/tenants/acme"
+    restore_command = f"store restore {tmp_path}/backup"
+    create_tenant(create_authority("first customer").encode_certificate(), 100)
+    api.call_api("POST", f"{path}/endpoints", ENDPOINT)
+    expected_export = new_cluster.run_json("export")
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    api.call_api("DELETE", f"{path}/endpoints/prod")
+    assert "endpoint 'acme/prod'" in new_cluster.run_expecting_error(restore_command)
+    for suffix in ("/networks/prod", ""):
+        api.call_api("DELETE", path + suffix)
+    create_tenant(create_authority("second customer").encode_certificate(), 100)
+    assert "VNI 100" in new_cluster.run_expecting_error(restore_command, revive="all")
+    api.call_api("DELETE", f"{path}/networks/prod")
+
+    new_cluster.run_json(restore_command, revive="tunnels")
+
+    wait_for_new_generation(new_cluster)
+    assert new_cluster.run_json("export") == expected_export
+
+
+def test_restore_keeps_master_key_and_audit_log(new_cluster: Cluster, tmp_path: Path) -> None:
+    key_path = new_cluster.credentials_directory / "master-key"
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    with LoopbackSite(new_cluster) as site:
+        new_cluster.run_json(f"store backup {tmp_path}/backup")
+        old_key = key_path.read_text()
+        for command in ("add-master-key", "remove-old-master-keys"):
+            new_cluster.run_json(f"credentials {command}")
+            kill_processes(new_cluster, "controller-1")
+            new_cluster.run_json("cluster up")
+            new_cluster.run_json("store rotate-key")
+        new_cluster.run_json("tenant create later")
+        expected_entries = new_cluster.run_json("audit list")["entries"]
+        new_key = key_path.read_text()
+        key_path.write_text(new_key + old_key)
+
+        new_cluster.run_json(f"store restore {tmp_path}/backup")
+
+        for command in ("store rotate-key", "credentials remove-old-master-keys"):
+            assert "make it the first" in new_cluster.run_expecting_error(command)
+        key_path.write_text(new_key)
+        kill_processes(new_cluster, "controller-1")
+        new_cluster.run_json("cluster up")
+        reconnect_in_new_generation(new_cluster, site)
+    entries = new_cluster.run_json("audit list")["entries"]
+    assert [entry["operation"] for entry in entries[:2]] == ["delete_tenant", "restore_backup"]
+    assert entries[2:] == expected_entries
+
+
 def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) -> None:
     new_cluster.run_json("cluster up")
     with LoopbackSite(new_cluster) as site:
@@ -86,6 +143,42 @@ def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) 
         new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
 
         reconnect_in_new_generation(new_cluster, site)
+
+
+def test_repair_and_restore_keep_the_order_of_tunnels_with_one_peer_id(new_cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    def list_keys_by_age() -> list[str]:
+        entries = json.loads(run_command([*make_etcdctl_command(new_cluster), "get", "--prefix",
+                                          "ipsecgw/tunnels/", "--write-out", "json"]).stdout)["kvs"]
+        keys_by_revision = {entry["create_revision"]: entry["key"] for entry in entries}
+        return [key for _, key in sorted(keys_by_revision.items())]
+
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    api, path = CheckedConnection(new_cluster), "/v1/tenants/acme"
+    api.call_api("POST", "/v1/tenants", {"name": "acme"})
+    api.call_api("POST", f"{path}/networks", {"name": "prod", "vni": 100, "routes": [ROUTE]})
+    for index in range(12):
+        api.call_api("POST", f"{path}/tunnels",
+                     make_tunnel(f"office-{index}", f"10.1.{index}.0/24")
+                     | {"peer_id": "router.example", "psk": f"pre-shared key of office {index}"})
+    expected_keys = list_keys_by_age()
+    assert len(expected_keys) == 12
+
+    kill_processes(new_cluster, *STORE_MEMBERS)
+    for name in STORE_MEMBERS[1:]:
+        shutil.rmtree(new_cluster.state_directory / "data" / name)
+    with serve_members(new_cluster, *STORE_MEMBERS):
+        wait_until(lambda: str(get_members(new_cluster)["store-1"]["state"]) == "standby",
+                   "store-1 waits for the repair")
+        new_cluster.run_json("store repair", lost=",".join(STORE_MEMBERS[1:]))
+        wait_for_voters(new_cluster)
+        assert list_keys_by_age() == expected_keys
+        new_cluster.run_json(f"store backup {tmp_path}/backup")
+    shutil.rmtree(new_cluster.state_directory / "data")
+    new_cluster.run_json("cluster up")
+    new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
+
+    assert list_keys_by_age() == expected_keys
 
 
 def test_damaged_records_leave_other_tunnels_running(new_cluster: Cluster) -> None:
@@ -103,6 +196,26 @@ def test_damaged_records_leave_other_tunnels_running(new_cluster: Cluster) -> No
         assert f'"{keys[1]}" of revision' in read_log(new_cluster, "controller-1")
         assert new_cluster.run_json("store discard-damaged")["discarded_keys"] == keys
         assert new_cluster.run_text("store discard-damaged") == "No record is damaged.\n"
+
+
+def test_refused_restore_replaces_a_damaged_cluster_record(new_cluster: Cluster,
+                                                           tmp_path: Path) -> None:
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    new_cluster.run_json("tenant create old")
+    new_cluster.run_json("network create old/prod", **make_network_options(vni=100))
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    new_cluster.run_json("network delete old/prod")
+    new_cluster.run_json("tenant create new")
+    new_cluster.run_json("network create new/prod", **make_network_options(vni=100))
+    expected_export = new_cluster.run_json("export")
+    kill_processes(new_cluster, "controller-1")
+    run_command([*make_etcdctl_command(new_cluster), "put", "ipsecgw/cluster/", "damaged"])
+
+    error = new_cluster.run_expecting_error(f"store restore {tmp_path}/backup", revive="all")
+
+    assert "cluster record is replaced" in error and "VNI 100" in error
+    new_cluster.run_json("cluster up")
+    assert new_cluster.run_json("export") == expected_export
 
 
 def test_controllers_wait_for_interrupted_restore(new_cluster: Cluster, tmp_path: Path) -> None:

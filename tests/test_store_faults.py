@@ -1,18 +1,26 @@
 """Faults of real etcd members, while a tunnel carries packets and liveness checks."""
 
 import functools
+import itertools
+import os
 import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from harness.cluster import IPSECGW, Cluster, manage_cluster, scrape_metrics
+from audit.peer import encode_ike_rekey
+from harness.cluster import IPSECGW, Cluster, Resource, manage_cluster, scrape_metrics
+from harness.ike_initiator import PayloadType
+from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
                            make_etcdctl_command, read_log, require_lossless_tunnel,
                            run_attached_scenario, serve_members, wait_for_voters)
+
+CREATE_CHILD_SA = 36
 
 
 @pytest.fixture
@@ -128,10 +136,10 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
     kill_processes(cluster, *STORE_MEMBERS)
     with serve_members(cluster, *STORE_MEMBERS, quota_bytes="4M"):
         wait_for_voters(cluster)
-        write_command = ["sh", "-c", 'head -c 500000 /dev/zero | "$@"', "sh",
-                         *make_etcdctl_command(cluster), "put", "filler"]
-        wait_until(lambda: "space exceeded" in run_command(write_command, check=False).stderr,
+        wait_until(lambda: "space exceeded" in put_filler(cluster, 500_000),
                    "the quota is exceeded")
+        wait_until(lambda: "the store is full" in cluster.run_text("cluster show"),
+                   "the controller has seen the alarm")
 
         assert "the store is full" in cluster.run_expecting_error("tenant create refused")
         assert "the store is full" in cluster.run_text("store status")
@@ -139,6 +147,52 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
 
         cluster.run_json("store repair")
         cluster.run_json("tenant create later")
+
+
+def start_without_store(cluster: Cluster) -> Resource:
+    """Return the former process of store-1."""
+    cluster.run_json("cluster up", nodes=2, controllers=1, frontends=1)
+    member = cluster.list_processes()["store-1"]
+    kill_processes(cluster, *STORE_MEMBERS)
+    return member
+
+
+def put_filler(cluster: Cluster, byte_count: int) -> str:
+    """Return etcdctl's standard error."""
+    return run_command(["sh", "-c", f'head -c {byte_count} /dev/zero | "$@"', "sh",
+                        *make_etcdctl_command(cluster), "put", "filler"], check=False).stderr
+
+
+def test_api_leaves_the_end_of_the_quota_to_tunnels(new_cluster: Cluster) -> None:
+    cluster = new_cluster
+    member = start_without_store(cluster)
+    with serve_members(cluster, *STORE_MEMBERS, quota_bytes="20M"):
+        wait_for_voters(cluster)
+        with LoopbackSite(cluster) as site:
+            while scrape_metrics(member)["etcd_mvcc_db_total_size_in_use_in_bytes"] < 18.1e6:
+                assert put_filler(cluster, 400_000) == ""
+            names = (f"tenant-{index}" for index in itertools.count())
+            wait_until(lambda: not cluster.try_command(f"tenant create {next(names)}"),
+                       "the controller has read the store's size")
+
+            assert "its reserve" in cluster.run_expecting_error("tenant create refused")
+            cluster.run_json(f"tunnel move {site.tunnel_name}")
+            site.check_round_trip()
+
+            cluster.run_json("store repair")
+            wait_until(lambda: cluster.try_command("tenant create later"), "there is space")
+
+
+def test_rekey_completes_in_a_full_store(new_cluster: Cluster) -> None:
+    start_without_store(new_cluster)
+    with serve_members(new_cluster, *STORE_MEMBERS, quota_bytes="4M"):
+        wait_for_voters(new_cluster)
+        with LoopbackSite(new_cluster) as site:
+            wait_until(lambda: "space exceeded" in put_filler(new_cluster, 500_000),
+                       "the quota is exceeded")
+            request = encode_ike_rekey(os.urandom(8), os.urandom(32), X25519PrivateKey.generate())
+
+            assert PayloadType.SA in site.peer.ike._exchange_encrypted(CREATE_CHILD_SA, request)
 
 
 def test_full_disk_is_named_and_store_returns_with_space(tmp_path: Path) -> None:

@@ -110,7 +110,7 @@ def check_snapshot(cluster: Cluster, snapshot: Resource) -> None:
         peer.check_round_trip(ScapyVtep(vtep_socket, network), payload_size=32)
 
 
-@pytest.mark.parametrize("version", ["0.2.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 def test_store_of_release_opens_whole(tmp_path: Path, version: str) -> None:
     snapshot = json.loads((SNAPSHOT_DIRECTORY / f"{version}.json").read_text())
     call_with_cluster(tmp_path, IPSECGW, functools.partial(check_snapshot, snapshot=snapshot))

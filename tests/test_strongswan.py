@@ -170,3 +170,25 @@ def test_gateway_rekeys_ike_sa_of_tunnel_with_unusual_psk(site: NamespaceSite,
 
     tunnel.check_promises(timing)
     assert tunnel.traffic.get_lost_ping_ratio() < 0.001
+
+
+@pytest.mark.one_data_path
+def test_ike_rekey_that_changes_the_prf_keeps_the_ike_sa(site: NamespaceSite) -> None:
+    any_hash = "connections {\nacme-office {\nproposals = aes256-sha256-sha384-ecp256\n}\n}\n"
+    tunnel = LoadedTunnel(site, DISABLED_DEVICE_TIMERS + any_hash, ike_hashes="sha256",
+                          child_lifetime=CHILD_LIFETIME_SECONDS)
+
+    site.cluster.run_json(f"tunnel update {TUNNEL}", ike_hashes="sha384")
+    with tunnel.rekey_from_device("ike"):
+        pass
+    with tunnel.rekey_from_device("child"):  # The device sends first on the new IKE SA.
+        pass
+    site.cluster.run_json(f"tunnel update {TUNNEL}", ike_hashes="sha256")
+    with tunnel.rekey_from_device("ike"):
+        pass
+    sa_count = len(site.read_history().get_outbound_sa_start_times())
+    wait_until(lambda: len(site.read_history().get_outbound_sa_start_times()) > sa_count,
+               "the gateway, which sends first, has rekeyed the child SA")
+
+    tunnel.traffic.wait_for_progress()
+    assert site.read_history().count_requests(Exchange.IKE_AUTH, is_from_gateway=False) == 1

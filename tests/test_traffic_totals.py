@@ -1,5 +1,6 @@
 """A tunnel's totals against the packets that its two ends have exchanged."""
 
+import os
 import signal
 
 from harness.api import CheckedConnection
@@ -79,3 +80,21 @@ def test_totals_carry_across_moves_failover_and_takeover(new_cluster: Cluster) -
 
         text = " ".join(new_cluster.run_text(show_command).split())
         assert "inbound_packets: 48" in text and "drops: packets 24, reason replayed" in text
+
+
+def test_drained_node_has_no_unstored_counts(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", nodes=7)
+    with LoopbackSite(new_cluster) as site:
+        checker = TotalsChecker(new_cluster, site)
+        api = checker.connections["controller-1"]
+        for _ in range(3):
+            node = new_cluster.run_json(f"tunnel show {site.tunnel_name}")["node"]
+            pid = new_cluster.list_processes()[node]["pid"]
+            checker.send_rounds(3)
+
+            api.call_api("POST", "/v1/nodes/drain", {"nodes": [node]})
+            wait_until(lambda: bool(api.call_api("GET", f"/v1/nodes/{node}")["is_drained"]),
+                       "the node is drained")
+            os.kill(pid, signal.SIGKILL)
+
+            checker.wait_until_exact()

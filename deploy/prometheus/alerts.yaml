@@ -69,6 +69,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The controller cannot read some stored records. Its log names them.
+      - alert: IpsecgwStoreFull
+        expr: >
+          etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.95 * etcd_server_quota_backend_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: A full store stops failovers, and each tunnel at its rekey. Run `ipsecgw store repair`.
       - alert: IpsecgwStoreNearQuota
         expr: >
           etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.8 * etcd_server_quota_backend_bytes

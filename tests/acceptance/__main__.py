@@ -15,6 +15,7 @@ import yaml
 from typing import NamedTuple
 from xml.etree import ElementTree
 
+from acceptance.expected_failures import ExpectedFailure, list_expected_failures
 from acceptance.host_monitor import HostSample, monitor_host
 from acceptance.verdict import decide_verdict
 from harness.cluster import DATA_PATHS, Resource
@@ -30,6 +31,7 @@ PYTEST = [*PYTHON_MODULE, "pytest", "-m", "acceptance"]
 class Run(NamedTuple):
     directory: Path
     command: Sequence[object]
+    expected_failures: Sequence[ExpectedFailure] = ()
 
 
 def list_scenarios() -> list[str]:
@@ -65,14 +67,16 @@ def plan_runs(name: str, output_directory: Path, data_paths: Sequence[str]) -> l
             runs.append(Run(directory, [
                 BINARY_DIRECTORY / "ipsecgw-load", "run", SCENARIO_DIRECTORY / f"{name}.yaml",
                 "--data-path", data_path, "--seed", seed, "--report", directory / "report.json",
-                "--html", directory / "report.html", "--log-dir", directory / "logs"]))
+                "--html", directory / "report.html", "--log-dir", directory / "logs"],
+                list_expected_failures(name, data_path)))
     return runs
 
 
 def read_report(directory: Path) -> Resource:
     """Return the failures of pytest, the report of ipsecgw-load, or {}."""
     if (path := directory / "junit.xml").exists():
-        return {"failures": [f"{case.get('name')}: {result.get('message')}".partition("\n")[0]
+        return {"is_pytest": True,
+                "failures": [f"{case.get('name')}: {result.get('message')}".partition("\n")[0]
                              for case in ElementTree.parse(path).iter("testcase")
                              for result in case if result.tag in ("failure", "error")]}
     path = directory / "report.json"
@@ -90,7 +94,8 @@ def execute_run(run: Run, idle_host: HostSample) -> Resource:
                            stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process):
         exit_status, host = monitor_host(process.wait)
     seconds = round(time.monotonic() - start_time)
-    verdict = decide_verdict(exit_status, read_report(run.directory), host, idle_host)
+    verdict = decide_verdict(exit_status, read_report(run.directory), host, idle_host,
+                             run.expected_failures)
     print(f"{verdict.outcome} {seconds:>5} s", *verdict.reasons, sep="\n    ", flush=True)
     return {"name": run.directory.name, **verdict._asdict(), "seconds": seconds,
             "stolen_core_count": host.stolen_core_count,
@@ -128,8 +133,9 @@ def main() -> int:
             results.append(execute_run(run, idle_host))
             (output_directory / "summary.json").write_text(json.dumps(results, indent=2) + "\n")
     counts = collections.Counter(result["outcome"] for result in results)
-    print(f"{counts['pass']} passed, {counts['fail']} failed, {counts['void']} void")
-    return 0 if counts["pass"] == len(results) else 1
+    print(f"{counts['pass']} passed, {counts['fail']} failed, "
+          f"{counts['xfail']} failed as expected, {counts['void']} void")
+    return 1 if counts["fail"] or counts["void"] else 0
 
 
 if __name__ == "__main__":

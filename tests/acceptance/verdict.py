@@ -1,7 +1,9 @@
-"""Decides whether a run passed, failed, or is void for a cause outside the gateway."""
+"""Decides whether a run passed, failed, failed as expected, or is void for an external cause."""
 
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from acceptance.expected_failures import ExpectedFailure
 from acceptance.host_monitor import HostSample
 from harness.cluster import Resource
 
@@ -13,7 +15,7 @@ SAFETY_FIELDS = ("sequence_reuse_count", "duplicate_delivery_count", "misdeliver
 
 
 class Verdict(NamedTuple):
-    outcome: Literal["pass", "fail", "void"]
+    outcome: Literal["pass", "fail", "xfail", "void"]
     reasons: list[str]
 
 
@@ -29,14 +31,18 @@ def _list_external_causes(report: Resource, host: HostSample, idle_host: HostSam
     return causes
 
 
-def decide_verdict(exit_status: int, report: Resource, host: HostSample,
-                   idle_host: HostSample) -> Verdict:
+def decide_verdict(exit_status: int, report: Resource, host: HostSample, idle_host: HostSample,
+                   expected_failures: Sequence[ExpectedFailure] = ()) -> Verdict:
     """report has some fields of that of ipsecgw-load. No host excuses those in SAFETY_FIELDS."""
     if exit_status == 0:
         return Verdict("pass", [])
     failures = report.get("failures") or [f"exit status {exit_status}"]
-    causes = _list_external_causes(report, host, idle_host)
     # Any other status means a crash, refused input, or a safety violation in the audit.
-    if causes and exit_status == 1 and not any(map(report.get, SAFETY_FIELDS)):
+    # A failed test's message does not tell whether it checked safety.
+    if exit_status != 1 or report.get("is_pytest") or any(map(report.get, SAFETY_FIELDS)):
+        return Verdict("fail", failures)
+    if causes := _list_external_causes(report, host, idle_host):
         return Verdict("void", causes + failures)
-    return Verdict("fail", failures)
+    is_expected = all(any(issue.explains_failure(failure, report) for issue in expected_failures)
+                      for failure in failures)
+    return Verdict("xfail" if is_expected else "fail", failures)

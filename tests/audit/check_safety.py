@@ -104,18 +104,24 @@ class _CaptureDecoder:
             packet.arrival_time = datagram.time
 
     def add_received_ike(self, message: bytes) -> None:
-        """Only an INFORMATIONAL message may be encrypted anew, because it may be unstored."""
+        """Only an INFORMATIONAL message or the refusal of a handshake may be encrypted anew.
+
+        Neither is stored, so a second controller may answer the same request, with another IV.
+        """
         spis, exchange = message[:16], message[18]
         if exchange != Exchange.IKE_SA_INIT and message[16] == PayloadType.NOTIFY:
             # It uses no key. A peer records a failure if it had a message on that IKE SA before.
             self._findings.increment_figure("unprotected_notification_count")
             return
-        keys = [] if exchange == Exchange.IKE_SA_INIT else [("IV", spis + message[32:40])]
+        # An IKE_AUTH response that authenticates the gateway starts with its identity.
+        is_refusal = (exchange, message[16], message[28]) == (Exchange.IKE_AUTH, PayloadType.SK,
+                                                              PayloadType.NOTIFY)
+        values = {} if exchange == Exchange.IKE_SA_INIT else {("IV", message[32:40]): message}
         if exchange in (Exchange.IKE_AUTH, Exchange.CREATE_CHILD_SA):
-            keys.append(("message ID", spis + message[19:24]))
-        for key in keys:
-            if self._ike_messages.setdefault(key, message) != message:
-                self._findings.add_violation("P1", f"IKE SA {spis.hex()} reused its {key[0]}")
+            values["message ID", message[19:24]] = b"refusal" if is_refusal else message
+        for (name, field), value in values.items():
+            if self._ike_messages.setdefault((name, spis + field), value) != value:
+                self._findings.add_violation("P1", f"IKE SA {spis.hex()} reused its {name}")
         self._findings.increment_figure("ike_message_count")
 
     def _is_destination(self, expected: TunnelRecord, vni: int | None,

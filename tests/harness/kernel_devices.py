@@ -66,12 +66,21 @@ class Libreswan(KernelDevice):
     expected_sa_patterns = KernelStrongSwan.expected_sa_patterns
 
     def connect_tunnel(self, psk: str) -> None:
-        config = self._get_device_config("libreswan")
+        self.start_daemon()
+        self.load_connection()
+
+    def start_daemon(self) -> None:
         self._create_nss_database()
         self._guest.run_script(f"""
             mkdir /run/pluto
             /usr/libexec/ipsec/pluto --nofork --stderrlog --no-dnssec {START_IN_BACKGROUND}
             until ipsec whack --status | grep 'interface eth0'; do sleep 0.2; done""")
+
+    def load_connection(self) -> None:
+        """Give the running daemon the generated file, with the commands of its header."""
+        self.load_config(self._get_device_config("libreswan"))
+
+    def load_config(self, config: str) -> None:
         self._guest.write_file(f"/etc/ipsec.d/{self._connection}.conf",
                                config + "    replay-window=32\n    esn=yes")
         self._guest.run_script("\n".join(line.removeprefix("#   ") for line in config.splitlines()
@@ -86,14 +95,15 @@ class Libreswan(KernelDevice):
 
 
 class CertifiedLibreswan(Libreswan):
-    """Has an RSA certificate for the identity "C=KE, O=Acme, CN=office"."""
+    """Has an RSA certificate for "C=KE, O=Acme, CN=office" and for email_address."""
 
+    email_address = "office@acme.example"
     expected_sa_patterns = [r"cbc\(aes\)", r"hmac\(sha256\)", *ESN_PATTERNS]
 
     def _create_nss_database(self) -> None:
         super()._create_nss_database()
         root = create_authority("root")
-        credential = issue_credential("office", root, "rsa")
+        credential = issue_credential("office", root, "rsa", email_addresses=[self.email_address])
         self._cluster.run_json("tenant update acme", **write_pem_files(
             self._cluster, {"ca_certificates": root.encode_certificate()}))
         archive = pkcs12.serialize_key_and_certificates(

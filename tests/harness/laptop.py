@@ -33,7 +33,6 @@ connections {{
       {connection} {{
         rekey_time = 0
         life_time = 0
-        close_action = none
         dpd_action = clear
         {child_settings}
       }}

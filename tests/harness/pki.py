@@ -58,7 +58,7 @@ class Credential:
 
 def issue_credential(common_name: str, issuer: Credential | None, key_type: str = "p256",
                      dns_names: Sequence[str] = (), is_authority: bool = False,
-                     remaining_days: int = 30) -> Credential:
+                     remaining_days: int = 30, email_addresses: Sequence[str] = ()) -> Credential:
     """The subject is "C=KE, O=Acme, CN=common_name". It is self-signed if issuer is None."""
     key = generate_key(key_type)
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COUNTRY_NAME, "KE"),
@@ -69,9 +69,9 @@ def issue_credential(common_name: str, issuer: Credential | None, key_type: str 
                .public_key(key.public_key()).serial_number(x509.random_serial_number())
                .not_valid_before(get_time(-30)).not_valid_after(get_time(remaining_days))
                .add_extension(x509.BasicConstraints(is_authority, None), critical=True))
-    if dns_names:
-        builder = builder.add_extension(
-            x509.SubjectAlternativeName(map(x509.DNSName, dns_names)), critical=False)
+    if dns_names or email_addresses:
+        builder = builder.add_extension(x509.SubjectAlternativeName(
+            [*map(x509.DNSName, dns_names), *map(x509.RFC822Name, email_addresses)]), False)
     return Credential(builder.sign(issuer.key if issuer else key, hashes.SHA256()), key)
 
 

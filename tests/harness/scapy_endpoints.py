@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from scapy.layers.inet import IP, UDP
+from scapy.layers.inet import IP, UDP, defragment
 from scapy.layers.inet6 import IPv6
 from scapy.layers.ipsec import ESP, SecurityAssociation
 from scapy.layers.l2 import Ether
@@ -23,6 +23,7 @@ from harness.process import TIMEOUT_SECONDS
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 MAX_DATAGRAM_SIZE = 65535
+VXLAN_INNER_MTU = 1450  # Over IPv4 and Ethernet.
 
 
 def open_loopback_socket() -> socket.socket:
@@ -108,7 +109,8 @@ class ScapyPeer:
         """Send a random packet each way, and require it to be the next one that arrives."""
         request = build_udp_packet(office_host, cloud_host, os.urandom(payload_size))
         self.send_packet(request)
-        assert vtep.receive_packet() == request
+        assert request == (vtep.receive_packet() if len(request) <= vtep.inner_mtu
+                           else reassemble_packet(vtep, max_fragment_size=vtep.inner_mtu))
         response = build_udp_packet(cloud_host, office_host, os.urandom(payload_size))
         vtep.send_packet(response)
         assert self.receive_packet() == response
@@ -132,8 +134,9 @@ class ScapyPeer:
 
 class ScapyVtep:
     def __init__(self, udp_socket: socket.socket, network: Resource) -> None:
-        self._socket = udp_socket
+        self.socket = udp_socket
         self._network = network
+        self.inner_mtu = MAX_DATAGRAM_SIZE  # The gateway must fragment a larger inner packet.
 
     def encapsulate_packet(self, inner_packet: bytes) -> bytes:
         return bytes(VXLAN(flags="Instance", vni=self._network["vni"])
@@ -141,13 +144,25 @@ class ScapyVtep:
                      / parse_ip_packet(inner_packet))
 
     def send_packet(self, inner_packet: bytes) -> None:
-        self._socket.sendto(self.encapsulate_packet(inner_packet),
-                            (self._network["vxlan_address"], self._network["vxlan_port"]))
+        self.socket.sendto(self.encapsulate_packet(inner_packet),
+                           (self._network["vxlan_address"], self._network["vxlan_port"]))
 
     def receive_packet(self) -> bytes:
         """Return the next inner packet, which must be addressed to this network's router."""
-        datagram = VXLAN(self._socket.recv(MAX_DATAGRAM_SIZE))
+        datagram = VXLAN(self.socket.recv(MAX_DATAGRAM_SIZE))
         frame = datagram[Ether]
         expected_fields = (self._network["vni"], self._network["gateway_mac"], ROUTER_MAC)
         assert (datagram.vni, frame.src, frame.dst) == expected_fields, repr(datagram)
         return increment_hop_limit(bytes(frame.payload))
+
+
+def reassemble_packet(endpoint: ScapyPeer | ScapyVtep, max_fragment_size: int) -> bytes:
+    """Receive the next inner packet, or all of its IPv4 fragments."""
+    fragments = [endpoint.receive_packet()]
+    while fragments[-1][0] >> 4 == 4 and IP(fragments[-1]).flags.MF:
+        fragments.append(endpoint.receive_packet())
+    assert max(map(len, fragments)) <= max_fragment_size
+    if len(fragments) == 1:
+        return fragments[0]
+    [packet] = defragment([IP(fragment) for fragment in fragments])
+    return bytes(packet)

@@ -177,6 +177,28 @@ std::string make_edge_rules(const LinkFault& fault, const LinkSet& links, Proces
                    fault.impairment.loss_ratio, "drop");
 }
 
+// A datagram from a machine to a process of this namespace leaves through no device.
+std::string make_ingress_chains(const LinkFault& fault, std::span<const LinkSet> link_sets,
+                                const std::set<std::string>& devices, const DelayLine* delay_line) {
+  std::string chains = "chain local_links {\n";
+  for (const LinkSet& links : link_sets) {
+    std::vector<LocalProcess> receivers;
+    std::ranges::copy_if(links.receivers, std::back_inserter(receivers),
+                         [](const LocalProcess& process) { return !process.machine; });
+    if (!receivers.empty())
+      chains += make_data_rules(fault, {links.senders, receivers}, delay_line);
+  }
+  chains += "}\n";
+  for (const std::string& device : devices) {
+    if (device == "lo") continue;
+    chains += fmt::format(
+        "chain from_{0} {{ type filter hook ingress device {0} priority filter; jump local_links; "
+        "}}\n",
+        device);
+  }
+  return chains;
+}
+
 // Applies fault to the datagrams that leave through devices of the calling thread's namespace. A
 // node's receive program takes them before any hook of the receiver.
 Expected<Repair> impair_devices(const LinkFault& fault, std::span<const LinkSet> link_sets,
@@ -193,6 +215,7 @@ Expected<Repair> impair_devices(const LinkFault& fault, std::span<const LinkSet>
         "chain {0} {{ type filter hook egress device {0} priority filter; jump links; }}\n",
         device);
   }
+  chains += make_ingress_chains(fault, link_sets, devices, delay_line.get());
   RETURN_IF_ERROR(run_nftables(fmt::format("table netdev {} {{\n{}}}", table, chains)));
   return Repair([table, delay_line] { return run_nftables("delete table netdev " + table); });
 }

@@ -1,13 +1,13 @@
 // A request that has been authenticated, routed and authorized, as its handler sees it.
 #pragma once
 
-#include "control_plane/api/audit_outbox.h"
 #include "control_plane/api/cluster_reporter.h"
 #include "control_plane/api/dry_run_cache.h"
 #include "control_plane/api/move_waiter.h"
 #include "control_plane/api/pool_history.h"
 #include "control_plane/api/resource_type.h"
 #include "control_plane/scheduler/admin_client.h"
+#include "control_plane/store/peer_address_filter.h"
 #include "shared/common/low_priority_queue.h"
 
 namespace ipsecgw {
@@ -23,12 +23,13 @@ struct ApiBackend {
 
   ControllerContext& context;
   AdminClient& admin_client;
+  std::function<bool()> is_store_nearly_full = [] { return false; };
   SecretBytes request_id_key;
   SecretBytes entity_tag_key;
   ClusterReporter cluster_reporter;
   PoolHistory pool_history{context.loop, cluster_reporter};
   DryRunCache dry_runs{context.loop};
-  AuditOutbox audit_outbox{context, admin_client};
+  PeerAddressFilter peer_address_filter{context.state, context.peer_address_rules};
   MoveWaiter move_waiter;
   LowPriorityQueue work_queue;
   CallbackScope scope;
@@ -36,7 +37,11 @@ struct ApiBackend {
 
 // It is held by a std::shared_ptr. A handler that responds later keeps shared_from_this().
 struct ApiCall : std::enable_shared_from_this<ApiCall> {
-  ApiCall(ApiBackend& backend, HttpRequest request, Responder send_response);
+  ApiCall(ApiBackend& backend, HttpRequest request, Responder responder);
+
+  // Waits until the store has the call's audit entries. If it does not confirm one, the status is
+  // 503 instead, so no client sees a secret or a 403 that the audit log lacks.
+  void send_response(HttpResponse response);
 
   // Returns the first error of query or body, after refusing what the handler has not read.
   [[nodiscard]] Expected<void> finish_reading();
@@ -53,7 +58,23 @@ struct ApiCall : std::enable_shared_from_this<ApiCall> {
   [[nodiscard]] Expected<void> send_json(const nlohmann::json& result);
   // Responds with the resource that the path names, and its entity tag.
   [[nodiscard]] Expected<void> send_resource();
+  // As send_resource(), for a change that has been applied. If the resource has since been deleted,
+  // the status is 204.
+  [[nodiscard]] Expected<void> send_changed_resource();
+  // Returns the response to a read of record, which the path names.
+  [[nodiscard]] HttpResponse describe_record(const RecordMessage& record) const;
+  // Whether an earlier attempt with the same Idempotency-Key has applied that change.
+  [[nodiscard]] bool is_applied_repeat(std::size_t change_index = 0);
+  [[nodiscard]] bool has_precondition() const {
+    return !request.if_match.empty() || !request.if_none_match.empty();
+  }
   void send_error(const Error& error);
+  // Adds entry to the audit log as a refusal with status 403.
+  void record_denial(proto::AuditEntry entry);
+  // Adds entry to the audit log, unless the call ends with send_error().
+  void record_secret_read(proto::AuditEntry entry);
+  // For an entry that is not part of a change by the scheduler.
+  void store_audit_entry(proto::AuditEntry entry, AdminClient::Callback callback);
 
   // Returns a callback that responds with an error, or else calls handler.
   [[nodiscard]] AdminClient::Callback bind_continuation(OperationHandler handler);
@@ -75,7 +96,6 @@ struct ApiCall : std::enable_shared_from_this<ApiCall> {
 
   ApiBackend& backend;
   HttpRequest request;
-  Responder send_response;
   Principal principal;
   bool is_store_available = false;
   const ApiOperation* operation = nullptr;
@@ -89,8 +109,12 @@ struct ApiCall : std::enable_shared_from_this<ApiCall> {
  private:
   // Returns 32 bytes that identify the request: the same for a repeat, and otherwise unique.
   const SecretBytes& get_request_digest();
+  [[nodiscard]] RequestId get_request_id(std::size_t change_index);
 
+  Responder responder_;
+  std::vector<proto::AuditEntry> unstored_audit_entries_;
   SecretBytes request_digest_;
+  bool has_submitted_change_ = false;
 };
 
 }  // namespace ipsecgw

@@ -5,6 +5,7 @@
 #include "control_plane/api/api_service.h"
 #include "control_plane/api/http/server_messages.h"
 #include "control_plane/api/rate_limiter.h"
+#include "control_plane/api/store_space_monitor.h"
 #include "control_plane/dashboard/static_files.h"
 #include "shared/common/file.h"
 #include "shared/common/text.h"
@@ -79,7 +80,8 @@ class HttpsApiServer final : public ApiServer {
                                                              max_concurrent_tenant_count)),
         operator_limiter_(std::make_shared<RequestRateLimiter>(config.operator_request_rate,
                                                                max_concurrent_operator_count)),
-        service_(context, admin_client) {}
+        store_space_(config.store_endpoints, config.store_tls),
+        service_(context, admin_client, [this] { return store_space_.is_nearly_full(); }) {}
 
   Expected<void> start_listening(const ApiConfig& config) {
     ASSIGN_OR_RETURN(
@@ -121,11 +123,11 @@ class HttpsApiServer final : public ApiServer {
   void verify_unknown_token(const ExchangeHandle& exchange, const std::string& token_digest) {
     const auto reservation = admit_request(tenant_limiter_, "unknown token", 0, *exchange);
     if (!reservation) return;
-    service_.refresh_tokens([this, exchange, token_digest, reservation] {
+    service_.wait_for_mirror([this, exchange, token_digest, reservation](bool is_synchronized) {
       if (const auto principal = service_.get_tokens().find_principal(token_digest)) {
         return serve_limited_request(exchange, *principal);
       }
-      send_response(*exchange, make_error_response(make_invalid_token_error()));
+      send_response(*exchange, make_error_response(make_unknown_token_error(is_synchronized)));
     });
   }
 
@@ -167,6 +169,7 @@ class HttpsApiServer final : public ApiServer {
   std::string configured_token_digest_;
   LimiterHandle tenant_limiter_;
   LimiterHandle operator_limiter_;
+  StoreSpaceMonitor store_space_;
   ApiService service_;
   std::unique_ptr<HttpServer> http_server_;  // Last, so that its thread stops first.
 };

@@ -6,6 +6,7 @@
 
 #include "shared/common/address.h"
 #include "shared/common/secret.h"
+#include "shared/rpc/tls_credentials.h"
 
 namespace ipsecgw {
 
@@ -22,6 +23,8 @@ struct ApiConfig {
   // Requests per second of each tenant, and of each stored operator token. See RequestRateLimiter.
   std::uint32_t tenant_request_rate = 50;
   std::uint32_t operator_request_rate = 5000;
+  std::vector<Endpoint> store_endpoints;  // Those of the controller, as is store_tls.
+  TlsCredentials store_tls;
 };
 
 // Reads endpoint, token_file, certificate_file and key_file, the files that they name, and the

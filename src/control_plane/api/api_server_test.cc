@@ -209,6 +209,17 @@ TEST_F(ApiServerTest, ClientAcceptsStaleDataOnlyIfNoControllerReachesTheStore) {
               HasSubstr("the store does not answer"));
 }
 
+TEST_F(ApiServerTest, ControllerWithoutTheStoreDoesNotRefuseANewToken) {
+  disconnect_store(1);
+  run_on_loop([this] { control_plane_.get_controller(1).store.set_watch_delay(1h); });
+  client_config_.token =
+      create_client()->post_resource("/v1/operator-tokens", {{"name", "new"}}).value().at("token");
+
+  EXPECT_EQ(send_request({"GET", "/v1/tenants", "Bearer " + client_config_.token}).status,
+            HttpStatus::service_unavailable);
+  EXPECT_EQ(get_error_text(create_client()->get_resource("/v1/tenants")), "");
+}
+
 TEST_F(ApiServerTest, StartNamesTheSettingAtFault) {
   TestControlPlane::Controller& controller = control_plane_.get_controller(0);
   run_on_loop([&] {

@@ -10,8 +10,18 @@ constexpr Duration synchronization_timeout = 1500ms;
 
 }  // namespace
 
-ApiService::ApiService(ControllerContext& context, AdminClient& admin_client)
-    : backend_(context, admin_client), tokens_(context.state), router_(get_api_operations()) {}
+Error make_unknown_token_error(bool is_synchronized) {
+  if (is_synchronized) return make_invalid_token_error();
+  return {ErrorCode::unavailable, "",
+          "the store does not answer, so the token was not verified and this attempt changed "
+          "nothing"};
+}
+
+ApiService::ApiService(ControllerContext& context, AdminClient& admin_client,
+                       std::function<bool()> is_store_nearly_full)
+    : backend_(context, admin_client), tokens_(context.state), router_(get_api_operations()) {
+  backend_.is_store_nearly_full = std::move(is_store_nearly_full);
+}
 
 void ApiService::handle_request(HttpRequest request, Responder send_response,
                                 std::string token_digest) {
@@ -21,10 +31,6 @@ void ApiService::handle_request(HttpRequest request, Responder send_response,
       std::move(request), std::move(send_response), std::move(token_digest), std::move(body)});
   wait_for_mirror(
       [this, waiting](bool is_synchronized) { run_request(std::move(*waiting), is_synchronized); });
-}
-
-void ApiService::refresh_tokens(Task on_refresh) {
-  wait_for_mirror([on_refresh = std::move(on_refresh)](bool /*is_synchronized*/) { on_refresh(); });
 }
 
 // A current mirror has every revocation of a token, and every change that a read must show.
@@ -56,7 +62,7 @@ void ApiService::run_request(WaitingRequest waiting, bool is_synchronized) {
   call->is_store_available = is_synchronized;
   if (!waiting.token_digest.empty()) {
     const std::optional<Principal> principal = tokens_.find_principal(waiting.token_digest);
-    if (!principal) return call->send_error(make_invalid_token_error());
+    if (!principal) return call->send_error(make_unknown_token_error(is_synchronized));
     call->principal = *principal;
     // A stale mirror may lack the token's revocation.
     if (const Expected<void> availability = call->check_store_available(); !availability) {

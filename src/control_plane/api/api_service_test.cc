@@ -63,6 +63,14 @@ TEST_F(ApiServiceTest, ExportHasThePacketRateOnlyIfItIsNotTheDefault) {
   EXPECT_EQ(export_tunnel().value("committed_packet_rate", 0), 42);
 }
 
+TEST_F(ApiServiceTest, DefaultPacketRateSurvivesAVeryLowBitRate) {
+  post_json(tunnels_path, make_tunnel(R"({"committed_rate": "10M"})"));
+  for (const char* rate : {"1k", "10M"}) {
+    send_request("PATCH", office_path, {{"committed_rate", rate}});
+  }
+  EXPECT_EQ(get_json(office_path)["committed_packet_rate"], 2500);
+}
+
 TEST_F(ApiServiceTest, UpdatesOnlyTheGivenFieldsOfATunnel) {
   post_json(tunnels_path, make_tunnel(R"({"committed_packet_rate": 2000})"));
 
@@ -282,9 +290,16 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
                              *state.leases.find_record(scheduler_lease_index));
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
-    members.push_back({to_incarnation_id(entry.record.node().incarnation())});
+    members.push_back({to_incarnation_id(entry.record.node().incarnation()), Role::node});
   }
-  for (const Member& member : members) controller_.client.handle_message(member, {});
+  const auto send_report = [&](const Member& member) {
+    proto::ControlMessage message;
+    if (member.role == Role::controller) message.mutable_controller_heartbeat();
+    if (member.role == Role::frontend) message.mutable_frontend_status();
+    if (member.role == Role::node) message.mutable_node_status();
+    controller_.client.handle_message(member, message);
+  };
+  std::ranges::for_each(members, send_report);
   EXPECT_EQ(get_json("/v1/cluster")["unready_reasons"][0],
             "node 'n0' has an incomplete witness set");
 
@@ -303,6 +318,10 @@ TEST_F(ApiServiceTest, ClusterIsReadyOnlyWhileItsRecordedMembersReport) {
   EXPECT_EQ(cluster["ready_node_count"], 3);
 
   loop.run_for(LivenessTracker::min_silence_timeout);
+  // A controller that has lost the store sends no heartbeat, but may send anything else.
+  proto::ControlMessage other_message;
+  other_message.mutable_shard_message();
+  controller_.client.handle_message(scheduler, other_message);
   cluster = get_json("/v1/cluster");
   EXPECT_EQ(cluster["is_ready"], false);
   EXPECT_EQ(cluster["leased_shard_count"], 0);
@@ -335,6 +354,23 @@ TEST_F(ApiServiceTest, DeviceConfigHasAGeneratedPskAndNonstandardPorts) {
 
   EXPECT_THAT(get_json(office_path + "/device-config?device=strongswan").value("content", ""),
               AllOf(ContainsRegex("secret = 0x[0-9]{128}\n"), HasSubstr("remote_port = 34500\n")));
+}
+
+TEST_F(ApiServiceTest, RefusesTransitAndInsideAddressesUntilEveryProcessIsUpgraded) {
+  post_json(tunnels_path, make_tunnel());
+  const std::map<std::string, nlohmann::json> patches{
+      {networks_path + "/lan", {{"transit", true}}},
+      {office_path, {{"inside_addresses", {"169.254.10.1/30"}}}}};
+  for (const std::uint32_t feature_level : {0, 1}) {
+    proto::LeaseRecord lease;
+    lease.set_feature_level(feature_level);
+    control_plane.put_record(&ClusterState::leases, 0, lease);
+    for (const auto& [path, patch] : patches) {
+      const HttpResponse response = send_request("PATCH", path, patch);
+      EXPECT_EQ(response.status == HttpStatus::ok, feature_level > 0) << response.body;
+      EXPECT_EQ(response.body.find("release 0.2.0") == std::string::npos, feature_level > 0);
+    }
+  }
 }
 
 }  // namespace

@@ -1,13 +1,19 @@
 // POST /v1/apply: creates or updates many resources, each as its own change.
 #include "control_plane/api/authorization.h"
+#include "control_plane/api/rate_limiter.h"
 #include "control_plane/api/resource_change.h"
 #include "control_plane/api/resource_operations.h"
+#include "control_plane/catalog/request_rules.h"
 #include "control_plane/scheduler/dry_run.h"
 
 namespace ipsecgw {
 namespace {
 
 using Json = nlohmann::json;
+
+// The further refusals of one request share an entry, because a dry run counts as one request when
+// it is admitted.
+constexpr std::size_t max_audited_denial_count = 32;
 
 struct Declaration {
   const ResourceType* type;
@@ -75,6 +81,10 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   }
 
   void send_results() {
+    if (denial_count_ > max_audited_denial_count) {
+      call_->record_denial(call_->make_audit_entry(
+          fmt::format("{} more resources", denial_count_ - max_audited_denial_count)));
+    }
     Json body{{"results", std::move(results_)}};
     if (dry_run_) {
       const std::string token = RequestId::generate(call_->backend.context.random).to_string();
@@ -93,26 +103,42 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
                                    ? body.read_required("tenant", parse_resource_name)
                                    : "";
     const ChangeTarget target{
-        *call_, type, type.qualify_name(tenant, body.read_required("name", type.parse_name)), body,
-        index};
+        *call_, type,  type.qualify_name(tenant, body.read_required("name", type.parse_name)),
+        body,   index, /*is_declaration=*/true};
     RETURN_IF_ERROR(body.get_status());
     RETURN_IF_ERROR(check_access(call_->principal, OperationAccess::tenant, target.name.tenant));
     if (!declared_names_.emplace(type.noun, target.name).second) {
       return make_field_error(ErrorCode::invalid_argument, "name", "{} '{}' is declared twice",
                               type.noun, format_resource_name(target.name));
     }
+    if (call_->is_applied_repeat(index)) {
+      results_[index] = {{"action", "none"}, {"was_applied", true}};
+      return {};
+    }
     const RecordMessage* record =
         type.source.find_record(call_->backend.context.state, target.name);
-    return record == nullptr ? create_resource(target) : update_resource(target, *record);
+    Expected<void> outcome = check_may_write(call_->principal).and_then([&] {
+      return record == nullptr ? create_resource(target) : update_resource(target, *record);
+    });
+    if (!outcome && outcome.error().code == ErrorCode::permission_denied) {
+      record_denial(target, record == nullptr ? "create" : "update", outcome.error().field);
+    }
+    return outcome;
+  }
+
+  void record_denial(const ChangeTarget& target, std::string_view verb, const std::string& field) {
+    if (++denial_count_ > max_audited_denial_count) return;
+    call_->record_denial(make_change_audit_entry(target, verb, field));
+    if (is_dry_run_) rewritten_byte_count_ += RequestRateLimiter::bytes_per_request;
   }
 
   Expected<void> create_resource(const ChangeTarget& target) {
     RETURN_IF_ERROR(
         check_access(call_->principal, target.type.lifecycle_access, target.name.tenant));
     ASSIGN_OR_RETURN(ResourceChange change, prepare_creation(target));
+    RETURN_IF_ERROR(check_fields(target, change, nullptr));
     Json& result = results_[target.change_index];
     result["action"] = "create";
-    if (is_dry_run_ && !dry_run_) result["missing_references"] = list_missing_references(target);
     submit_change(target.change_index, std::move(change.request));
     return {};
   }
@@ -122,21 +148,36 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
     Json& result = results_[target.change_index];
     result["action"] = change.changed_fields.empty() ? "none" : "update";
     if (change.changed_fields.empty()) return {};
+    RETURN_IF_ERROR(check_fields(target, change, &record));
     result["changed_fields"] = change.changed_fields;
     if (!is_dry_run_) rewritten_byte_count_ += record.ByteSizeLong();
     submit_change(target.change_index, std::move(change.request));
     return {};
   }
 
-  // A field whose name is the noun of a type refers to a resource of that type.
+  // In every other mode, the scheduler's model makes these checks.
+  [[nodiscard]] Expected<void> check_fields(const ChangeTarget& target,
+                                            const ResourceChange& change,
+                                            const RecordMessage* current_record) {
+    if (!is_dry_run_ || dry_run_) return {};
+    results_[target.change_index]["missing_references"] = list_missing_references(target);
+    return check_request_fields(change.request, current_record, call_->backend.peer_address_filter);
+  }
+
+  // A field whose name is the noun or the collection of a type refers to resources of that type.
   [[nodiscard]] Json list_missing_references(const ChangeTarget& target) const {
     Json references = Json::array();
     for (const ResourceType& type : get_resource_types()) {
-      if (!target.body.has_field(type.noun)) continue;
-      const QualifiedName name = type.qualify_name(
-          target.name.tenant, target.body.read_required(type.noun, type.parse_name));
-      if (type.source.find_record(call_->backend.context.state, name) != nullptr) continue;
-      references.push_back(type.noun + " " + format_resource_name(name));
+      std::vector<std::string> names;
+      for (const std::string& field : {type.noun, type.get_collection_name()}) {
+        if (target.body.has_field(field)) names = target.body.read_list(field, type.parse_name);
+      }
+      if (type.noun == target.type.namesake_noun) names = {target.name.name};
+      for (std::string& own_name : names) {
+        const QualifiedName name = type.qualify_name(target.name.tenant, std::move(own_name));
+        if (type.source.find_record(call_->backend.context.state, name) != nullptr) continue;
+        references.push_back(type.noun + " " + format_resource_name(name));
+      }
     }
     return references;
   }
@@ -173,10 +214,24 @@ class ApplyJob : public std::enable_shared_from_this<ApplyJob> {
   std::size_t next_index_ = 0;
   std::size_t rewritten_byte_count_ = 0;
   std::size_t pending_count_ = 0;
+  std::size_t denial_count_ = 0;
   bool is_suspended_ = false;
 };
 
+bool has_applied_change(ApiCall& call) {
+  for (std::size_t index = 0; call.is_store_available && index < max_apply_resource_count;
+       ++index) {
+    if (call.is_applied_repeat(index)) return true;
+  }
+  return false;
+}
+
 Expected<void> apply_declarations(ApiCall& call) {
+  // A 403 would say that no attempt has changed anything, so a repeat fails only for each resource.
+  if (Expected<void> access = check_may_write(call.principal);
+      !access && !has_applied_change(call)) {
+    return access;
+  }
   const bool is_dry_run = call.query.read_optional("dry_run", parse_boolean).value_or(false);
   const bool is_fields_only =
       call.query.read_optional("fields_only", parse_boolean).value_or(false);
@@ -201,6 +256,7 @@ Expected<void> apply_declarations(ApiCall& call) {
   } else if (is_dry_run && !is_fields_only) {
     dry_run = std::make_shared<DryRun>(backend.context, backend.admin_client.get_pool_options(),
                                        call.principal.tenant);
+    dry_run->exclude_withdrawn_frontends(backend.admin_client.get_frontend_usage());
   }
   std::make_shared<ApplyJob>(call, std::move(declarations), is_dry_run, std::move(dry_run))
       ->resume_job();
@@ -223,6 +279,8 @@ ApiOperation make_apply_operation() {
   error.flags = omittable;
   const FieldSpecs result{
       {"action", FieldType::text, "create, update, none or fail"},
+      {"was_applied", FieldType::boolean,
+       "With none: an earlier attempt with this Idempotency-Key made the change", omittable},
       {"changed_fields", FieldType::text, "What an update changes", list | omittable},
       {"missing_references", FieldType::text,
        "With fields_only, the resources that must be created before this one", list | omittable},
@@ -245,7 +303,8 @@ ApiOperation make_apply_operation() {
                             result),
            {"dry_run_token", FieldType::text, "Valid for one request to the same controller",
             omittable}}),
-      .has_raw_body = true};
+      .has_raw_body = true,
+      .checks_write_access = true};
 }
 
 }  // namespace ipsecgw

@@ -29,10 +29,14 @@ void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInp
   const auto* current = static_cast<const Tenant*>(input.current_record);
   const bool keeps_authorities = current != nullptr && !input.body.has_field("ca_certificates");
   input.depends_on_current_record = true;
-  // A list that has gone stale must not block the renewal of another, or a repeated apply.
+  // A stored list may have gone stale or lost its authority. That must not block the renewal of
+  // another, a repeated apply, or the creation of the tenant from an export.
+  const proto::RevocationLists& accepted_lists = current != nullptr ? current->revocation_lists()
+                                                 : input.is_declaration
+                                                     ? lists
+                                                     : proto::RevocationLists::default_instance();
   const Expected<void> result = verify_revocation_lists(
-      lists, (current != nullptr ? *current : Tenant::default_instance()).revocation_lists(),
-      keeps_authorities ? current->ca_bundle() : tenant.ca_bundle(),
+      lists, accepted_lists, keeps_authorities ? current->ca_bundle() : tenant.ca_bundle(),
       input.context.loop.get_wall_time());
   if (!result) return input.body.reject_field("revocation_lists", result.error().message);
   *tenant.mutable_revocation_lists() = std::move(lists);

@@ -48,6 +48,7 @@ class FailoverClient final : public ApiClient {
       : authorization_("Bearer " + config.token),
         attempt_timeout_(config.attempt_timeout),
         first_connect_timeout_(config.first_connect_timeout),
+        check_stale_response_(config.check_stale_response),
         origins_(std::move(origins)),
         https_client_(std::move(https_client)) {}
 
@@ -124,6 +125,7 @@ class FailoverClient final : public ApiClient {
       const FailedRound& round = response.error();
       // A controller with current data may only have missed first_connect_timeout_.
       if (round.stale_response && (round_count > 1 || !round.has_timeout)) {
+        if (check_stale_response_) RETURN_IF_ERROR(check_stale_response_());
         return *round.stale_response;
       }
       if (!round.has_timeout || round_count == max_round_count) {
@@ -161,6 +163,7 @@ class FailoverClient final : public ApiClient {
   std::string authorization_;
   Duration attempt_timeout_;
   Duration first_connect_timeout_;
+  std::function<Expected<void>()> check_stale_response_;
   std::vector<HttpsOrigin> origins_;
   std::size_t origin_index_ = 0;
   std::unique_ptr<HttpsClient> https_client_;

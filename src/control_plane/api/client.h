@@ -1,6 +1,7 @@
 // A blocking client of the REST API (docs/api.md).
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
@@ -22,6 +23,8 @@ struct ApiClientConfig {
   Duration attempt_timeout = 2s;
   // Applies in the first round. The kernel accepts connections for a hung controller too.
   Duration first_connect_timeout = 250ms;
+  // Called if a read has only a stale response. An error fails the read. Null accepts the response.
+  std::function<Expected<void>()> check_stale_response;
 };
 
 // Keeps one connection open, to the controller that answered last. If that one fails, times out,

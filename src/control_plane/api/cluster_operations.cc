@@ -98,6 +98,19 @@ Expected<void> set_draining(bool is_draining, ApiCall& call) {
   });
 }
 
+Expected<void> commit_member_removal(const Transaction& transaction, ApiCall& call) {
+  const auto send_result = call.bind_continuation([](ApiCall& change) {
+    return change.send_json({{"was_lost", true}});
+  });
+  call.backend.context.store.commit_transaction(
+      transaction, call.backend.scope.bind_callback([send_result](CommitOutcome outcome) {
+        if (outcome == CommitOutcome::committed) return send_result({});
+        send_result(make_error(ErrorCode::unavailable,
+                               "the store did not confirm the change, which may still be applied"));
+      }));
+  return {};
+}
+
 Expected<void> forget_member(ApiCall& call) {
   const std::string name = call.body.read_required("name", parse_string);
   RETURN_IF_ERROR(call.finish_reading());
@@ -109,17 +122,9 @@ Expected<void> forget_member(ApiCall& call) {
     state.expected_frontends.add_delete(transaction, name);
   }
   if (transaction.writes.empty()) return call.send_json({{"was_lost", false}});
-  const auto send_result = call.bind_continuation([name](ApiCall& change) {
-    change.backend.audit_outbox.add_entry(change.make_audit_entry(name));
-    return change.send_json({{"was_lost", true}});
-  });
-  call.backend.context.store.commit_transaction(
-      std::move(transaction),
-      call.backend.scope.bind_callback([send_result](CommitOutcome outcome) {
-        if (outcome == CommitOutcome::committed) return send_result({});
-        send_result(make_error(ErrorCode::unavailable,
-                               "the store did not confirm the change, which may still be applied"));
-      }));
+  // The audit entry is stored first, so that no fault leaves the change without it.
+  call.store_audit_entry(call.make_audit_entry(name), call.bind_continuation(std::bind_front(
+                                                          commit_member_removal, transaction)));
   return {};
 }
 

@@ -231,7 +231,8 @@ Json ClusterReporter::describe_node(const NodeSummary& summary) const {
 bool ClusterReporter::is_drained(const NodeSummary& summary) const {
   const std::string& name = summary.latest->record.node().name();
   return state_.is_node_draining(name) && !summary.is_referenced &&
-         !is_in_any_witness_set(state_, name);
+         !is_in_any_witness_set(state_, name) &&
+         !liveness_.has_unstored_traffic(get_incarnation(summary.latest->record));
 }
 
 const char* ClusterReporter::get_state(const NodeSummary& summary) const {
@@ -314,6 +315,11 @@ void ClusterReporter::add_frontend_status(Json& cluster) const {
     const std::string& name = entry.record.name();
     if (liveness_.is_live(incarnation)) {
       live_frontends[name] = &entry.record;
+      if (frontend_usage_.is_ready(incarnation)) continue;
+      add_unready_reason(cluster,
+                         fmt::format("front end '{}' takes no traffic: it is starting or stopping, "
+                                     "lacks most nodes, or has a failed outside link",
+                                     name));
     } else {
       add_unready_reason(cluster, fmt::format("front end '{}' is unresponsive", name));
     }

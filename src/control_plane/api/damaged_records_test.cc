@@ -88,6 +88,35 @@ TEST_F(DamagedConfigurationTest, OnlyTheTenantOfItsTunnelsCreatesANetworkAgain) 
   EXPECT_TRUE(state.plan_damage_removal().empty());
 }
 
+TEST_F(DamagedConfigurationTest, TenantOfADamagedNetworkIsDeletedOnlyAfterItsResources) {
+  const std::string tenant_path = "/v1/tenants/acme";
+  const auto delete_path = [&](const std::string& path) {
+    return send_request("DELETE", path).status;
+  };
+  post_json(tenant_path + "/users",
+            {{"name", "alice"}, {"password", "long password"}, {"networks", {"lan"}}});
+  ASSERT_EQ(delete_path(tenant_path + "/tokens/admin"), HttpStatus::no_content);
+  ASSERT_TRUE(run_request(make_delete_network({"acme", "prod"})));
+  damage_record(state.networks.get_condition(100).key);
+
+  for (const std::string& path : {tenant_path + "/users/alice", office_path}) {
+    EXPECT_EQ(delete_path(tenant_path), HttpStatus::conflict) << path;
+    EXPECT_EQ(delete_path(path), HttpStatus::no_content);
+  }
+  EXPECT_EQ(delete_path(tenant_path), HttpStatus::no_content);
+}
+
+TEST_F(DamagedConfigurationTest, DeletesTheEndpointOfADamagedNetwork) {
+  ASSERT_EQ(send_request("POST", endpoints_path, make_endpoint()).status, HttpStatus::created);
+  damage_record(state.networks.get_condition(100).key);
+  ASSERT_EQ(send_request("GET", endpoints_path + "/lan").status, HttpStatus::ok);
+
+  EXPECT_EQ(send_request("DELETE", endpoints_path + "/lan").status, HttpStatus::no_content);
+
+  EXPECT_TRUE(state.endpoints.get_entries().empty());
+  EXPECT_EQ(send_request("DELETE", endpoints_path + "/lan").status, HttpStatus::not_found);
+}
+
 TEST_F(DamagedConfigurationTest, NewSchedulerAssignsATunnelWhereItIsPlaced) {
   const std::string expected_node = get_json(office_path)["node"];
   control_plane.set_shards_paused(true);

@@ -1,3 +1,5 @@
+#include "control_plane/scheduler/dry_run.h"
+
 #include <gmock/gmock.h>
 
 #include "control_plane/api/testing/api_service_fixture.h"
@@ -55,6 +57,51 @@ TEST_F(DryRunTest, TokenContinuesOneDryRunOnce) {
   EXPECT_EQ(post_json(path, overlapping)["field"], "dry_run_token");
   loop.run_for(DryRunCache::retention);
   EXPECT_EQ(post_json(expiring_path, overlapping)["field"], "dry_run_token");
+}
+
+TEST_F(DryRunTest, TunnelThatIsCreatedAgainDuringTheLoadCountsOnce) {
+  int duplicate_count = 0;
+  for (int step_count = 0; step_count < 40; ++step_count) {
+    post_json(tunnels_path, make_tunnel());
+    const TunnelIndex first_index = state.get_tunnels_by_name().at({"acme", "office"});
+    DryRun dry_run(controller_.context, {}, "");
+    for (int step = 0; step < step_count % 20; ++step) std::ignore = dry_run.load_next_record();
+    send_request("DELETE", office_path);
+    post_json(tunnels_path, make_tunnel(R"({"remote_prefixes": ["10.7.0.0/24"]})"));
+    duplicate_count += state.get_tunnels_by_name().at({"acme", "office"}) > first_index ? 1 : 0;
+    while (dry_run.load_next_record()) {
+    }
+
+    proto::AdminRequest request;
+    set_resource_name(request.mutable_delete_tunnel(), {"acme", "office"});
+    std::ignore = dry_run.check_request(request);
+    set_resource_name(request.mutable_delete_network(), {"acme", "lan"});
+    ASSERT_EQ(format_outcome(dry_run.check_request(request)), "ok") << step_count;
+    send_request("DELETE", office_path);
+  }
+  EXPECT_GT(duplicate_count, 0);
+}
+
+TEST_F(DryRunTest, FieldCheckRefusesWhatTheSchedulerFindsInvalid) {
+  post_json(tunnels_path, make_tunnel());
+  const auto make_new_tunnel = [](const char* field, const char* value) {
+    Json tunnel = declare_tunnel(0, 9, "20mbit");
+    tunnel[field] = value;
+    return tunnel;
+  };
+  const std::vector<std::tuple<std::string, Json, std::string>> cases{
+      {"tunnels", make_new_tunnel("peak_rate", "10mbit"), "peak_rate"},
+      {"tunnels", make_new_tunnel("peer_address", "127.0.0.2"), "peer_address"},
+      {"tunnels", {{"tenant", "acme"}, {"name", "office"}, {"peak_rate", "1mbit"}}, "peak_rate"},
+      {"endpoints", make_endpoint(R"({"tenant": "acme", "peak_rate": "1kbit"})"), "peak_rate"},
+      {"tenants", {{"name", "sale"}, {"extra_rate", "10mbit"}}, "extra_rate_until"},
+      {"tenants", {{"name", "acme"}, {"committed_packet_rate", 5000}}, "committed_rate"}};
+
+  for (const auto& [kind, declaration, expected_field] : cases) {
+    Json response =
+        post_json(dry_run_path + "&fields_only=true", {{kind, Json::array({declaration})}});
+    EXPECT_EQ(response["results"][0]["error"]["field"], expected_field) << declaration;
+  }
 }
 
 TEST_F(DryRunTest, OnlyARealUpdateIsChargedForItsWholeRecord) {

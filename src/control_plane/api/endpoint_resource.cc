@@ -138,6 +138,7 @@ ResourceType make_endpoint_type() {
   return {
       .noun = "endpoint",
       .summary = "the remote-access endpoint of the network with the same name",
+      .namesake_noun = "network",
       .fields = make_endpoint_fields().get_fields(),
       .source = make_table_source(&ClusterState::endpoints, &ClusterState::get_endpoints_by_name),
       .begin_creation = begin_creation,

@@ -35,9 +35,10 @@ Expected<void> list_frontends(ApiCall& call) {
   const AdminClient& client = call.backend.admin_client;
   Json items = Json::array();
   for (const auto& [name, usage] : client.get_frontend_usage().list_usages()) {
-    const bool is_live =
-        client.get_liveness().is_live(to_incarnation_id(usage.record->incarnation()));
-    items.push_back(describe_frontend(usage, is_live ? "active" : "unresponsive"));
+    const IncarnationId incarnation = to_incarnation_id(usage.record->incarnation());
+    const char* state = client.get_frontend_usage().is_ready(incarnation) ? "active" : "withdrawn";
+    items.push_back(describe_frontend(
+        usage, client.get_liveness().is_live(incarnation) ? state : "unresponsive"));
   }
   for (const auto& [name, member] : list_lost_frontends(call.backend.context.state)) {
     proto::FrontendRecord record;
@@ -57,7 +58,7 @@ ApiOperation make_frontend_operation() {
       "Frontend",
       {{"name", text, "The name of the process"},
        {"group", text, "Null if it has failed", nullable},
-       {"state", text, "active, unresponsive or failed"},
+       {"state", text, "active, withdrawn, unresponsive or failed"},
        {"failure_domain", text, "Its machine or rack"},
        make_object_spec("capacity", "What it can commit", none, rate),
        make_object_spec("committed",

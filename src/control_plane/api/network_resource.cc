@@ -3,6 +3,7 @@
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/prefix_lists.h"
 #include "control_plane/api/fields/routing_fields.h"
+#include "control_plane/api/route_count_response.h"
 #include "control_plane/catalog/route_changes.h"
 #include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
@@ -166,23 +167,12 @@ void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_network(), name);
 }
 
-// The response omits the routes, so that its size does not grow with them.
-Expected<void> send_route_count(ApiCall& call) {
-  ASSIGN_OR_RETURN(const Network* network, call.find_record<Network>());
-  HttpResponse response =
-      make_json_response(HttpStatus::ok, {{"tenant", network->tenant()},
-                                          {"name", network->name()},
-                                          {"route_count", network->routes_size()}});
-  response.rewritten_byte_count = network->ByteSizeLong();
-  call.send_response(std::move(response));
-  return {};
-}
-
 Expected<void> submit_route_change(ApiCall& call, proto::ChangeRoutesRequest change) {
   set_resource_name(change.mutable_network(), call.resource);
   change.set_may_add_vteps(call.principal.is_operator());
   proto::AdminRequest request;
   *request.mutable_change_routes() = std::move(change);
+  *request.mutable_audit_entry() = call.make_audit_entry("routes");
   return call.submit_change(std::move(request), send_route_count);
 }
 

@@ -125,10 +125,11 @@ class DocumentBuilder {
       parameters.push_back(make_string_parameter(
           idempotency_key_header, "header", "A request is applied at most once under one key."));
     }
-    if (operation.is_conditional) {
-      parameters.push_back(make_string_parameter(is_read ? "If-None-Match" : "If-Match", "header",
-                                                 "The ETag of an earlier response."));
-    }
+    if (!operation.is_conditional) return parameters;
+    constexpr const char* tag_description = "The ETag of an earlier response.";
+    if (!is_read)
+      parameters.push_back(make_string_parameter("If-Match", "header", tag_description));
+    parameters.push_back(make_string_parameter("If-None-Match", "header", tag_description));
     return parameters;
   }
 
@@ -141,6 +142,10 @@ class DocumentBuilder {
         make_schema(operation.result, MessageKind::response);
     if (operation.is_conditional || operation.success_status == HttpStatus::created) {
       success["headers"]["ETag"] = {{"required", true}, {"schema", {{"type", "string"}}}};
+    }
+    if (operation.method != "GET" && !operation.has_raw_body) {
+      responses["204"]["description"] =
+          "The change was applied, and a later one removed its result.";
     }
     if (operation.is_conditional && operation.method == "GET") {
       responses["304"]["description"] = "The resource still has the ETag of If-None-Match.";

@@ -33,8 +33,9 @@ struct ApiOperation {
   FieldSpecs body;
   FieldSpec result;  // Not used with HttpStatus::no_content.
   HttpStatus success_status = HttpStatus::ok;
-  bool is_conditional = false;  // Takes If-None-Match with GET, and otherwise If-Match.
-  bool has_raw_body = false;    // The body is in ApiCall::raw_body, not in ApiCall::body.
+  bool is_conditional = false;       // Takes If-None-Match with GET, and otherwise If-Match.
+  bool has_raw_body = false;         // The body is in ApiCall::raw_body, not in ApiCall::body.
+  bool checks_write_access = false;  // The handler refuses a read-only token, not the router.
   const ResourceType* resource_type = nullptr;
 };
 

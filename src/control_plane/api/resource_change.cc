@@ -4,6 +4,7 @@
 
 #include "control_plane/api/entity_tag.h"
 #include "control_plane/catalog/field_update.h"
+#include "control_plane/catalog/peak_rate_lock.h"
 
 namespace ipsecgw {
 namespace {
@@ -16,8 +17,11 @@ void add_precondition(const ChangeTarget& target, const RecordMessage& current_r
                       proto::AdminRequest& request) {
   const ApiBackend& backend = target.call.backend;
   const std::string& if_match = target.call.request.if_match;
+  const std::string& if_none_match = target.call.request.if_none_match;
   const bool is_match =
-      if_match.empty() || matches_record(if_match, backend.entity_tag_key, current_record);
+      (if_match.empty() || matches_record(if_match, backend.entity_tag_key, current_record)) &&
+      (if_none_match.empty() ||
+       !matches_entity_tag(if_none_match, target.call.describe_record(current_record).entity_tag));
   const StoreCondition condition =
       target.type.source.get_condition(backend.context.state, target.name);
   proto::AdminRequest change = std::exchange(request, {});
@@ -28,11 +32,8 @@ void add_precondition(const ChangeTarget& target, const RecordMessage& current_r
 }
 
 void add_audit_entry(const ChangeTarget& target, std::string_view verb, ResourceChange& change) {
-  proto::AuditEntry& entry = *change.request.mutable_audit_entry();
-  entry = target.call.make_audit_entry(fmt::to_string(fmt::join(change.changed_fields, ", ")));
-  entry.set_tenant(target.name.tenant);
-  entry.set_operation(make_operation_id(verb, target.type.noun));
-  entry.set_resource(format_resource_name(target.name));
+  *change.request.mutable_audit_entry() =
+      make_change_audit_entry(target, verb, fmt::to_string(fmt::join(change.changed_fields, ", ")));
 }
 
 // Returns false if the body omits the field or has null.
@@ -58,10 +59,7 @@ Expected<void> check_unlocked(const ResourceField& field, const ChangeTarget& ta
       !field.is_locked(record, target.call.backend.context).get<bool>()) {
     return {};
   }
-  return make_field_error(
-      ErrorCode::permission_denied, field.spec.name,
-      "an operator has set it, so only an operator can change it or delete the {}",
-      target.type.noun);
+  return make_locked_field_error(field.spec.name, target.type.noun);
 }
 
 Expected<void> check_may_update(const ResourceField& field, const ChangeTarget& target,
@@ -79,8 +77,8 @@ Expected<ResourceChange> prepare_creation(const ChangeTarget& target) {
   ApiCall& call = target.call;
   ResourceChange change;
   const SecretBytes request_secret = call.derive_request_secret(target.change_index);
-  FieldInput input{target.body, call.backend.context, call.principal, change.request,
-                   nullptr,     request_secret};
+  FieldInput input{target.body, call.backend.context, call.principal,       change.request,
+                   nullptr,     request_secret,       target.is_declaration};
   RecordMessage& record =
       *target.type.begin_creation(change.request, target.name, input.context.random);
   for (const ResourceField& field : target.type.fields) {
@@ -103,6 +101,7 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
   const ControllerContext& context = target.call.backend.context;
   ResourceChange change;
   FieldInput input{target.body, context, target.call.principal, change.request, &current_record};
+  input.is_declaration = target.is_declaration;
   const UpdateDraft draft = target.type.begin_update(change.request, current_record);
   std::vector<const ResourceField*> given_fields;
   RecordPaths given_paths;
@@ -112,13 +111,17 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
     *given_paths.Add() = field.record_path;
   }
   RETURN_IF_ERROR(target.body.finish_reading());
+  given_paths.Add(input.further_paths.begin(), input.further_paths.end());
 
   const std::unique_ptr<RecordMessage> updated_record(current_record.New());
   updated_record->CopyFrom(current_record);
   replace_record_fields(*updated_record, *draft.record, given_paths);
   for (const ResourceField* field : given_fields) {
     const Expected<void> permission = check_may_update(*field, target, current_record);
-    if (field->get_value(*updated_record, context) != field->get_value(current_record, context)) {
+    const auto is_changed = [&](const auto& get_value) {
+      return get_value && get_value(*updated_record, context) != get_value(current_record, context);
+    };
+    if (is_changed(field->get_value) || is_changed(field->is_locked)) {
       RETURN_IF_ERROR(permission);
       change.changed_fields.push_back(field->spec.name);
     }
@@ -128,7 +131,7 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
     input.depends_on_current_record |= field->is_locked && !input.principal.is_operator();
   }
   draft.paths->Add(input.further_paths.begin(), input.further_paths.end());
-  if (input.depends_on_current_record || !target.call.request.if_match.empty()) {
+  if (input.depends_on_current_record || target.call.has_precondition()) {
     add_precondition(target, current_record, change.request);
   }
   add_audit_entry(target, "update", change);
@@ -138,18 +141,29 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
 Expected<proto::AdminRequest> prepare_deletion(const ChangeTarget& target) {
   const RecordMessage* record =
       target.type.source.find_record(target.call.backend.context.state, target.name);
+  // A scheduler of release 0.3.0 ignores deletion_scope.
   for (const ResourceField& field : target.type.fields) {
     if (record != nullptr) RETURN_IF_ERROR(check_unlocked(field, target, *record));
   }
   proto::AdminRequest request;
   target.type.request_deletion(request, target.name);
-  if (target.call.request.if_match.empty()) return request;
+  request.mutable_deletion_scope()->set_is_by_tenant(!target.call.principal.is_operator());
+  if (!target.call.has_precondition()) return request;
   if (record != nullptr) {
     add_precondition(target, *record, request);
   } else {
     request.mutable_conditional()->set_mod_revision(impossible_revision);
   }
   return request;
+}
+
+proto::AuditEntry make_change_audit_entry(const ChangeTarget& target, std::string_view verb,
+                                          std::string details) {
+  proto::AuditEntry entry = target.call.make_audit_entry(std::move(details));
+  entry.set_tenant(target.name.tenant);
+  entry.set_operation(make_operation_id(verb, target.type.noun));
+  entry.set_resource(format_resource_name(target.name));
+  return entry;
 }
 
 std::string make_operation_id(std::string_view verb, std::string_view noun) {

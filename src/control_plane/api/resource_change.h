@@ -8,7 +8,7 @@ namespace ipsecgw {
 
 struct ResourceChange {
   proto::AdminRequest request;
-  std::vector<std::string> changed_fields;  // Of an update: those that get another value.
+  std::vector<std::string> changed_fields;  // Of an update: those that get another value or lock.
   nlohmann::json creation_results;
 };
 
@@ -19,14 +19,19 @@ struct ChangeTarget {
   QualifiedName name;
   FieldReader& body;  // The caller has read the resource's name from it.
   std::size_t change_index = 0;
+  bool is_declaration = false;  // See FieldInput.
 };
 
 [[nodiscard]] Expected<ResourceChange> prepare_creation(const ChangeTarget& target);
 // An omitted field keeps its value. A field that the principal cannot change may have its present
-// value. The update is conditional on the call's If-Match header.
+// value. The update is conditional on the call's If-Match and If-None-Match headers.
 [[nodiscard]] Expected<ResourceChange> prepare_update(const ChangeTarget& target,
                                                       const RecordMessage& current_record);
 [[nodiscard]] Expected<proto::AdminRequest> prepare_deletion(const ChangeTarget& target);
+
+// verb is "create" or "update".
+[[nodiscard]] proto::AuditEntry make_change_audit_entry(const ChangeTarget& target,
+                                                        std::string_view verb, std::string details);
 
 // Returns an ApiOperation::id such as "create_operator_token".
 [[nodiscard]] std::string make_operation_id(std::string_view verb, std::string_view noun);

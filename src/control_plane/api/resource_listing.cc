@@ -236,12 +236,15 @@ Expected<void> export_resources(ApiCall& call) {
   const FieldSelection fields = select_exported_fields(type, call.principal, has_secrets);
   ResourceFormatter formatter(type, fields, call.backend.context);
   formatter.omit_defaults();
-  RETURN_IF_ERROR(start_page(call, {tenant}, std::move(formatter)));
-  if (fields != select_exported_fields(type, call.principal, /*has_secrets=*/false)) {
-    call.resource.tenant = tenant;
-    call.backend.audit_outbox.add_entry(call.make_audit_entry("secrets"));
+  const bool is_audited =
+      fields != select_exported_fields(type, call.principal, /*has_secrets=*/false);
+  if (is_audited) {
+    proto::AuditEntry entry = call.make_audit_entry("secrets");
+    entry.set_tenant(tenant);
+    entry.set_resource(format_resource_name({tenant, ""}));
+    call.record_secret_read(std::move(entry));
   }
-  return {};
+  return start_page(call, {tenant}, std::move(formatter));
 }
 
 }  // namespace ipsecgw

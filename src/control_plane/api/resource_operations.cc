@@ -18,17 +18,22 @@ Expected<void> create_resource(ApiCall& call) {
       call.resource.tenant, call.body.read_required("name", call.resource_type->parse_name));
   ASSIGN_OR_RETURN(ResourceChange change, prepare_creation(make_change_target(call)));
   call.creation_results = std::move(change.creation_results);
-  return call.submit_change(std::move(change.request), &ApiCall::send_resource);
+  return call.submit_change(std::move(change.request), &ApiCall::send_changed_resource);
 }
 
 Expected<void> update_resource(ApiCall& call) {
   RETURN_IF_ERROR(call.check_store_available());
   ASSIGN_OR_RETURN(const RecordMessage* record, call.find_record());
   ASSIGN_OR_RETURN(ResourceChange change, prepare_update(make_change_target(call), *record));
-  return call.submit_change(std::move(change.request), &ApiCall::send_resource);
+  return call.submit_change(std::move(change.request), &ApiCall::send_changed_resource);
 }
 
 Expected<void> delete_resource(ApiCall& call) {
+  // An absent resource fails only If-Match.
+  if (!call.request.if_none_match.empty() && call.request.if_match.empty()) {
+    RETURN_IF_ERROR(call.check_store_available());
+    if (const auto record = call.find_record(); !record) return make_unexpected(record.error());
+  }
   ASSIGN_OR_RETURN(proto::AdminRequest request, prepare_deletion(make_change_target(call)));
   return call.submit_change(std::move(request), [](ApiCall& deletion) {
     deletion.send_response({HttpStatus::no_content});

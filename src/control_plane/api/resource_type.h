@@ -35,6 +35,7 @@ struct ResourceType {
   std::string summary;  // Completes "Create ...", such as "a site-to-site tunnel".
   ResourceScope scope = ResourceScope::within_tenant;
   Expected<std::string> (*parse_name)(std::string_view) = parse_resource_name;
+  std::string namesake_noun;  // If set, a resource of that type and the same name must exist.
   std::vector<ResourceField> fields;  // Without "tenant" and "name".
   ResourceSource source;
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control_plane/api/authorization.h"
+#include "control_plane/api/route_count_response.h"
 
 namespace ipsecgw {
 namespace {
@@ -66,19 +67,52 @@ HttpResponse make_method_error_response(const std::string& method,
   return response;
 }
 
-Expected<void> run_operation(ApiCall& call) {
+Expected<void> check_operation(const ApiCall& call) {
   const ApiOperation& operation = *call.operation;
   RETURN_IF_ERROR(check_access(call.principal, operation.access, call.resource.tenant));
-  if (operation.method != "GET") RETURN_IF_ERROR(check_may_write(call.principal));
+  if (operation.method != "GET" && !operation.checks_write_access) {
+    RETURN_IF_ERROR(check_may_write(call.principal));
+  }
   if (!call.request.if_match.empty() && operation.method != "GET" && !operation.is_conditional) {
     return make_error(ErrorCode::invalid_argument, "{} does not support the header If-Match",
                       operation.id);
   }
-  if (!operation.has_raw_body) call.body = FieldReader(std::move(call.raw_body));
-  RETURN_IF_ERROR(operation.handler(call));
-  if (operation.access == OperationAccess::tenant_secret && operation.method == "GET") {
-    call.backend.audit_outbox.add_entry(call.make_audit_entry(""));
+  // A creation always fails if the resource exists.
+  if (!call.request.if_none_match.empty() && operation.method != "GET" &&
+      !operation.is_conditional && operation.success_status != HttpStatus::created) {
+    return make_error(ErrorCode::invalid_argument, "{} does not support the header If-None-Match",
+                      operation.id);
   }
+  return {};
+}
+
+Expected<void> run_operation(ApiCall& call) {
+  const ApiOperation& operation = *call.operation;
+  const bool reads_secret =
+      operation.access == OperationAccess::tenant_secret && operation.method == "GET";
+  if (reads_secret) call.record_secret_read(call.make_audit_entry(""));
+  return operation.handler(call);
+}
+
+// A later change can make the repeat of an applied request invalid, but a 4xx status would say that
+// the request has changed nothing.
+Expected<void> run_operation_or_repeat(ApiCall& call) {
+  const ApiOperation& operation = *call.operation;
+  if (!operation.has_raw_body) call.body = FieldReader(std::move(call.raw_body));
+  const Expected<void> permission = check_operation(call);
+  Expected<void> result = permission ? run_operation(call) : permission;
+  if (result || !call.is_store_available || operation.has_raw_body || !call.is_applied_repeat())
+    return result;
+  const ResourceType* type = call.resource_type;
+  if (!permission && operation.success_status == HttpStatus::created) {
+    // The handler, which reads the name of a new resource, has not run.
+    call.resource =
+        type->qualify_name(call.resource.tenant, call.body.read_required("name", type->parse_name));
+  }
+  if (returns_route_count(operation)) return send_route_count(call);
+  // Among a resource's changes, only those that respond with it have a named schema.
+  if (type != nullptr && !operation.result.value_name.empty()) return call.send_changed_resource();
+  call.send_response({HttpStatus::no_content});
   return {};
 }
 
@@ -109,7 +143,7 @@ Expected<void> Router::dispatch_call(ApiCall& call, Expected<nlohmann::json> bod
                      parse_path_parameters(route.segments, path, call.resource_type));
     ASSIGN_OR_RETURN(call.query, parse_query(*url));
     ASSIGN_OR_RETURN(call.raw_body, std::move(body));
-    return run_operation(call);
+    return run_operation_or_repeat(call);
   }
   if (allowed_methods.empty()) {
     return make_error(ErrorCode::not_found, "the API has no path {}", quote_text(url->path()));

@@ -10,7 +10,6 @@ namespace {
 using Tunnel = proto::TunnelRecord;
 using enum FieldFlag;
 
-// Keeps a deletion from reaching a site-to-site tunnel by mistake.
 Expected<std::string> parse_session_name(std::string_view text) {
   constexpr std::string_view prefix = "session-";
   constexpr std::size_t digit_count = 16;
@@ -69,6 +68,7 @@ ResourceType make_session_type() {
           .request_deletion =
               [](proto::AdminRequest& request, const QualifiedName& name) {
                 set_resource_name(request.mutable_delete_tunnel(), name);
+                request.mutable_deletion_scope()->set_is_session(true);
               },
           .actions = {make_move_action(example_name)},
           .is_declarative = false,

@@ -14,10 +14,10 @@ class StoreFaultTest : public ApiServiceTest {
     initial_entry_count_ = count_audit_entries();
   }
 
-  void read_secrets(std::size_t read_count) {
-    for (std::size_t index = 0; index < read_count; ++index) {
-      ASSERT_EQ(send_request("GET", office_path + "/device-config?device=strongswan").status,
-                HttpStatus::ok);
+  void read_secrets(HttpStatus expected_status) {
+    for (const std::string& path : {office_path + "/device-config?device=strongswan",
+                                    std::string("/v1/export/tunnels?secrets=true")}) {
+      EXPECT_EQ(send_request("GET", path).status, expected_status) << path;
     }
   }
 
@@ -32,26 +32,51 @@ class StoreFaultTest : public ApiServiceTest {
   std::size_t initial_entry_count_ = 0;
 };
 
-TEST_F(StoreFaultTest, SecretReadsWithoutSchedulerAreAuditedOnceAfterTheElection) {
+TEST_F(StoreFaultTest, SecretIsSentOnlyAfterItsAuditEntryIsStored) {
   control_plane.get_controller(0).service.reset();
-  read_secrets(3);
-  loop.run_for(1min);
+  read_secrets(HttpStatus::service_unavailable);
   ASSERT_EQ(count_audit_entries(), initial_entry_count_);
 
   control_plane.elect_scheduler(0);
+  read_secrets(HttpStatus::ok);
+  EXPECT_EQ(count_audit_entries(), initial_entry_count_ + 2);
   loop.run_for(1min);
-  EXPECT_EQ(count_audit_entries(), initial_entry_count_ + 3);
+  EXPECT_EQ(count_audit_entries(), initial_entry_count_ + 2);
 }
 
-TEST_F(StoreFaultTest, SecretReadsWithFullStoreAreAuditedUpToTheBacklogLimit) {
+TEST_F(StoreFaultTest, DenialIsSentOnlyAfterItsAuditEntryIsStored) {
+  post_json("/v1/tenants/acme/tokens", {{"name", "ci"}});
+  ASSERT_EQ(state.tokens.get_entries().size(), 1);
+  const auto read_nodes_as_tenant = [this] {
+    std::optional<HttpStatus> status;
+    service_.handle_request(
+        {"GET", "/v1/nodes"}, [&](const HttpResponse& response) { status = response.status; },
+        state.tokens.get_entries().begin()->second.record.digest());
+    EXPECT_TRUE(loop.run_until([&] { return status.has_value(); }, 1min));
+    return status;
+  };
+  const std::size_t entry_count = count_audit_entries();
+
   controller_.store.set_diagnosis({.is_full = true, .cause = "the store is full"});
-  read_secrets(AuditOutbox::max_backlog_size + 1);
-  loop.run_for(10s);
-  ASSERT_EQ(count_audit_entries(), initial_entry_count_);
+  EXPECT_EQ(read_nodes_as_tenant(), HttpStatus::service_unavailable);
+  controller_.store.set_diagnosis({});
+  EXPECT_EQ(read_nodes_as_tenant(), HttpStatus::forbidden);
+  EXPECT_EQ(count_audit_entries(), entry_count + 1);
+}
+
+TEST_F(StoreFaultTest, FullStoreRefusesOnlyReadsThatNeedAnAuditEntry) {
+  controller_.store.set_diagnosis({.is_full = true, .cause = "the store is full"});
+
+  read_secrets(HttpStatus::service_unavailable);
+
+  EXPECT_EQ(send_request("GET", "/v1/export/tunnels").status, HttpStatus::ok);
+  EXPECT_EQ(send_request("GET", tunnels_path + "/absent/device-config?device=strongswan").status,
+            HttpStatus::not_found);
+  EXPECT_EQ(count_audit_entries(), initial_entry_count_);
 
   controller_.store.set_diagnosis({});
-  loop.run_for(1min);
-  EXPECT_EQ(count_audit_entries(), initial_entry_count_ + AuditOutbox::max_backlog_size);
+  read_secrets(HttpStatus::ok);
+  EXPECT_EQ(count_audit_entries(), initial_entry_count_ + 2);
 }
 
 }  // namespace

@@ -67,8 +67,9 @@ ResourceSource make_tenant_source() {
 }
 
 RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& /*random*/) {
+                              RandomSource& random) {
   request.mutable_create_tenant()->set_name(name.tenant);
+  request.mutable_create_tenant()->set_uid(random.generate_integer<std::uint64_t>());
   return request.mutable_create_tenant();
 }
 

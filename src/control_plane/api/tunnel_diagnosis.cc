@@ -40,7 +40,8 @@ class Diagnosis {
  public:
   Diagnosis(const ApiCall& call, const proto::TunnelRecord& tunnel,
             const proto::PathCheckRequest& request, const PathChecker::Responses& responses)
-      : state_(call.backend.context.state),
+      : context_(call.backend.context),
+        state_(context_.state),
         tunnel_(tunnel),
         network_(*state_.networks.find_record(tunnel.vni())),
         totals_(get_traffic_totals(state_, tunnel)),
@@ -95,7 +96,7 @@ class Diagnosis {
   }
 
   [[nodiscard]] Finding check_node() const {
-    const std::string_view state = get_tunnel_state(state_, tunnel_.index());
+    const std::string_view state = get_tunnel_state(context_, tunnel_.index());
     if (state == "pending") return {"failed", "No node holds the tunnel yet."};
     if (state == "recovering") return {"failed", "Its node has failed, and none has taken over."};
     return {"ok", "An active node holds the tunnel."};
@@ -111,7 +112,7 @@ class Diagnosis {
   }
 
   [[nodiscard]] Finding check_device() const {
-    const Json log = list_tunnel_events(state_, tunnel_.index());
+    const Json log = list_tunnel_events(context_, tunnel_.index());
     if (log.at("state") == "up") {
       return {"ok", fmt::format("It has a child SA, has sent {} packets and was sent {}.",
                                 totals_.inbound_packets(), totals_.outbound_packets())};
@@ -166,6 +167,7 @@ class Diagnosis {
     return finding;
   }
 
+  const ControllerContext& context_;
   const ClusterState& state_;
   const proto::TunnelRecord& tunnel_;
   const proto::NetworkRecord& network_;

@@ -108,7 +108,8 @@ Json describe_event(const proto::TunnelEvent& event, std::span<const Advice> ove
 
 }  // namespace
 
-Json list_tunnel_events(const ClusterState& state, TunnelIndex index) {
+Json list_tunnel_events(const ControllerContext& context, TunnelIndex index) {
+  const ClusterState& state = context.state;
   Json events = Json::array();
   const proto::TunnelEventsRecord* record = state.tunnel_events.find_record(index);
   // A release without events deletes a tunnel but not this record, and the index is then reused.
@@ -116,7 +117,7 @@ Json list_tunnel_events(const ClusterState& state, TunnelIndex index) {
     for (const proto::TunnelEvent& event : record->events())
       events.push_back(describe_event(event));
   }
-  const std::string_view tunnel_state = get_tunnel_state(state, index);
+  const std::string_view tunnel_state = get_tunnel_state(context, index);
   const Json advice =
       events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
   return Json{{"state", tunnel_state}, {"advice", advice}, {"events", std::move(events)}};

@@ -14,7 +14,6 @@
 #include "control_plane/device_config/libreswan_config.h"
 #include "control_plane/device_config/swanctl_config.h"
 #include "control_plane/ike/encoding/identity.h"
-#include "control_plane/store/transit_prefixes.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
 
@@ -105,17 +104,20 @@ Expected<void> move_tunnel(ApiCall& call) {
   *request.mutable_audit_entry() =
       call.make_audit_entry(node_name.empty() ? "" : "to " + node_name);
   request.mutable_audit_entry()->clear_tenant();
-  return call.submit_change(std::move(request), [node_name](ApiCall& move) -> Expected<void> {
-    ASSIGN_OR_RETURN(const Tunnel* tunnel, move.find_record<Tunnel>());
-    move.backend.move_waiter.wait_for_move(tunnel->index(), node_name,
-                                           move.bind_continuation(&ApiCall::send_resource));
+  // Since the first attempt, a later change may have assigned the tunnel to another node.
+  const std::string expected_node = call.is_applied_repeat() ? "" : node_name;
+  return call.submit_change(std::move(request), [expected_node](ApiCall& move) -> Expected<void> {
+    const Expected<const Tunnel*> tunnel = move.find_record<Tunnel>();
+    if (!tunnel) return move.send_changed_resource();
+    move.backend.move_waiter.wait_for_move((*tunnel)->index(), expected_node,
+                                           move.bind_continuation(&ApiCall::send_changed_resource));
     return {};
   });
 }
 
 Expected<void> get_events(ApiCall& call) {
   ASSIGN_OR_RETURN(const Tunnel* tunnel, call.find_record<Tunnel>());
-  return call.send_json(list_tunnel_events(call.backend.context.state, tunnel->index()));
+  return call.send_json(list_tunnel_events(call.backend.context, tunnel->index()));
 }
 
 enum class OfficeDevice { strongswan, libreswan };
@@ -135,8 +137,9 @@ Expected<void> get_device_config(ApiCall& call) {
   }
   ASSIGN_OR_RETURN(const SecretBytes psk, decrypt_psk(context.master_key, *tunnel));
   const proto::TenantRecord& tenant = *context.state.tenants.find_record(tunnel->tenant());
-  const ike::TunnelSelectors selectors = ike::make_tunnel_selectors(
-      *tunnel, ike::list_selector_prefixes(network), list_transit_prefixes(context.state, network));
+  const ike::TunnelSelectors selectors =
+      ike::make_tunnel_selectors(*tunnel, ike::list_selector_prefixes(network),
+                                 context.state.get_transit_prefixes().get_prefixes(network));
   if (device == OfficeDevice::libreswan) {
     ASSIGN_OR_RETURN(const std::string content,
                      render_libreswan_config(tenant, *tunnel, selectors, *group, psk));
@@ -145,10 +148,10 @@ Expected<void> get_device_config(ApiCall& call) {
          {"file_name", fmt::format("{}-{}.conf", tunnel->tenant(), tunnel->name())},
          {"content", content}});
   }
+  ASSIGN_OR_RETURN(const std::string content,
+                   render_swanctl_config(tenant, *tunnel, selectors, *group, psk));
   return call.send_json(
-      {{"device", "strongswan"},
-       {"file_name", "swanctl.conf"},
-       {"content", render_swanctl_config(tenant, *tunnel, selectors, *group, psk)}});
+      {{"device", "strongswan"}, {"file_name", "swanctl.conf"}, {"content", content}});
 }
 
 ResourceAction make_device_config_action() {

@@ -1,10 +1,12 @@
 // Usage records, from a node's reports to the API.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/testing/api_service_fixture.h"
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/scheduler/usage_trimmer.h"
+#include "control_plane/store/tunnel_names.h"
 
 namespace ipsecgw {
 namespace {
@@ -13,6 +15,26 @@ using Json = nlohmann::json;
 using testing::ElementsAre;
 
 constexpr std::uint64_t packet_size = 1400;
+
+// A view of loop whose wall clock can step.
+struct SteppedEventLoop final : EventLoop {
+  explicit SteppedEventLoop(EventLoop& base_loop) : loop(base_loop) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return loop.get_time(); }
+  [[nodiscard]] WallTime get_wall_time() const override {
+    return loop.get_wall_time() + clock_offset;
+  }
+  void post_task(Task task) override { loop.post_task(std::move(task)); }
+  void post_delayed_task(Duration delay, Task task) override {
+    loop.post_delayed_task(delay, std::move(task));
+  }
+  void post_background_task(Task work, Task completion) override {
+    loop.post_background_task(std::move(work), std::move(completion));
+  }
+
+  EventLoop& loop;
+  std::chrono::minutes clock_offset{};
+};
 
 class UsageTest : public testing::Test {
  protected:
@@ -28,9 +50,16 @@ class UsageTest : public testing::Test {
     put_record(state_.leases, scheduler_lease_index, proto::LeaseRecord());
     loop_.run_for(10ms);
     const Lease lease{1, state_.leases.get_condition(scheduler_lease_index)};
-    collector_.emplace(controller_.context, lease);
+    collector_.emplace(controller_.context, lease, *deleted_tunnels_);
     trimmer_.emplace(controller_.context, lease, retention);
     send_reports();
+  }
+
+  // The next scheduler runs in a controller that has seen no earlier deletion.
+  void restart_controller() {
+    collector_.reset();
+    deleted_tunnels_.emplace(loop_, state_);
+    replace_scheduler();
   }
 
   proto::TunnelRecord create_tunnel(TunnelIndex index, const QualifiedName& name,
@@ -45,11 +74,19 @@ class UsageTest : public testing::Test {
     return tunnel;
   }
 
+  void remove_tunnel_with_names(const proto::TunnelRecord& tunnel) {
+    Transaction transaction;
+    add_tunnel_removal(state_, transaction, tunnel);
+    store_.apply_transaction({.writes = std::move(transaction.writes)});
+  }
+
+  // As a controller of release 0.3.0 does.
   void delete_tunnel(const proto::TunnelRecord& tunnel) {
     store_.apply_transaction({.writes = {{state_.tunnels.get_condition(tunnel.index()).key}}});
   }
 
-  void report_packets(const std::vector<proto::TunnelRecord>& tunnels, std::uint64_t packet_count) {
+  // The node has the report, and the scheduler has not received it.
+  void count_packets(const std::vector<proto::TunnelRecord>& tunnels, std::uint64_t packet_count) {
     proto::TrafficReport report;
     for (const proto::TunnelRecord& tunnel : tunnels) {
       proto::TunnelTraffic& traffic = *report.add_tunnels();
@@ -61,6 +98,10 @@ class UsageTest : public testing::Test {
       traffic.set_outbound_bytes(2 * packet_count * packet_size);
     }
     response_.add_reports(report.SerializeAsString());
+  }
+
+  void report_packets(const std::vector<proto::TunnelRecord>& tunnels, std::uint64_t packet_count) {
+    count_packets(tunnels, packet_count);
     loop_.run_for(10ms);
     send_reports();
     loop_.run_for(1s);
@@ -115,10 +156,11 @@ class UsageTest : public testing::Test {
   }
 
   VirtualEventLoop loop_;
+  SteppedEventLoop controller_loop_{loop_};
   SeededRandom random_{1};
   MemoryStore store_;
   MemoryNetwork network_;
-  TestController controller_{loop_, store_, network_, 2};
+  TestController controller_{controller_loop_, store_, network_, 2};
   const ClusterState& state_ = controller_.state;
 
  private:
@@ -133,6 +175,7 @@ class UsageTest : public testing::Test {
   OwnerId owner_{1, 1};
   UnixHour first_hour_ = 0;
   proto::TrafficResponse response_;
+  std::optional<DeletedTunnels> deleted_tunnels_{std::in_place, loop_, state_};
   std::optional<TrafficCollector> collector_;
   std::optional<UsageTrimmer> trimmer_;
 };
@@ -178,6 +221,170 @@ TEST_F(UsageTest, CountsReportsThatFollowADeletion) {
   }
   EXPECT_EQ(list_records("tenant=acme")[1]["user"], "alice");
   EXPECT_TRUE(state_.usage_baselines.find_record(0)->accounts().empty());
+}
+
+TEST_F(UsageTest, SuccessorCountsTheFirstReportOfADeletedTunnel) {
+  const auto session = create_tunnel(1, {"acme", "session"}, "alice");
+  delete_tunnel(session);
+  replace_scheduler();
+
+  report_packets({session}, 5);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/session 5"));
+}
+
+TEST_F(UsageTest, ClockThatStepsBackReopensNoHour) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  for (const std::uint64_t packet_count : {100, 200}) {
+    report_packets({office}, packet_count);
+    loop_.run_for(1h);
+  }
+  loop_.run_for(6min);
+
+  TunnelIndex index = 1;
+  for (const std::chrono::minutes offset : {-10min, -70min}) {
+    controller_loop_.clock_offset = offset;
+    report_packets({office}, 1);
+    replace_scheduler();
+    report_packets({create_tunnel(index += 1024, {"acme", "office"})}, 1);
+  }
+  controller_loop_.clock_offset = {};
+
+  EXPECT_THAT(list_summaries(),
+              ElementsAre("0 acme/office 100", "1 acme/office 200", "2 acme/office 4"));
+}
+
+TEST_F(UsageTest, FollowsAClockThatReturnsFromTheFuture) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  report_packets({office}, 100);
+  controller_loop_.clock_offset = 48h;
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = {};
+  report_packets({office}, 2);
+  loop_.run_for(2h);
+  report_packets({office}, 3);
+  controller_loop_.clock_offset = 46h;
+  report_packets({office}, 4);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 100", "1 acme/office 2",
+                                            "2 acme/office 3", "48 acme/office 5"));
+}
+
+TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInItsOwnHour) {
+  count_packets({create_tunnel(1, {"acme", "office"})}, 10);
+  loop_.run_for(1h);
+
+  replace_scheduler();
+  loop_.run_for(1s);
+
+  const std::vector<std::string> summaries = list_summaries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, ElementsAre("0 acme/office 10")),
+                          "1 acme/office 10");
+}
+
+TEST_F(UsageTest, KeepsFinalRowAfterClockStepsBackFromAnIdleHour) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  loop_.run_for(1h);
+  report_packets({office}, 48);
+  loop_.run_for(1h + 6min);
+  ASSERT_EQ(list_records("limit=1").at(0)["is_final"], true);
+
+  controller_loop_.clock_offset = -2h;
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = -1h;
+  report_packets({office}, 50);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("1 acme/office 48", "2 acme/office 51"));
+}
+
+TEST_F(UsageTest, AddsNoRowToAPastIdleHourAfterClockStepsBack) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  loop_.run_for(1h);
+  report_packets({office}, 48);
+  loop_.run_for(1h + 6min);
+
+  controller_loop_.clock_offset = -2h;
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = {};
+
+  EXPECT_THAT(list_summaries(), ElementsAre("1 acme/office 48", "2 acme/office 1"));
+}
+
+TEST_F(UsageTest, CountsInTheCurrentHourAfterClockWasAhead) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  for (const std::chrono::minutes offset : {5h, 1h}) {
+    loop_.run_for(1min);
+    controller_loop_.clock_offset = offset;
+    loop_.run_for(1min);
+    controller_loop_.clock_offset = {};
+  }
+
+  report_packets({office}, 100);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 100"));
+}
+
+TEST_F(UsageTest, KnownIssueCountsInAnHourThatWasFinalWhileClockWasAhead) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = 5h;
+  loop_.run_for(1min);
+  ASSERT_EQ(list_records("limit=1").at(0)["is_final"], true);
+  controller_loop_.clock_offset = {};
+
+  report_packets({office}, 100);
+
+  const std::vector<std::string> summaries = list_summaries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, ElementsAre("0 acme/office 101")),
+                          "1 acme/office 100");
+}
+
+TEST_F(UsageTest, SuccessorWhoseClockIsBehindAddsNoRowToAPastIdleHour) {
+  loop_.run_for(5h);
+  controller_loop_.clock_offset = -4h;
+  replace_scheduler();
+
+  report_packets({create_tunnel(1, {"acme", "office"})}, 1);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("5 acme/office 1"));
+  EXPECT_EQ(state_.usage_baselines.get_entries().size(), 2);  // One chunk, and one range of hours.
+}
+
+TEST_F(UsageTest, RestartedControllerCountsTheFirstReportOfADeletedTunnel) {
+  const auto session = create_tunnel(1, {"acme", "session"}, "alice");
+  remove_tunnel_with_names(session);
+  loop_.run_for(1s);
+  restart_controller();
+
+  report_packets({session}, 5);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/session 5"));
+  EXPECT_EQ(list_records("tenant=acme").at(0)["user"], "alice");
+}
+
+TEST_F(UsageTest, DiscardsTheNamesOfRemovedTunnelsAfterTheirRetention) {
+  for (TunnelIndex index = 1; index <= 1000; ++index) {
+    remove_tunnel_with_names(create_tunnel(index, {"acme", std::to_string(index)}));
+  }
+  loop_.run_for(DeletedTunnels::retention - 1s);
+  EXPECT_EQ(state_.deleted_tunnels.get_entries().size(), 1000);
+
+  loop_.run_for(20s);
+
+  EXPECT_TRUE(state_.deleted_tunnels.get_entries().empty());
+}
+
+TEST_F(UsageTest, CountsOnceAnEndedAccountThatGrows) {
+  std::vector<proto::TunnelRecord> tunnels;
+  for (TunnelIndex index = 1; index <= 10; ++index) {
+    tunnels.push_back(create_tunnel(index, {"acme", std::to_string(index)}));
+  }
+  delete_tunnel(tunnels[0]);
+  report_packets(tunnels, 10);
+
+  report_packets({tunnels[0]}, 1);
+
+  EXPECT_THAT(list_summaries("per=tenant"), ElementsAre("0 acme/ 101"));
 }
 
 TEST_F(UsageTest, CountsEachByteOnceDespiteTakeoversDeletionsAndStoreFaults) {

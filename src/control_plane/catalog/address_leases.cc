@@ -61,27 +61,25 @@ const AddressLeases::Holder* AddressLeases::find_holder(Vni vni, const IpAddress
   return iterator == holders_.end() ? nullptr : &iterator->second;
 }
 
-bool AddressLeases::has_ended_holder(Vni vni) const {
-  return std::any_of(holders_.lower_bound({vni, {}}), holders_.lower_bound({vni + 1, {}}),
-                     [](const auto& entry) { return entry.second.has_ended; });
-}
-
 std::optional<IpAddress> AddressLeases::find_free_address(
     const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
-    std::uint64_t seed) const {
+    std::uint64_t seed, absl::FunctionRef<bool(const Holder&)> is_replaced) const {
+  const auto is_free = [&](const IpAddress& address) {
+    const Holder* holder = find_holder(endpoint.vni(), address);
+    return holder == nullptr || is_replaced(*holder);
+  };
   std::vector<HostRange> ranges;
   for (const proto::IpPrefix& message : endpoint.address_pools()) {
     const IpPrefix pool = to_ip_prefix(message);
     if (pool.address.get_family() != requested_address.get_family()) continue;
-    if (ranges.emplace_back(pool).contains(requested_address) &&
-        find_holder(endpoint.vni(), requested_address) == nullptr) {
+    if (ranges.emplace_back(pool).contains(requested_address) && is_free(requested_address)) {
       return requested_address;
     }
   }
   for (const HostRange& range : ranges) {
     for (std::uint32_t index = 0; index < range.get_size(); ++index) {
       const IpAddress address = range.get_address(seed % range.get_size() + index);
-      if (find_holder(endpoint.vni(), address) == nullptr) return address;
+      if (is_free(address)) return address;
     }
   }
   return std::nullopt;

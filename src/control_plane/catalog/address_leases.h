@@ -1,6 +1,8 @@
 // The addresses that the sessions of remote users hold.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 
@@ -29,13 +31,13 @@ class AddressLeases {
 
   // Returns null if address is free.
   [[nodiscard]] const Holder* find_holder(Vni vni, const IpAddress& address) const;
-  [[nodiscard]] bool has_ended_holder(Vni vni) const;
 
   // Returns a free address of the endpoint's pools with the family of requested_address: that
-  // address if possible, and otherwise one that seed selects.
+  // address if possible, and otherwise one that seed selects. An address also counts as free if its
+  // holder satisfies is_replaced.
   [[nodiscard]] std::optional<IpAddress> find_free_address(
       const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
-      std::uint64_t seed) const;
+      std::uint64_t seed, absl::FunctionRef<bool(const Holder&)> is_replaced) const;
 
  private:
   void release_addresses(const proto::TunnelRecord& tunnel);

@@ -4,7 +4,9 @@
 
 #include "control_plane/catalog/field_update.h"
 #include "control_plane/catalog/not_found_error.h"
+#include "control_plane/catalog/record_rules.h"
 #include "control_plane/ike/encoding/identity.h"
+#include "control_plane/store/feature_level.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/verified_identities.h"
 #include "shared/common/nested_prefixes.h"
@@ -16,28 +18,21 @@ namespace {
 
 // Returns the packet rate that keeps the packet size of previous at bits_per_second.
 std::uint64_t scale_packet_rate(const proto::Rate& previous, std::uint64_t bits_per_second) {
-  if (previous.bits_per_second() == 0) return get_default_packet_rate(bits_per_second);
+  // The default is rounded up, and scaling it would multiply that error.
+  if (previous.bits_per_second() == 0 ||
+      previous.packets_per_second() == get_default_packet_rate(previous.bits_per_second())) {
+    return get_default_packet_rate(bits_per_second);
+  }
   const absl::uint128 product = absl::uint128(previous.packets_per_second()) * bits_per_second;
   const absl::uint128 scaled = (product - 1) / previous.bits_per_second() + 1;
   // The bound keeps the sum over all tunnels within 64 bits.
   return static_cast<std::uint64_t>(std::min<absl::uint128>(scaled, bits_per_second));
 }
 
-// record is a TunnelRecord or TenantRecord.
-Expected<void> check_peak_covers_commitment(const auto& record) {
-  const std::uint64_t peak_rate = record.peak_bits_per_second();
-  const std::uint64_t committed_rate = std::max(record.committed_rate().bits_per_second(),
-                                                record.outbound_committed_rate().bits_per_second());
-  if (peak_rate == 0 || peak_rate >= committed_rate) return {};
-  return make_field_error(ErrorCode::invalid_argument, "peak_rate",
-                          "{} is below the committed_rate of {}", format_bit_rate(peak_rate),
-                          format_bit_rate(committed_rate));
-}
-
 // name is that of the tunnel, or of the endpoint whose template it is.
 Expected<void> check_peak_rate(const proto::TenantRecord& tenant, const proto::TunnelRecord& tunnel,
                                const std::string& name) {
-  RETURN_IF_ERROR(check_peak_covers_commitment(tunnel));
+  RETURN_IF_ERROR(check_tunnel_fields(tunnel));
   const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
   if (tenant.has_max_peak_rate() && (peak_rate == 0 || peak_rate > tenant.max_peak_rate())) {
     return make_error(ErrorCode::resource_exhausted,
@@ -60,22 +55,19 @@ Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
                           names[0]);
 }
 
-Expected<void> check_shared_rates(const proto::TenantRecord& tenant) {
-  const auto reject_field = [](std::string_view field, std::string_view message) {
-    return make_field_error(ErrorCode::invalid_argument, field, "{}", message);
-  };
-  const TrafficRate mean = get_commitment(tenant).get_mean();
-  if (tenant.committed_rate().bits_per_second() == 0 &&
-      mean.bits_per_second + mean.packets_per_second > 0) {
-    return reject_field("committed_rate", "is required with a packet rate or an outbound rate");
-  }
-  const proto::ExtraRate& extra = tenant.extra_rate();
-  if (extra.bits_per_second() != 0 &&
-      extra.end_unix_milliseconds() <= extra.start_unix_milliseconds()) {
-    return reject_field("extra_rate_until",
-                        "is required with extra_rate, and must be after extra_rate_from");
-  }
-  return check_peak_covers_commitment(tenant);
+using PrefixMessages = google::protobuf::RepeatedPtrField<proto::IpPrefix>;
+
+bool has_prefix(const PrefixMessages& messages, const IpPrefix& prefix) {
+  return std::ranges::any_of(messages,
+                             [&](const auto& message) { return to_ip_prefix(message) == prefix; });
+}
+
+// A node of release 0.2.0 lets the office with the shorter prefix send from the longer one.
+Expected<void> make_nesting_error(const char* field, const IpPrefix& prefix,
+                                  const IpPrefix& other) {
+  return make_field_error(ErrorCode::failed_precondition, field,
+                          "{} cannot overlap {} while a process of the cluster runs release 0.2.0",
+                          prefix.to_string(), other.to_string());
 }
 
 }  // namespace
@@ -118,15 +110,18 @@ void Catalog::load_tunnel(const proto::TunnelRecord& record) {
   indexes_.take_index(record.index());
   if (record.is_deleted()) {
     deleted_indexes_.insert(record.index());
-  } else {
-    insert_tunnel(record);
+    return;
   }
+  // The mirror changes while a dry run loads it, so a name can occur under two indexes.
+  const QualifiedName name{record.tenant(), record.name()};
+  if (tunnels_.contains(name)) extract_tunnel(name);
+  insert_tunnel(record);
 }
 
 Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant,
                                         SharedAdmission admit_commitment) {
   RETURN_IF_ERROR(check_gateway_name(tenant));
-  RETURN_IF_ERROR(check_shared_rates(tenant));
+  RETURN_IF_ERROR(check_tenant_fields(tenant));
   if (tenants_.contains(tenant.name())) {
     return make_field_error(ErrorCode::already_exists, "name", "tenant '{}' already exists",
                             tenant.name());
@@ -139,6 +134,7 @@ Expected<Change> Catalog::create_tenant(const proto::TenantRecord& tenant,
 }
 
 Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& request,
+                                        const EndpointsByVni& endpoints,
                                         SharedAdmission admit_commitment) {
   const std::string& name = request.tenant().name();
   RETURN_IF_ERROR(check_tenant_exists(name));
@@ -148,13 +144,13 @@ Expected<Change> Catalog::update_tenant(const proto::UpdateTenantRequest& reques
   RETURN_IF_ERROR(check_quotas(record, tenant.usage, tokens_.has_writable_token(name)));
   RETURN_IF_ERROR(check_gateway_name(record));
   if (record.max_peak_rate() != tenant.record.max_peak_rate()) {
-    RETURN_IF_ERROR(check_peak_rates(record));
+    RETURN_IF_ERROR(check_peak_rates(record, endpoints));
   }
   if (record.has_committed_rate()) {
     preserve_packet_size(tenant.record.committed_rate(), request.tenant().committed_rate(),
                          *record.mutable_committed_rate());
   }
-  RETURN_IF_ERROR(check_shared_rates(record));
+  RETURN_IF_ERROR(check_tenant_fields(record));
   RETURN_IF_ERROR(admit_commitment(name, make_shared_commitment({record, tenant.usage})));
   tenant.record = std::move(record);
   Change change;
@@ -168,6 +164,12 @@ Expected<Change> Catalog::delete_tenant(const std::string& name) {
   if (network != vnis_.end() && network->first.tenant == name) {
     return make_error(ErrorCode::failed_precondition, "tenant '{}' still has network '{}'", name,
                       network->first.name);
+  }
+  // A tunnel outlives a network whose record is damaged.
+  const auto tunnel = tunnels_.lower_bound({name, ""});
+  if (tunnel != tunnels_.end() && tunnel->first.tenant == name) {
+    return make_error(ErrorCode::failed_precondition, "tenant '{}' still has tunnel '{}'", name,
+                      tunnel->first.name);
   }
   tenants_.erase(name);
   indexes_.remove_tenant(name);
@@ -240,6 +242,7 @@ Expected<proto::TunnelRecord> Catalog::prepare_tunnel(const proto::CreateTunnelR
   }
   tunnel.set_vni(vni);
   RETURN_IF_ERROR(check_tunnel(tunnel));
+  RETURN_IF_ERROR(check_nesting(tunnel, /*original=*/{}));
   const std::optional<TunnelIndex> index = indexes_.select_index(tunnel.tenant());
   if (!index) {
     return make_error(ErrorCode::resource_exhausted, "the cluster has its maximum of {} tunnels",
@@ -270,13 +273,18 @@ Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelR
   RETURN_IF_ERROR(find_tunnel_index(name));
   ASSIGN_OR_RETURN(proto::TunnelRecord tunnel,
                    replace_fields(tunnels_.at(name), request.tunnel(), request.paths()));
-  const proto::TunnelRecord original = extract_tunnel(name);
-  preserve_packet_size(original.committed_rate(), request.tunnel().committed_rate(),
+  preserve_packet_size(tunnels_.at(name).committed_rate(), request.tunnel().committed_rate(),
                        *tunnel.mutable_committed_rate());
-  const Expected<void> status = check_tunnel(tunnel);
-  insert_tunnel(original);
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(check_replacement(tunnel));
   return tunnel;
+}
+
+Expected<void> Catalog::check_replacement(const proto::TunnelRecord& tunnel) {
+  const proto::TunnelRecord original = extract_tunnel({tunnel.tenant(), tunnel.name()});
+  Expected<void> status =
+      check_tunnel(tunnel).and_then([&] { return check_nesting(tunnel, original); });
+  insert_tunnel(original);
+  return status;
 }
 
 Change Catalog::update_tunnel(const proto::TunnelRecord& tunnel) {
@@ -328,7 +336,53 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
   return {};
 }
 
+std::optional<IpPrefix> Catalog::find_nested_prefix(const Network& network,
+                                                    const IpPrefix& prefix) {
+  const auto& tunnels = network.tunnels_by_remote_prefix;
+  for (std::uint8_t length = 0; length < prefix.length; ++length) {
+    const IpPrefix outer{prefix.address.fill_host_bits(length, false), length};
+    if (tunnels.contains(outer)) return outer;
+  }
+  const auto next = tunnels.upper_bound(prefix);
+  if (next != tunnels.end() && is_prefix_within(next->first, prefix)) return next->first;
+  return std::nullopt;
+}
+
+Expected<void> Catalog::check_nesting(const proto::TunnelRecord& tunnel,
+                                      const proto::TunnelRecord& original) const {
+  if (tunnel.has_remote_session() || get_feature_level(state_) > 0) return {};
+  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(tunnel.vni());
+  for (const proto::IpPrefix& message : tunnel.remote_prefixes()) {
+    const IpPrefix prefix = to_ip_prefix(message);
+    if (has_prefix(original.remote_prefixes(), prefix)) continue;
+    if (const auto other = find_nested_prefix(networks_.at(tunnel.vni()), prefix)) {
+      return make_nesting_error("remote_prefixes", prefix, *other);
+    }
+    if (endpoint == nullptr) continue;
+    for (const proto::IpPrefix& pool : endpoint->address_pools()) {
+      if (!is_prefix_within(to_ip_prefix(pool), prefix)) continue;
+      return make_nesting_error("remote_prefixes", prefix, to_ip_prefix(pool));
+    }
+  }
+  return {};
+}
+
+Expected<void> Catalog::check_nesting(const proto::RemoteEndpointRecord& endpoint) const {
+  if (get_feature_level(state_) > 0) return {};
+  const proto::RemoteEndpointRecord* original = state_.endpoints.find_record(endpoint.vni());
+  for (const proto::IpPrefix& message : endpoint.address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    if (original != nullptr && has_prefix(original->address_pools(), pool)) continue;
+    // Only the addresses of sessions can be within a pool.
+    const auto other = find_nested_prefix(networks_.at(endpoint.vni()), pool);
+    if (other && other->length < pool.length)
+      return make_nesting_error("address_pools", pool, *other);
+  }
+  return {};
+}
+
 Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
+  RETURN_IF_ERROR(check_tenant_exists(endpoint.tenant()));
   const Network& network = networks_.at(endpoint.vni());
   // In address order, the prefixes within a pool follow it directly.
   for (const proto::IpPrefix& message : endpoint.address_pools()) {
@@ -349,15 +403,18 @@ Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoi
                               tunnel->name());
     }
   }
+  RETURN_IF_ERROR(check_nesting(endpoint));
   return check_peak_rate(tenants_.at(endpoint.tenant()).record, endpoint.tunnel_template(),
                          endpoint.name());
 }
 
-Expected<void> Catalog::check_peak_rates(const proto::TenantRecord& tenant) const {
+Expected<void> Catalog::check_peak_rates(const proto::TenantRecord& tenant,
+                                         const EndpointsByVni& endpoints) const {
   for (auto entry = vnis_.lower_bound({tenant.name(), ""});
        entry != vnis_.end() && entry->first.tenant == tenant.name(); ++entry) {
-    if (const auto* endpoint = state_.endpoints.find_record(entry->second)) {
-      RETURN_IF_ERROR(check_peak_rate(tenant, endpoint->tunnel_template(), endpoint->name()));
+    if (const auto endpoint = endpoints.find(entry->second); endpoint != endpoints.end()) {
+      RETURN_IF_ERROR(
+          check_peak_rate(tenant, endpoint->second.tunnel_template(), endpoint->second.name()));
     }
   }
   for (auto entry = tunnels_.lower_bound({tenant.name(), ""});

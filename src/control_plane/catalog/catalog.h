@@ -15,6 +15,8 @@
 
 namespace ipsecgw {
 
+using EndpointsByVni = std::map<Vni, proto::RemoteEndpointRecord>;
+
 // rate is original updated with values. If those have only a bit rate, scales its packet rate too.
 void preserve_packet_size(const proto::Rate& original, const proto::Rate& values,
                           proto::Rate& rate);
@@ -40,6 +42,7 @@ class Catalog {
   [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant,
                                                SharedAdmission admit_commitment);
   [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request,
+                                               const EndpointsByVni& endpoints,
                                                SharedAdmission admit_commitment);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);
   [[nodiscard]] Expected<Change> create_network(const proto::NetworkRecord& network);
@@ -60,6 +63,8 @@ class Catalog {
   [[nodiscard]] Expected<proto::TunnelRecord> prepare_update(
       const proto::UpdateTunnelRequest& request);
   [[nodiscard]] Change update_tunnel(const proto::TunnelRecord& tunnel);
+  // Checks tunnel as if the existing one with its name were absent.
+  [[nodiscard]] Expected<void> check_replacement(const proto::TunnelRecord& tunnel);
 
   // It is empty if the tenant does not exist.
   [[nodiscard]] SharedCommitment get_shared_commitment(const std::string& tenant) const;
@@ -98,11 +103,19 @@ class Catalog {
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const proto::TunnelRecord& tunnel,
                                                           const IpPrefix& prefix);
+  // Returns a remote prefix of the network that contains prefix or is within it, and is not equal.
+  [[nodiscard]] static std::optional<IpPrefix> find_nested_prefix(const Network& network,
+                                                                  const IpPrefix& prefix);
+  // Refuses nested prefixes that tunnel adds to those of original while a node may not check them.
+  [[nodiscard]] Expected<void> check_nesting(const proto::TunnelRecord& tunnel,
+                                             const proto::TunnelRecord& original) const;
+  [[nodiscard]] Expected<void> check_nesting(const proto::RemoteEndpointRecord& endpoint) const;
   // A damaged network may be created again, by the tenant of its tunnels and endpoint.
   [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
   // Checks a tunnel that is not in the model against those that are.
   [[nodiscard]] Expected<void> check_tunnel(const proto::TunnelRecord& tunnel) const;
-  [[nodiscard]] Expected<void> check_peak_rates(const proto::TenantRecord& tenant) const;
+  [[nodiscard]] Expected<void> check_peak_rates(const proto::TenantRecord& tenant,
+                                                const EndpointsByVni& endpoints) const;
   [[nodiscard]] SharedCommitment make_shared_commitment(const Tenant& tenant) const;
   void insert_tunnel(const proto::TunnelRecord& record);
   proto::TunnelRecord extract_tunnel(const QualifiedName& name);

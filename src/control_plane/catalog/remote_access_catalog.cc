@@ -19,6 +19,10 @@ std::string get_certificate_key(const proto::UserRecord& user) {
       .value_or("");
 }
 
+tl::unexpected<Error> make_exhaustion_error(ErrorCode code) {
+  return make_field_error(code, "address_pools", "no address of a requested family is free");
+}
+
 }  // namespace
 
 RemoteAccessCatalog::RemoteAccessCatalog(const ClusterState& state, const Catalog& catalog,
@@ -85,7 +89,7 @@ Expected<Change> RemoteAccessCatalog::update_endpoint(const proto::UpdateEndpoin
 }
 
 Expected<Change> RemoteAccessCatalog::delete_endpoint(const QualifiedName& name) {
-  ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint(name));
+  ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint_to_delete(name));
   const Vni vni = endpoint->vni();
   for (const auto& [user_name, user] : get_users(name.tenant)) {
     close_sessions(user, [vni](Vni session_vni) { return session_vni == vni; });
@@ -134,35 +138,129 @@ Expected<Change> RemoteAccessCatalog::delete_user(const QualifiedName& name) {
   return change;
 }
 
-Expected<proto::CreateTunnelRequest> RemoteAccessCatalog::prepare_session(
-    const proto::OpenSessionRequest& request) {
+Expected<Change> RemoteAccessCatalog::open_session(const proto::OpenSessionRequest& request,
+                                                   const TunnelAdmission& admission) {
   ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint({request.tenant(), request.endpoint()}));
   ASSIGN_OR_RETURN(const User* user, find_user({request.tenant(), request.session().user()}));
   if (endpoint->uid() != request.endpoint_uid() || user->record.uid() != request.user_uid()) {
     return make_error(ErrorCode::not_found, "the user or endpoint was replaced during the sign-in");
   }
   RETURN_IF_ERROR(check_user_access(user->record, *endpoint));
-  RETURN_IF_ERROR(close_replaced_sessions(request, *user, endpoint->vni()));
+  if (const auto renewal = prepare_renewal(request, *endpoint, *user))
+    return admission.update_session(*renewal);
+  const auto close_replaced_session = [&](const std::string& name) -> Expected<void> {
+    ASSIGN_OR_RETURN(auto creation, prepare_session(request, *endpoint, *user, {name}));
+    creation.mutable_tunnel()->set_name(name);
+    return admission.close_for_successor(creation.tunnel());
+  };
+  ASSIGN_OR_RETURN(const std::string holder,
+                   find_address_holder(request, endpoint->vni(), close_replaced_session));
 
+  // A disconnected session yields first, then the one that the client claims, then the oldest.
+  std::vector<OpenSession> sessions(user->sessions.begin(), user->sessions.end());
+  const auto get_rank = [&](const OpenSession& session) {
+    const proto::SessionRecord* ike_state = find_ike_state({request.tenant(), session.name});
+    if (ike_state != nullptr && !ike_state->has_peer()) return 0;
+    return session.name == holder ? 1 : 2;
+  };
+  std::ranges::sort(sessions, {}, [&](const OpenSession& session) {
+    return std::pair(get_rank(session), session);
+  });
+  const std::size_t kept_count = std::max(user->record.max_sessions(), 1U) - 1;
+  const std::size_t excess_count = sessions.size() - std::min(sessions.size(), kept_count);
+  // The first yield for an address of one family, and the second if the sign-in would be refused.
+  std::vector<std::string> surplus_names;
+  std::vector<std::string> replaceable_names;
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    const OpenSession& session = sessions[index];
+    if (session.vni != endpoint->vni()) continue;
+    if (index < excess_count || get_rank(session) == 0) surplus_names.push_back(session.name);
+    if (index < excess_count || get_rank(session) < 2) replaceable_names.push_back(session.name);
+  }
+  bool awaits_address = false;
+  const auto create_session = [&]() -> Expected<Change> {
+    ASSIGN_OR_RETURN(const auto creation,
+                     prepare_session(request, *endpoint, *user, surplus_names));
+    awaits_address = absl::c_any_of(creation.tunnel().remote_prefixes(), [&](const auto& lease) {
+      return leases_.find_holder(endpoint->vni(), to_ip_address(lease.address())) != nullptr;
+    });
+    if (awaits_address) return make_exhaustion_error(ErrorCode::unavailable);
+    return admission.create_tunnel(creation);
+  };
+
+  Expected<Change> change = create_session();
+  if (!change && (change.error().code == ErrorCode::resource_exhausted ||
+                  change.error().code == ErrorCode::unavailable)) {
+    for (const std::string& name : awaits_address ? surplus_names : replaceable_names) {
+      const Expected<void> closure = close_replaced_session(name);
+      change = closure.and_then(create_session);
+      if (closure) break;
+    }
+  }
+  for (const OpenSession& session : sessions) {
+    if (!change || user->sessions.size() <= kept_count + 1) break;
+    if (user->sessions.contains(session)) close_session_({request.tenant(), session.name});
+  }
+  return change;
+}
+
+Expected<proto::CreateTunnelRequest> RemoteAccessCatalog::prepare_session(
+    const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
+    const User& user, const std::vector<std::string>& replaced_sessions) const {
   proto::CreateTunnelRequest creation;
-  creation.set_network(endpoint->name());
-  proto::TunnelRecord& tunnel = *creation.mutable_tunnel() = endpoint->tunnel_template();
+  creation.set_network(endpoint.name());
+  proto::TunnelRecord& tunnel = *creation.mutable_tunnel() = endpoint.tunnel_template();
   tunnel.set_uid(request.tunnel_uid());
   tunnel.set_tenant(request.tenant());
   tunnel.set_name(request.name());
-  tunnel.set_peer_id(endpoint->gateway_id());  // Unused, but every reader expects an identity.
-  *tunnel.mutable_remote_session() = request.session();
+  tunnel.set_peer_id(endpoint.gateway_id());  // Unused, but every reader expects an identity.
+  proto::RemoteSession& session = *tunnel.mutable_remote_session() = request.session();
+  // The start orders the user's sessions, also if a controller's clock is behind.
+  if (!user.sessions.empty()) {
+    session.set_start_unix_milliseconds(std::max(
+        session.start_unix_milliseconds(), user.sessions.rbegin()->start_unix_milliseconds + 1));
+  }
+  const auto is_replaced = [&](const AddressLeases::Holder& holder) {
+    return holder.has_ended || absl::c_linear_search(replaced_sessions, holder.session);
+  };
   for (const std::string& requested_address : request.requested_addresses()) {
-    if (const auto address =
-            leases_.find_free_address(*endpoint, to_ip_address(requested_address), tunnel.uid())) {
+    const auto find_address = [&](const auto& counts_as_free) {
+      return leases_.find_free_address(endpoint, to_ip_address(requested_address), tunnel.uid(),
+                                       counts_as_free);
+    };
+    auto address = find_address([&](const AddressLeases::Holder& holder) {
+      return !holder.has_ended && holder.session == request.name();
+    });
+    if (!address) address = find_address(is_replaced);
+    if (address) {
       const auto length = static_cast<std::uint8_t>(address->get_bit_count());
       *tunnel.add_remote_prefixes() = to_proto(IpPrefix{*address, length});
     }
   }
   if (!tunnel.remote_prefixes().empty()) return creation;
-  return make_field_error(leases_.has_ended_holder(endpoint->vni()) ? ErrorCode::unavailable
-                                                                    : ErrorCode::resource_exhausted,
-                          "address_pools", "no address of a requested family is free");
+  return make_exhaustion_error(ErrorCode::resource_exhausted);
+}
+
+std::optional<proto::TunnelRecord> RemoteAccessCatalog::prepare_renewal(
+    const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
+    const User& user) const {
+  const auto open = std::ranges::find(user.sessions, request.name(), &OpenSession::name);
+  if (open == user.sessions.end() || open->vni != endpoint.vni()) return std::nullopt;
+  const auto creation = prepare_session(request, endpoint, user, /*replaced_sessions=*/{});
+  if (!creation) return std::nullopt;
+  proto::TunnelRecord session =
+      apply_tunnel_template(catalog_.get_tunnel({request.tenant(), request.name()}), endpoint);
+  const auto& leases = creation->tunnel().remote_prefixes();
+  for (const proto::IpPrefix& lease : leases) {
+    const auto* holder = leases_.find_holder(endpoint.vni(), to_ip_address(lease.address()));
+    if (holder == nullptr) *session.add_remote_prefixes() = lease;
+  }
+  const auto is_kept = [&](const proto::IpPrefix& prefix) {
+    return absl::c_any_of(leases,
+                          [&](const auto& lease) { return lease.address() == prefix.address(); });
+  };
+  if (!absl::c_all_of(session.remote_prefixes(), is_kept)) return std::nullopt;
+  return session;
 }
 
 Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::TunnelRecord& tunnel) const {
@@ -208,11 +306,35 @@ Expected<void> RemoteAccessCatalog::check_network_unused(const QualifiedName& na
   return {};
 }
 
+Expected<void> RemoteAccessCatalog::check_tenant_unused(const std::string& name) const {
+  for (const auto& [vni, endpoint] : endpoints_) {
+    if (endpoint.tenant() != name) continue;
+    return make_error(ErrorCode::failed_precondition,
+                      "tenant '{}' still has the endpoint of network '{}', with VNI {}", name,
+                      endpoint.name(), vni);
+  }
+  for (const auto& [user_name, user] : get_users(name)) {
+    if (user.record.name().empty()) continue;
+    return make_error(ErrorCode::failed_precondition, "tenant '{}' still has user '{}'", name,
+                      user_name);
+  }
+  return {};
+}
+
 Expected<const proto::RemoteEndpointRecord*> RemoteAccessCatalog::find_endpoint(
     const QualifiedName& name) const {
   const Expected<Vni> vni = catalog_.find_vni(name);
   if (!vni || !endpoints_.contains(*vni)) return make_not_found_error("endpoint", name);
   return &endpoints_.at(*vni);
+}
+
+Expected<const proto::RemoteEndpointRecord*> RemoteAccessCatalog::find_endpoint_to_delete(
+    const QualifiedName& name) const {
+  if (auto endpoint = find_endpoint(name)) return endpoint;
+  for (const auto& [vni, endpoint] : endpoints_) {
+    if (endpoint.tenant() == name.tenant && endpoint.name() == name.name) return &endpoint;
+  }
+  return make_not_found_error("endpoint", name);
 }
 
 const RemoteAccessCatalog::UsersByName& RemoteAccessCatalog::get_users(
@@ -240,7 +362,7 @@ Expected<Change> RemoteAccessCatalog::store_endpoint(const proto::RemoteEndpoint
   return change;
 }
 
-// A user names at least one network, so the user's tenant exists and cannot be deleted.
+// A user names at least one network, so the user's tenant exists.
 Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) {
   for (const std::string& network : user.networks()) {
     RETURN_IF_ERROR(catalog_.find_vni({user.tenant(), network}));
@@ -263,21 +385,33 @@ void RemoteAccessCatalog::close_sessions(const User& user,
   }
 }
 
-// A client that reauthenticates asks for the address of its old session.
-Expected<void> RemoteAccessCatalog::close_replaced_sessions(
-    const proto::OpenSessionRequest& request, const User& user, Vni vni) {
+const proto::SessionRecord* RemoteAccessCatalog::find_ike_state(
+    const QualifiedName& session) const {
+  const auto index = state_.get_tunnels_by_name().find(session);
+  return index == state_.get_tunnels_by_name().end() ? nullptr
+                                                     : state_.sessions.find_record(index->second);
+}
+
+// A client asks for the address that it last had. If a session of its user holds that address
+// for this client or without an IKE SA, it ends, and the client waits for the release. Otherwise
+// this returns the holder's name.
+Expected<std::string> RemoteAccessCatalog::find_address_holder(
+    const proto::OpenSessionRequest& request, Vni vni, SessionCloser close_replaced_session) {
   for (const std::string& requested_address : request.requested_addresses()) {
     const IpAddress address = to_ip_address(requested_address);
     const AddressLeases::Holder* holder = leases_.find_holder(vni, address);
-    if (holder == nullptr || holder->user != user.record.name()) continue;
-    if (!holder->has_ended) close_session_({request.tenant(), holder->session});
+    if (holder == nullptr || holder->user != request.session().user()) continue;
+    if (!holder->has_ended) {
+      const QualifiedName name{request.tenant(), holder->session};
+      const proto::SessionRecord* ike_state = find_ike_state(name);
+      if (request.is_new_device() && ike_state != nullptr && ike_state->has_peer())
+        return name.name;
+      RETURN_IF_ERROR(close_replaced_session(name.name));
+    }
     return make_field_error(ErrorCode::unavailable, "address_pools",
                             "an ended session has not yet released {}", address.to_string());
   }
-  while (!user.sessions.empty() && user.sessions.size() >= user.record.max_sessions()) {
-    close_session_({request.tenant(), user.sessions.begin()->name});
-  }
-  return {};
+  return "";
 }
 
 }  // namespace ipsecgw

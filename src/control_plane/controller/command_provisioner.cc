@@ -39,12 +39,21 @@ void CommandProvisioner::stop_node(const std::string& name, Callback callback) {
   enqueue_request(name, {commands_.stop_command, std::move(callback)});
 }
 
+void CommandProvisioner::cancel_operations() {
+  permit_deadline_ = TimePoint::min();
+  waiting_requests_.clear();
+  for (auto& [name, process] : processes_) cancel_process(process);
+}
+
+void CommandProvisioner::cancel_process(Process& process) {
+  if (!std::exchange(process.request.callback, nullptr)) return;
+  killpg(process.pid, SIGTERM);
+  process.kill_time = loop_.get_time() + termination_timeout;
+}
+
 void CommandProvisioner::enqueue_request(const std::string& name, Request request) {
   const auto running = processes_.find(name);
-  if (running != processes_.end() && std::exchange(running->second.request.callback, nullptr)) {
-    killpg(running->second.pid, SIGTERM);
-    running->second.kill_time = loop_.get_time() + termination_timeout;
-  }
+  if (running != processes_.end()) cancel_process(running->second);
   request.command.push_back(name);
   waiting_requests_[name] = std::move(request);
   if (!poll_timer_.is_pending())
@@ -75,7 +84,7 @@ void CommandProvisioner::spawn_next_process() {
   const auto next =
       std::find_if(waiting_requests_.begin(), waiting_requests_.end(),
                    [this](const auto& entry) { return !processes_.contains(entry.first); });
-  if (next == waiting_requests_.end()) return;
+  if (next == waiting_requests_.end() || loop_.get_time() > permit_deadline_) return;
   const auto entry = waiting_requests_.extract(next);
   Request& request = entry.mapped();
   if (const Expected<pid_t> pid = spawn_session(request.command, environ)) {

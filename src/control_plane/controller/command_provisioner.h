@@ -28,6 +28,8 @@ class CommandProvisioner final : public Provisioner {
 
   void start_node(const std::string& name, Callback callback) override;
   void stop_node(const std::string& name, Callback callback) override;
+  void permit_operations_until(TimePoint deadline) override { permit_deadline_ = deadline; }
+  void cancel_operations() override;
 
  private:
   struct Request {
@@ -41,6 +43,7 @@ class CommandProvisioner final : public Provisioner {
   };
 
   void enqueue_request(const std::string& name, Request request);
+  void cancel_process(Process& process);
   void poll_processes();
   void reap_processes();
   void spawn_next_process();
@@ -49,6 +52,7 @@ class CommandProvisioner final : public Provisioner {
   ProvisionerCommands commands_;
   std::map<std::string, Request> waiting_requests_;  // By node name, as is processes_.
   std::map<std::string, Process> processes_;
+  TimePoint permit_deadline_ = TimePoint::min();
   Timer poll_timer_;
 };
 

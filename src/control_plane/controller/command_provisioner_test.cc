@@ -36,6 +36,7 @@ class CommandProvisionerTest : public testing::Test {
 
 TEST_F(CommandProvisionerTest, PassesTheNameAsOneArgumentAndReportsTheExitStatus) {
   CommandProvisioner provisioner(loop_, {{"test", "node 1; $HOME", "="}, {"/nonexistent/stop"}});
+  provisioner.permit_operations_until(TimePoint::max());
 
   provisioner.start_node("node 1; $HOME", record_outcome("first"));
   provisioner.start_node("node-2", record_outcome("second"));
@@ -48,6 +49,7 @@ TEST_F(CommandProvisionerTest, PassesTheNameAsOneArgumentAndReportsTheExitStatus
 
 TEST_F(CommandProvisionerTest, StopCancelsAStartThatHangs) {
   CommandProvisioner provisioner(loop_, {{"sh", "-c", "trap '' TERM; sleep 600"}, {"true"}});
+  provisioner.permit_operations_until(TimePoint::max());
   provisioner.start_node("node-1", record_outcome("start"));
   provisioner.stop_node("node-2", record_outcome("parallel stop"));
   wait_for_outcomes(1);
@@ -56,6 +58,20 @@ TEST_F(CommandProvisionerTest, StopCancelsAStartThatHangs) {
   wait_for_outcomes(2);
 
   EXPECT_THAT(outcomes_, ElementsAre("parallel stop: ok", "stop: ok"));
+}
+
+TEST_F(CommandProvisionerTest, RunsNoQueuedCommandAfterThePermissionHasEnded) {
+  CommandProvisioner provisioner(loop_, {{"true"}, {"/nonexistent/stop"}});
+  provisioner.permit_operations_until(loop_.get_time() + 15ms);
+  provisioner.stop_node("node-1", record_outcome("first"));
+  provisioner.stop_node("node-2", record_outcome("second"));
+  loop_.run_for(1s);
+  provisioner.cancel_operations();
+
+  provisioner.permit_operations_until(TimePoint::max());
+  provisioner.start_node("node-3", record_outcome("third"));
+  wait_for_outcomes(2);
+  EXPECT_THAT(outcomes_, ElementsAre(HasSubstr("first: cannot run"), "third: ok"));
 }
 
 }  // namespace

@@ -46,11 +46,12 @@ std::vector<Metric> Controller::collect_metrics() const {
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
     metrics.push_back(make_gauge(name, help, value));
   };
-  const std::size_t scheduler_count = scheduler_ ? 1 : 0;
-  add_gauge("ipsecgw_controller_shards", "Shards that this controller runs.",
-            lease_manager_.get_held_leases().size() - scheduler_count);
-  add_gauge("ipsecgw_controller_is_scheduler", "1 if this controller runs the scheduler.",
-            scheduler_count);
+  const bool is_store_reachable = !lease_manager_.has_lost_store();
+  const std::size_t scheduler_count = scheduler_ && is_store_reachable ? 1 : 0;
+  add_gauge("ipsecgw_controller_shards", "Shards that this controller runs. 0 without the store.",
+            is_store_reachable ? lease_manager_.get_held_leases().size() - scheduler_count : 0);
+  add_gauge("ipsecgw_controller_is_scheduler",
+            "1 if this controller runs the scheduler and reaches the store.", scheduler_count);
   add_gauge("ipsecgw_scheduler_reservations",
             "Reservations of tunnels and of the sources of unfinished moves.",
             scheduler_ ? scheduler_->get_reservation_count() : 0);
@@ -65,9 +66,12 @@ std::vector<Metric> Controller::collect_metrics() const {
 }
 
 void Controller::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  revision_observer_(std::max(message.steering_subscription().revision(),
+                              message.node_status().directive_revision()));
   lease_manager_.handle_message(sender, message);
   shard_host_.handle_message(sender, message);
-  steering_publisher_.handle_message(sender, message);
+  // Front ends send IKE to each controller that answers them, and this one could not forward it.
+  if (!lease_manager_.is_isolated()) steering_publisher_.handle_message(sender, message);
   admin_client_.handle_message(sender, message);
   if (scheduler_) scheduler_->handle_message(sender, message);
   if (message.has_path_check_response()) {
@@ -79,7 +83,8 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
 void Controller::handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) {
   if (lease_index != scheduler_lease_index) return shard_host_.start_shard(lease_index, lease);
   log_info("running the scheduler at epoch {}", lease.epoch);
-  scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_);
+  scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_,
+                     deleted_tunnels_);
 }
 
 void Controller::handle_lease_lost(std::uint32_t lease_index) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "control_plane/controller/lease_manager.h"
+#include "control_plane/controller/member_contacts.h"
 #include "control_plane/controller/message_backlog.h"
 #include "control_plane/controller/recovery_meter.h"
 #include "control_plane/controller/steering_publisher.h"
@@ -23,6 +24,10 @@ class Controller final : private LeaseManager::Listener {
 
   [[nodiscard]] AdminClient& get_admin_client() { return admin_client_; }
   [[nodiscard]] std::vector<Metric> collect_metrics() const;
+  // observer gets each store revision that a front end or node says it has seen.
+  void set_revision_observer(std::function<void(Revision)> observer) {
+    revision_observer_ = std::move(observer);
+  }
 
  private:
   void handle_message(const Member& sender, const proto::ControlMessage& message);
@@ -37,10 +42,13 @@ class Controller final : private LeaseManager::Listener {
   ShardHost shard_host_;
   SteeringPublisher steering_publisher_;
   AdminClient admin_client_;
+  MemberContacts member_contacts_{context_, failure_timeout_};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
+  DeletedTunnels deleted_tunnels_{context_.loop, context_.state};
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,
                           std::bind_front(&Controller::handle_message, this)};
+  std::function<void(Revision)> revision_observer_ = [](Revision /*revision*/) {};
   CallbackScope scope_;
 };
 

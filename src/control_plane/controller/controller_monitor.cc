@@ -11,6 +11,7 @@ namespace {
 constexpr Duration store_check_interval = 200ms;
 // Longer than an election of the store's leader, and the client's retry after it.
 constexpr Duration store_check_timeout = 1s;
+constexpr Duration store_loss_timeout = 5s;
 // Longer than any timeout to which a silence is compared.
 constexpr Duration peer_retention = 1h;
 
@@ -32,10 +33,15 @@ void ControllerMonitor::handle_tick() {
   }
   expire_peers();
   if (is_store_reachable_) {
+    store_contact_time_ = current_time;
     send_heartbeat();
   } else {
     observation_start_time_ = current_time;
   }
+}
+
+bool ControllerMonitor::has_lost_store() const {
+  return liveness_.get_observed_time() - store_contact_time_ > store_loss_timeout;
 }
 
 void ControllerMonitor::handle_heartbeat(const IncarnationId& sender,

@@ -25,6 +25,8 @@ class ControllerMonitor {
   void handle_heartbeat(const IncarnationId& sender, const proto::ControllerHeartbeat& heartbeat);
 
   [[nodiscard]] bool is_store_reachable() const { return is_store_reachable_; }
+  // Whether the store has been unreachable for longer than an election of its leader takes.
+  [[nodiscard]] bool has_lost_store() const;
 
   // Returns for how long each controller has been connected. This one has Duration::max().
   [[nodiscard]] std::map<IncarnationId, Duration> get_connection_durations() const;
@@ -53,6 +55,7 @@ class ControllerMonitor {
   Duration observation_start_time_{};
   std::map<IncarnationId, Peer> peers_;
   bool is_store_reachable_ = true;
+  Duration store_contact_time_{};
   std::optional<Duration> store_check_start_time_;
   Timer store_check_timer_;
   CallbackScope scope_;

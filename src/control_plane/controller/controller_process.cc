@@ -12,6 +12,7 @@
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/blocking_call.h"
 #include "shared/common/field_reader.h"
+#include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
 #include "shared/crypto/master_key_file.h"
@@ -51,7 +52,8 @@ class ControllerProcess {
         master_key_(config.master_key),
         store_(create_etcd_store(loop_, random_,
                                  {config.store_endpoints, config.store_tls, config.member.name,
-                                  [] { restart_process("the store was replaced"); }})) {}
+                                  [] { restart_process("the store was replaced"); },
+                                  [this] { return reported_revision_; }})) {}
 
   Expected<void> run_until_signal() {
     Expected<void> status;
@@ -84,6 +86,18 @@ class ControllerProcess {
                                        config_.peer_address_rules, member.controllers.size()});
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
+    controller_->set_revision_observer([this](Revision revision) {
+      if (revision <= std::max(reported_revision_, state_.get_revision())) return;
+      reported_revision_ = revision;
+      store_->probe_watch([](bool /*is_synchronized*/) {});  // Before new writes close the gap.
+    });
+    const TimePoint connection_deadline =
+        loop_.get_time() + LivenessTimings(member.failure_timeout).reconnection_timeout;
+    context_->is_member_silent = [this, connection_deadline](const IncarnationId& id) {
+      return loop_.get_time() >= connection_deadline &&
+             !controller_->get_admin_client().get_liveness().is_live(id) &&
+             !transport_->may_be_reconnecting(id);
+    };
     authority_creator_.emplace(*context_);
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
     log_info("controller {controller} started as incarnation {incarnation}", member.name,
@@ -129,6 +143,7 @@ class ControllerProcess {
   AsioEventLoop loop_;
   MasterKey master_key_;
   ClusterState state_;
+  Revision reported_revision_ = 0;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Transport> transport_;
   std::optional<ControllerContext> context_;

@@ -1,5 +1,7 @@
 #include "control_plane/controller/lease_manager.h"
 
+#include <algorithm>
+
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/rendezvous_hash.h"
 
@@ -26,6 +28,7 @@ LeaseManager::LeaseManager(ControllerContext& context, const LeaseOptions& optio
       [this](std::uint32_t lease_index, const auto* /*previous*/, const auto* /*current*/) {
         if (held_leases_.erase(lease_index) > 0) {
           last_loss_time_ = context_.loop.get_time();
+          has_lost_lease_ = true;
           listener_.handle_lease_lost(lease_index);
         }
         if (!start_timer_.is_pending()) {
@@ -43,6 +46,7 @@ void LeaseManager::handle_message(const Member& sender, const proto::ControlMess
 
 void LeaseManager::handle_tick() {
   monitor_.handle_tick();
+  is_isolated_ = has_lost_lease_ && monitor_.is_store_reachable();
   if (!monitor_.is_store_reachable()) return;
   backoff_.remove_expired_entries(context_.loop.get_time());
   std::vector<IncarnationId> connected;
@@ -57,11 +61,12 @@ void LeaseManager::handle_tick() {
   const std::optional<Duration> takeover_timeout = get_takeover_timeout(connected.size());
 
   for (std::uint32_t index = 0; index <= scheduler_lease_index; ++index) {
-    if (pending_writes_.contains(index)) continue;
     const proto::LeaseRecord* lease = context_.state.leases.find_record(index);
     // An unheld lease counts as silent since this controller's start, which gives controllers that
     // start together the time to connect.
     const IncarnationId holder = lease ? to_incarnation_id(lease->holder()) : IncarnationId();
+    if (is_isolated_ && std::ranges::count(connected, holder) > 0) is_isolated_ = false;
+    if (pending_writes_.contains(index)) continue;
     if (holder == incarnation_) {
       const IncarnationId preferred = *select_by_rendezvous_hash(index, stable);
       if (preferred != holder && index != scheduler_lease_index) {

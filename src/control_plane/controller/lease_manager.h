@@ -34,6 +34,10 @@ class LeaseManager {
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
   [[nodiscard]] const std::set<std::uint32_t>& get_held_leases() const { return held_leases_; }
+  // If true, other controllers may have taken the held leases.
+  [[nodiscard]] bool has_lost_store() const { return monitor_.has_lost_store(); }
+  // Whether it has lost its leases, and is connected to none of the controllers that hold any.
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
 
  private:
   void handle_tick();
@@ -50,6 +54,8 @@ class LeaseManager {
   std::set<std::uint32_t> held_leases_;
   std::set<std::uint32_t> pending_writes_;
   std::optional<TimePoint> last_loss_time_;
+  bool has_lost_lease_ = false;
+  bool is_isolated_ = false;
   Timer tick_timer_;
   Timer start_timer_;
   Subscription subscription_;

@@ -25,6 +25,8 @@ void append_node(const ClusterState& state, const OwnerId& owner, proto::Steerin
   }
   proto::SteeringNode& node = *update.add_nodes();
   *node.mutable_owner() = to_proto(owner);
+  node.set_is_joining_or_draining(record->state() == proto::OWNER_STATE_JOINING ||
+                                  state.is_node_draining(record->node().name()));
   for (const proto::WorkerEndpoints& worker : record->node().workers()) {
     *node.add_link_endpoints() = worker.link();
   }
@@ -42,11 +44,11 @@ int append_network(const ClusterState& state, const std::string& group, Vni vni,
   return network->routes_size();
 }
 
-// Front ends have no clock for an extra rate, so it counts while it is set.
-std::uint64_t get_shared_packet_rate(const Stored<proto::TenantRecord>* tenant) {
+// Front ends have no clock for an extra rate, so it counts until it ends, as in admission.
+std::uint64_t get_shared_packet_rate(const Stored<proto::TenantRecord>* tenant, WallTime time) {
   if (tenant == nullptr) return 0;
   const TwoWayRate rate =
-      SharedCommitment::from_record(tenant->record).get_rate({}, WallTime::max());
+      SharedCommitment::from_record(tenant->record).get_rate(time, WallTime::max());
   return std::llround(std::max(rate.inbound.packets_per_second, rate.outbound.packets_per_second));
 }
 
@@ -56,7 +58,7 @@ std::string get_peer_address(const proto::SessionRecord* session) {
 
 // Returns the number of prefixes that it adds.
 int append_tunnel(const ClusterState& state, const std::string& group, TunnelIndex index,
-                  proto::SteeringUpdate& update) {
+                  WallTime time, proto::SteeringUpdate& update) {
   const proto::NetworkRecord* network = find_tunnel_network(state, index);
   if (network == nullptr || network->frontend_group() != group) {
     update.add_removed_tunnel_indexes(index);
@@ -74,7 +76,7 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   tunnel.set_outbound_committed_packets_per_second(
       to_proto(get_commitment(record).outbound).packets_per_second());
   tunnel.set_shared_packets_per_second(
-      get_shared_packet_rate(state.tenants.find_entry(record.tenant())));
+      get_shared_packet_rate(state.tenants.find_entry(record.tenant()), time));
   proto::TunnelTarget& target = *tunnel.mutable_target();
   target.set_tunnel_index(index);
   target.set_tunnel_uid(record.uid());
@@ -117,7 +119,29 @@ void SteeringPublisher::ChangeHistory<Key>::remove_changes_until(Revision revisi
 SteeringPublisher::SteeringPublisher(ControllerContext& context)
     : context_(context), update_timer_(context.loop), expiry_timer_(context.loop) {
   watch_tables();
-  expiry_timer_.start_periodic(stream_timeout, [this] { remove_expired_state(); });
+  expiry_timer_.start_periodic(stream_timeout, [this] {
+    remove_expired_state();
+    mark_ended_extra_rates();
+  });
+}
+
+void SteeringPublisher::mark_tenant_tunnels(const std::string& tenant) {
+  const auto& tunnels = context_.state.get_tunnels_by_name();
+  for (auto entry = tunnels.lower_bound({tenant, ""});
+       entry != tunnels.end() && entry->first.tenant == tenant; ++entry) {
+    mark_pending(tunnel_changes_, entry->second);
+  }
+}
+
+void SteeringPublisher::mark_ended_extra_rates() {
+  const WallTime time = context_.loop.get_wall_time();
+  const WallTime previous_time = std::exchange(extra_rate_check_time_, time);
+  for (const auto& [name, entry] : context_.state.tenants.get_entries()) {
+    if (entry.record.has_extra_rate() &&
+        get_shared_packet_rate(&entry, previous_time) != get_shared_packet_rate(&entry, time)) {
+      mark_tenant_tunnels(name);
+    }
+  }
 }
 
 void SteeringPublisher::remove_expired_state() {
@@ -150,16 +174,16 @@ void SteeringPublisher::watch_tables() {
     mark_pending(owner_changes_, owner);
     announce_failure(owner);
   });
-  const auto mark_tenant_tunnels =
-      [this, &tunnels = state.get_tunnels_by_name()](const std::string& tenant) {
-        for (auto entry = tunnels.lower_bound({tenant, ""});
-             entry != tunnels.end() && entry->first.tenant == tenant; ++entry) {
-          mark_pending(tunnel_changes_, entry->second);
-        }
-      };
+  watch_table(state.node_settings, [this](const std::string& name) {
+    for (const auto& [owner, entry] : context_.state.nodes.get_entries()) {
+      if (entry.record.node().name() == name) mark_pending(owner_changes_, owner);
+    }
+  });
   table_subscriptions_.push_back(state.tenants.add_listener(
-      [=](const std::string& tenant, const auto* previous, const auto* current) {
-        if (get_shared_packet_rate(previous) != get_shared_packet_rate(current))
+      [this](const std::string& tenant, const auto* previous, const auto* current) {
+        const WallTime time = context_.loop.get_wall_time();
+        if (get_shared_packet_rate(previous, extra_rate_check_time_) !=
+            get_shared_packet_rate(current, time))
           mark_tenant_tunnels(tenant);
       }));
   table_subscriptions_.push_back(
@@ -169,6 +193,11 @@ void SteeringPublisher::watch_tables() {
             previous->record.frontend_group() != current->record.frontend_group()) {
           mark_tenant_tunnels(current->record.tenant());
         }
+      }));
+  // The scheduler waits for a table of at least this record's revision.
+  table_subscriptions_.push_back(
+      state.retired_vnis.add_listener([this](Vni vni, const auto*, const auto* current) {
+        if (current != nullptr) mark_pending(network_changes_, vni);
       }));
   watch_table(state.tunnels, [this](TunnelIndex index) { mark_pending(tunnel_changes_, index); });
   // Only placements change often enough for other groups to notice the cost.
@@ -313,7 +342,7 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   consume_keys(stream.pending_vnis,
                [&](Vni vni) { return append_network(state, stream.group, vni, update); });
   consume_keys(stream.pending_tunnels, [&](TunnelIndex index) {
-    return append_tunnel(state, stream.group, index, update);
+    return append_tunnel(state, stream.group, index, context_.loop.get_wall_time(), update);
   });
   update.set_is_complete(!stream.has_pending_entries());
   return message;

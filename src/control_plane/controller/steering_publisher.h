@@ -65,6 +65,8 @@ class SteeringPublisher {
   template <typename Key>
   void mark_pending(ChangeHistory<Key>& history, const Key& key,
                     const std::string* group = nullptr);
+  void mark_tenant_tunnels(const std::string& tenant);
+  void mark_ended_extra_rates();
   void remove_expired_state();
   void schedule_updates();
 
@@ -84,6 +86,7 @@ class SteeringPublisher {
   ChangeHistory<TunnelIndex> tunnel_changes_{&Stream::pending_tunnels};
   Revision history_revision_ = context_.state.get_revision();
   Revision next_history_revision_ = history_revision_;
+  WallTime extra_rate_check_time_ = context_.loop.get_wall_time();
   std::vector<Subscription> table_subscriptions_;
   Timer update_timer_;
   Timer expiry_timer_;

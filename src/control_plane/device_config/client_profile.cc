@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/catalog/not_found_error.h"
+#include "control_plane/device_config/device_identities.h"
 #include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
 
@@ -46,7 +47,10 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
                       network_record.frontend_group());
   }
   ClientProfile profile{user, *endpoint, *group, authority->certificate()};
-  if (!uses_password) profile.certificate_id = ike::Identity::parse(user.certificate_id()).value();
+  if (!uses_password) {
+    ASSIGN_OR_RETURN(profile.certificate_id,
+                     parse_stored_identity("certificate_id", user.certificate_id()));
+  }
   absl::c_transform(endpoint->routes(), std::back_inserter(profile.routes), to_ip_prefix);
   if (profile.routes.empty()) profile.routes = ike::list_selector_prefixes(network_record);
   return profile;

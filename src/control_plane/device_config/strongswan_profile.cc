@@ -1,8 +1,5 @@
-#include <set>
-
 #include "control_plane/device_config/client_profile.h"
 #include "control_plane/device_config/swanctl_config.h"
-#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -24,7 +21,7 @@ constexpr std::string_view certificate_notice = R"(#   x509/{0}.pem: the user's 
 #   private/{0}.pem: its key
 #   x509ca/: one file for each of its authorities)";
 
-constexpr std::string_view sections_template = R"(    vips = {addresses}
+constexpr std::string_view sections_template = R"(    vips = 0.0.0.0, ::
     send_cert = always
     local {{
 {local_settings}    }}
@@ -51,10 +48,6 @@ std::string format_local_settings(const ClientProfile& profile) {
 
 Expected<std::string> render_strongswan_profile(const ClientProfile& profile) {
   const proto::UserRecord& user = profile.user;
-  std::set<std::string_view> addresses;
-  for (const proto::IpPrefix& pool : profile.endpoint.address_pools()) {
-    addresses.insert(to_ip_address(pool.address()).is_ipv4() ? "0.0.0.0" : "::");
-  }
   const std::string credential_notice =
       profile.certificate_id ? fmt::format(certificate_notice, user.name(), user.certificate_id())
                              : fmt::format(password_notice, "fqdn:" + user.name());
@@ -63,13 +56,15 @@ Expected<std::string> render_strongswan_profile(const ClientProfile& profile) {
                   fmt::arg("tenant", user.tenant()),
                   fmt::arg("credential_notice", credential_notice)),
       fmt::format(fmt::runtime(sections_template),
-                  fmt::arg("addresses", fmt::join(addresses, ", ")),
                   fmt::arg("local_settings", format_local_settings(profile)),
                   fmt::arg("gateway_id", profile.endpoint.gateway_id()))};
   proto::TunnelRecord tunnel = profile.endpoint.tunnel_template();
   tunnel.set_tenant(profile.endpoint.tenant());
   tunnel.set_name(profile.endpoint.name());
-  return render_swanctl_connection(tunnel, {.gateway_prefixes = profile.routes}, profile.group,
+  // The gateway narrows the address families and routes to those of the endpoint at each sign-in.
+  const std::vector all_addresses{IpPrefix::parse("0.0.0.0/0").value(),
+                                  IpPrefix::parse("::/0").value()};
+  return render_swanctl_connection(tunnel, {.gateway_prefixes = all_addresses}, profile.group,
                                    authentication);
 }
 

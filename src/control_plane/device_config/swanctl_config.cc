@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control_plane/device_config/device_identities.h"
 #include "control_plane/device_config/inside_address_notice.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/negotiation.h"
@@ -36,7 +37,7 @@ constexpr std::string_view swanctl_template =
         rekey_time = {child_lifetime}s
         life_time = {child_hard_lifetime}s
         start_action = start
-        close_action = start
+        close_action = {close_action}
         dpd_action = restart
       }}
     }}
@@ -46,12 +47,10 @@ constexpr std::string_view swanctl_template =
 
 constexpr std::string_view psk_template = R"(    local {{
       auth = psk
-      id = "{}"
-    }}
+{}    }}
     remote {{
       auth = psk
-      id = "{}"
-    }}
+{}    }}
 )";
 
 constexpr std::string_view secrets_template = R"(
@@ -70,8 +69,7 @@ constexpr std::string_view certificate_template = R"(    send_cert = always
 {}    }}
     remote {{
       auth = pubkey
-      id = "{}"
-{}    }}
+{}{}    }}
 )";
 
 constexpr std::string_view certificate_notice_template = R"(It needs these files in its directory:
@@ -87,30 +85,53 @@ std::string make_section_name(const proto::TunnelRecord& tunnel) {
   return name;
 }
 
-SwanctlAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel, ByteSpan psk) {
+// strongSwan reads the unspecified address as %any, and two addresses around '-' as a range.
+std::string format_literal_identity(const ike::Identity& identity) {
+  std::string text = identity.to_string();
+  if (text == "0.0.0.0" || text == "::") {
+    return fmt::format("{}:#{:02x}", identity.type == ike::IdentityType::ipv4 ? "ipv4" : "ipv6",
+                       fmt::join(identity.data, ""));
+  }
+  const std::size_t dash_index = text.find('-');
+  if (dash_index != std::string::npos && IpAddress::parse(text.substr(0, dash_index)))
+    return "fqdn:" + text;
+  return text;
+}
+
+// strongSwan's text form of a distinguished name has no escapes, and lacks many attribute types.
+std::string format_id_setting(const ike::Identity& identity) {
+  if (identity.type != ike::IdentityType::distinguished_name) {
+    return fmt::format("      id = \"{}\"\n", format_literal_identity(identity));
+  }
+  return fmt::format("      # {}\n      id = \"asn1dn:#{:02x}\"\n", identity.to_string(),
+                     fmt::join(identity.data, ""));
+}
+
+SwanctlAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel,
+                                                const TunnelIdentities& identities, ByteSpan psk) {
   return {"It contains the pre-shared key: keep it private.",
-          fmt::format(psk_template, tunnel.peer_id(), tunnel.gateway_id()),
+          fmt::format(psk_template, format_id_setting(identities.device),
+                      format_id_setting(identities.gateway)),
           fmt::format(secrets_template, make_section_name(tunnel), tunnel.gateway_id(),
                       fmt::join(psk, ""))};
 }
 
 SwanctlAuthentication format_certificate_authentication(const proto::TenantRecord& tenant,
-                                                        const proto::TunnelRecord& tunnel) {
-  const auto& uploaded_names = tenant.gateway_certificate().names();
-  const bool is_built_in = uploaded_names.empty();
+                                                        const proto::TunnelRecord& tunnel,
+                                                        const TunnelIdentities& identities) {
+  const bool is_built_in = tenant.gateway_certificate().names().empty();
   const std::string gateway_ca_notice =
       is_built_in
           ? fmt::format("x509ca/gateway-ca.pem: the output of `ipsecgw tenant gateway-ca {}`",
                         tenant.name())
           : "x509ca/: the root authority of the tenant's gateway_certificate";
   // The default identity is the certificate's subject, whose attributes peer_id may reorder.
-  const bool is_subject =
-      ike::Identity::parse(tunnel.peer_id()).value().type == ike::IdentityType::distinguished_name;
+  const bool is_subject = identities.device.type == ike::IdentityType::distinguished_name;
   const std::string name = make_section_name(tunnel);
   return {fmt::format(certificate_notice_template, name, tunnel.peer_id(), gateway_ca_notice),
           fmt::format(certificate_template, name,
-                      is_subject ? "" : fmt::format("      id = \"{}\"\n", tunnel.peer_id()),
-                      is_built_in ? tunnel.gateway_id() : uploaded_names[0],
+                      is_subject ? "" : format_id_setting(identities.device),
+                      format_id_setting(identities.gateway),
                       is_built_in ? "      cacerts = gateway-ca.pem\n" : "")};
 }
 
@@ -143,14 +164,15 @@ ike::EspPolicy make_device_esp_policy(const proto::TunnelRecord& tunnel) {
 
 }  // namespace
 
-std::string render_swanctl_config(const proto::TenantRecord& tenant,
-                                  const proto::TunnelRecord& tunnel,
-                                  const ike::TunnelSelectors& selectors,
-                                  const proto::FrontendGroupRecord& group, ByteSpan psk) {
-  return render_swanctl_connection(tunnel, selectors, group,
-                                   tunnel.uses_certificates()
-                                       ? format_certificate_authentication(tenant, tunnel)
-                                       : format_psk_authentication(tunnel, psk));
+Expected<std::string> render_swanctl_config(const proto::TenantRecord& tenant,
+                                            const proto::TunnelRecord& tunnel,
+                                            const ike::TunnelSelectors& selectors,
+                                            const proto::FrontendGroupRecord& group, ByteSpan psk) {
+  ASSIGN_OR_RETURN(const auto identities, TunnelIdentities::create(tenant, tunnel));
+  return render_swanctl_connection(
+      tunnel, selectors, group,
+      tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel, identities)
+                                 : format_psk_authentication(tunnel, identities, psk));
 }
 
 std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
@@ -158,6 +180,9 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
                                       const proto::FrontendGroupRecord& group,
                                       const SwanctlAuthentication& authentication) {
   const bool is_laptop = tunnel.remote_prefixes().empty();
+  // A laptop that reopened a session which max_sessions has ended would end the next one. A gateway
+  // that initiates replaces the SAs that it closes, so the device would add duplicates.
+  const bool reopens_closed_sa = !is_laptop && tunnel.peer_address().empty();
   std::vector<std::string> device_prefixes;
   std::ranges::transform(selectors.device_prefixes, std::back_inserter(device_prefixes),
                          &IpPrefix::to_string);
@@ -177,6 +202,7 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
       fmt::arg("child_lifetime", tunnel.child_lifetime_seconds()),
       fmt::arg("child_hard_lifetime",
                tunnel.child_lifetime_seconds() + get_rekey_margin(tunnel.child_lifetime_seconds())),
+      fmt::arg("close_action", reopens_closed_sa ? "start" : "none"),
       fmt::arg("mobike", is_laptop ? "yes" : "no"), fmt::arg("notice", authentication.notice),
       fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),

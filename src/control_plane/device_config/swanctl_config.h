@@ -13,11 +13,11 @@ namespace ipsecgw {
 
 // Returns a complete swanctl.conf that connects when it is loaded. It contains psk, or names the
 // files of the certificates.
-[[nodiscard]] std::string render_swanctl_config(const proto::TenantRecord& tenant,
-                                                const proto::TunnelRecord& tunnel,
-                                                const ike::TunnelSelectors& selectors,
-                                                const proto::FrontendGroupRecord& group,
-                                                ByteSpan psk);
+[[nodiscard]] Expected<std::string> render_swanctl_config(const proto::TenantRecord& tenant,
+                                                          const proto::TunnelRecord& tunnel,
+                                                          const ike::TunnelSelectors& selectors,
+                                                          const proto::FrontendGroupRecord& group,
+                                                          ByteSpan psk);
 
 // The parts of a swanctl.conf that depend on the method.
 struct SwanctlAuthentication {

@@ -1,4 +1,5 @@
 // CREATE_CHILD_SA for children, with the collision rules of RFC 7296, sections 2.8.1 and 2.25.
+#include "control_plane/ike/child_merge.h"
 #include "control_plane/ike/child_negotiation.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/limits.h"
@@ -44,8 +45,9 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
 
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
-  const ChildConstraints constraints{Role::initiator, sa.chain_id, task.child_offer.selectors,
-                                     task.key_share.group, task.rekeyed_child_id};
+  const ChildConstraints constraints{
+      Role::initiator,      sa.chain_id,           task.child_offer.selectors,
+      task.key_share.group, task.rekeyed_child_id, task.child_offer.is_merge};
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, response));
   KeyShare share = task.key_share;
   share.group = terms.selection.suite.group;  // The peer may have declined PFS.
@@ -74,17 +76,13 @@ void complete_rekey(Transition& transition, const CreateChildTask& task, const N
   report_child(transition, EventKind::child_rekeyed, Side::local, new_child);
 }
 
-bool has_covering_child(const SessionState& state, ChainId chain_id,
-                        const ChildSelectors& selectors) {
-  return std::ranges::any_of(state.children, [&](const auto& child) {
-    return child.chain_id == chain_id && child.lifecycle.is_established() &&
-           child.selectors.contains(selectors);
-  });
-}
-
-void plan_child(Transition& transition, PlannedChild planned) {
-  if (has_covering_child(transition.state, planned.chain_id, planned.selectors)) return;
-  transition.state.planned_children.push_back(std::move(planned));
+// Otherwise they would cross the peer's own requests, and the duplicates would fill the IKE SA.
+void postpone_optional_plans(Transition& transition, ChainId chain_id) {
+  for (PlannedChild& planned : transition.state.planned_children) {
+    if (planned.chain_id == chain_id && planned.is_optional && !planned.is_merge) {
+      planned.start_time = transition.context.wall_time + PlannedChild::peer_request_timeout;
+    }
+  }
 }
 
 void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Failure failure) {
@@ -97,7 +95,7 @@ void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Fai
   if (type == NotifyType::child_sa_not_found ||
       (child.is_discarded() && type != NotifyType::temporary_failure)) {
     transition.begin_deletion(child, "it cannot be rekeyed, so a new child replaces it");
-    plan_child(transition, {child.chain_id, child.selectors, immediate_time});
+    transition.state.plan_child({child.chain_id, child.selectors, immediate_time});
   } else if (!transition.reschedule_rekey(child.lifecycle, failure)) {
     transition.begin_deletion(child, "its lifetime ended and the peer refused to rekey it");
     // A handshake can create a child where CREATE_CHILD_SA cannot (section 2.8).
@@ -108,9 +106,13 @@ void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Fai
 void handle_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                     const Failure& failure) {
   if (task.rekeyed_child_id == 0) {
+    const ChildOffer& offer = task.child_offer;
+    if (offer.is_optional && failure.notify.type == NotifyType::ts_unacceptable) return;
     transition.report_failure(Side::local, failure);
-    plan_child(transition,
-               {sa.chain_id, task.child_offer.selectors, transition.choose_retry_time(failure)});
+    if (offer.is_optional && failure.notify.type != NotifyType::temporary_failure) return;
+    transition.state.plan_child({sa.chain_id, offer.selectors,
+                                 transition.choose_retry_time(failure), offer.is_optional,
+                                 offer.is_merge});
     return;
   }
   // If the peer has rekeyed or deleted the child meanwhile, the failure is expected.
@@ -134,17 +136,26 @@ bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateC
 
 }  // namespace
 
-void start_child_creation(Transition& transition, IkeSa& sa, ChildSelectors selectors) {
-  selectors = selectors.narrow_to(get_policy_selectors(transition.policy));
-  if (selectors.is_empty() || has_covering_child(transition.state, sa.chain_id, selectors)) return;
-  send_child_request(transition, sa, {allocate_inbound_spi(transition), std::move(selectors)},
-                     nullptr, choose_group(transition.policy.esp.groups, sa.keys.suite.group),
-                     /*retry_count=*/0);
+void start_child_creation(Transition& transition, IkeSa& sa, const PlannedChild& planned) {
+  ChildSelectors selectors = planned.selectors.narrow_to(get_policy_selectors(transition.policy));
+  if (selectors.is_empty() || (planned.is_optional && transition.state.omits_optional_requests))
+    return;
+  selectors = plan_excess_selectors(transition.state,
+                                    {sa.chain_id, selectors, immediate_time, planned.is_optional});
+  if (!planned.is_merge && transition.state.has_covering_child(sa.chain_id, selectors)) return;
+  send_child_request(
+      transition, sa,
+      {allocate_inbound_spi(transition), std::move(selectors), planned.is_optional,
+       planned.is_merge},
+      nullptr,
+      choose_group(transition.policy.esp.groups,
+                   planned.group != DhGroup::none ? planned.group : sa.keys.suite.group),
+      /*retry_count=*/0);
 }
 
 // The request has the negotiated selectors, because a peer that narrowed may refuse wider ones.
 void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child) {
-  ChildSelectors selectors = child.selectors.narrow_to(get_policy_selectors(transition.policy));
+  ChildSelectors selectors = get_rekey_selectors(transition.policy, child);
   if (selectors.is_empty()) {
     transition.begin_deletion(child, std::string(excluded_selectors_reason));
     return;
@@ -163,11 +174,19 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
   ChildConstraints constraints{Role::responder, sa.chain_id,
                                get_policy_selectors(transition.policy), request.key_exchange.group};
   if (old_child != nullptr) {
-    constraints.allowed_selectors = old_child->selectors.narrow_to(constraints.allowed_selectors);
+    constraints.allowed_selectors = get_rekey_selectors(transition.policy, *old_child);
     constraints.rekeyed_child_id = old_child->id;
   }
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
-  const KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
+  if (old_child == nullptr)
+    RETURN_IF_ERROR(check_duplicate_child(transition, sa.chain_id, terms.selectors));
+  KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
+  auto* task = sa.find_task<CreateChildTask>();
+  const bool is_collision =
+      old_child != nullptr && task != nullptr && task->rekeyed_child_id == old_child->id;
+  // Libreswan abandons its own rekey in a collision, so that one must have the lowest nonce.
+  constexpr std::size_t zero_prefix_size = 4;
+  if (is_collision) share.nonce.insert(share.nonce.begin(), zero_prefix_size, 0);
   ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::responder, request));
 
   const ChildSa& child =
@@ -178,10 +197,9 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
   if (old_child != nullptr) {
     transition.mark_replaced(old_child->lifecycle);
     old_child->successor_id = child.id;
-    auto* task = sa.find_task<CreateChildTask>();
-    if (task != nullptr && task->rekeyed_child_id == old_child->id) {
-      task->collision_nonce = agreement.nonces.get_lowest();
-    }
+    if (is_collision) task->collision_nonce = agreement.nonces.get_lowest();
+  } else {
+    postpone_optional_plans(transition, sa.chain_id);
   }
   Payloads response;
   share.add_to_payloads(response);
@@ -206,9 +224,17 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
   } else if (!child) {
     delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
     handle_failure(transition, sa, task, child.error());
+    if (child.error().notify.type == NotifyType::no_additional_sas)
+      plan_merge(transition, sa.chain_id);
   } else if (task.rekeyed_child_id == 0) {
     report_child(transition, EventKind::child_created, Side::local, **child);
-    plan_remaining_children(transition, task.child_offer.selectors, **child);
+    if (task.child_offer.is_merge) return complete_merge(transition, **child);
+    plan_remaining_children(transition, task.child_offer, **child);
+    // A peer with the same limits still has room for the merged child.
+    if (!check_child_limits(transition, {Role::initiator, sa.chain_id}, (*child)->selectors,
+                            /*new_child_count=*/2)) {
+      plan_merge(transition, sa.chain_id);
+    }
   } else {
     complete_rekey(transition, task, {task.key_share.nonce, response.payloads.nonce}, **child);
   }

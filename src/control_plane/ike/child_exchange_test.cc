@@ -270,5 +270,24 @@ TEST_F(ChildExchangeTest, SoftLimitKeepsTheRetryDelayAndHardLimitClosesTheIkeSa)
   EXPECT_TRUE(peer.session.is_empty());
 }
 
+TEST(ChildCollisionTest, RekeyThatThePeerHasAnsweredSurvives) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SessionPair pair(seed);
+    pair.peer.fails_over_before_each_message = false;
+    pair.connect_peer();
+    const SaId old_id = pair.gateway.get_outbound_children().at(0).sa_id();
+    const Session idle_session = pair.peer.session;
+    pair.gateway.start_child_rekey();
+    pair.peer.start_child_rekey();
+    pair.deliver_from(pair.peer);
+    pair.peer.session = idle_session;  // Libreswan abandons its own rekey.
+
+    pair.run_for(10s);
+
+    EXPECT_TRUE(pair.can_carry_traffic()) << "seed " << seed;
+    EXPECT_NE(pair.gateway.get_outbound_children().at(0).sa_id(), old_id) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace ipsecgw::ike

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "control_plane/ike/child_merge.h"
 #include "control_plane/ike/limits.h"
+#include "control_plane/ike/selector_partition.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -40,28 +42,16 @@ Negotiated<ChildSelectors> negotiate_selectors(const ChildConstraints& constrain
   return narrowed;
 }
 
-Negotiated<void> check_child_limits(const SessionState& state, const ChildConstraints& constraints,
-                                    const ChildSelectors& selectors) {
-  std::size_t child_count = 1;
-  std::size_t selector_count = selectors.get_count();
-  // In a collision, the successor of the rekeyed child stands in for it. Successors come later.
-  SaId exempt_id = constraints.rekeyed_child_id;
-  for (const ChildSa& child : state.children) {
-    if (child.id == exempt_id) {
-      exempt_id = child.successor_id;
-    } else if (child.chain_id == constraints.chain_id && child.lifecycle.is_established()) {
-      ++child_count;
-      selector_count += child.selectors.get_count();
-    }
-  }
-  if (child_count > max_established_child_count ||
-      selector_count > max_established_selector_count) {
-    return make_failure(NotifyType::no_additional_sas,
-                        "the IKE SA would have {} children with {} selectors; allowed {} with {}",
-                        child_count, selector_count, max_established_child_count,
-                        max_established_selector_count);
-  }
-  return {};
+// A device that recreates its children asks for all selectors each time, so each response has the
+// first part that no child covers.
+void omit_excess_selectors(const SessionState& state, ChainId chain_id, ChildTerms& terms) {
+  std::vector<ChildSelectors> parts = partition_selectors(terms.selectors);
+  if (parts.size() == 1) return;
+  std::stable_partition(parts.begin(), parts.end(), [&](const ChildSelectors& part) {
+    return !state.has_covering_child(chain_id, part);
+  });
+  terms.selectors = parts.front();
+  terms.omitted_selectors.assign(parts.begin() + 1, parts.end());
 }
 
 bool is_inbound_spi_used(const SessionState& state, Spi spi) {
@@ -73,6 +63,19 @@ bool is_inbound_spi_used(const SessionState& state, Spi spi) {
 
 ChildSelectors get_policy_selectors(const Policy& policy) {
   return ChildSelectors::from_prefixes(policy.local_prefixes, policy.remote_prefixes);
+}
+
+ChildSelectors get_rekey_selectors(const Policy& policy, const ChildSa& child) {
+  const ChildSelectors narrowed = child.selectors.narrow_to(get_policy_selectors(policy));
+  if (policy.keeps_excluded_children) return narrowed.is_empty() ? child.selectors : narrowed;
+  // Libreswan refuses a part of a selector (RFC 7296, section 2.9.2). Session::get_children()
+  // narrows it.
+  ChildSelectors selectors = child.selectors;
+  std::erase_if(selectors.local,
+                [&](const auto& selector) { return !overlaps_any(selector, narrowed.local); });
+  std::erase_if(selectors.remote,
+                [&](const auto& selector) { return !overlaps_any(selector, narrowed.remote); });
+  return selectors;
 }
 
 // Rotation delays the reuse of an SPI, so a late packet of a deleted child matches no other.
@@ -91,6 +94,14 @@ Spi allocate_inbound_spi(Transition& transition) {
   return spi;
 }
 
+ChildSelectors plan_excess_selectors(SessionState& state, const PlannedChild& planned) {
+  const std::vector<ChildSelectors> parts = partition_selectors(planned.selectors);
+  for (const ChildSelectors& part : std::span(parts).subspan(1)) {
+    state.plan_child({planned.chain_id, part, immediate_time, planned.is_optional});
+  }
+  return parts.front();
+}
+
 void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
                      std::optional<DhGroup> offered_group, Payloads& request) {
   request.proposals = make_child_proposals(policy, offer.inbound_spi, offered_group);
@@ -98,6 +109,33 @@ void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
   request.responder_selectors = offer.selectors.remote;
   // The responder may narrow the selectors to ports (RFC 4301, section 7.3).
   request.notifies.push_back({NotifyType::non_first_fragments_also});
+}
+
+Negotiated<void> check_child_limits(const Transition& transition,
+                                    const ChildConstraints& constraints,
+                                    const ChildSelectors& selectors, std::size_t new_child_count) {
+  std::size_t child_count = new_child_count;
+  std::size_t selector_count = new_child_count * selectors.get_count();
+  // In a collision, the successor of the rekeyed child stands in for it. Successors come later.
+  SaId exempt_id = constraints.rekeyed_child_id;
+  for (const ChildSa& child : transition.state.children) {
+    if (child.id == exempt_id) {
+      exempt_id = child.successor_id;
+    } else if (child.chain_id == constraints.chain_id && child.lifecycle.is_established() &&
+               !(constraints.is_merge &&
+                 is_replaced_by_merge(transition.policy, child, selectors))) {
+      ++child_count;
+      selector_count += child.selectors.get_count();
+    }
+  }
+  if (child_count > max_established_child_count ||
+      selector_count > max_established_selector_count) {
+    return make_failure(NotifyType::no_additional_sas,
+                        "the IKE SA would have {} children with {} selectors; allowed {} with {}",
+                        child_count, selector_count, max_established_child_count,
+                        max_established_selector_count);
+  }
+  return {};
 }
 
 Negotiated<ChildTerms> negotiate_child(const Transition& transition,
@@ -110,7 +148,11 @@ Negotiated<ChildTerms> negotiate_child(const Transition& transition,
                    select_child_proposal(transition.policy.esp, peer_payloads.proposals,
                                          constraints.offered_group));
   ASSIGN_OR_RETURN(terms.selectors, negotiate_selectors(constraints, peer_payloads));
-  RETURN_IF_ERROR(check_child_limits(transition.state, constraints, terms.selectors));
+  if (constraints.local_role == Role::responder && constraints.rekeyed_child_id == 0) {
+    omit_excess_selectors(transition.state, constraints.chain_id, terms);
+  }
+  RETURN_IF_ERROR(
+      check_child_limits(transition, constraints, terms.selectors, /*new_child_count=*/1));
   return terms;
 }
 
@@ -126,6 +168,12 @@ void add_child_answer(const ChildTerms& terms, Spi inbound_spi, Payloads& respon
 
 ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
                    Spi inbound_spi, const KeyAgreement& agreement) {
+  // The delay lets the peer request them itself.
+  for (const ChildSelectors& selectors : terms.omitted_selectors) {
+    if (!transition.state.has_room_for_plan()) break;
+    transition.state.plan_child(
+        {sa.chain_id, selectors, transition.choose_retry_time({{NotifyType::temporary_failure}})});
+  }
   const EspSuite& suite = terms.selection.suite;
   return transition.state.children.emplace_back(
       ChildSa{.id = generate_nonzero_id(transition.context.random),

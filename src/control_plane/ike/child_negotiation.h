@@ -10,7 +10,8 @@ namespace ipsecgw::ike {
 struct ChildTerms {
   Selection<EspSuite> selection;
   ChildSelectors selectors;
-  bool accepts_later_fragments = false;  // The peer sent NON_FIRST_FRAGMENTS_ALSO.
+  bool accepts_later_fragments = false;           // The peer sent NON_FIRST_FRAGMENTS_ALSO.
+  std::vector<ChildSelectors> omitted_selectors;  // The response has no room for them.
 };
 
 // What the local end brings to the negotiation of one child.
@@ -21,17 +22,30 @@ struct ChildConstraints {
   // The group of the request's KE payload, or none. nullopt in IKE_AUTH, which ignores groups.
   std::optional<DhGroup> offered_group;
   SaId rekeyed_child_id = 0;
+  bool is_merge = false;
 };
 
 inline constexpr std::string_view excluded_selectors_reason =
     "the tunnel's prefixes no longer include its selectors";
 
 [[nodiscard]] ChildSelectors get_policy_selectors(const Policy& policy);
+// The selectors for a successor of child. They are empty if policy no longer allows child.
+[[nodiscard]] ChildSelectors get_rekey_selectors(const Policy& policy, const ChildSa& child);
 [[nodiscard]] Spi allocate_inbound_spi(Transition& transition);
+
+// Returns the part of planned that one request has room for, and plans children for the rest.
+[[nodiscard]] ChildSelectors plan_excess_selectors(SessionState& state,
+                                                   const PlannedChild& planned);
 
 // Sets the SA and TS payloads of request. offered_group is as in ChildConstraints.
 void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
                      std::optional<DhGroup> offered_group, Payloads& request);
+
+// Fails if the chain has no room for new_child_count children with selectors.
+[[nodiscard]] Negotiated<void> check_child_limits(const Transition& transition,
+                                                  const ChildConstraints& constraints,
+                                                  const ChildSelectors& selectors,
+                                                  std::size_t new_child_count);
 
 // Selects from the peer's request, or checks the peer's response.
 [[nodiscard]] Negotiated<ChildTerms> negotiate_child(const Transition& transition,
@@ -41,7 +55,7 @@ void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
 // Sets the SA and TS payloads of response.
 void add_child_answer(const ChildTerms& terms, Spi inbound_spi, Payloads& response);
 
-// Adds an established child to the chain of sa.
+// Adds an established child to the chain of sa, and plans those for omitted_selectors.
 ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
                    Spi inbound_spi, const KeyAgreement& agreement);
 

@@ -24,11 +24,11 @@ struct TrustPolicy {
 // Returns the subject alternative names, and then the subject unless it is empty.
 [[nodiscard]] std::vector<Identity> list_identities(const crypto::Certificate& certificate);
 
-// Whether one of texts, each of which Identity::parse() accepts, matches identity.
+// Whether one of texts matches identity.
 [[nodiscard]] bool contains_identity(const auto& texts, const Identity& identity) {
   const std::string lookup_key = identity.get_lookup_key();
   return std::any_of(texts.begin(), texts.end(), [&](const std::string& text) {
-    return Identity::parse(text).value().get_lookup_key() == lookup_key;
+    return Identity::parse(text).map(&Identity::get_lookup_key) == lookup_key;
   });
 }
 

@@ -1,5 +1,6 @@
 #include "control_plane/ike/dispatch.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "control_plane/ike/exchanges.h"
@@ -9,6 +10,20 @@
 
 namespace ipsecgw::ike {
 namespace {
+
+// The first message that decrypts selects one of the SA's two materials.
+Expected<PayloadChain> decrypt_peer_message(Transition& transition, IkeSa& sa, ByteSpan message) {
+  Expected<PayloadChain> content = decrypt_message(sa.keys, message);
+  if (sa.keys.alternative_material.empty()) return content;
+  if (!content) {
+    IkeSaKeys keys = sa.keys.make_alternative_keys();
+    ASSIGN_OR_RETURN(content, decrypt_message(keys, message));
+    sa.keys = std::move(keys);
+  }
+  sa.keys.alternative_material = {};
+  transition.effects.must_store = true;
+  return content;
+}
 
 // With a window of one, a new request proves that the peer received all earlier responses.
 void confirm_children(Transition& transition, const IkeSa& sa) {
@@ -41,8 +56,11 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
       (sa.uses_mobike ? parse_payloads(chain).map(is_path_test).value_or(false)
                       : chain.first_type == PayloadType::none && chain.bytes.empty());
   transition.restart_liveness_timer(sa);
-  transition.effects.has_new_peer_request = true;
   confirm_children(transition, sa);
+  transition.effects.has_new_peer_request =
+      std::ranges::none_of(transition.state.children, [&](const ChildSa& child) {
+        return child.chain_id != sa.chain_id && transition.state.is_outbound_enabled(child);
+      });
   if (!is_liveness_check) {
     transition.effects.must_store = true;
     // With MOBIKE, only UPDATE_SA_ADDRESSES selects a path (RFC 4555, section 3.5).
@@ -58,7 +76,11 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   sa.is_last_response_for_liveness = is_liveness_check;
   transition.send_response(sa, header.exchange_type, header.message_id, *response, path);
   // After a restore, a liveness check that was answered but not stored can be replayed.
-  if (is_liveness_check && !sa.uses_mobike) probe_path(transition, sa, path);
+  if (sa.uses_mobike ? sa.announced_path == path : is_liveness_check) {
+    probe_path(transition, sa, path);
+  } else if (is_liveness_check && response->find_notify(NotifyType::cookie2) == nullptr) {
+    probe_unannounced_path(transition, sa, path);
+  }
 }
 
 // Any message ID from next_peer_message_id up is accepted, because the IDs of liveness checks are
@@ -68,7 +90,7 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
   if (sa.lifecycle.phase == SaPhase::connecting) {
     return make_error(ErrorCode::failed_precondition, "the IKE SA is not authenticated yet");
   }
-  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_peer_message(transition, sa, datagram.payload));
   if (std::uint64_t{header.message_id} + 1 == sa.next_peer_message_id) {
     // One response answers all fragments of a retransmission (RFC 7383, section 2.6.1).
     const auto fragment = find_fragment_position(datagram.payload);
@@ -110,6 +132,9 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
   if (payloads->find_notify(NotifyType::invalid_syntax) != nullptr) {
     transition.report_failure(Side::local,
                               {{NotifyType::invalid_syntax}, "the peer refused a request"});
+    const auto* task = std::get_if<CreateChildTask>(&request.task);
+    if (task != nullptr && task->child_offer.is_optional)
+      transition.state.omits_optional_requests = true;
     close_ike_sa(transition, sa, "the peer answered with INVALID_SYNTAX");
     return;
   }
@@ -141,7 +166,7 @@ Expected<void> dispatch_response(Transition& transition, IkeSa& sa, const Header
     handle_sa_init_response(transition, sa, header, datagram);
     return {};
   }
-  ASSIGN_OR_RETURN(PayloadChain content, decrypt_message(sa.keys, datagram.payload));
+  ASSIGN_OR_RETURN(PayloadChain content, decrypt_peer_message(transition, sa, datagram.payload));
   adapt_max_message_size(datagram.payload, sa.max_message_size);
   ASSIGN_OR_RETURN(const auto chain,
                    sa.response_fragments.add_datagram(datagram.payload, std::move(content),

@@ -157,7 +157,7 @@ void HalfOpenSa::adapt_to_fragment(ByteSpan authenticated_fragment) {
   adapt_max_message_size(authenticated_fragment, max_message_size_);
 }
 
-bool HalfOpenSa::insert_cookie(const CookieRule& rule) {
+std::vector<Bytes> HalfOpenSa::list_alternative_requests(const CookieRule& rule) const {
   constexpr std::size_t next_payload_offset = 16;
   constexpr std::size_t length_offset = 24;
   const Bytes& original = transcript_.request;
@@ -165,17 +165,29 @@ bool HalfOpenSa::insert_cookie(const CookieRule& rule) {
   const SaInitRequest request{.datagram = {sa_init_path_},
                               .initiator_spi = header.initiator_spi,
                               .payloads = parse_plain_message(original).value()};
-  if (request.payloads.find_notify(NotifyType::cookie) != nullptr) return false;
-
-  // The cookie comes first, and the other payloads are unchanged (RFC 7296, section 2.6).
-  Bytes message = encode_plain_message(
-      header,
-      {.notifies = {{NotifyType::cookie, compute_cookie(rule.secret, rule.wall_time, request)}}});
-  message[Header::size] = original[next_payload_offset];
-  std::copy(original.begin() + Header::size, original.end(), std::back_inserter(message));
-  write_big_endian(&message[length_offset], static_cast<std::uint32_t>(message.size()));
-  transcript_.request = std::move(message);
-  return true;
+  // A cookie comes first, and the other payloads are unchanged (RFC 7296, section 2.6).
+  std::uint8_t first_type = original[next_payload_offset];
+  ByteSpan other_payloads = ByteSpan(original).subspan(Header::size);
+  if (request.payloads.find_notify(NotifyType::cookie) != nullptr) {
+    first_type = other_payloads[0];
+    other_payloads = other_payloads.subspan(read_big_endian<std::uint16_t>(&other_payloads[2]));
+  }
+  std::vector<Bytes> requests;
+  for (const int period_offset : {0, -1, 1}) {
+    const WallTime wall_time = rule.wall_time + period_offset * cookie_period;
+    Bytes message = encode_plain_message(
+        header,
+        {.notifies = {{NotifyType::cookie, compute_cookie(rule.secret, wall_time, request)}}});
+    message[Header::size] = first_type;
+    std::ranges::copy(other_payloads, std::back_inserter(message));
+    write_big_endian(&message[length_offset], static_cast<std::uint32_t>(message.size()));
+    // The first payload of a request with a misplaced cookie may be one that it needs.
+    const auto payloads = parse_plain_message(message);
+    if (message != original && payloads && payloads->proposals == request.payloads.proposals) {
+      requests.push_back(std::move(message));
+    }
+  }
+  return requests;
 }
 
 bool HalfOpenSa::is_retransmitted_request(ByteSpan message) const {

@@ -73,9 +73,12 @@ class HalfOpenSa {
   // The IKE_SA_INIT response. Send it again if is_retransmitted_request().
   [[nodiscard]] const Bytes& get_response() const { return transcript_.response; }
   [[nodiscard]] bool is_retransmitted_request(ByteSpan message) const;
-  // Makes the transcript that of a peer which repeated its request with the cookie of rule.
-  // Returns false, and changes nothing, if the request already has a cookie.
-  [[nodiscard]] bool insert_cookie(const CookieRule& rule);
+  // A peer signs the last request that it sent, which has the latest cookie that any controller
+  // gave it. Returns the request with each other cookie that rule gives within one minute of its
+  // time.
+  [[nodiscard]] std::vector<Bytes> list_alternative_requests(const CookieRule& rule) const;
+  // request is a result of list_alternative_requests().
+  void set_signed_request(Bytes request) { transcript_.request = std::move(request); }
 
   // Fails unless message is a well-formed IKE_AUTH request under this SA's keys. Drop it then.
   [[nodiscard]] Expected<AuthRequest> read_auth_request(ByteSpan message) const;

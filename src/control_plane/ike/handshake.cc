@@ -86,7 +86,8 @@ bool retry_sa_init(Transition& transition, IkeSa& sa, const Payloads& response) 
 // Returns the selectors of the first child, and plans the others.
 ChildSelectors plan_children(Transition& transition, ChainId chain_id) {
   ChildSelectors all = get_policy_selectors(transition.policy);
-  if (!transition.policy.creates_child_per_prefix_pair) return all;
+  if (!transition.policy.creates_child_per_prefix_pair)
+    return plan_excess_selectors(transition.state, {chain_id, all});
   for (std::size_t index = 1; index < all.local.size() * all.remote.size(); ++index) {
     const ChildSelectors pair{{all.local[index / all.remote.size()]},
                               {all.remote[index % all.remote.size()]}};
@@ -148,7 +149,7 @@ Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, con
     return make_unexpected(terms.error());
   }
   add_first_child(transition, sa, *terms, offer.inbound_spi, task.transcript.nonces);
-  plan_remaining_children(transition, offer.selectors, transition.state.children.back());
+  plan_remaining_children(transition, offer, transition.state.children.back());
   return {};
 }
 

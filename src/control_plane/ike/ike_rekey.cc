@@ -34,6 +34,9 @@ IkeSa& add_successor(Transition& transition, const IkeSa& old_sa,
   IkeSa& sa = transition.add_ike_sa(old_sa.chain_id, std::move(keys), old_sa.path,
                                     old_sa.uses_encapsulation);
   sa.unverified_path = old_sa.unverified_path;
+  sa.announced_path = old_sa.announced_path;
+  sa.announced_path_retry_count = old_sa.announced_path_retry_count;
+  sa.followed_esp_source = old_sa.followed_esp_source;
   sa.uses_mobike = old_sa.uses_mobike;
   sa.max_message_size = old_sa.max_message_size;
   sa.peer_certificates = old_sa.peer_certificates;

@@ -52,6 +52,25 @@ TEST_F(IkeRekeyTest, ChangesSuiteAndGroupWhenThePeersPolicyChanged) {
             "aes128-sha384-prfsha512-modp2048");
 }
 
+TEST_F(IkeRekeyTest, AfterAChangeOfThePrfBothFormsOfARequestTakeEachOfTwoFrontends) {
+  connect_peer();
+  peer.policy.ike.prfs = {Prf::hmac_sha512};
+  peer.start_ike_rekey();
+  run_until_idle();
+
+  gateway.run_step(&Session::check_liveness);
+  for (const Duration timeout : {1s, 2s, 4s}) {
+    advance_clocks(timeout);
+    gateway.run_due_timeout();
+  }
+
+  std::set<std::pair<Bytes, unsigned>> forms_and_frontends;
+  for (const Datagram& datagram : gateway.output_queue) {
+    forms_and_frontends.emplace(datagram.payload, datagram.transmission_index % 2);
+  }
+  EXPECT_THAT(forms_and_frontends, SizeIs(4));
+}
+
 TEST_F(IkeRekeyTest, RekeysKeepTheCipherAlthoughTheResponderPrefersAnother) {
   peer.policy.ike.ciphers = peer.policy.esp.ciphers = {Cipher::aes_128_gcm, Cipher::aes_256_gcm};
   connect_peer();

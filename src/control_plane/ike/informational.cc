@@ -1,5 +1,6 @@
 // INFORMATIONAL exchanges: deletion (RFC 7296, section 1.4.1) and liveness checks (section 2.4).
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/policy_enforcement.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -69,6 +70,7 @@ Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads&
     if (child->lifecycle.is_established() && !reinstate_predecessor(transition.state, *child)) {
       transition.report_event(EventKind::child_deleted, Side::peer, "the peer deleted it",
                               child->id);
+      replace_deleted_child(transition, *child);
     }
     transition.mark_lingering(child->lifecycle, transition.policy.inbound_linger_time);
   }

@@ -47,6 +47,19 @@ Side find_deleting_side(const Effects& effects) {
   return event == effects.events.end() ? Side::peer : event->initiator;
 }
 
+// Returns a PFS group of the chain that is not its IKE SA's, or none. A Libreswan that has such a
+// group answers a request with any other with INVALID_SYNTAX.
+DhGroup find_child_group(const SessionState& state, ChainId chain_id) {
+  const auto sa = std::ranges::find(state.ike_sas, chain_id, &IkeSa::chain_id);
+  if (sa == state.ike_sas.end()) return DhGroup::none;
+  for (const ChildSa& child : state.children) {
+    const DhGroup group = child.suite.group;
+    if (child.chain_id == chain_id && group != DhGroup::none && group != sa->keys.suite.group)
+      return group;
+  }
+  return DhGroup::none;
+}
+
 // The children of a deleted IKE SA linger only if the tunnel continues, as in a reauthentication.
 void delete_orphaned_children(Transition& transition) {
   SessionState& state = transition.state;
@@ -57,6 +70,11 @@ void delete_orphaned_children(Transition& transition) {
     if (child.lifecycle.is_established()) {
       transition.report_event(EventKind::child_deleted, find_deleting_side(transition.effects),
                               "its IKE SA was deleted", child.id);
+      if (transition.policy.requests_missing_children && state.has_room_for_plan()) {
+        state.plan_child({.selectors = child.selectors,
+                          .is_optional = true,
+                          .group = find_child_group(state, child.chain_id)});
+      }
     }
     if (!has_open_chain) {
       child.lifecycle.phase = SaPhase::closed;
@@ -64,8 +82,23 @@ void delete_orphaned_children(Transition& transition) {
       transition.mark_lingering(child.lifecycle, transition.policy.inbound_linger_time);
     }
   }
-  state.planned_children.remove_if(
-      [&](const PlannedChild& planned) { return !is_chain_open(state, planned.chain_id); });
+}
+
+// Optional plans pass to the next IKE SA, because Libreswan reconnects with only one of its
+// children.
+void reassign_orphaned_plans(Transition& transition) {
+  SessionState& state = transition.state;
+  const IkeSa* sa = state.find_newest_usable_ike_sa();
+  const ChainId chain_id = sa != nullptr && is_chain_open(state, sa->chain_id) ? sa->chain_id : 0;
+  for (PlannedChild& planned : std::exchange(state.planned_children, {})) {
+    if (is_chain_open(state, planned.chain_id)) {
+      state.planned_children.push_back(std::move(planned));
+    } else if (planned.is_optional && !planned.is_merge) {
+      planned.chain_id = chain_id;
+      planned.start_time = transition.context.wall_time + PlannedChild::peer_request_timeout;
+      state.plan_child(std::move(planned));
+    }
+  }
 }
 
 bool has_overdue_request(const SessionState& state, ChainId chain_id) {
@@ -102,6 +135,7 @@ void restore_invariants(Transition& transition) {
   if (transition.effects.must_store) {
     limit_ike_sas(transition);
     delete_orphaned_children(transition);
+    reassign_orphaned_plans(transition);
     limit_transient_children(transition.state);
     const auto is_closed = [](const auto& sa) { return sa.lifecycle.phase == SaPhase::closed; };
     transition.state.ike_sas.remove_if(is_closed);

@@ -68,8 +68,12 @@ void IkeSaKeys::derive_material(ByteSpan shared_secret, const Nonces& nonces,
   seed.write_integer<IkeSpi>(initiator_spi);
   seed.write_integer<IkeSpi>(responder_spi);
   const KeySizes sizes = get_key_sizes(suite);
-  material = expand_key(suite.prf, skeyseed, seed.take_output(),
-                        3 * sizes.prf + 2 * sizes.integrity + 2 * sizes.encryption);
+  const std::size_t material_size = 3 * sizes.prf + 2 * sizes.integrity + 2 * sizes.encryption;
+  const Bytes seed_bytes = seed.take_output();
+  material = expand_key(suite.prf, skeyseed, seed_bytes, material_size);
+  if (predecessor != nullptr && predecessor->suite.prf != suite.prf) {
+    alternative_material = expand_key(predecessor->suite.prf, skeyseed, seed_bytes, material_size);
+  }
 }
 
 ByteSpan IkeSaKeys::get_derivation_key() const {

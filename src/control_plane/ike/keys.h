@@ -31,8 +31,17 @@ struct IkeSaKeys {
   IkeSpi responder_spi = 0;
   IkeSuite suite;
   SecretBytes material;  // SK_d | SK_ai | SK_ar | SK_ei | SK_er | SK_pi | SK_pr.
+  // After a rekey that changes the PRF, strongSwan expands SKEYSEED with the old PRF, and not with
+  // the new one as section 2.18 requires. This is that result, until a message of the peer shows
+  // which of the two it has. Otherwise it is empty.
+  SecretBytes alternative_material;
 
-  // Sets material from the other fields. predecessor is the IKE SA that is rekeyed, or null.
+  // Requires alternative_material.
+  [[nodiscard]] IkeSaKeys make_alternative_keys() const {
+    return {local_role, initiator_spi, responder_spi, suite, alternative_material};
+  }
+
+  // Sets both materials from the other fields. predecessor is the IKE SA that is rekeyed, or null.
   void derive_material(ByteSpan shared_secret, const Nonces& nonces, const IkeSaKeys* predecessor);
 
   [[nodiscard]] bool is_initiator() const { return local_role == Role::initiator; }

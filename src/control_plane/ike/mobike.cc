@@ -17,8 +17,7 @@ void update_addresses(Transition& transition, IkeSa& sa, const Header& header, c
   for (IkeSa& member : transition.state.ike_sas) {
     if (member.chain_id != sa.chain_id) continue;
     member.uses_encapsulation = uses_encapsulation;
-    if (member.path == path) member.unverified_path.reset();
-    follow_path(transition, member, path);
+    follow_announced_path(transition, member, path);
   }
 }
 

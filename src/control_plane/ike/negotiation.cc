@@ -93,7 +93,7 @@ Negotiated<Selection<Suite>> select_first_match(const SaPolicy& policy,
                                                 DhGroup offered_group) {
   std::optional<Selection<Suite>> alternative;
   for (const Proposal& proposal : offered) {
-    if (proposal.has_unknown_transform_type) continue;
+    if (!proposal.unknown_transform_types.empty()) continue;
     auto selection = match_proposal(policy, proposal, offered_group);
     if (selection && selection->suite.group == offered_group) return std::move(*selection);
     if (!alternative) alternative = std::move(selection);

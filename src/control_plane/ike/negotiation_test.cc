@@ -1,6 +1,6 @@
 #include "control_plane/ike/negotiation.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace ipsecgw::ike {
 namespace {
@@ -21,9 +21,20 @@ TEST(NegotiationTest, SelectsTheLastOfSixProposalsWithoutGroup) {
       make_esp_proposal(1, triple_des),          make_esp_proposal(2, Cipher::aes_256_cbc),
       make_esp_proposal(3, Cipher::aes_192_gcm), make_esp_proposal(4, Cipher::aes_256_gcm),
       make_esp_proposal(5, Cipher::aes_256_gcm), make_esp_proposal(6, Cipher::aes_128_gcm)};
-  offered[3].has_unknown_transform_type = true;
+  offered[3].unknown_transform_types = {6};
   offered[4].protocol = Protocol{2};  // AH.
   EXPECT_EQ(select_proposal(EspPolicy(), offered, DhGroup::none).value().proposal, offered[5]);
+}
+
+TEST(NegotiationTest, RefusalNamesAnUnknownTransformType) {
+  Bytes body = encode_proposals(std::vector{make_esp_proposal(1, Cipher::aes_256_gcm)});
+  body[body.size() - 4] = 6;  // The type of the last transform.
+
+  const auto selection = select_proposal(EspPolicy(), parse_proposals(body).value(), DhGroup::none);
+
+  ASSERT_FALSE(selection);
+  EXPECT_THAT(selection.error().reason,
+              testing::HasSubstr("offered aes256gcm16-unsupported_transform_type_6;"));
 }
 
 TEST(NegotiationTest, PrefersTheGroupOfTheKePayload) {

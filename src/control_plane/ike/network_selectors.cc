@@ -61,6 +61,77 @@ void add_selector(std::vector<IpPrefix>& selectors, const IpPrefix& prefix) {
   if (selectors.size() > ChildSelectors::max_list_size) selectors = summarize_prefixes(selectors);
 }
 
+// The transit prefixes that are neither one tunnel's own nor within the network's selectors.
+class OtherOffices {
+ public:
+  OtherOffices(const absl::btree_multiset<IpPrefix>& transit_prefixes,
+               std::vector<IpPrefix> own_prefixes, const std::vector<IpPrefix>& network_prefixes)
+      : prefixes_(transit_prefixes),
+        own_prefixes_(std::move(own_prefixes)),
+        network_prefixes_(list_outermost_prefixes(network_prefixes)) {
+    std::ranges::sort(own_prefixes_);
+  }
+
+  [[nodiscard]] std::vector<IpPrefix> list_selectors() const {
+    constexpr std::size_t max_transit_selector_count = 16;
+    std::vector<IpPrefix> selectors;
+    for (Iterator entry = find_first(prefixes_.begin()); entry != prefixes_.end();
+         entry = find_first(prefixes_.upper_bound(*entry))) {
+      if (selectors.size() == max_transit_selector_count) return summarize_groups();
+      selectors.push_back(*entry);
+    }
+    return selectors;
+  }
+
+ private:
+  using Iterator = absl::btree_multiset<IpPrefix>::const_iterator;
+
+  // A prefix that contains the first and the last one of a group contains all between them.
+  [[nodiscard]] std::vector<IpPrefix> summarize_groups() const {
+    std::vector<IpPrefix> bounds;
+    for (Iterator entry = find_first(prefixes_.begin()); entry != prefixes_.end();) {
+      const Iterator group_end = skip_addresses({entry->address, group_bit_count});
+      bounds.insert(bounds.end(), {*entry, get_last_before(group_end)});
+      entry = find_first(group_end);
+    }
+    return summarize_prefixes(bounds);
+  }
+
+  // Returns the first entry whose address is above every address of range.
+  [[nodiscard]] Iterator skip_addresses(const IpPrefix& range) const {
+    return prefixes_.upper_bound({range.get_last_address(), UINT8_MAX});
+  }
+
+  [[nodiscard]] Iterator find_first(Iterator entry) const {
+    while (entry != prefixes_.end()) {
+      if (const IpPrefix* selector = find_covering_prefix(network_prefixes_, *entry)) {
+        entry = skip_addresses(*selector);
+      } else if (std::ranges::binary_search(own_prefixes_, *entry)) {
+        ++entry;
+      } else {
+        break;
+      }
+    }
+    return entry;
+  }
+
+  // Another office's prefix must precede entry.
+  [[nodiscard]] IpPrefix get_last_before(Iterator entry) const {
+    while (true) {
+      --entry;
+      if (const IpPrefix* selector = find_covering_prefix(network_prefixes_, *entry)) {
+        entry = prefixes_.lower_bound(*selector);
+      } else if (!std::ranges::binary_search(own_prefixes_, *entry)) {
+        return *entry;
+      }
+    }
+  }
+
+  const absl::btree_multiset<IpPrefix>& prefixes_;
+  std::vector<IpPrefix> own_prefixes_;
+  std::vector<IpPrefix> network_prefixes_;
+};
+
 }  // namespace
 
 std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network) {
@@ -77,25 +148,23 @@ std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network
   return prefixes;
 }
 
+std::vector<IpPrefix> summarize_office_prefixes(const absl::btree_multiset<IpPrefix>& prefixes) {
+  return OtherOffices(prefixes, /*own_prefixes=*/{}, /*network_prefixes=*/{}).list_selectors();
+}
+
 TunnelSelectors make_tunnel_selectors(const proto::TunnelRecord& tunnel,
                                       const std::vector<IpPrefix>& network_prefixes,
-                                      std::span<const IpPrefix> transit_prefixes) {
-  constexpr std::size_t max_transit_selector_count = 16;
+                                      const absl::btree_multiset<IpPrefix>& transit_prefixes) {
   TunnelSelectors selectors{.gateway_prefixes = network_prefixes};
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
     selectors.device_prefixes.push_back(to_ip_prefix(prefix));
   }
-  std::vector<IpPrefix> other_prefixes;
-  for (const IpPrefix& prefix : transit_prefixes) {
-    if (std::ranges::count(selectors.device_prefixes, prefix) == 0 &&
-        !is_covered(prefix, network_prefixes)) {
-      other_prefixes.push_back(prefix);
+  if (!transit_prefixes.empty()) {
+    const OtherOffices offices(transit_prefixes, selectors.device_prefixes, network_prefixes);
+    for (const IpPrefix& prefix : offices.list_selectors()) {
+      add_selector(selectors.gateway_prefixes, prefix);
     }
   }
-  if (other_prefixes.size() > max_transit_selector_count) {
-    other_prefixes = summarize_prefixes(other_prefixes);
-  }
-  for (const IpPrefix& prefix : other_prefixes) add_selector(selectors.gateway_prefixes, prefix);
   for (const auto& [address, subnet] : list_inside_addresses(tunnel)) {
     add_selector(selectors.gateway_prefixes,
                  {address, static_cast<std::uint8_t>(address.get_bit_count())});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <vector>
 
 #include "proto/configuration.pb.h"
@@ -11,6 +13,10 @@ namespace ipsecgw::ike {
 // prefixes that contain its routes and fit one TS payload.
 [[nodiscard]] std::vector<IpPrefix> list_selector_prefixes(const proto::NetworkRecord& network);
 
+// Returns up to 16 prefixes as they are, and otherwise at most 128 that contain them.
+[[nodiscard]] std::vector<IpPrefix> summarize_office_prefixes(
+    const absl::btree_multiset<IpPrefix>& prefixes);
+
 // The two sides of a tunnel's child SAs.
 struct TunnelSelectors {
   std::vector<IpPrefix> gateway_prefixes;
@@ -18,9 +24,9 @@ struct TunnelSelectors {
 };
 
 // network_prefixes is a result of list_selector_prefixes(). transit_prefixes has the remote
-// prefixes that tunnel may reach, and may include its own.
-[[nodiscard]] TunnelSelectors make_tunnel_selectors(const proto::TunnelRecord& tunnel,
-                                                    const std::vector<IpPrefix>& network_prefixes,
-                                                    std::span<const IpPrefix> transit_prefixes);
+// prefixes that tunnel may reach, and may include its own. The time is logarithmic in their number.
+[[nodiscard]] TunnelSelectors make_tunnel_selectors(
+    const proto::TunnelRecord& tunnel, const std::vector<IpPrefix>& network_prefixes,
+    const absl::btree_multiset<IpPrefix>& transit_prefixes);
 
 }  // namespace ipsecgw::ike

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "control_plane/ike/testing/session_pair.h"
 #include "shared/common/proto_conversion.h"
 
@@ -52,6 +54,56 @@ TEST(NetworkSelectorsTest, NetworkOfThePreviousReleaseKeepsItsSelectorsUntilThey
   *network.add_selectors() = to_proto(IpPrefix::parse("10.2.0.0/16").value());
 
   EXPECT_EQ(list_selector_prefixes(network), parse_prefixes({"10.2.0.0/16"}));
+}
+
+std::vector<IpPrefix> get_gateway_selectors(
+    const std::vector<IpPrefix>& own_prefixes, const std::vector<IpPrefix>& network_prefixes,
+    const absl::btree_multiset<IpPrefix>& transit_prefixes) {
+  proto::TunnelRecord tunnel;
+  for (const IpPrefix& prefix : own_prefixes) *tunnel.add_remote_prefixes() = to_proto(prefix);
+  return make_tunnel_selectors(tunnel, network_prefixes, transit_prefixes).gateway_prefixes;
+}
+
+TEST(NetworkSelectorsTest, TransitSummariesOmitOwnAndCoveredPrefixes) {
+  const auto own_prefixes = parse_prefixes({"10.0.0.0/24", "10.200.0.0/24"});
+  const auto network_prefixes = parse_prefixes({"10.100.0.0/16", "10.1.0.0/16"});
+  absl::btree_multiset<IpPrefix> prefixes(own_prefixes.begin(), own_prefixes.end());
+  for (const IpPrefix& prefix : parse_prefixes(
+           {"10.1.2.0/24", "10.100.7.0/24", "192.168.0.0/16", "192.168.7.0/24", "fd00::/64"})) {
+    prefixes.insert({prefix, prefix});
+  }
+  EXPECT_EQ(get_gateway_selectors(own_prefixes, network_prefixes, prefixes),
+            parse_prefixes({"10.100.0.0/16", "10.1.0.0/16", "192.168.0.0/16", "fd00::/64"}));
+
+  for (int index = 0; index < 14; ++index) {
+    prefixes.insert(IpPrefix::parse(fmt::format("10.8.{}.0/24", index)).value());
+  }
+
+  EXPECT_EQ(get_gateway_selectors(own_prefixes, network_prefixes, prefixes),
+            parse_prefixes(
+                {"10.100.0.0/16", "10.1.0.0/16", "10.8.0.0/20", "192.168.0.0/16", "fd00::/64"}));
+}
+
+// It compares CPU times of one thread, which other load on the machine hardly changes.
+TEST(NetworkSelectorsTest, TimeDoesNotGrowWithTheNumberOfOffices) {
+  const auto measure_time = [](int prefix_count) {
+    absl::btree_multiset<IpPrefix> prefixes;
+    for (int index = 0; index < prefix_count; ++index) {
+      prefixes.insert(IpPrefix::parse(fmt::format("10.1.{}.{}", index / 256, index % 256)).value());
+    }
+    const auto network_prefixes = parse_prefixes({"10.2.0.0/24"});
+    std::clock_t min_time = std::numeric_limits<std::clock_t>::max();
+    for (int round = 0; round < 5; ++round) {
+      const std::clock_t start_time = std::clock();
+      for (int call = 0; call < 50; ++call) {
+        EXPECT_EQ(get_gateway_selectors({*prefixes.begin()}, network_prefixes, prefixes).size(),
+                  2U);
+      }
+      min_time = std::min(min_time, std::clock() - start_time);
+    }
+    return min_time;
+  };
+  EXPECT_LT(measure_time(32'000), 20 * (measure_time(100) + 1));
 }
 
 }  // namespace

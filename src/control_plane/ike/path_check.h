@@ -13,6 +13,14 @@ void probe_path(Transition& transition, IkeSa& sa, const Path& path);
 // For the source of a packet that cannot be a replay. Another port of the same address needs no
 // check.
 void follow_path(Transition& transition, IkeSa& sa, const Path& path);
+// For UPDATE_SA_ADDRESSES. The peer sends it only once, so a check of path that fails is repeated.
+void follow_announced_path(Transition& transition, IkeSa& sa, const Path& path);
+// For a MOBIKE peer's liveness check. The peer may not know that its NAT mapping has changed, or
+// may only test another address, so that is checked only once the current one does not answer.
+void probe_unannounced_path(Transition& transition, IkeSa& sa, const Path& path);
+// For a node's report, which it repeats even if the peer has moved on without sending ESP. So only
+// a new source replaces a check in progress, and only once that check's request is overdue.
+void follow_esp_source(Transition& transition, IkeSa& sa, const Endpoint& source);
 // For a request from path on the successor that the pending rekey of sa proposes. The peer's
 // response was then lost, and the peer may have left the old path. Such a request cannot be
 // authenticated, so it changes no path, and one rekey answers at most max_transmission_count.

@@ -2,6 +2,7 @@
 
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/session_pair.h"
+#include "proto/ike.pb.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -16,7 +17,7 @@ struct PathCheckTest : testing::Test, SessionPair {
 
   void report_new_endpoint() {
     connect_peer();
-    gateway.run_step(&Session::set_peer_endpoint, new_endpoint);
+    gateway.run_step(&Session::set_peer_endpoint, new_endpoint, SaId{0});
   }
 
   // Answers the gateway's oldest queued request, which is on the first IKE SA, from new_endpoint.
@@ -31,6 +32,40 @@ struct PathCheckTest : testing::Test, SessionPair {
         {{request.path.remote, new_endpoint, true},
          encrypt_message(keys, header, encode_payloads(payloads, header.exchange_type),
                          header.message_id, peer.random)});
+  }
+
+  void send_request_from_new_endpoint(MessageId message_id, const Payloads& payloads) {
+    const IkeSaKeys keys = get_peer_keys();
+    const Header header = make_header(keys, ExchangeType::informational, message_id, false);
+    gateway.receive_datagram(
+        {{gateway.session.get_path()->local, new_endpoint, true},
+         encrypt_message(keys, header, encode_payloads(payloads, header.exchange_type), message_id,
+                         peer.random)});
+    gateway.output_queue.pop_front();  // The response.
+  }
+
+  // A Session does not initiate MOBIKE, so this edits the gateway's state.
+  void connect_with_mobike() {
+    connect_peer();
+    const SecretBytes serialized = gateway.session.serialize_state();
+    proto::ike::Session state;
+    state.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()));
+    state.mutable_ike_sas(0)->set_uses_mobike(true);
+    gateway.session = Session::restore_state(as_byte_span(state.SerializeAsString())).value();
+    gateway.fails_over_before_each_message = false;
+  }
+
+  void announce_new_endpoint() {
+    connect_with_mobike();
+    send_request_from_new_endpoint(2, {.notifies = {{NotifyType::update_sa_addresses}}});
+    gateway.fails_over_before_each_message = true;
+  }
+
+  void answer_on_old_path() {
+    retransmit_on_both_paths();
+    gateway.output_queue.pop_back();
+    deliver_from(gateway);
+    deliver_from(peer);
   }
 
   void retransmit_on_both_paths() {
@@ -53,7 +88,7 @@ struct PathCheckTest : testing::Test, SessionPair {
   }
 
   const Endpoint old_endpoint{peer.address, 4500};
-  const Endpoint new_endpoint = Endpoint::parse("198.51.100.9:4500").value();
+  Endpoint new_endpoint = Endpoint::parse("198.51.100.9:4500").value();
 };
 
 TEST_F(PathCheckTest, EchoedCookieProvesTheAddress) {
@@ -80,6 +115,67 @@ TEST_F(PathCheckTest, CookieThatAlsoWentToTheOldAddressProvesNothing) {
   ASSERT_EQ(gateway.output_queue.size(), 1);
   EXPECT_EQ(gateway.output_queue.front().path.remote, new_endpoint);
   echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, NewPortOfTheVerifiedAddressEndsAnOverdueCheck) {
+  report_new_endpoint();
+  retransmit_on_both_paths();
+  const Endpoint endpoint{peer.address, 4501};
+  gateway.run_step(&Session::set_peer_endpoint, endpoint, SaId{0});
+  EXPECT_EQ(get_peer_endpoint(), endpoint);
+}
+
+TEST_F(PathCheckTest, ThirdAddressReplacesAnOverdueCheck) {
+  report_new_endpoint();
+  retransmit_on_both_paths();
+  gateway.output_queue.clear();
+  const Endpoint endpoint = Endpoint::parse("198.51.100.10:4500").value();
+  gateway.run_step(&Session::set_peer_endpoint, endpoint, SaId{0});
+  run_until_idle();
+  EXPECT_EQ(get_peer_endpoint(), endpoint);
+}
+
+TEST_F(PathCheckTest, AnnouncedAddressIsCheckedAgainIfTheOldOneAnswers) {
+  announce_new_endpoint();
+  answer_on_old_path();
+  ASSERT_EQ(gateway.output_queue.size(), 1);
+  echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, ChecksOfAnAnnouncedAddressEndUntilItSendsARequest) {
+  announce_new_endpoint();
+  for (int count = 0; !gateway.output_queue.empty(); ++count) {
+    ASSERT_LE(count, 10);
+    answer_on_old_path();
+  }
+  send_request_from_new_endpoint(3, {});
+  ASSERT_EQ(gateway.output_queue.size(), 1);
+  echo_cookie();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, MobikeLivenessCheckFromANewPortMovesThePath) {
+  connect_with_mobike();
+  new_endpoint = {peer.address, 4501};
+  send_request_from_new_endpoint(2, {});
+  run_until_idle();
+  EXPECT_EQ(get_peer_endpoint(), new_endpoint);
+}
+
+TEST_F(PathCheckTest, MobikeLivenessCheckFromANewAddressMovesOnlyADeadPath) {
+  connect_with_mobike();
+  send_request_from_new_endpoint(2, {});
+  run_until_idle();
+  EXPECT_EQ(get_peer_endpoint(), old_endpoint);
+
+  is_partitioned = true;
+  send_request_from_new_endpoint(3, {});
+  run_for(10s);
+  is_partitioned = false;
+  send_request_from_new_endpoint(4, {});
+  run_until_idle();
   EXPECT_EQ(get_peer_endpoint(), new_endpoint);
 }
 

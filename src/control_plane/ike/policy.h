@@ -82,6 +82,9 @@ struct Policy {
   // The session requests children for added prefixes, and for those that the peer narrows away
   // from a request, as a device that has one child for each pair of prefixes does.
   bool requests_missing_children = false;
+  // A child that the prefixes exclude entirely stays, and is rekeyed with its negotiated selectors.
+  // It carries nothing until one of its prefixes returns.
+  bool keeps_excluded_children = false;
 
   IkePolicy ike;
   EspPolicy esp;
@@ -94,6 +97,13 @@ struct Policy {
   double rekey_jitter = 0.1;
   // An IKE SA and its successors by rekeying end this long after their handshake.
   std::optional<Duration> authentication_lifetime;
+  // The authentication_lifetime before it was last raised or removed. It limits the IKE SAs from
+  // before that change, also if no step of the session ran while it applied.
+  struct FormerLifetime {
+    std::uint64_t change_count = 0;
+    Duration lifetime{};
+    bool precedes_stored_state = false;  // It then spares an IKE SA without a change count.
+  } former_authentication_lifetime;
 
   // How long a replaced child stays installed for inbound packets after its deletion.
   Duration inbound_linger_time = 5s;
@@ -106,14 +116,22 @@ struct Policy {
   // when max_transmission_count transmissions of a request time out: after 143 s by default.
   Duration retransmission_timeout = 1s;
   unsigned max_transmission_count = 12;
+  std::optional<Duration> last_transmission_timeout;  // Replaces the doubled one.
 
   [[nodiscard]] Duration get_transmission_timeout(unsigned transmission_index) const {
+    if (last_transmission_timeout && transmission_index + 1 == max_transmission_count) {
+      return *last_transmission_timeout;
+    }
     return (1U << std::min(transmission_index, 4U)) * retransmission_timeout;
   }
-  // Sets max_transmission_count to the lowest value whose transmissions take at least timeout.
+  // Makes the transmissions of a request take timeout in all.
   void set_request_timeout(Duration timeout) {
-    max_transmission_count = 0;
-    while (timeout > 0s) timeout -= get_transmission_timeout(max_transmission_count++);
+    last_transmission_timeout.reset();
+    max_transmission_count = 1;
+    while (timeout > get_transmission_timeout(max_transmission_count - 1)) {
+      timeout -= get_transmission_timeout(max_transmission_count++ - 1);
+    }
+    last_transmission_timeout = timeout;
   }
 };
 

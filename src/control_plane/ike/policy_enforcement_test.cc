@@ -1,8 +1,11 @@
 // Changes of a live session's policy, the gateway as initiator, and reauthentication.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/session_pair.h"
+#include "proto/ike.pb.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -19,9 +22,30 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     gateway.fail_over();
     gateway.run_step(&Session::apply_policy);
   }
+  void change_authentication_lifetime(std::optional<Duration> lifetime) {
+    gateway.policy.authentication_lifetime = lifetime;
+    gateway.fail_over();
+    gateway.run_step(&Session::apply_policy);
+    gateway.fail_over();
+  }
+  // As a write by release 0.3.0 does.
+  void clear_lifetime_change_counts() {
+    proto::ike::Session stored;
+    ASSERT_TRUE(stored.ParseFromString(copy_to_string(gateway.session.serialize_state())));
+    for (auto& sa : *stored.mutable_ike_sas()) sa.clear_lifetime_change_count();
+    gateway.session = Session::restore_state(as_byte_span(stored.SerializeAsString())).value();
+  }
   void connect_gateway() {
     gateway.policy.initiates_handshakes = true;
     start_handshake(gateway);
+    run_until_idle();
+  }
+  // The peer narrows IKE_AUTH to the first of peer_prefixes, and then accepts each of them.
+  void connect_gateway_with_narrowing(const std::vector<IpPrefix>& peer_prefixes) {
+    peer.policy.local_prefixes = {peer_prefixes.at(0)};
+    start_handshake(gateway);
+    for (SessionHost* sender : {&gateway, &peer, &gateway}) deliver_from(*sender);
+    peer.policy.local_prefixes = peer_prefixes;
     run_until_idle();
   }
   [[nodiscard]] int count_remote_selectors() const {
@@ -57,6 +81,43 @@ TEST_F(PolicyEnforcementTest, DeletesTheChildOfARemovedPrefixAndRepeatsTheReques
   // The network has no IPv6 prefix, so nothing remains to request.
   EXPECT_EQ(gateway.session.get_next_deadline(gateway.current_time, gateway.wall_time),
             std::nullopt);
+}
+
+TEST_F(PolicyEnforcementTest, KeepsAnExcludedChildThroughRekeysUntilItsPrefixReturns) {
+  gateway.policy.requests_missing_children = false;
+  gateway.policy.keeps_excluded_children = true;
+  connect_peer();
+
+  change_prefixes({"10.1.1.0/24"});
+  for (SessionHost* host : {&peer, &gateway}) {
+    host->start_child_rekey();
+    run_for(10s);
+    EXPECT_EQ(count_remote_selectors(), 0);
+  }
+  change_prefixes({"10.1.0.0/24"});
+
+  EXPECT_EQ(gateway.count_events(EventKind::child_rekeyed), 2U);
+  EXPECT_EQ(count_remote_selectors(), 1);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, RekeyKeepsTheSelectorOfAShrunkPrefixWhichEspStillNarrows) {
+  connect_peer();
+  const std::string last_address =
+      peer.get_outbound_children().at(0).local_selectors(0).last_address();
+  change_prefixes({"10.1.0.0/25"});
+
+  for (SessionHost* host : {&peer, &gateway}) {
+    host->start_child_rekey();
+    run_for(10s);
+    EXPECT_EQ(peer.get_outbound_children().at(0).local_selectors(0).last_address(), last_address);
+    EXPECT_EQ(gateway.session.get_children(&gateway.policy)
+                  .at(0)
+                  .remote_selectors(0)
+                  .last_address()
+                  .back(),
+              127);
+  }
 }
 
 TEST_F(PolicyEnforcementTest, InitiatorReplacesItsLastChild) {
@@ -113,6 +174,460 @@ TEST_F(PolicyEnforcementTest, AuthenticationExpiresDespiteRekeys) {
 
   EXPECT_EQ(gateway.count_events(EventKind::authentication_expired), 1U);
   EXPECT_TRUE(peer.session.is_empty());
+}
+
+TEST_F(PolicyEnforcementTest, RepeatsTheRequestForAWidenedPrefixWithoutMoreChildren) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24"});
+  change_prefixes({"10.1.0.0/24"});
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/22"});
+  run_for(5min);
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(2));
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/22"});
+  run_for(1min);
+
+  ASSERT_TRUE(can_carry_traffic(2));
+  EXPECT_EQ(gateway.get_outbound_children().back().remote_selectors_size(), 2);  // A /24 and a /23.
+}
+
+TEST_F(PolicyEnforcementTest, RepeatsTheRequestForAWidenedPrefixAfterANewHandshake) {
+  connect_gateway();
+  for (const std::string_view prefix : {"10.1.0.0/23", "10.1.0.0/22"}) {
+    // The second change comes while there is no IKE SA.
+    if (prefix.ends_with("/23")) change_prefixes({prefix});
+    run_for(1s);
+    peer.run_step(&Session::delete_all_sas);
+    run_for(1min);
+    change_prefixes({prefix});
+    connect_gateway();
+    run_for(5min);
+    ASSERT_TRUE(can_carry_traffic(1));
+
+    peer.policy.local_prefixes = parse_prefixes({prefix});
+    run_for(1min);
+
+    EXPECT_TRUE(can_carry_traffic(2)) << prefix;
+  }
+}
+
+TEST_F(PolicyEnforcementTest, WidenedPrefixStaysWholeInTheRequestsForOtherPairs) {
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24", "10.3.0.0/24"});
+  connect_gateway();
+  peer.run_step(&Session::delete_all_sas);
+  run_for(1min);
+  change_prefixes({"10.1.0.0/23"});
+  peer.events.clear();
+
+  connect_gateway();
+
+  EXPECT_THAT(
+      peer.events,
+      testing::Contains(testing::Field(
+          &Event::reason, testing::HasSubstr("offered local 10.1.0.0/23, remote 10.3.0.0/24;"))));
+}
+
+TEST_F(PolicyEnforcementTest, RequestsAWidenedPrefixWhoseRestNeedsSeveralPayloads) {
+  gateway.policy.remote_prefixes.clear();
+  for (int index = 2; index < 42; ++index) {
+    gateway.policy.remote_prefixes.push_back(
+        IpPrefix::parse(fmt::format("10.{}.0.0/24", index)).value());
+  }
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes;
+  connect_peer();
+  change_prefixes({"10.0.0.0/8"});
+  run_for(1s);
+
+  peer.policy.local_prefixes = parse_prefixes({"10.0.0.0/8"});
+  run_for(2min);
+
+  int selector_count = 0;
+  for (const auto& child : gateway.get_outbound_children())
+    selector_count += child.remote_selectors_size();
+  // Each route leaves 8 prefixes of its /16, and 6 more cover the rest of the /8.
+  EXPECT_EQ(selector_count, 40 + 40 * 8 + 6);
+}
+
+TEST_F(PolicyEnforcementTest, ChildrenOfPrefixesThatAreAddedOneAtATimeAreMerged) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24"});
+  connect_peer();
+  peer.fails_over_before_each_message = gateway.fails_over_before_each_message = false;
+
+  for (int index = 1; index <= 100; ++index) {
+    gateway.policy.remote_prefixes.push_back(
+        IpPrefix::parse(fmt::format("10.1.{}.0/24", 2 * index)).value());
+    gateway.run_step(&Session::apply_policy);
+    run_for(1ms);
+  }
+
+  std::size_t selector_count = 0;
+  for (const auto& child : gateway.get_outbound_children())
+    selector_count += child.remote_selectors_size();
+  EXPECT_EQ(selector_count, 101U);
+  EXPECT_TRUE(can_carry_traffic(3));
+}
+
+TEST_F(PolicyEnforcementTest, HandshakeWithManyIpv6SelectorsCreatesSeveralChildren) {
+  peer.policy.remote_prefixes = parse_prefixes({"::/0"});
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes = parse_prefixes({"fd01::/64"});
+  gateway.policy.local_prefixes.clear();
+  for (int index = 0; index < 255; ++index) {
+    gateway.policy.local_prefixes.push_back(
+        IpPrefix::parse(fmt::format("fd00:{}::/64", index)).value());
+  }
+
+  connect_gateway();
+
+  ASSERT_TRUE(can_carry_traffic(2));
+  const auto children = gateway.get_outbound_children();
+  EXPECT_EQ(children[0].local_selectors_size() + children[1].local_selectors_size(), 255);
+}
+
+TEST_F(PolicyEnforcementTest, RequestForAddedPrefixesHasASizeThatDevicesAccept) {
+  connect_peer();
+  for (int index = 0; index < 280; ++index) {
+    auto& prefixes = index < 60 ? gateway.policy.remote_prefixes : gateway.policy.local_prefixes;
+    prefixes.push_back(IpPrefix::parse(fmt::format("fd00:{}::/64", index)).value());
+  }
+
+  gateway.run_step(&Session::apply_policy);
+  gateway.run_due_timeout();
+
+  std::size_t request_size = 0;
+  for (const Datagram& fragment : gateway.output_queue) request_size += fragment.payload.size();
+  EXPECT_GT(request_size, 0U);
+  EXPECT_LE(request_size, 10'000U);
+}
+
+TEST_F(PolicyEnforcementTest, InitiatorReplacesOneDeletedChildOfSeveral) {
+  gateway.policy.creates_child_per_prefix_pair = true;
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes =
+      parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  connect_gateway();
+  ASSERT_TRUE(can_carry_traffic(2));
+
+  peer.start_child_deletion(peer.session.get_children().at(0).sa_id());
+  run_until_idle();
+  ASSERT_TRUE(can_carry_traffic(1));
+  run_for(1min);
+
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, InitiatorWithoutAHandshakeOfItsOwnAsksThePeer) {
+  gateway.policy.initiates_handshakes = true;
+  connect_peer();
+  change_authentication_lifetime(1h);
+  while (!gateway.session.needs_handshake()) run_for(1s);
+  const Revision revision = peer.store_revision;
+
+  run_for(2min);
+  EXPECT_EQ(peer.store_revision, revision);
+  run_for(1min);
+
+  EXPECT_GT(peer.store_revision, revision);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, KnownIssueChildOutlivesItsLifetimeWhileItsRekeyIsUnanswered) {
+  gateway.policy.child_lifetime = 10s;
+  connect_peer();
+  is_partitioned = true;
+
+  run_for(12s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(gateway.get_outbound_children(), IsEmpty()), "is empty");
+}
+
+TEST_F(PolicyEnforcementTest, RequestTimeoutIsExact) {
+  gateway.policy.set_request_timeout(16s);
+  connect_peer();
+  is_partitioned = true;
+  gateway.run_step(&Session::check_liveness);
+
+  run_for(16s - 1ms);
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(1));
+  run_for(1ms);
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+}
+
+TEST_F(PolicyEnforcementTest, AuthenticationExpiresWhileARequestIsUnanswered) {
+  connect_peer();
+  is_partitioned = true;
+  gateway.run_step(&Session::check_liveness);
+
+  change_authentication_lifetime(10s);
+  run_for(10s);
+
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+}
+
+TEST_F(PolicyEnforcementTest, AuthenticationExpiresWhileThePeersRequestsDisplaceEveryTimeout) {
+  connect_peer();
+  change_authentication_lifetime(10s);
+
+  for (int step_index = 0; step_index < 2; ++step_index) {
+    advance_clocks(5s);
+    peer.run_step(&Session::check_liveness);
+    deliver_from(peer);
+    while (!gateway.output_queue.empty()) deliver_from(gateway);
+  }
+
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+}
+
+TEST_F(PolicyEnforcementTest, RemovedAuthenticationLifetimeStillEndsTheSasThatHadIt) {
+  connect_peer();
+  change_authentication_lifetime(10s);
+  run_for(2s);
+
+  change_authentication_lifetime(std::nullopt);
+  run_for(8s);
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+
+  connect_peer();
+  run_for(1h);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, ShorterAuthenticationLifetimeShortensARunningNoticePeriod) {
+  gateway.policy.authentication_lifetime = 1h;
+  connect_peer();
+  while (!gateway.session.needs_handshake()) run_for(1s);
+
+  change_authentication_lifetime(10s);
+  run_for(10s);
+
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+}
+
+TEST_F(PolicyEnforcementTest, LifetimeThatTheSessionNeverSawEndsOnlyTheSasOfThatTime) {
+  connect_peer();
+
+  gateway.policy.former_authentication_lifetime = {.change_count = 1, .lifetime = 10s};
+  change_authentication_lifetime(std::nullopt);
+  run_for(10s);
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+
+  gateway.policy.former_authentication_lifetime.change_count = 2;
+  connect_peer();
+  change_authentication_lifetime(std::nullopt);
+  run_for(1h);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfItIsNewer) {
+  for (const bool precedes_stored_state : {false, true}) {
+    connect_peer();
+    clear_lifetime_change_counts();
+
+    gateway.policy.former_authentication_lifetime = {1, 10s, precedes_stored_state};
+    gateway.run_step(&Session::apply_policy);
+    gateway.policy.former_authentication_lifetime.precedes_stored_state = false;
+    change_authentication_lifetime(std::nullopt);
+    run_for(1min);
+
+    EXPECT_EQ(gateway.session.is_established(), precedes_stored_state);
+  }
+}
+
+// See journal/upgrade-revived-a-reauth-lifetime.md.
+TEST_F(PolicyEnforcementTest, KnownIssueUpdateAfterARollbackRevivesAFormerLifetime) {
+  // Any later update of the tunnel clears precedes_stored_state.
+  gateway.policy.former_authentication_lifetime = {1, 10s, /*precedes_stored_state=*/false};
+  connect_peer();
+  clear_lifetime_change_counts();
+
+  gateway.run_step(&Session::apply_policy);
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gateway.session.is_established()), "is_established");
+}
+
+TEST_F(PolicyEnforcementTest, ReauthenticationRenewsEachChildWithinAWideSelector) {
+  gateway.policy.authentication_lifetime = 1h;
+  gateway.policy.initiates_handshakes = true;
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.1.0/24"});
+  peer.policy.local_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  while (!gateway.session.needs_handshake()) run_for(1s);
+
+  peer.policy.local_prefixes = {prefixes[0]};  // The peer narrows IKE_AUTH to its first child.
+  start_handshake(gateway);
+  for (SessionHost* sender : {&gateway, &peer, &gateway}) deliver_from(*sender);
+  peer.policy.local_prefixes = prefixes;
+  while (!gateway.output_queue.empty() || !peer.output_queue.empty()) {
+    deliver_from(gateway.output_queue.empty() ? peer : gateway);
+    gateway.run_due_timeout();
+    ASSERT_TRUE(can_carry_traffic(2));
+  }
+
+  EXPECT_THAT(gateway.session.get_local_ike_spis(), SizeIs(1));
+}
+
+TEST_F(PolicyEnforcementTest, RequestsTheChildrenThatThePeersNextHandshakeDoesNotRestore) {
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  peer.run_step(&Session::delete_all_sas);
+  run_for(1min);
+
+  peer.policy.local_prefixes = {prefixes[0]};
+  connect_peer();
+  peer.policy.local_prefixes = prefixes;
+  run_for(5s);
+
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, RequestsAFormerChildWithItsGroupAtOnce) {
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  peer.policy.esp.groups = {DhGroup::p_384};
+  connect_peer();
+  peer.run_step(&Session::delete_all_sas);
+  run_for(1min);
+  peer.policy.local_prefixes = {prefixes[1]};
+  connect_peer();
+  peer.policy.local_prefixes = prefixes;
+
+  advance_clocks(5s);
+  gateway.run_due_timeout();
+  deliver_from(gateway);
+
+  EXPECT_THAT(peer.session.get_children(), SizeIs(2));
+}
+
+TEST_F(PolicyEnforcementTest, RequestsNoFormerChildWhileThePeerStillCreatesThem) {
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes =
+      parse_prefixes({"10.1.0.0/24", "10.1.2.0/24", "10.1.4.0/24", "10.1.6.0/24"});
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  peer.run_step(&Session::delete_all_sas);
+  run_for(1min);
+  peer.fails_over_before_each_message = false;
+
+  start_handshake(peer);
+  while (!peer.output_queue.empty()) {
+    advance_clocks(3s);
+    while (gateway.run_due_timeout()) ASSERT_THAT(gateway.output_queue, IsEmpty());
+    deliver_from(peer);
+    deliver_from(gateway);
+    peer.run_due_timeout();
+  }
+
+  EXPECT_TRUE(can_carry_traffic(4));
+}
+
+TEST_F(PolicyEnforcementTest, ReauthenticationDoesNotRequestTheRestOfAWideSelector) {
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  gateway.policy.authentication_lifetime = 1h;
+  connect_gateway();
+  while (!gateway.session.needs_handshake()) run_for(1s);
+  peer.events.clear();
+
+  connect_gateway();
+
+  EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
+}
+
+// See journal/reauthentication-omits-an-absent-child.md.
+TEST_F(PolicyEnforcementTest, KnownIssueReauthenticationOmitsAChildThatWasJustDeleted) {
+  gateway.policy.authentication_lifetime = 1h;
+  gateway.policy.initiates_handshakes = true;
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  connect_gateway_with_narrowing(prefixes);
+  while (!gateway.session.needs_handshake()) run_for(1s);
+  ASSERT_TRUE(can_carry_traffic(2));
+  peer.start_child_deletion(peer.session.get_children().at(1).sa_id());
+  run_until_idle();
+  ASSERT_TRUE(can_carry_traffic(1));
+
+  connect_gateway_with_narrowing(prefixes);
+  run_for(10min);
+
+  ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 2U), "Which is: 1");
+}
+
+TEST_F(PolicyEnforcementTest, OptionalRequestThatEndedAnIkeSaIsNotMadeOnTheNext) {
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  start_handshake(gateway);
+  for (SessionHost* sender : {&gateway, &peer, &gateway, &peer}) deliver_from(*sender);
+  gateway.run_due_timeout();
+  const Datagram request = take_datagram(gateway);
+  const IkeSaKeys keys = peer.half_open_sas.at(0).get_keys();
+  const Header header = make_header(keys, ExchangeType::create_child_sa, 2, /*is_response=*/true);
+  const auto refusal =
+      encode_payloads({.notifies = {{NotifyType::invalid_syntax}}}, header.exchange_type);
+  peer.output_queue.push_back(
+      {request.path, encrypt_message(keys, header, refusal, 2, peer.random)});
+  run_for(1min);
+  ASSERT_FALSE(gateway.session.is_established());
+
+  connect_gateway();
+  run_for(1min);
+
+  EXPECT_TRUE(can_carry_traffic());
+  EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
+}
+
+TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+
+  connect_gateway();
+  run_for(10min);
+
+  EXPECT_TRUE(can_carry_traffic());
+  EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 1U);
+  EXPECT_EQ(gateway.count_events(EventKind::negotiation_failed), 0U);
+}
+
+TEST_F(PolicyEnforcementTest, HandshakeAfterATimeoutRestoresEachChildOfAWideSelector) {
+  gateway.policy.initiates_handshakes = true;
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.1.0/24"});
+  peer.policy.local_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  is_partitioned = true;
+  gateway.run_step(&Session::check_liveness);
+  run_for(3min);
+  is_partitioned = false;
+
+  peer.policy.local_prefixes = {prefixes[0]};
+  start_handshake(gateway);
+  for (SessionHost* sender : {&gateway, &peer, &gateway}) deliver_from(*sender);
+  peer.policy.local_prefixes = prefixes;
+  run_for(2min);
+
+  ASSERT_TRUE(gateway.session.is_established());
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, CrossedHandshakeGetsEachChildOfTheIkeSaThatItReplaces) {
+  gateway.policy.initiates_handshakes = true;
+  gateway.policy.authentication_lifetime = 1h;
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.1.0/24"});
+  peer.policy.local_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  connect_peer();
+  run_for(20min);  // So the peer's IKE SA is due first, whatever the jitter.
+  peer.policy.local_prefixes = {prefixes[0]};
+  connect_gateway();
+  peer.policy.local_prefixes = prefixes;
+  ASSERT_TRUE(can_carry_traffic(2));
+
+  run_for(36min);
+
+  EXPECT_TRUE(can_carry_traffic(2));
 }
 
 TEST_F(PolicyEnforcementTest, InitiatorReauthenticatesWithoutAGapEvenAfterAClockJump) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/ike/child_negotiation.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "proto/certificates.pb.h"
 
@@ -9,8 +10,8 @@ namespace ipsecgw::ike {
 namespace {
 
 // RFC 4478, section 3, calls a notice below 300 s unreasonable.
-Duration get_notice_period(const Policy& policy) {
-  return std::min<Duration>(policy.authentication_lifetime.value_or(Duration::max()) / 2, 5min);
+Duration get_notice_period(std::optional<Duration> lifetime) {
+  return std::min<Duration>(lifetime.value_or(Duration::max()) / 2, 5min);
 }
 
 // RFC 4301, section 4.4.2.1. Before this time, a request would only make the peer authenticate
@@ -23,13 +24,83 @@ std::optional<WallTime> get_certificate_end_time(const IkeSa& sa) {
   return WallTime(expiry_time + 1s);
 }
 
-std::optional<WallTime> choose_request_time(const Transition& transition, const IkeSa& sa) {
-  const std::optional<Duration> lifetime = transition.policy.authentication_lifetime;
-  const std::optional<WallTime> end_time = get_certificate_end_time(sa);
-  if (!lifetime) return end_time;
-  const std::optional<WallTime> time =
-      transition.start_lifecycle(*lifetime - get_notice_period(transition.policy)).rekey_time;
-  return end_time ? std::min(time, end_time) : time;
+// Returns whether time precedes the end of the phase, which it then replaces.
+bool shorten_phase(Reauthentication& reauthentication, WallTime time) {
+  if (reauthentication.time && *reauthentication.time <= time) return false;
+  reauthentication.time = time;
+  return true;
+}
+
+// An end that initiates has half of the period for its own handshake, so that both do not make one.
+void schedule_notice(const Transition& transition, Reauthentication& reauthentication,
+                     Duration period) {
+  reauthentication.notice_time = transition.policy.initiates_handshakes
+                                     ? transition.context.wall_time + period / 2
+                                     : immediate_time;
+}
+
+// lifetime counts from now, because the time of the handshake is not stored.
+void limit_authentication(Transition& transition, Reauthentication& reauthentication,
+                          Duration lifetime) {
+  if (reauthentication.lifetime && *reauthentication.lifetime <= lifetime) return;
+  reauthentication.lifetime = lifetime;
+  transition.effects.must_store = true;
+  if (!reauthentication.is_requested()) {
+    shorten_phase(reauthentication,
+                  *transition.start_lifecycle(lifetime - get_notice_period(lifetime)).rekey_time);
+  } else if (shorten_phase(reauthentication, transition.context.wall_time + lifetime)) {
+    schedule_notice(transition, reauthentication, lifetime);
+  }
+}
+
+bool can_replace_other_sas(const IkeSa& sa) {
+  return sa.lifecycle.is_established() && !sa.reauthentication.is_requested() &&
+         sa.keys.is_initiator();
+}
+
+// After crossed handshakes, the replacement of sa already exists and may lack some of its children.
+void plan_replacement_children(Transition& transition, const IkeSa& sa) {
+  SessionState& state = transition.state;
+  const ChildSelectors allowed = get_policy_selectors(transition.policy);
+  for (const IkeSa& replacement : state.ike_sas) {
+    if (!can_replace_other_sas(replacement)) continue;
+    for (const ChildSa& child : state.children) {
+      if (child.chain_id != sa.chain_id || !child.lifecycle.is_established()) continue;
+      const ChildSelectors selectors = child.selectors.narrow_to(allowed);
+      if (!selectors.is_empty())
+        state.plan_child({replacement.chain_id, selectors, immediate_time});
+    }
+  }
+}
+
+// The period starts now, so a clock that jumps ahead only makes the request early.
+void start_notice_period(Transition& transition, IkeSa& sa) {
+  Reauthentication& reauthentication = sa.reauthentication;
+  transition.effects.must_store = true;
+  if (!reauthentication.lifetime &&
+      get_certificate_end_time(sa).value_or(WallTime::max()) > transition.context.wall_time) {
+    reauthentication.time = get_certificate_end_time(sa);
+    return;
+  }
+  reauthentication.phase = ReauthenticationPhase::requested;
+  reauthentication.time =
+      transition.context.wall_time + get_notice_period(reauthentication.lifetime);
+  schedule_notice(transition, reauthentication, get_notice_period(reauthentication.lifetime));
+  if (transition.policy.requests_missing_children) plan_replacement_children(transition, sa);
+}
+
+void expire_authentication(Transition& transition, IkeSa& sa) {
+  if (sa.lifecycle.is_established() &&
+      transition.state.find_newest_usable_ike_sa()->chain_id == sa.chain_id) {
+    transition.report_event(
+        EventKind::authentication_expired, Side::local,
+        fmt::format(
+            "{} did not authenticate again {}", sa.path.remote.to_string(),
+            get_certificate_end_time(sa).value_or(WallTime::max()) < sa.reauthentication.time
+                ? "after its certificate expired"
+                : "within the tunnel's reauth_lifetime"));
+  }
+  transition.begin_deletion(sa, "its authentication expired");
 }
 
 // A plan with a later start time is one that the peer has refused.
@@ -47,70 +118,67 @@ bool has_created_children(const SessionState& state, const IkeSa& sa) {
 
 }  // namespace
 
+// A replaced SA is included, because its pending rekey can still give it a successor.
 void schedule_reauthentication(Transition& transition) {
+  const Policy& policy = transition.policy;
+  const Policy::FormerLifetime& former = policy.former_authentication_lifetime;
   for (IkeSa& sa : transition.state.ike_sas) {
-    if (sa.lifecycle.is_established() && !sa.reauthentication.time) {
-      sa.reauthentication.time = choose_request_time(transition, sa);
+    if (!sa.lifecycle.is_usable()) continue;
+    Reauthentication& reauthentication = sa.reauthentication;
+    if (!reauthentication.lifetime_change_count) {
+      reauthentication.lifetime_change_count =
+          former.precedes_stored_state ? former.change_count : 0;
+      transition.effects.must_store = true;
+    }
+    if (reauthentication.lifetime_change_count < former.change_count) {
+      reauthentication.lifetime_change_count = former.change_count;
+      transition.effects.must_store = true;
+      limit_authentication(transition, reauthentication, former.lifetime);
+    }
+    if (policy.authentication_lifetime) {
+      limit_authentication(transition, reauthentication, *policy.authentication_lifetime);
+    }
+    const std::optional<WallTime> end_time = get_certificate_end_time(sa);
+    if (end_time && !reauthentication.is_requested() &&
+        shorten_phase(reauthentication, *end_time)) {
+      transition.effects.must_store = true;
     }
   }
 }
 
-void reschedule_reauthentication(Transition& transition) {
+void advance_reauthentication(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
-    const std::optional<WallTime> time = choose_request_time(transition, sa);
-    const Reauthentication& current = sa.reauthentication;
-    const bool is_changed = time && current.time ? !current.is_requested() && time < current.time
-                                                 : time != current.time;
-    if (!sa.lifecycle.is_established() || !is_changed) continue;
-    sa.reauthentication = {.time = time};
-    transition.effects.must_store = true;
+    const std::optional<WallTime> time = sa.get_reauthentication_deadline();
+    if (!time || *time > transition.context.wall_time) continue;
+    if (sa.reauthentication.is_requested()) {
+      expire_authentication(transition, sa);
+    } else {
+      start_notice_period(transition, sa);
+    }
   }
 }
 
 // The lifetime is not announced in IKE_AUTH, because strongSwan subtracts its rekey margin from it
-// and reauthenticates in a loop if nothing remains. The period starts now, so a clock that jumps
-// ahead only makes the request early.
+// and reauthenticates in a loop if nothing remains.
 void request_reauthentication(Transition& transition, IkeSa& sa) {
-  const Policy& policy = transition.policy;
-  transition.effects.must_store = true;
-  sa.reauthentication = {};
-  if (!policy.authentication_lifetime &&
-      get_certificate_end_time(sa).value_or(WallTime::max()) > transition.context.wall_time) {
-    sa.reauthentication.time = get_certificate_end_time(sa);
-    return;
-  }
-  const Duration period = get_notice_period(policy);
-  sa.reauthentication = {ReauthenticationPhase::requested, transition.context.wall_time + period};
-  if (policy.initiates_handshakes) return;
+  sa.reauthentication.notice_time.reset();
+  const WallTime wall_time = transition.context.wall_time;
   WireWriter writer;
-  writer.write_integer<std::uint32_t>(period / 1s);
+  writer.write_integer<std::uint32_t>((sa.reauthentication.time.value_or(wall_time) - wall_time) /
+                                      1s);
   transition.send_encrypted_request(
       sa, ExchangeType::informational,
       {.notifies = {{NotifyType::auth_lifetime, writer.take_output()}}}, LivenessTask{});
 }
 
-void expire_authentication(Transition& transition, IkeSa& sa) {
-  const std::optional<WallTime> expiry_time = sa.get_authentication_expiry_time();
-  if (!expiry_time || *expiry_time > transition.context.wall_time) return;
-  if (transition.state.find_newest_usable_ike_sa()->chain_id == sa.chain_id) {
-    transition.report_event(
-        EventKind::authentication_expired, Side::local,
-        fmt::format("{} did not authenticate again {}", sa.path.remote.to_string(),
-                    get_certificate_end_time(sa).value_or(WallTime::max()) < *expiry_time
-                        ? "after its certificate expired"
-                        : "within the tunnel's reauth_lifetime"));
-  }
-  transition.begin_deletion(sa, "its authentication expired");
-}
-
 void delete_reauthenticated_sas(Transition& transition) {
   auto& sas = transition.state.ike_sas;
   const auto is_replacement = [&](const IkeSa& sa) {
-    return sa.lifecycle.is_established() && !sa.reauthentication.is_requested() &&
-           sa.keys.is_initiator() && has_created_children(transition.state, sa);
+    return can_replace_other_sas(sa) && has_created_children(transition.state, sa);
   };
   for (IkeSa& sa : sas) {
-    if (sa.get_authentication_expiry_time() && std::ranges::any_of(sas, is_replacement)) {
+    if (sa.lifecycle.is_established() && sa.reauthentication.is_requested() &&
+        std::ranges::any_of(sas, is_replacement)) {
       transition.begin_deletion(sa, "a reauthentication replaced it");
     }
   }

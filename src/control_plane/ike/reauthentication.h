@@ -5,15 +5,15 @@
 
 namespace ipsecgw::ike {
 
-// Gives a reauthentication time to each established IKE SA that needs one and has none.
+// Applies the policy's lifetimes and the expiry of the peer's certificate. No change of the policy
+// extends an IKE SA's authentication, since its key may have been replaced meanwhile.
 void schedule_reauthentication(Transition& transition);
-// Applies a shortened or removed lifetime to the established IKE SAs.
-void reschedule_reauthentication(Transition& transition);
 
-// Starts the period in which a new handshake must replace sa, which has no pending request.
+// Starts the period in which a new handshake must replace an IKE SA, and deletes the SA at its end.
+// Every step calls it, so the peer delays neither by leaving a request unanswered or by its own.
+void advance_reauthentication(Transition& transition);
+// Tells the peer the rest of that period. sa has no pending request.
 void request_reauthentication(Transition& transition, IkeSa& sa);
-// Deletes sa if that period is over.
-void expire_authentication(Transition& transition, IkeSa& sa);
 
 // Deletes each IKE SA whose traffic a newer handshake of the local end has taken over.
 void delete_reauthenticated_sas(Transition& transition);

@@ -49,8 +49,8 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
     }
   };
   if (sa.liveness_check_time) consider_job({*sa.liveness_check_time, JobKind::check_liveness});
-  if (sa.reauthentication.time && !sa.reauthentication.is_requested()) {
-    consider_job({*sa.reauthentication.time, JobKind::request_reauthentication});
+  if (sa.reauthentication.notice_time) {
+    consider_job({*sa.reauthentication.notice_time, JobKind::request_reauthentication});
   }
   if (sa.lifecycle.rekey_time) consider_job({*sa.lifecycle.rekey_time, JobKind::rekey_ike_sa});
   for (const ChildSa& child : state.children) {
@@ -70,7 +70,7 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
 }
 
 void start_planned_child(Transition& transition, IkeSa& sa, const PlannedChild* planned_child) {
-  start_child_creation(transition, sa, planned_child->selectors);
+  start_child_creation(transition, sa, *planned_child);
   transition.state.planned_children.remove_if(
       [&](const PlannedChild& element) { return &element == planned_child; });
   transition.effects.must_store = true;
@@ -111,13 +111,32 @@ void expire_phase(Transition& transition, Lifecycle& lifecycle) {
   transition.effects.must_store = true;
 }
 
+// An IKE SA that gets no packets is not checked, so it must answer before it takes those of sa.
+void mark_unconfirmed(Transition& transition, IkeSa& sa) {
+  SessionState& state = transition.state;
+  const auto has_outbound_child = [&](const IkeSa& owner) {
+    return std::ranges::any_of(state.children, [&](const ChildSa& child) {
+      return child.chain_id == owner.chain_id && state.is_outbound_enabled(child);
+    });
+  };
+  if (has_outbound_child(sa)) {
+    for (IkeSa& other : state.ike_sas) {
+      if (!other.lifecycle.is_established() || has_outbound_child(other)) continue;
+      other.is_liveness_unconfirmed = true;
+      other.liveness_check_time = immediate_time;
+    }
+  }
+  sa.is_liveness_unconfirmed = true;
+  transition.effects.must_store = true;
+}
+
 // Transmissions are counted instead of time, so a process that was paused drops no SA.
 void expire_request(Transition& transition, IkeSa& sa) {
   if (!sa.request || sa.request->timeout_time > transition.context.current_time) return;
   if (transition.policy.confirms_liveness && sa.lifecycle.is_established() &&
       sa.request->transmission_count >= liveness_transmission_count &&
-      !std::exchange(sa.is_liveness_unconfirmed, true)) {
-    transition.effects.must_store = true;
+      !sa.is_liveness_unconfirmed) {
+    mark_unconfirmed(transition, sa);
   }
   if (sa.request->transmission_count < transition.policy.max_transmission_count) {
     transition.transmit_request(sa);
@@ -138,7 +157,6 @@ void expire_request(Transition& transition, IkeSa& sa) {
 void expire_timers(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
     expire_request(transition, sa);
-    expire_authentication(transition, sa);
     expire_phase(transition, sa.lifecycle);
     sa.request_fragments.discard_expired_fragments(transition.context.current_time);
     sa.response_fragments.discard_expired_fragments(transition.context.current_time);
@@ -169,7 +187,7 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
                          sa.response_fragments.get_expiry_time()});
     if (const auto job = find_next_job(state, sa)) consider_wall_time(job->start_time);
     consider_wall_time(get_phase_end_time(sa.lifecycle));
-    consider_wall_time(sa.get_authentication_expiry_time());
+    consider_wall_time(sa.get_reauthentication_deadline());
   }
   for (const ChildSa& child : state.children) {
     consider_wall_time(get_phase_end_time(child.lifecycle));

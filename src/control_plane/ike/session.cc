@@ -7,6 +7,7 @@
 #include "control_plane/ike/invariants.h"
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/policy_enforcement.h"
+#include "control_plane/ike/reauthentication.h"
 #include "control_plane/ike/schedule.h"
 #include "control_plane/ike/state_codec.h"
 
@@ -14,6 +15,7 @@ namespace ipsecgw::ike {
 namespace {
 
 Effects finish_step(Transition& transition, bool allows_key_exchange = false) {
+  advance_reauthentication(transition);
   if (transition.effects.must_store) enforce_policy(transition);
   restore_invariants(transition);
   start_due_requests(transition, allows_key_exchange);
@@ -127,14 +129,12 @@ Effects Session::confirm_child(const StepContext& context, SaId child_id) {
   return finish_step(transition);
 }
 
-Effects Session::set_peer_endpoint(const StepContext& context, const Endpoint& endpoint) {
+Effects Session::set_peer_endpoint(const StepContext& context, const Endpoint& endpoint,
+                                   SaId child_id) {
   Transition transition(state_, context);
-  const std::optional<Path> old_path = get_path();
+  const std::optional<Path> old_path = get_path(child_id);
   for (IkeSa& sa : state_.ike_sas) {
-    // A node repeats its report, so it need not replace a check in progress.
-    if (sa.path == old_path && !sa.unverified_path) {
-      follow_path(transition, sa, {sa.path.local, endpoint, sa.path.is_nat_t_port});
-    }
+    if (sa.path == old_path) follow_esp_source(transition, sa, endpoint);
   }
   return finish_step(transition);
 }
@@ -214,6 +214,16 @@ std::vector<IkeSpi> Session::get_local_ike_spis() const {
   return spis;
 }
 
+std::vector<Datagram> Session::list_deletion_responses() const {
+  std::vector<Datagram> responses;
+  for (const IkeSa& sa : state_.ike_sas) {
+    if (sa.lifecycle.phase == SaPhase::lingering && !sa.last_response.empty()) {
+      responses.push_back({sa.path, sa.last_response});
+    }
+  }
+  return responses;
+}
+
 std::vector<IkeSpi> Session::get_proposed_ike_spis() const {
   std::vector<IkeSpi> spis;
   for (const IkeSa& sa : state_.ike_sas) {
@@ -222,13 +232,13 @@ std::vector<IkeSpi> Session::get_proposed_ike_spis() const {
   return spis;
 }
 
-std::optional<Path> Session::get_path() const {
-  const IkeSa* sa = state_.find_newest_usable_ike_sa();
+std::optional<Path> Session::get_path(SaId child_id) const {
+  const IkeSa* sa = state_.find_path_owner(child_id);
   return sa != nullptr ? std::optional(sa->path) : std::nullopt;
 }
 
-bool Session::uses_encapsulation() const {
-  const IkeSa* sa = state_.find_newest_usable_ike_sa();
+bool Session::uses_encapsulation(SaId child_id) const {
+  const IkeSa* sa = state_.find_path_owner(child_id);
   return sa != nullptr && sa->uses_encapsulation;
 }
 

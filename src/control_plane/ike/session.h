@@ -68,8 +68,10 @@ class Session {
   // Reports an authenticated ESP packet on the child, which proves that the peer holds it.
   // Optional: the peer's next request proves the same.
   [[nodiscard]] Effects confirm_child(const StepContext& context, SaId child_id);
-  // Reports the source of the newest authenticated ESP packet, so that IKE follows a NAT rebinding.
-  [[nodiscard]] Effects set_peer_endpoint(const StepContext& context, const Endpoint& endpoint);
+  // Reports the source of the newest authenticated ESP packet of child_id, so that IKE follows a
+  // NAT rebinding.
+  [[nodiscard]] Effects set_peer_endpoint(const StepContext& context, const Endpoint& endpoint,
+                                          SaId child_id);
   [[nodiscard]] Effects check_liveness(const StepContext& context);
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
   // response, deletes the children of removed prefixes and plans those of added ones.
@@ -89,12 +91,15 @@ class Session {
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
   // The SPIs of requested IKE SAs, on which the peer may likewise send.
   [[nodiscard]] std::vector<IkeSpi> get_proposed_ike_spis() const;
+  // The responses to the peer's recent deletions of IKE SAs, which it may not have received.
+  [[nodiscard]] std::vector<Datagram> list_deletion_responses() const;
   // Of each IKE SA that a certificate authenticated and that is not being deleted.
   [[nodiscard]] std::vector<const proto::CertificatePath*> list_peer_certificates() const;
-  // The path of the newest authenticated IKE SA, which ESP uses too.
-  [[nodiscard]] std::optional<Path> get_path() const;
+  // The path of the IKE SA of child_id, which its ESP uses too. By default, or if that IKE SA is
+  // deleted, that of the newest child that sends, or else of the newest authenticated IKE SA.
+  [[nodiscard]] std::optional<Path> get_path(SaId child_id = 0) const;
   // Whether ESP on that path is encapsulated in UDP. Always so with forces_encapsulation.
-  [[nodiscard]] bool uses_encapsulation() const;
+  [[nodiscard]] bool uses_encapsulation(SaId child_id = 0) const;
   // Whether some child has is_outbound_enabled.
   [[nodiscard]] bool is_established() const;
   // Whether a handshake of the local end is in progress.

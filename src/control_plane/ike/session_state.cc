@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control_plane/ike/limits.h"
+
 namespace ipsecgw::ike {
 namespace {
 
@@ -23,13 +25,32 @@ void move_timers_back(Duration offset, SessionState& state) {
     move_lifecycle(sa.lifecycle);
     if (sa.liveness_check_time) move_time(*sa.liveness_check_time);
     if (sa.reauthentication.time) move_time(*sa.reauthentication.time);
+    if (sa.reauthentication.notice_time) move_time(*sa.reauthentication.notice_time);
   }
   for (ChildSa& child : state.children) move_lifecycle(child.lifecycle);
   for (PlannedChild& planned : state.planned_children) move_time(planned.start_time);
+  move_time(state.duplicate_refusal_end_time);
 }
 
 bool can_send(const ChildSa& child) {
   return child.lifecycle.is_usable() && !child.is_discarded() && !child.awaits_confirmation;
+}
+
+bool is_liveness_unconfirmed(const SessionState& state, const ChildSa& child) {
+  return std::ranges::any_of(state.ike_sas, [&](const IkeSa& sa) {
+    return sa.is_liveness_unconfirmed && sa.chain_id == child.chain_id &&
+           sa.lifecycle.is_established();
+  });
+}
+
+// A child whose device does not answer is no candidate if that of another device covers it.
+bool is_outbound_candidate(const SessionState& state, const ChildSa& child) {
+  if (!can_send(child)) return false;
+  return !is_liveness_unconfirmed(state, child) ||
+         std::ranges::none_of(state.children, [&](const ChildSa& other) {
+           return can_send(other) && !is_liveness_unconfirmed(state, other) &&
+                  other.selectors.contains(child.selectors);
+         });
 }
 
 }  // namespace
@@ -63,6 +84,17 @@ void SessionState::set_wall_time(WallTime wall_time) {
   last_step_time = wall_time;
 }
 
+void SessionState::plan_child(PlannedChild planned) {
+  if (has_covering_child(planned.chain_id, planned.selectors)) return;
+  for (PlannedChild& other : planned_children) {
+    if (other.chain_id != planned.chain_id || other.selectors != planned.selectors) continue;
+    other.start_time = std::min(other.start_time, planned.start_time);
+    other.is_optional = other.is_optional && planned.is_optional;
+    return;
+  }
+  planned_children.push_back(std::move(planned));
+}
+
 IkeSa* SessionState::find_ike_sa(IkeSpi local_spi) {
   return find_newest(ike_sas,
                      [&](const IkeSa& sa) { return sa.keys.get_local_spi() == local_spi; });
@@ -78,6 +110,20 @@ const IkeSa* SessionState::find_newest_usable_ike_sa() const {
   return find_newest(ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_usable(); });
 }
 
+const IkeSa* SessionState::find_path_owner(SaId child_id) const {
+  for (const ChildSa* child :
+       {find_newest(children, [&](const ChildSa& other) { return other.id == child_id; }),
+        find_newest(children,
+                    [&](const ChildSa& other) { return is_outbound_candidate(*this, other); })}) {
+    if (child == nullptr) continue;
+    const IkeSa* sa = find_newest(ike_sas, [&](const IkeSa& other) {
+      return other.chain_id == child->chain_id && other.lifecycle.is_usable();
+    });
+    if (sa != nullptr) return sa;
+  }
+  return find_newest_usable_ike_sa();
+}
+
 ChildSa* SessionState::find_child(SaId child_id) {
   return find_newest(children, [&](const ChildSa& child) { return child.id == child_id; });
 }
@@ -89,6 +135,20 @@ ChildSa* SessionState::find_child(ChainId chain_id, Spi outbound_spi) {
   });
 }
 
+bool SessionState::has_room_for_plan() const {
+  std::size_t selector_count = 0;
+  for (const PlannedChild& planned : planned_children)
+    selector_count += planned.selectors.get_count();
+  return selector_count < max_transient_selector_count;
+}
+
+bool SessionState::has_covering_child(ChainId chain_id, const ChildSelectors& selectors) const {
+  return std::ranges::any_of(children, [&](const ChildSa& child) {
+    return child.chain_id == chain_id && child.lifecycle.is_established() &&
+           child.selectors.contains(selectors);
+  });
+}
+
 bool SessionState::has_pending_ike_rekey(ChainId chain_id) const {
   return std::ranges::any_of(ike_sas, [&](const IkeSa& sa) {
     return sa.chain_id == chain_id && sa.lifecycle.is_usable() &&
@@ -97,8 +157,9 @@ bool SessionState::has_pending_ike_rekey(ChainId chain_id) const {
 }
 
 bool SessionState::is_outbound_enabled(const ChildSa& child) const {
-  return can_send(child) && &child == find_newest(children, [&](const ChildSa& other) {
-           return can_send(other) && other.selectors.contains(child.selectors);
+  return is_outbound_candidate(*this, child) &&
+         &child == find_newest(children, [&](const ChildSa& other) {
+           return other.selectors.contains(child.selectors) && is_outbound_candidate(*this, other);
          });
 }
 

@@ -69,14 +69,24 @@ struct ChildSa {
 
 // A child that the local end is to request.
 struct PlannedChild {
-  ChainId chain_id = 0;
+  // Optional plans wait this long for the peer's next request, since most peers restore their
+  // children.
+  static constexpr Duration peer_request_timeout = 5s;
+
+  ChainId chain_id = 0;  // Zero for a child that ended with its IKE SA, until there is another.
   ChildSelectors selectors;
   WallTime start_time;
+  // The peer need not have a child within selectors, so its refusal is final and is no failure.
+  bool is_optional = false;
+  bool is_merge = false;          // See child_merge.h.
+  DhGroup group = DhGroup::none;  // The first choice for PFS. none selects that of the IKE SA.
 };
 
 struct ChildOffer {
   Spi inbound_spi = 0;
   ChildSelectors selectors;
+  bool is_optional = false;  // See PlannedChild.
+  bool is_merge = false;
 };
 
 // One type for each kind of request: what is needed to process its response. If the peer rekeys the
@@ -132,6 +142,8 @@ struct PendingRequest {
   unsigned retry_count = 0;  // Earlier requests for the task that got COOKIE or INVALID_KE_PAYLOAD.
   std::vector<Bytes> later_fragments;  // If message is the first of several fragments.
   RequestRoute route = RequestRoute::unrelated;
+  // The request under IkeSaKeys::alternative_material, for half of the transmissions.
+  std::vector<Bytes> alternative_datagrams;
   // Not stored: a restored request is retransmitted at once and gets the full timeout.
   unsigned transmission_count = 0;
   unsigned prompted_transmission_count = 0;  // See repeat_ike_rekey().
@@ -144,7 +156,11 @@ enum class ReauthenticationPhase : std::uint8_t { scheduled = 0, requested = 1 }
 // A successor by rekeying inherits it.
 struct Reauthentication {
   ReauthenticationPhase phase = ReauthenticationPhase::scheduled;
-  std::optional<WallTime> time;  // The end of the phase.
+  std::optional<WallTime> time;      // The end of the phase.
+  std::optional<Duration> lifetime;  // The shortest one that has applied since the handshake.
+  // Of the last Policy::FormerLifetime that was handled. Release 0.3.0 does not store it.
+  std::optional<std::uint64_t> lifetime_change_count;
+  std::optional<WallTime> notice_time;  // When to tell the peer the end of the phase `requested`.
 
   [[nodiscard]] bool is_requested() const { return phase == ReauthenticationPhase::requested; }
 };
@@ -156,6 +172,9 @@ struct IkeSa {
   Path path;
   std::optional<Path> unverified_path;  // See path_check.h.
   PathCheckPhase path_check_phase = PathCheckPhase::cookie;
+  std::optional<Path> announced_path;  // Of an UPDATE_SA_ADDRESSES that has not taken effect.
+  unsigned announced_path_retry_count = 0;
+  std::optional<Endpoint> followed_esp_source;  // Not stored. See follow_esp_source().
   bool uses_encapsulation = false;
   std::optional<WallTime> liveness_check_time;
   // The peer has answered no request yet, or leaves the pending one unanswered.
@@ -178,10 +197,9 @@ struct IkeSa {
   FragmentBuffer request_fragments;
   FragmentBuffer response_fragments;
 
-  // nullopt unless the SA is established and its reauthentication is requested.
-  [[nodiscard]] std::optional<WallTime> get_authentication_expiry_time() const {
-    return lifecycle.is_established() && reauthentication.is_requested() ? reauthentication.time
-                                                                         : std::nullopt;
+  // The end of the reauthentication's phase, or nullopt if the SA is not usable.
+  [[nodiscard]] std::optional<WallTime> get_reauthentication_deadline() const {
+    return lifecycle.is_usable() ? reauthentication.time : std::nullopt;
   }
   // The inbound SPI of the child that the pending request creates, or zero.
   [[nodiscard]] Spi get_pending_inbound_spi() const;
@@ -220,6 +238,12 @@ struct SessionState {
 
   HandshakeHistory handshake_history;
   ChildSelectors policy_selectors;  // At the latest handshake or Session::apply_policy().
+  // A prefix has been widened since a requested child last covered all of policy_selectors.
+  bool has_widened_prefix = false;
+  bool may_merge_children = false;  // The prefixes have changed since the last merge was planned.
+  WallTime duplicate_refusal_end_time;  // See check_duplicate_child().
+  // One has got INVALID_SYNTAX, which ends the IKE SA, since the prefixes last changed.
+  bool omits_optional_requests = false;
   Spi last_inbound_spi = 0;
   WallTime last_step_time;
 
@@ -227,14 +251,23 @@ struct SessionState {
   // Sets last_step_time. If the clock has jumped back, moves every timer back with it.
   void set_wall_time(WallTime wall_time);
 
+  // Does nothing if a child of the chain covers the selectors, or a plan for the chain has them.
+  void plan_child(PlannedChild planned);
+
   // Each returns null if there is no match.
   [[nodiscard]] IkeSa* find_ike_sa(IkeSpi local_spi);
   [[nodiscard]] IkeSa* find_established_ike_sa(ChainId chain_id);
   [[nodiscard]] const IkeSa* find_newest_usable_ike_sa() const;
+  // See Session::get_path().
+  [[nodiscard]] const IkeSa* find_path_owner(SaId child_id) const;
   [[nodiscard]] ChildSa* find_child(SaId child_id);
   // Finds a child by the SPI under which the peer names it. Skips deleted children.
   [[nodiscard]] ChildSa* find_child(ChainId chain_id, Spi outbound_spi);
 
+  // Bounds the plans whose number and size the peer's choice of selectors decides.
+  [[nodiscard]] bool has_room_for_plan() const;
+  // Whether one established child of the chain contains selectors.
+  [[nodiscard]] bool has_covering_child(ChainId chain_id, const ChildSelectors& selectors) const;
   // Whether a usable IKE SA of the chain awaits the response to its rekey.
   [[nodiscard]] bool has_pending_ike_rekey(ChainId chain_id) const;
   // Whether child can carry outbound packets and no newer child takes them all.

@@ -111,7 +111,7 @@ TEST_F(SessionTest, LivenessCheckReplayedToASuccessorDoesNotRedirectTheTunnel) {
 
 TEST_F(SessionTest, SendsRequestsToTheEndpointThatEspReported) {
   connect_peer();
-  gateway.run_step(&Session::set_peer_endpoint, second_endpoint_);
+  gateway.run_step(&Session::set_peer_endpoint, second_endpoint_, SaId{0});
   run_until_idle();
   gateway.fail_over();
   EXPECT_EQ(gateway.run_step(&Session::check_liveness).datagrams.at(0).path.remote,

@@ -29,7 +29,8 @@ void SignIn::accept_certificate(const Payloads& local_authentication, proto::Cer
 }
 
 Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
-                                                     const PasswordLookup& find_password) {
+                                                     const PasswordLookup& find_password,
+                                                     const CookieRule& cookie_rule) {
   const Expected<Header> header = parse_header(message);
   if (!header || header->exchange_type != ExchangeType::ike_auth || header->is_response) {
     return false;
@@ -45,7 +46,7 @@ Expected<bool, SignInFailure> SignIn::handle_request(ByteSpan message,
     set_response({.notifies = {request.error().notify}});
     return make_unexpected(SignInFailure{"eap_failed", request.error().to_string()});
   }
-  RETURN_IF_ERROR(continue_eap(*request, find_password));
+  RETURN_IF_ERROR(continue_eap(*request, find_password, cookie_rule));
   return true;
 }
 
@@ -59,7 +60,8 @@ void SignIn::refuse_request(NotifyType cause) {
 }
 
 Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
-                                                   const PasswordLookup& find_password) {
+                                                   const PasswordLookup& find_password,
+                                                   const CookieRule& cookie_rule) {
   if (!eap_.has_succeeded()) {
     const auto packet = eap_.handle_response(request.eap_body, find_password);
     set_response({.eap_body = packet ? *packet : eap_.make_failure_packet()});
@@ -67,20 +69,31 @@ Expected<void, SignInFailure> SignIn::continue_eap(const Payloads& request,
     stage_ = Stage::refused;
     return make_unexpected(packet.error());
   }
-  if (!crypto::are_equal_in_constant_time(
-          request.auth_body,
-          compute_eap_auth(Role::initiator, first_request_.payloads.initiator_id_body))) {
+  if (!verify_eap_auth(request.auth_body, cookie_rule)) {
     refuse_request(NotifyType::authentication_failed);
     return make_unexpected(
         SignInFailure{"eap_failed", "the client's AUTH payload does not match the key from EAP"});
   }
-  set_authenticated(
-      {.auth_body = copy_to_bytes(compute_eap_auth(Role::responder, responder_id_body_))});
+  set_authenticated({.auth_body = copy_to_bytes(compute_eap_auth(
+                         half_open_sa_.get_transcript(), Role::responder, responder_id_body_))});
   return {};
 }
 
-SecretBytes SignIn::compute_eap_auth(Role signer, ByteSpan id_body) const {
-  return compute_psk_auth(half_open_sa_.get_keys(), half_open_sa_.get_transcript(), signer, id_body,
+bool SignIn::verify_eap_auth(ByteSpan auth_body, const CookieRule& cookie_rule) const {
+  Transcript transcript = half_open_sa_.get_transcript();
+  const auto is_signed = [&](const Bytes& request) {
+    transcript.request = request;
+    return crypto::are_equal_in_constant_time(
+        auth_body,
+        compute_eap_auth(transcript, Role::initiator, first_request_.payloads.initiator_id_body));
+  };
+  return is_signed(half_open_sa_.get_transcript().request) ||
+         std::ranges::any_of(half_open_sa_.list_alternative_requests(cookie_rule), is_signed);
+}
+
+SecretBytes SignIn::compute_eap_auth(const Transcript& transcript, Role signer,
+                                     ByteSpan id_body) const {
+  return compute_psk_auth(half_open_sa_.get_keys(), transcript, signer, id_body,
                           eap_.get_master_session_key());
 }
 

@@ -29,7 +29,8 @@ class SignIn {
   // Returns false if message is neither the latest request again nor the next one. After an error,
   // the response is the refusal.
   [[nodiscard]] Expected<bool, SignInFailure> handle_request(ByteSpan message,
-                                                             const PasswordLookup& find_password);
+                                                             const PasswordLookup& find_password,
+                                                             const CookieRule& cookie_rule);
   // Answers the latest request with AUTHENTICATION_FAILED, after cause if that differs.
   void refuse_request(NotifyType cause);
 
@@ -44,8 +45,11 @@ class SignIn {
   enum class Stage : std::uint8_t { first_request, eap, authenticated, refused };
 
   [[nodiscard]] Expected<void, SignInFailure> continue_eap(const Payloads& request,
-                                                           const PasswordLookup& find_password);
-  [[nodiscard]] SecretBytes compute_eap_auth(Role signer, ByteSpan id_body) const;
+                                                           const PasswordLookup& find_password,
+                                                           const CookieRule& cookie_rule);
+  [[nodiscard]] bool verify_eap_auth(ByteSpan auth_body, const CookieRule& cookie_rule) const;
+  [[nodiscard]] SecretBytes compute_eap_auth(const Transcript& transcript, Role signer,
+                                             ByteSpan id_body) const;
   void set_response(const Payloads& payloads);
   void set_authenticated(const Payloads& last_response);
 

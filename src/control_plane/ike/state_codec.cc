@@ -105,6 +105,7 @@ void encode_value(const IkeSaKeys& keys, stored::IkeSaKeys* message) {
   message->set_integrity(static_cast<TransformCode>(keys.suite.integrity));
   message->set_group(static_cast<TransformCode>(keys.suite.group));
   encode_value(keys.material, message->mutable_material());
+  encode_value(keys.alternative_material, message->mutable_alternative_material());
 }
 
 IkeSaKeys decode_value(const stored::IkeSaKeys& message) {
@@ -113,7 +114,8 @@ IkeSaKeys decode_value(const stored::IkeSaKeys& message) {
           .responder_spi = message.responder_spi(),
           .suite = {Cipher{message.cipher()}, Prf{message.prf()}, Integrity{message.integrity()},
                     DhGroup{message.group()}},
-          .material = decode_secret(message.material())};
+          .material = decode_secret(message.material()),
+          .alternative_material = decode_secret(message.alternative_material())};
 }
 
 void encode_value(const Transcript& transcript, stored::Transcript* message) {
@@ -145,10 +147,13 @@ KeyShare decode_value(const stored::KeyShare& message) {
 void encode_value(const ChildOffer& offer, stored::ChildOffer* message) {
   message->set_inbound_spi(offer.inbound_spi);
   encode_selectors(offer.selectors, message);
+  message->set_is_optional(offer.is_optional);
+  message->set_is_merge(offer.is_merge);
 }
 
 ChildOffer decode_value(const stored::ChildOffer& message) {
-  return {message.inbound_spi(), decode_selectors(message)};
+  return {message.inbound_spi(), decode_selectors(message), message.is_optional(),
+          message.is_merge()};
 }
 
 struct TaskEncoder {
@@ -219,6 +224,8 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   encode_value(sa.keys, message->mutable_keys());
   encode_value(sa.path, message->mutable_path());
   if (sa.unverified_path) encode_value(*sa.unverified_path, message->mutable_unverified_path());
+  if (sa.announced_path) encode_value(*sa.announced_path, message->mutable_announced_path());
+  message->set_announced_path_retry_count(sa.announced_path_retry_count);
   message->set_path_check_phase(static_cast<std::uint32_t>(sa.path_check_phase));
   message->set_uses_encapsulation(sa.uses_encapsulation);
   if (sa.liveness_check_time) {
@@ -229,12 +236,22 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   if (sa.reauthentication.time) {
     message->set_reauthentication_time(encode_time(*sa.reauthentication.time));
   }
+  if (sa.reauthentication.lifetime) {
+    message->set_authentication_lifetime_nanoseconds(sa.reauthentication.lifetime->count());
+  }
+  if (sa.reauthentication.lifetime_change_count) {
+    message->set_lifetime_change_count(*sa.reauthentication.lifetime_change_count);
+  }
+  if (sa.reauthentication.notice_time) {
+    message->set_reauthentication_notice_time(encode_time(*sa.reauthentication.notice_time));
+  }
   message->set_next_local_message_id(sa.next_local_message_id);
   if (sa.request) {
     stored::PendingRequest* request = message->mutable_request();
     std::visit(TaskEncoder{request}, sa.request->task);
     encode_value(sa.request->message, request->mutable_message());
     encode_value(sa.request->later_fragments, request->mutable_later_fragments());
+    encode_value(sa.request->alternative_datagrams, request->mutable_alternative_datagrams());
     request->set_retry_count(sa.request->retry_count);
     request->set_route(static_cast<std::uint32_t>(sa.request->route));
   }
@@ -264,6 +281,8 @@ IkeSa decode_value(const stored::IkeSa& message) {
     sa.peer_certificates = std::make_shared<proto::CertificatePath>(message.peer_certificates());
   }
   if (message.has_unverified_path()) sa.unverified_path = decode_value(message.unverified_path());
+  if (message.has_announced_path()) sa.announced_path = decode_value(message.announced_path());
+  sa.announced_path_retry_count = message.announced_path_retry_count();
   sa.path_check_phase = static_cast<PathCheckPhase>(message.path_check_phase());
   if (message.has_liveness_check_time()) {
     sa.liveness_check_time = decode_time(message.liveness_check_time());
@@ -273,11 +292,23 @@ IkeSa decode_value(const stored::IkeSa& message) {
   if (message.has_reauthentication_time()) {
     sa.reauthentication.time = decode_time(message.reauthentication_time());
   }
+  if (message.has_authentication_lifetime_nanoseconds()) {
+    sa.reauthentication.lifetime = Duration(message.authentication_lifetime_nanoseconds());
+  }
+  if (message.has_lifetime_change_count()) {
+    sa.reauthentication.lifetime_change_count = message.lifetime_change_count();
+  }
+  if (message.has_reauthentication_notice_time()) {
+    sa.reauthentication.notice_time = decode_time(message.reauthentication_notice_time());
+  }
   if (message.has_request()) {
     const stored::PendingRequest& request = message.request();
-    sa.request = {decode_task(request), decode_bytes(request.message()), request.retry_count(),
+    sa.request = {decode_task(request),
+                  decode_bytes(request.message()),
+                  request.retry_count(),
                   decode_value(request.later_fragments()),
-                  static_cast<RequestRoute>(request.route())};
+                  static_cast<RequestRoute>(request.route()),
+                  decode_value(request.alternative_datagrams())};
   }
   return sa;
 }
@@ -316,6 +347,7 @@ void wipe_secrets(stored::HalfOpenSa& message) {
 void wipe_secrets(stored::Session& message) {
   for (stored::IkeSa& sa : *message.mutable_ike_sas()) {
     wipe_field(sa.mutable_keys()->mutable_material());
+    wipe_field(sa.mutable_keys()->mutable_alternative_material());
     if (sa.request().has_key_share()) {
       wipe_field(sa.mutable_request()->mutable_key_share()->mutable_private_key());
     }
@@ -378,12 +410,19 @@ SecretBytes Session::serialize_state() const {
     element->set_chain_id(planned.chain_id);
     encode_selectors(planned.selectors, element);
     element->set_start_time(encode_time(planned.start_time));
+    element->set_is_optional(planned.is_optional);
+    element->set_is_merge(planned.is_merge);
+    element->set_group(static_cast<TransformCode>(planned.group));
   }
   for (const HandshakeHistory::Entry& entry : state_.handshake_history.entries) {
     stored::AcceptedHandshake* element = message.add_accepted_handshakes();
     element->set_store_revision(entry.store_revision);
     element->set_local_spi(entry.local_spi);
   }
+  message.set_may_merge_children(state_.may_merge_children);
+  message.set_duplicate_refusal_end_time(encode_time(state_.duplicate_refusal_end_time));
+  message.set_omits_optional_requests(state_.omits_optional_requests);
+  message.set_has_widened_prefix(state_.has_widened_prefix);
   message.set_min_store_revision(state_.handshake_history.min_store_revision);
   encode_value(state_.policy_selectors.local, message.mutable_local_policy_selectors());
   encode_value(state_.policy_selectors.remote, message.mutable_remote_policy_selectors());
@@ -403,8 +442,9 @@ Expected<Session> Session::restore_state(ByteSpan serialized) {
   for (const IkeSa& sa : state.ike_sas) RETURN_IF_ERROR(check_suite(sa.keys.suite));
   for (const ChildSa& child : state.children) RETURN_IF_ERROR(check_suite(child.suite));
   for (const auto& planned : message.planned_children()) {
-    state.planned_children.push_back(
-        {planned.chain_id(), decode_selectors(planned), decode_time(planned.start_time())});
+    state.planned_children.push_back({planned.chain_id(), decode_selectors(planned),
+                                      decode_time(planned.start_time()), planned.is_optional(),
+                                      planned.is_merge(), DhGroup{planned.group()}});
   }
   for (const auto& entry : message.accepted_handshakes()) {
     state.handshake_history.entries.push_back({entry.store_revision(), entry.local_spi()});
@@ -412,6 +452,10 @@ Expected<Session> Session::restore_state(ByteSpan serialized) {
   state.handshake_history.min_store_revision = message.min_store_revision();
   state.policy_selectors = {decode_value(message.local_policy_selectors()),
                             decode_value(message.remote_policy_selectors())};
+  state.may_merge_children = message.may_merge_children();
+  state.duplicate_refusal_end_time = decode_time(message.duplicate_refusal_end_time());
+  state.omits_optional_requests = message.omits_optional_requests();
+  state.has_widened_prefix = message.has_widened_prefix();
   state.last_inbound_spi = message.last_inbound_spi();
   state.last_step_time = decode_time(message.last_step_time());
   return session;

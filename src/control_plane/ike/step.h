@@ -77,7 +77,8 @@ struct Effects {
   // The datagrams make the peer start or stop using a child. They may leave only when ESP has
   // installed get_children() and get_pending_inbound_spis(). Also set for their retransmissions.
   bool must_install = false;
-  bool has_new_peer_request = false;  // As opposed to a retransmitted one.
+  // The device that gets all outbound packets has sent a request that is no retransmission.
+  bool has_new_peer_request = false;
 };
 
 }  // namespace ipsecgw::ike

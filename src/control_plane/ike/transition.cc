@@ -19,9 +19,10 @@ Duration apply_jitter(Duration duration, double jitter, RandomSource& random) {
   return duration - std::chrono::duration_cast<Duration>(duration * jitter * fraction);
 }
 
-EncryptedMessage encrypt_payloads(const StepContext& context, const IkeSa& sa, const Header& header,
+EncryptedMessage encrypt_payloads(const StepContext& context, const IkeSa& sa,
+                                  const IkeSaKeys& keys, const Header& header,
                                   const Payloads& payloads) {
-  return encrypt_fragments(sa.keys, header, payloads, sa.max_message_size, context.iv_allocator,
+  return encrypt_fragments(keys, header, payloads, sa.max_message_size, context.iv_allocator,
                            context.random);
 }
 
@@ -61,9 +62,17 @@ void Transition::send_encrypted_request(IkeSa& sa, ExchangeType exchange_type,
                                         const Payloads& payloads, Task task, unsigned retry_count) {
   const Header header =
       make_header(sa.keys, exchange_type, sa.next_local_message_id++, /*is_response=*/false);
-  EncryptedMessage message = encrypt_payloads(context, sa, header, payloads);
-  send_request(sa, {std::move(task), std::move(message.first_datagram), retry_count,
-                    std::move(message.later_fragments)});
+  EncryptedMessage message = encrypt_payloads(context, sa, sa.keys, header, payloads);
+  PendingRequest request{std::move(task), std::move(message.first_datagram), retry_count,
+                         std::move(message.later_fragments)};
+  if (!sa.keys.alternative_material.empty()) {
+    EncryptedMessage alternative =
+        encrypt_payloads(context, sa, sa.keys.make_alternative_keys(), header, payloads);
+    request.alternative_datagrams = std::move(alternative.later_fragments);
+    request.alternative_datagrams.insert(request.alternative_datagrams.begin(),
+                                         std::move(alternative.first_datagram));
+  }
+  send_request(sa, std::move(request));
 }
 
 void Transition::transmit_request(IkeSa& sa) {
@@ -83,9 +92,16 @@ void Transition::transmit_request(IkeSa& sa) {
 }
 
 void Transition::transmit_request_on_path(const IkeSa& sa, const Path& path) {
-  effects.datagrams.push_back({path, sa.request->message});
-  for (const Bytes& fragment : sa.request->later_fragments) {
-    effects.datagrams.push_back({path, fragment});
+  const PendingRequest& request = *sa.request;
+  // A peer ignores a message ID that it is processing, so the two forms are not sent together.
+  // They alternate in pairs, since successive transmissions leave through different front ends.
+  const bool is_alternative =
+      (request.transmission_count + 1) / 2 % 2 == 1 && !request.alternative_datagrams.empty();
+  if (!is_alternative)
+    effects.datagrams.push_back({path, request.message, request.transmission_count});
+  for (const Bytes& datagram :
+       is_alternative ? request.alternative_datagrams : request.later_fragments) {
+    effects.datagrams.push_back({path, datagram, request.transmission_count});
   }
   if (sa.find_task<LivenessTask>() == nullptr) effects.must_install = true;
 }
@@ -93,7 +109,7 @@ void Transition::transmit_request_on_path(const IkeSa& sa, const Path& path) {
 void Transition::send_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
                                const Payloads& payloads, const Path& path) {
   const Header header = make_header(sa.keys, exchange_type, message_id, /*is_response=*/true);
-  EncryptedMessage message = encrypt_payloads(context, sa, header, payloads);
+  EncryptedMessage message = encrypt_payloads(context, sa, sa.keys, header, payloads);
   sa.last_response = std::move(message.first_datagram);
   sa.later_response_fragments = std::move(message.later_fragments);
   sa.next_peer_message_id = message_id + 1;

@@ -33,6 +33,12 @@ struct FailureDetector::Snapshot : MemberGraph {
   [[nodiscard]] bool is_silent(std::size_t index) const {
     return std::ranges::count(vertices[index].reporters, scheduler_index) != 0;
   }
+  [[nodiscard]] bool has_connected_frontend(std::string_view group) const {
+    for (std::size_t index = 0; index < vertices.size(); ++index) {
+      if (is_connected(index) && vertices[index].frontend_group == group) return true;
+    }
+    return false;
+  }
   [[nodiscard]] std::string describe_broken_links(std::size_t index) const {
     std::set<std::string_view> names;
     for (const std::size_t reporter : vertices[index].reporters)
@@ -59,6 +65,7 @@ Evictions FailureDetector::select_evictions() {
   mark_degraded_domains(snapshot);
   snapshot.reachability = find_connected_set(snapshot);
   record_report_times(snapshot);
+  extend_reconnection_windows(snapshot);
   extend_hold_downs(snapshot);
 
   Evictions evictions;
@@ -112,6 +119,16 @@ void FailureDetector::record_report_times(const Snapshot& snapshot) {
     if (!snapshot.indexes_by_incarnation.contains(incarnation) &&
         !report.status.silent_owners().empty()) {
       cut_off_times_[incarnation] = current_time;
+    }
+  }
+}
+
+void FailureDetector::extend_reconnection_windows(const Snapshot& snapshot) {
+  for (std::size_t index = 0; index < snapshot.vertices.size(); ++index) {
+    const MemberGraph::Vertex& vertex = snapshot.vertices[index];
+    if (vertex.role == Role::frontend && snapshot.is_silent(index) &&
+        !snapshot.has_connected_frontend(vertex.frontend_group)) {
+      reconnection_window_.extend_window(snapshot.identities[index].incarnation);
     }
   }
 }
@@ -228,13 +245,12 @@ bool FailureDetector::has_silence_settled(const Snapshot& snapshot, std::size_t 
 bool FailureDetector::is_eviction_useful(const Snapshot& snapshot, std::size_t index) const {
   const MemberGraph::Vertex& vertex = snapshot.vertices[index];
   if (vertex.role == Role::frontend) {
-    for (std::size_t other = 0; other < snapshot.vertices.size(); ++other) {
-      if (snapshot.is_connected(other) &&
-          snapshot.vertices[other].frontend_group == vertex.frontend_group) {
-        return true;
-      }
+    if (snapshot.has_connected_frontend(vertex.frontend_group)) {
+      return !snapshot.is_silent(index) ||
+             !reconnection_window_.is_open(snapshot.identities[index].incarnation);
     }
-    return snapshot.is_silent(index);
+    // Its tunnels continue without control RPC, but not after its eviction.
+    return snapshot.is_silent(index) && !reports_.is_group_reachable(vertex.frontend_group);
   }
   if (snapshot.is_silent(index) &&
       snapshot.is_down(index, snapshot.list_connected_reporters(index)))

@@ -11,6 +11,7 @@
 
 #include "control_plane/membership/hold_down.h"
 #include "control_plane/membership/member_graph.h"
+#include "control_plane/membership/reconnection_window.h"
 
 namespace ipsecgw {
 
@@ -35,6 +36,7 @@ class FailureDetector {
 
   void mark_degraded_domains(MemberGraph& graph);
   void record_report_times(const Snapshot& snapshot);
+  void extend_reconnection_windows(const Snapshot& snapshot);
   void extend_hold_downs(const Snapshot& snapshot);
   void add_eviction(const Snapshot& snapshot, std::size_t index, Evictions& evictions);
 
@@ -49,6 +51,7 @@ class FailureDetector {
   const LivenessMonitor& liveness_;
   const LivenessTimings& timings_;
   HoldDown hold_down_;
+  ReconnectionWindow reconnection_window_{state_, reports_};
   // Times are those of liveness_.
   std::map<Report, Duration> report_start_times_;
   std::map<IncarnationId, Duration> cut_off_times_;  // The latest of each observer.

@@ -16,7 +16,6 @@ FrontendRegistry::FrontendRegistry(ControllerContext& context, Lease lease,
 void FrontendRegistry::reconcile_frontends(const Evictions& evictions) {
   const auto& table = context_.state.frontends;
   for (const auto& [incarnation, entry] : table.get_entries()) {
-    context_.transport.expect_member(incarnation);
     if (commits_.contains(incarnation)) continue;
     if (const auto eviction = evictions.frontends.find(incarnation);
         eviction != evictions.frontends.end()) {

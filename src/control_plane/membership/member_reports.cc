@@ -23,6 +23,14 @@ bool MemberReports::has_report_from_outside(const std::string& failure_domain) c
   });
 }
 
+bool MemberReports::is_group_reachable(std::string_view group) const {
+  return std::ranges::any_of(nodes.get_reports(), [&](const auto& entry) {
+    const auto& groups = entry.second.status.responsive_frontend_groups();
+    return nodes.is_recent(entry.second) &&
+           std::find(groups.begin(), groups.end(), group) != groups.end();
+  });
+}
+
 bool MemberReports::is_node_overdue(const IncarnationId& node) const {
   const LivenessTimings& timings = liveness.get_timings();
   return nodes.get_silence(node) >= timings.node_status_interval + timings.status_margin;

@@ -90,6 +90,8 @@ struct MemberReports {
   // Returns whether one reported within failure_timeout. False suggests that the scheduler, and not
   // a silent member, is the one that is cut off.
   [[nodiscard]] bool has_report_from_outside(const std::string& failure_domain) const;
+  // Whether a front end of the group answers the probes of a responsive node.
+  [[nodiscard]] bool is_group_reachable(std::string_view group) const;
   [[nodiscard]] bool is_node_overdue(const IncarnationId& node) const;
 
   const Transport& transport;

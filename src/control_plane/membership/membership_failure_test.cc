@@ -287,6 +287,29 @@ TEST_F(MembershipFailureTest, ReplacesWitnessThatOnlyItsOwnerCannotReach) {
   EXPECT_LE(state.get_revision(), revision + 6);
 }
 
+TEST_F(MembershipFailureTest, SuccessorThatFirstHearsACutOffNodeLeavesItItsWitnesses) {
+  ASSERT_TRUE(start_pool(3, 3));
+  const OwnerId owner = place_tunnel("node-0");
+  const Endpoint endpoint = nodes["node-0"]->get_ledger().get_address().endpoint;
+  data_network.set_delivery_policy([=](const ReceivedDatagram& datagram) {
+    const bool is_lost = datagram.source == endpoint || datagram.destination == endpoint;
+    return std::vector<Duration>(is_lost ? 0 : 1, 50us);
+  });
+  std::set<std::string> unheard_names{"node-0", "node-1", "node-2"};
+  control_network.set_delivery_policy([&](const Member& sender, const auto&...) {
+    return std::vector<Duration>(unheard_names.contains(sender.name) ? 0 : 1, 100us);
+  });
+  loop.run_for(400ms);
+
+  start_scheduler();
+  unheard_names.erase("node-0");
+  loop.run_for(400ms);
+  unheard_names.clear();
+
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 2s));
+  EXPECT_THAT(get_sealed_marks(owner), ElementsAre(1));
+}
+
 TEST_F(MembershipFailureTest, RestartOfEveryNodeLosesLedgersWithoutTimeout) {
   ASSERT_TRUE(start_pool(6, 6));
   const OwnerId owner = place_tunnel("node-0");

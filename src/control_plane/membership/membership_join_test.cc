@@ -124,6 +124,24 @@ TEST_F(MembershipJoinTest, NodeIsNoMemberWhileTheAutoscalerStopsIt) {
   EXPECT_TRUE(wait_until_stable());
 }
 
+TEST_F(MembershipJoinTest, LastStatusOfAStoppedNodeAdmitsNoOwner) {
+  ASSERT_TRUE(start_pool(6, 6));
+  proto::NodeSettingsRecord settings;
+  settings.set_scaling_phase(proto::SCALING_PHASE_STOPPING);
+  Transaction stop;
+  state.node_settings.add_put(stop, "node-0", settings);
+  store.apply_transaction(stop);
+  loop.run_for(5s);
+
+  nodes.erase("node-0");
+  Transaction completion;
+  state.node_settings.add_delete(completion, "node-0");
+  store.apply_transaction(completion);
+  loop.run_for(100ms);
+
+  EXPECT_EQ(state.nodes.get_entries().size(), 5);
+}
+
 TEST_F(MembershipJoinTest, DrainReplacesWitnessAndFreesLedgers) {
   ASSERT_TRUE(start_pool(8, 8));
   const OwnerId owner = place_tunnel("node-0", 3);
@@ -203,6 +221,94 @@ TEST_F(MembershipJoinTest, NewerOfTwoProcessesKeepsTheirName) {
   loop.run_for(5s);
   EXPECT_TRUE(state.is_owner_active(newer_owner));
   EXPECT_EQ(state.nodes.find_record(older->get_owner()), nullptr);
+}
+
+TEST_F(MembershipJoinTest, ResumedProcessDoesNotTakeTheNameOfItsReplacement) {
+  ASSERT_TRUE(start_pool(4, 4));
+  const auto older = std::move(nodes["node-0"]);
+  older->get_ledger().set_paused(true);
+  const OwnerId newer_owner = start_node("node-0", "rack-0").get_owner();
+  loop.run_for(40s);
+
+  older->get_ledger().set_paused(false);
+  loop.run_for(5s);
+  EXPECT_TRUE(state.is_owner_active(newer_owner));
+  start_scheduler();
+  loop.run_for(5s);
+  EXPECT_TRUE(state.is_owner_active(newer_owner));
+
+  nodes.erase("node-0");
+  loop.run_for(5s);
+  EXPECT_TRUE(state.is_owner_active(older->get_owner()));
+}
+
+TEST_F(MembershipJoinTest, LastFrontendsStayWithoutControlRpcWhileNodesReachThem) {
+  ASSERT_TRUE(start_pool(3, 3));
+  for (const char* name : {"frontend-0", "frontend-1"}) start_frontend(name);
+  nodes["node-0"]->responsive_frontend_groups = {"default"};
+  loop.run_for(1s);
+
+  frontends.clear();
+  loop.run_for(10s);
+  EXPECT_EQ(state.frontends.get_entries().size(), 2U);
+
+  nodes["node-0"]->responsive_frontend_groups.clear();
+  loop.run_for(1s);
+  EXPECT_THAT(state.frontends.get_entries(), testing::IsEmpty());
+}
+
+class SilentGroupTest : public MembershipJoinTest {
+ protected:
+  SilentGroupTest() {
+    EXPECT_TRUE(start_pool(3, 3));
+    for (const char* name : {"frontend-0", "frontend-1", "frontend-2"}) start_frontend(name);
+    nodes["node-0"]->responsive_frontend_groups = {"default"};
+    loop.run_for(1s);
+  }
+
+  std::size_t count_frontends_after(Duration duration, const std::set<std::string>& silent_names) {
+    control_network.set_delivery_policy([silent_names](const Member& sender, const auto&...) {
+      return std::vector<Duration>(silent_names.contains(sender.name) ? 0 : 1, 100us);
+    });
+    loop.run_for(duration);
+    return state.frontends.get_entries().size();
+  }
+};
+
+TEST_F(SilentGroupTest, SlowerFrontendHasTimeToReconnect) {
+  ASSERT_EQ(count_frontends_after(40s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+  EXPECT_EQ(count_frontends_after(3s, {"frontend-2"}), 3U);
+  EXPECT_EQ(count_frontends_after(3s, {"frontend-2"}), 2U);
+}
+
+TEST_F(SilentGroupTest, FrontendThatFailsAfterItsReconnectionIsEvictedWithoutDelay) {
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+  ASSERT_EQ(count_frontends_after(500ms, {}), 3U);
+  EXPECT_EQ(count_frontends_after(1s, {"frontend-2"}), 2U);
+}
+
+TEST_F(SilentGroupTest, FailoverDoesNotWaitForTheSlowerFrontend) {
+  const OwnerId owner = place_tunnel("node-1");
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+  ASSERT_EQ(count_frontends_after(1s, {"frontend-2"}), 3U);
+
+  nodes.erase("node-1");
+  ASSERT_TRUE(wait_for_state(owner, proto::OWNER_STATE_FAILED, 1s));
+
+  EXPECT_EQ(count_frontends_after(10ms, {"frontend-2"}), 2U);
+}
+
+TEST_F(SilentGroupTest, MoveDuringTheSilenceDoesNotWaitForTheSlowerFrontend) {
+  place_tunnel("node-1");
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+  proto::PlacementRecord placement;
+  placement.mutable_worker()->mutable_owner()->set_low(1);
+  Transaction transaction;
+  state.placements.add_put(transaction, 1, placement);
+  ASSERT_TRUE(store.apply_transaction(transaction));
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+
+  EXPECT_EQ(count_frontends_after(200ms, {"frontend-2"}), 2U);
 }
 
 TEST_F(MembershipJoinTest, FrontendIsRemovedWhileSilentAndRejoins) {

@@ -27,7 +27,15 @@ NodeDirectives::NodeDirectives(ControllerContext& context, const MemberReports& 
       frontend_subscription_(
           context.state.frontends.add_listener([this](const auto&...) { schedule_broadcast(); })),
       key_subscription_(
-          context.state.cluster.add_listener([this](const auto&...) { schedule_broadcast(); })) {}
+          context.state.cluster.add_listener([this](const auto&...) { schedule_broadcast(); })) {
+  // The last status of a node that the autoscaler has stopped must not admit it again.
+  settings_subscription_ = context.state.node_settings.add_listener(
+      [this](const std::string& name, const auto* previous, const auto* /*current*/) {
+        if (previous != nullptr &&
+            previous->record.scaling_phase() == proto::SCALING_PHASE_STOPPING)
+          name_revisions_[name] = context_.state.get_revision();
+      });
+}
 
 void NodeDirectives::answer_status(const proto::NodeStatus& status) {
   const IncarnationId incarnation = to_incarnation_id(status.node().incarnation());

@@ -44,6 +44,7 @@ class NodeDirectives {
   Subscription node_subscription_;
   Subscription frontend_subscription_;
   Subscription key_subscription_;
+  Subscription settings_subscription_;
 };
 
 }  // namespace ipsecgw

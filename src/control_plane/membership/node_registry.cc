@@ -164,12 +164,16 @@ void NodeRegistry::admit_owners(const OwnersByName& live_owners) {
 }
 
 // Of two running processes with one name the newer keeps it, or they would evict each other
-// forever.
+// forever. One that was a member before is not the newer, although it resumes after a long pause.
 bool NodeRegistry::may_take_name(const IncarnationId& candidate, const OwnerId& holder) const {
-  const auto* report =
-      reports_.nodes.find_report(get_incarnation(*state_.nodes.find_record(holder)));
+  const IncarnationId holder_incarnation = get_incarnation(*state_.nodes.find_record(holder));
+  const auto& candidate_report = *reports_.nodes.find_report(candidate);
+  if (candidate != holder_incarnation && candidate_report.status.has_former_owner()) {
+    return reports_.nodes.is_silent(holder_incarnation);
+  }
+  const auto* report = reports_.nodes.find_report(holder_incarnation);
   return report == nullptr || !reports_.nodes.is_recent(*report) ||
-         report->arrival_index <= reports_.nodes.find_report(candidate)->arrival_index;
+         report->arrival_index <= candidate_report.arrival_index;
 }
 
 void NodeRegistry::update_suspicions() {

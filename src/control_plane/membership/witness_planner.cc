@@ -35,6 +35,9 @@ WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& r
                                 .is_draining = is_draining,
                                 .is_responsive = reports.nodes.is_responsive(incarnation),
                                 .is_suspected = suspicion_times.contains(incarnation)};
+    if (!reports.nodes.is_responsive(incarnation) && !reports.nodes.is_silent(incarnation)) {
+      has_unheard_candidate_ = true;
+    }
     if (!is_draining) domains_.insert(node.failure_domain());
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
@@ -55,6 +58,9 @@ std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::Node
   if (has_proposal(record) && has_same_members(latest, members)) return std::nullopt;
 
   add_members(members, constraints);
+  // An owner that is cut off reports all its witnesses. Without them it could not fail over.
+  if (has_unheard_candidate_ && std::cmp_less(members.size(), latest.witnesses_size()))
+    return std::nullopt;
   if (may_rebalance && has_same_members(latest, members))
     replace_one_way_member(members, constraints);
   if (has_same_members(latest, members)) return std::nullopt;

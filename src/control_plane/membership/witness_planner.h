@@ -74,6 +74,8 @@ class WitnessPlanner {
   [[nodiscard]] proto::WitnessSet make_witness_set(const Members& members) const;
 
   Revision revision_;
+  bool has_unheard_candidate_ =
+      false;  // Just after a takeover: it is neither silent nor responsive.
   std::map<IncarnationId, Candidate> candidates_;
   std::set<std::string_view> domains_;
 };

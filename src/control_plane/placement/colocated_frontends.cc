@@ -36,10 +36,12 @@ bool RemainingFrontends::remove_machine(const PoolNode& node) {
   if (!frontends_.contains(node.owner)) return true;
   const proto::FrontendRecord& frontend = *frontends_.at(node.owner);
   FrontendGroup& group = groups_.get_group(frontend.group().name());
-  group.remove_frontend(frontend);
-  if (group.get_frontend_count() >= 2 && group.holds_commitments()) return true;
-  group.add_frontend(frontend);
-  return false;
+  FrontendGroup remaining = group;
+  remaining.remove_frontend(frontend);
+  const std::size_t active_count = remaining.get_frontend_count() - remaining.get_withdrawn_count();
+  if (active_count < 2 || !remaining.holds_commitments()) return false;
+  group = std::move(remaining);
+  return true;
 }
 
 }  // namespace ipsecgw

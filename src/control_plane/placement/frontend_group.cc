@@ -1,7 +1,5 @@
 #include "control_plane/placement/frontend_group.h"
 
-#include <set>
-
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -47,7 +45,23 @@ void FrontendGroup::add_frontend(const proto::FrontendRecord& record) {
 
 void FrontendGroup::remove_frontend(const proto::FrontendRecord& record) {
   members_.erase(to_incarnation_id(record.incarnation()));
+  withdrawn_members_.erase(to_incarnation_id(record.incarnation()));
   if (!members_.empty()) update_capacity();
+}
+
+void FrontendGroup::set_withdrawn(const IncarnationId& incarnation, bool is_withdrawn) {
+  if (!members_.contains(incarnation)) return;
+  const bool has_changed = is_withdrawn ? withdrawn_members_.insert(incarnation).second
+                                        : withdrawn_members_.erase(incarnation) > 0;
+  if (has_changed) update_capacity();
+}
+
+bool FrontendGroup::holds_commitments_if_all_active() const {
+  if (withdrawn_members_.empty()) return holds_commitments();
+  FrontendGroup group = *this;
+  group.withdrawn_members_.clear();
+  group.update_capacity();
+  return group.holds_commitments();
 }
 
 void FrontendGroup::add_commitment(const Rate& rate, bool allows_transit,
@@ -88,7 +102,11 @@ void FrontendGroup::update_capacity() {
                                      ? CapacityModel(member.transit_cost_model())
                                      : capacities.back());
   }
-  const std::size_t share_count = count_shares_after_failure(members_);
+  FrontendRecords active_members = members_;
+  for (const IncarnationId& incarnation : withdrawn_members_) active_members.erase(incarnation);
+  // A member that returns can lower the count too, because machines get equal shares.
+  const std::size_t share_count = std::clamp<std::size_t>(
+      count_shares_after_failure(active_members), 1, count_shares_after_failure(members_));
   steering_.set_capacities(std::move(capacities), share_count);
   transit_.set_capacities(std::move(transit_capacities), share_count);
 }

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,10 @@ class FrontendGroup {
   void add_frontend(const proto::FrontendRecord& record);
   // A group that loses its last front end keeps the capacity of that one.
   void remove_frontend(const proto::FrontendRecord& record);
+  // A withdrawn member takes no traffic, so it adds no capacity. Ignores any other incarnation.
+  void set_withdrawn(const IncarnationId& incarnation, bool is_withdrawn);
   [[nodiscard]] std::size_t get_frontend_count() const { return members_.size(); }
+  [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_members_.size(); }
   [[nodiscard]] const auto& get_frontends() const { return members_; }
 
   // rate is the total of flow_count equal flows. A tunnel is one flow.
@@ -52,6 +56,7 @@ class FrontendGroup {
   [[nodiscard]] bool holds_commitments() const {
     return has_capacity({}, {}) && has_transit_capacity({}, {});
   }
+  [[nodiscard]] bool holds_commitments_if_all_active() const;
   // Of the front end for which it is highest.
   [[nodiscard]] double get_utilization(const Rate& rate) const {
     return steering_.get_utilization(rate);
@@ -92,6 +97,7 @@ class FrontendGroup {
   void update_capacity();
 
   FrontendRecords members_;
+  std::set<IncarnationId> withdrawn_members_;
   Budget steering_;
   Budget transit_;
 };

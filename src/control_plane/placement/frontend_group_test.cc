@@ -1,5 +1,6 @@
 #include "control_plane/placement/frontend_group.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -89,6 +90,19 @@ TEST_F(FrontendGroupCapacityTest, RandomSpreadOfFullGroupRarelyOverloadsASurvivo
     if (std::ranges::max(loads) > 1000) ++overload_count;
   }
   EXPECT_LT(overload_count, HashedLoad::max_excess_probability * trial_count);
+}
+
+TEST_F(FrontendGroupCapacityTest, KnownIssueSomeSpreadOfAFullGroupOverloadsASurvivor) {
+  add_machines({1, 1, 1});
+  const int tunnel_count = fill_group(10);
+  std::mt19937 engine(tunnel_count);
+  int max_load = 0;
+  for (int trial = 0; trial < 10'000 && max_load <= 1000; ++trial) {
+    std::array<int, 2> loads{};
+    for (int count = 0; count < tunnel_count; ++count) loads.at(engine() % loads.size()) += 10;
+    max_load = std::ranges::max(loads);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_load, 1000), "max_load");
 }
 
 TEST_F(FrontendGroupCapacityTest, RemovedCommitmentsAreFreeAgainAfterAChangeOfMembers) {

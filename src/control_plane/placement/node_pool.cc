@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control_plane/ike/algorithm_policy.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 
@@ -42,6 +43,11 @@ void NodePool::add_frontend(const proto::FrontendRecord& record) {
   refresh_nodes();
 }
 
+void NodePool::set_frontend_withdrawn(const proto::FrontendRecord& record, bool is_withdrawn) {
+  frontend_groups_.get_group(record.group().name())
+      .set_withdrawn(to_incarnation_id(record.incarnation()), is_withdrawn);
+}
+
 void NodePool::remove_frontend(const proto::FrontendRecord& record) {
   frontend_groups_.get_group(record.group().name()).remove_frontend(record);
   refresh_nodes();
@@ -55,6 +61,20 @@ void NodePool::set_draining(const std::string& name, bool is_draining) {
     draining_names_.erase(name);
   }
   refresh_nodes();
+}
+
+void NodePool::set_retiring(const std::string& name, bool is_retiring) {
+  if (is_retiring) {
+    retiring_names_.insert(name);
+  } else {
+    retiring_names_.erase(name);
+  }
+}
+
+std::vector<std::string> NodePool::list_withheld_names() const {
+  std::vector<std::string> names;
+  std::ranges::set_difference(draining_names_, retiring_names_, std::back_inserter(names));
+  return names;
 }
 
 void NodePool::add_reservation(const TunnelReservation& tunnel) {

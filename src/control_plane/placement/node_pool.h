@@ -75,6 +75,7 @@ class NodePool {
   }
 
   void add_frontend(const proto::FrontendRecord& record);
+  void set_frontend_withdrawn(const proto::FrontendRecord& record, bool is_withdrawn);
   void remove_frontend(const proto::FrontendRecord& record);
 
   // Applies to present and future nodes of that name.
@@ -82,6 +83,11 @@ class NodePool {
   [[nodiscard]] bool is_draining(const std::string& name) const {
     return draining_names_.contains(name);
   }
+
+  // Marks a draining node as one that the autoscaler is stopping, and so may start again.
+  void set_retiring(const std::string& name, bool is_retiring);
+  // Returns the draining nodes, running or not, that only the operator can return to service.
+  [[nodiscard]] std::vector<std::string> list_withheld_names() const;
 
   // Neither checks capacity.
   void add_reservation(const TunnelReservation& tunnel);
@@ -143,6 +149,7 @@ class NodePool {
   std::vector<PoolNode> nodes_;
   absl::flat_hash_map<OwnerId, std::size_t> node_indexes_;
   std::set<std::string> draining_names_;
+  std::set<std::string> retiring_names_;
   std::map<std::string, FailureDomainIndex> domain_indexes_;
   std::vector<Domain> domains_ = std::vector<Domain>(1);
   CountsByDomain node_counts_;

@@ -135,6 +135,8 @@ Expected<WorkerId> PlacementPolicy::select_worker(const TunnelReservation& tunne
   };
   const auto has_capacity = [&](const WorkerReservation& worker, const Rate& rate) {
     if (check == CapacityCheck::skip) return true;
+    if (check == CapacityCheck::enforce_without_reserve)
+      return worker.has_capacity_without_reserve(rate);
     const bool checks_load = uses_load && check == CapacityCheck::enforce_with_load;
     return !(checks_load && is_full(worker)) && worker.has_capacity(rate);
   };

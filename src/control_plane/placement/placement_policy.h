@@ -13,6 +13,7 @@ namespace ipsecgw {
 enum class CapacityCheck {
   enforce,
   enforce_with_load,  // For optional moves: the worker's load must also stay within the fill limit.
+  enforce_without_reserve,  // Only for select_worker(): the tunnel may use the failure reserve.
   skip,
 };
 

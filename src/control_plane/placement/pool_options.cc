@@ -35,6 +35,7 @@ PoolOptions read_pool_options(FieldReader& reader, PoolOptions options) {
   read_field(settings::start_timeout, options.start_timeout);
   read_field(settings::overcommit, options.overcommit_ratio);
   read_field(settings::tunnel_index_bits, options.tunnel_index_bits);
+  read_field(settings::failure_domain_size, options.failure_domain_size);
   check_combination(reader, options);
   return options;
 }

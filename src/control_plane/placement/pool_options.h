@@ -35,6 +35,8 @@ struct PoolOptions {
   // Tunnel indexes are random, with at least this many bits. Front ends have an array with an
   // element for each index, and the store has a TrafficRecord for each 1,024.
   std::uint32_t tunnel_index_bits = 17;
+  // The nodes in the largest failure domain, running or not. A stopped node has no record.
+  std::uint32_t failure_domain_size = 1;
 
   bool operator==(const PoolOptions&) const = default;
 

@@ -28,6 +28,14 @@ inline constexpr Setting<std::uint32_t> min_nodes{
     .default_value = PoolOptions().min_node_count,
     .range = {{1, 1000}}};
 
+// It follows from a cluster's layout, so no command has an option for it.
+inline constexpr Setting<std::uint32_t> failure_domain_size{
+    .path = "pool.failure_domain_size",
+    .type = setting_types::count,
+    .description = "Nodes in the largest failure domain, running or not",
+    .default_value = PoolOptions().failure_domain_size,
+    .range = {{1, 1000}}};
+
 inline constexpr Setting<double> target_utilization{
     .path = "pool.target_utilization",
     .type = setting_types::ratio,

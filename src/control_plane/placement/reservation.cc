@@ -109,8 +109,27 @@ Rate WorkerReservation::get_standby(FailureDomainIndex domain) const {
   return iterator == standby_.end() ? Rate{} : iterator->second;
 }
 
+// On a calibrated worker, the costs of the dimensions add up. failure_reserve_ can then exceed the
+// capacity although each domain's standby fits.
+Rate WorkerReservation::add_failure_reserve(const Rate& rate) const {
+  if (const Rate bound = rate + failure_reserve_; bound.fits_within(capacity_, overcommit_ratio_))
+    return bound;
+  Rate total = rate;
+  for (const auto& [domain, standby] : standby_) {
+    if ((rate + standby).get_utilization(capacity_) > total.get_utilization(capacity_))
+      total = rate + standby;
+  }
+  return total;
+}
+
+bool WorkerReservation::has_capacity(const Rate& rate) const {
+  return add_failure_reserve(assigned_ + departing_ + rate)
+             .fits_within(capacity_, overcommit_ratio_) &&
+         rate.fits_within(capacity_, 1);
+}
+
 Rate WorkerReservation::get_deficit() const {
-  const Rate total = assigned_ + failure_reserve_;
+  const Rate total = add_failure_reserve(assigned_);
   if (total.fits_within(capacity_, overcommit_ratio_)) return {};
   const double excess_share = 1 - overcommit_ratio_ / total.get_utilization(capacity_);
   const auto get_excess = [&](std::uint64_t amount) {

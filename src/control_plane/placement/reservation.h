@@ -90,18 +90,28 @@ class WorkerReservation {
   [[nodiscard]] Rate get_standby(FailureDomainIndex domain) const;
 
   // Whether add_assigned() and add_standby(), respectively, would keep the invariant.
-  [[nodiscard]] bool has_capacity(const Rate& rate) const {
-    return has_capacity_beside(failure_reserve_, rate);
-  }
+  [[nodiscard]] bool has_capacity(const Rate& rate) const;
   [[nodiscard]] bool has_standby_capacity(FailureDomainIndex domain, const Rate& rate) const {
     return has_capacity_beside(get_standby(domain), rate);
   }
 
+  [[nodiscard]] bool has_capacity_without_reserve(const Rate& rate) const {
+    return has_capacity_beside({}, rate);
+  }
+
+  // Whether the worker could carry its tunnels after the loss of domain, once the departing ones
+  // have left.
+  [[nodiscard]] bool covers_loss(FailureDomainIndex domain) const {
+    return (assigned_ + get_standby(domain)).fits_within(capacity_, overcommit_ratio_);
+  }
   // Returns by how much the invariant is violated once the departing tunnels have left. It is
   // nonzero only after a loss of capacity.
   [[nodiscard]] Rate get_deficit() const;
 
  private:
+  // Returns rate plus the standby of the domain whose loss needs the most capacity. If a larger
+  // standby fits too, it may add that instead.
+  [[nodiscard]] Rate add_failure_reserve(const Rate& rate) const;
   [[nodiscard]] bool has_capacity_beside(const Rate& standby, const Rate& rate) const;
 
   CapacityModel capacity_;

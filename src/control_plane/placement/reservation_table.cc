@@ -47,7 +47,10 @@ ReservationTable::ReservationTable(const ClusterState& state, const PoolOptions&
   const auto handle_frontend = [this](const auto& /*incarnation*/, const auto* previous,
                                       const auto* current) {
     if (previous != nullptr) pool_.remove_frontend(previous->record);
-    if (current != nullptr) pool_.add_frontend(current->record);
+    if (current == nullptr) return;
+    pool_.add_frontend(current->record);
+    // Only a status says that it takes traffic.
+    pool_.set_frontend_withdrawn(current->record, /*is_withdrawn=*/true);
   };
   subscriptions_ = {
       state.frontends.watch_entries(handle_frontend), state.nodes.add_listener(handle_node),

@@ -62,6 +62,12 @@ class ReservationTable {
   void set_draining(const std::string& name, bool is_draining) {
     pool_.set_draining(name, is_draining);
   }
+  void set_frontend_withdrawn(const proto::FrontendRecord& record, bool is_withdrawn) {
+    pool_.set_frontend_withdrawn(record, is_withdrawn);
+  }
+  void set_retiring(const std::string& name, bool is_retiring) {
+    pool_.set_retiring(name, is_retiring);
+  }
 
  private:
   // Returns whether the pool changed.

@@ -98,6 +98,22 @@ TEST(WorkerReservationTest, PacketsAndBytesShareACalibratedWorker) {
   EXPECT_FALSE(worker.has_capacity(bits + packets));
 }
 
+TEST(WorkerReservationTest, StandbysOfDifferentDomainsDoNotAddUpToADeficit) {
+  proto::CostModel model;
+  model.set_cpu_share(1);
+  model.add_costs()->set_nanoseconds_per_packet(1000);
+  model.mutable_costs(0)->set_nanoseconds_per_byte(8);
+  WorkerReservation worker(CapacityModel(model), 1);
+  worker.add_standby(1, {300'000'000, 0});
+  ASSERT_TRUE(worker.has_standby_capacity(2, {0, 300'000}));
+
+  worker.add_standby(2, {0, 300'000});
+
+  EXPECT_EQ(worker.get_deficit(), Rate{});
+  EXPECT_TRUE(worker.has_capacity({0, 100'000}));
+  EXPECT_FALSE(worker.has_capacity({0, 120'000}));
+}
+
 TEST(WorkerReservationTest, OvercommitRaisesTheTotalButNotTheLargestTunnel) {
   WorkerReservation worker = make_worker(/*overcommit_ratio=*/2);
   EXPECT_TRUE(is_headroom(worker, {100, 100}));

@@ -1,5 +1,8 @@
 #include "control_plane/placement/scaling_policy.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -36,6 +39,32 @@ PoolSummary summarize_pool(const NodePool& pool) {
   return summary;
 }
 
+std::string get_managed_name(std::uint32_t number) { return fmt::format("node-{}", number); }
+
+std::uint32_t parse_managed_name(const std::string& name) {
+  std::uint32_t number = 0;
+  const bool has_number = absl::SimpleAtoi(name.substr(name.rfind('-') + 1), &number);
+  return has_number && name == get_managed_name(number) ? number : 0;
+}
+
+std::size_t count_attainable_nodes(const NodePool& pool) {
+  const std::uint32_t max_count = pool.get_options().max_node_count;
+  const auto is_managed = [max_count](const std::string& name) {
+    const std::uint32_t number = parse_managed_name(name);
+    return number >= 1 && number <= max_count;
+  };
+  const auto withheld_count =
+      static_cast<std::size_t>(std::ranges::count_if(pool.list_withheld_names(), is_managed));
+  std::size_t active_count = 0;
+  std::size_t unmanaged_count = 0;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (node.is_draining) continue;
+    ++active_count;
+    if (withheld_count > unmanaged_count && !is_managed(node.name)) ++unmanaged_count;
+  }
+  return std::max(active_count, max_count - withheld_count + unmanaged_count);
+}
+
 std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& options) {
   const double demand = std::max(summary.committed / options.overcommit_ratio, summary.load);
   const std::size_t count =
@@ -45,7 +74,7 @@ std::size_t count_required_nodes(const PoolSummary& summary, const PoolOptions& 
 }
 
 double count_missing_nodes(const NodePool& pool, const Rate& shared_rate, const Rate& removed_rate,
-                           const Rate& added_rate) {
+                           const Rate& added_rate, std::size_t min_reserve_count) {
   Rate rate = shared_rate + added_rate;
   for (const PoolNode& node : pool.get_nodes()) rate += node.total.get_assigned();
   rate -= removed_rate;
@@ -66,6 +95,7 @@ double count_missing_nodes(const NodePool& pool, const Rate& shared_rate, const 
   }
   if (node_count == 0) return 1;
   if (domain_capacities.size() == 1) reserve = 0;
+  reserve = std::max(reserve, static_cast<double>(min_reserve_count) * capacity / node_count);
   constexpr double rounding_error = 1e-9;
   return (1 + reserve - capacity - rounding_error) * node_count / capacity;
 }

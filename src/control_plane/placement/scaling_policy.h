@@ -18,6 +18,14 @@ struct PoolSummary {
 
 [[nodiscard]] PoolSummary summarize_pool(const NodePool& pool);
 
+// Returns the name of one of the autoscaler's nodes. number starts at 1.
+[[nodiscard]] std::string get_managed_name(std::uint32_t number);
+// The inverse. Returns zero for any other name.
+[[nodiscard]] std::uint32_t parse_managed_name(const std::string& name);
+
+// Returns how many nodes can be in service at most, without those that the operator has drained.
+[[nodiscard]] std::size_t count_attainable_nodes(const NodePool& pool);
+
 // Returns the nodes that the larger of commitments and load fills to the target utilization, plus
 // the failure reserve.
 [[nodiscard]] std::size_t count_required_nodes(const PoolSummary& summary,
@@ -25,9 +33,10 @@ struct PoolSummary {
 
 // Returns how many more average nodes the pool needs after the loss of any one failure domain, to
 // carry shared_rate beside its tunnels' own commitments, with added_rate in place of removed_rate.
-// It is negative if capacity is left.
+// That domain has at least min_reserve_count average nodes. It is negative if capacity is left.
 [[nodiscard]] double count_missing_nodes(const NodePool& pool, const Rate& shared_rate,
-                                         const Rate& removed_rate, const Rate& added_rate);
+                                         const Rate& removed_rate, const Rate& added_rate,
+                                         std::size_t min_reserve_count = 0);
 
 // Returns the names of up to count nodes, all among eligible_names: the least loaded ones of the
 // largest failure domains, whose size sets the reserve.

@@ -15,8 +15,8 @@ struct ShareClaim {
 
 // Returns a share for each claim. The shares add up to total, which is positive.
 //
-// Limited claims share equally what no claim demands, and a shortage is then max-min fair. Without
-// one, the shares follow the demands near the total, and the tunnel counts far below it.
+// The shares follow the demands near the total, and the tunnel counts far below it. A limited claim
+// counts up to twice, and makes a shortage max-min fair.
 [[nodiscard]] std::vector<double> divide_total(double total, std::span<const ShareClaim> claims);
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 #include "control_plane/placement/share_division.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace ipsecgw {
 namespace {
@@ -15,8 +16,28 @@ TEST(ShareDivisionTest, IdleTenantHasSharesByTunnelCount) {
   EXPECT_THAT(divide_hundred({0, false, 1}, {0, false, 3}), ElementsAre(25, 75));
 }
 
-TEST(ShareDivisionTest, LimitedClaimGetsAllThatIsUnclaimed) {
-  EXPECT_THAT(divide_hundred({5, true, 1}, {30, false, 3}), ElementsAre(70, 30));
+TEST(ShareDivisionTest, LimitedClaimGetsAllThatIsUnclaimedNearTheTotal) {
+  EXPECT_THAT(divide_hundred({35, true, 1}, {30, false, 3}), ElementsAre(70, 30));
+  EXPECT_THAT(divide_hundred({5, true, 1}, {90, false, 3}), ElementsAre(10, 90));
+}
+
+TEST(ShareDivisionTest, LimitedClaimNearlyQuadruplesFarBelowTheTotal) {
+  EXPECT_GE(divide_hundred({1, true, 1}, {0, false, 999})[0], 3.9);
+}
+
+TEST(ShareDivisionTest, ClaimThatIsLimitedInAnotherDimensionTakesNothingMore) {
+  EXPECT_THAT(divide_hundred({0, true, 1}, {0, false, 3}), ElementsAre(25, 75));
+}
+
+TEST(ShareDivisionTest, KnownIssueIdleClaimCannotBurstToWhatIsUnclaimed) {
+  const double share = divide_hundred({0, false, 1}, {50, false, 1})[0];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 50), "share");
+}
+
+TEST(ShareDivisionTest, SmallLimitedClaimLeavesAShareForAnIdleOne) {
+  const std::vector<double> shares = divide_hundred({2, true, 1}, {0, false, 1});
+  EXPECT_GE(shares[0], 50);
+  EXPECT_GE(shares[1], 40);
 }
 
 TEST(ShareDivisionTest, SmallLimitedClaimGrowsBesideLargeOne) {

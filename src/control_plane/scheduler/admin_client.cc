@@ -25,7 +25,15 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
 void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_frontend_status())
     frontend_usage_.handle_status(sender.incarnation, message.frontend_status());
-  if (!message.has_connection_closed()) liveness_.record_message(sender);
+  if (message.has_node_status()) {
+    liveness_.record_node_status(sender, message.node_status());
+  } else if (message.has_connection_closed()) {
+    // A node's silence is what shows that its tunnels' last counts cannot arrive.
+    if (sender.role != Role::node) liveness_.record_disconnection(sender);
+  } else if (sender.role == Role::node || message.has_frontend_status() ||
+             message.has_controller_heartbeat()) {
+    liveness_.record_message(sender);
+  }
 }
 
 void AdminClient::submit_request(proto::AdminRequest request, Callback callback) {
@@ -44,6 +52,11 @@ void AdminClient::submit_request(proto::AdminRequest request, Callback callback)
   } else {
     send_request(request_id);
   }
+}
+
+bool AdminClient::is_request_applied(const RequestId& request_id) const {
+  const proto::AdminResponse* response = responses_.find_response(request_id);
+  return response != nullptr && to_outcome(*response).has_value();
 }
 
 void AdminClient::send_request(const RequestId& request_id) {

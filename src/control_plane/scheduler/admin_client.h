@@ -23,8 +23,8 @@ class AdminClient {
   explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {},
                        Duration failure_timeout = {});
 
-  // Pass it every message that the controller receives, heartbeats included: each shows that its
-  // sender is live.
+  // Pass it every message that the controller receives, heartbeats included. Only those show that a
+  // controller is live, because one without the store still sends other messages.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
   // Repeats request to the holder of the scheduler lease until context.state shows its outcome, and
@@ -32,6 +32,8 @@ class AdminClient {
   // across controllers and takeovers. After request_timeout the outcome is ErrorCode::unavailable,
   // and the request may still be applied.
   void submit_request(proto::AdminRequest request, Callback callback);
+  // Whether context.state shows that the request with request_id has succeeded.
+  [[nodiscard]] bool is_request_applied(const RequestId& request_id) const;
 
   [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
   [[nodiscard]] const FrontendUsageTracker& get_frontend_usage() const { return frontend_usage_; }

@@ -2,16 +2,23 @@
 
 #include "control_plane/scheduler/admission.h"
 #include "control_plane/scheduler/share_balancer.h"
+#include "control_plane/scheduler/share_fallbacks.h"
 #include "shared/capacity/share_interval.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
 // Bounds the backlog while the store is slow or down.
 constexpr std::size_t max_unstored_request_count = 4096;
-// How long a request waits for a new node. It must end before AdminClient::request_timeout.
+// How long a request waits for a new node or a retired VNI. It must end before
+// AdminClient::request_timeout.
 constexpr Duration growth_timeout = 3s;
 constexpr std::string_view growth_notice = "; the pool is growing, so retry later";
+// How long after the last node left or joined a sign-in waits for the capacity of missing nodes.
+constexpr Duration recovery_timeout = 1min;
+// The Error::field of a sign-in's shortage in that time. Such an error is not stored.
+constexpr std::string_view missing_nodes_field = "missing_nodes";
 
 bool needs_capacity(const proto::AdminRequest& request) {
   return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
@@ -45,6 +52,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
       reservations_(state_, options,
                     {.on_node_change =
                          [this] {
+                           node_change_time_ = loop_.get_time();
                            repair_loop_.handle_pool_change();
                            failback_planner_.handle_pool_change();
                            divide_shared_commitments();  // The fallbacks need the shares now.
@@ -66,6 +74,8 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
   evaluation_timer_.start_periodic(options.evaluation_interval, [this] { evaluate_pool(); });
   share_timer_.start_periodic(share_interval, [this] { divide_shared_commitments(); });
   reservations_.set_wall_time(loop_.get_wall_time());
+  for (const auto& [frontend, entry] : state_.frontends.get_entries())
+    unreported_frontends_.insert(frontend);
   load_model();
 }
 
@@ -86,8 +96,24 @@ void AdminService::handle_request(const proto::AdminRequest& request) {
                          make_error(ErrorCode::aborted, "the resource has changed; read it again"));
   }
   if (change.set_draining().is_draining()) return start_drain(request_id, change.set_draining());
+  if (change.has_create_network()) {
+    retired_vnis_.retire_damaged_network(change.create_network().vni());
+    if (const Expected<void> status = retired_vnis_.check_vni(change.create_network()); !status) {
+      if (!may_wait_for_growth(request_id)) {
+        return store_outcome(request_id, make_unexpected(status.error()));
+      }
+      unstored_requests_.erase(request_id);
+      return;
+    }
+  }
   Expected<Change> outcome = execute_request(change);
-  if (!outcome && outcome.error().code == ErrorCode::unavailable) {
+  if (!outcome && outcome.error().field == missing_nodes_field) {
+    unstored_requests_.erase(request_id);
+    return;
+  }
+  if (!outcome &&
+      (outcome.error().code == ErrorCode::unavailable ||
+       (outcome.error().code == ErrorCode::resource_exhausted && is_awaiting_frontend_status()))) {
     if (may_wait_for_growth(request_id)) {
       unstored_requests_.erase(request_id);
       return;
@@ -95,6 +121,15 @@ void AdminService::handle_request(const proto::AdminRequest& request) {
     outcome.error().code = ErrorCode::resource_exhausted;
   }
   store_outcome(request_id, std::move(outcome));
+}
+
+void AdminService::handle_node_status(const proto::NodeStatus& status) {
+  if (autoscaler_) autoscaler_->get_lifecycle().handle_node_status(status);
+}
+
+void AdminService::handle_frontend_status(const proto::FrontendStatus& status) {
+  unreported_frontends_.erase(to_incarnation_id(status.frontend().incarnation()));
+  reservations_.set_frontend_withdrawn(status.frontend(), status.is_unready());
 }
 
 void AdminService::handle_load(const proto::NodeLoad& summary) {
@@ -117,6 +152,8 @@ void AdminService::load_tunnel(const proto::TunnelRecord& tunnel) {
 }
 
 bool AdminService::can_execute(const proto::AdminRequest& request) const {
+  // A laptop retries after a timeout, but not after a refusal.
+  if (request.has_open_session() && reservations_.get_pool().get_nodes().empty()) return false;
   return is_loaded_ && !drain_planner_ && unstored_requests_.size() < max_unstored_request_count &&
          (repair_loop_.is_converged() || !needs_capacity(request));
 }
@@ -160,6 +197,8 @@ void AdminService::divide_shared_commitments() {
   share_publisher_.start_division([this] {
     if (!repair_loop_.is_converged()) return;
     for (Change& change : balance_shares(reservations_, planner_))
+      commits_.enqueue_change(std::move(change));
+    for (Change& change : fit_fallbacks_to_shares(reservations_, planner_))
       commits_.enqueue_change(std::move(change));
   });
 }
@@ -210,7 +249,16 @@ Expected<Change> AdminService::finish_drain(const std::set<std::string>& names,
 Expected<Change> AdminService::execute_request(const proto::AdminRequest& request) {
   if (request.has_move_tunnel()) return move_tunnel(request.move_tunnel());
   if (request.has_set_draining()) return undrain_nodes(request.set_draining());
+  if (request.has_delete_network()) return delete_network(request);
   return model_.execute_request(request);
+}
+
+Expected<Change> AdminService::delete_network(const proto::AdminRequest& request) {
+  const QualifiedName name = to_qualified_name(request.delete_network());
+  const Expected<Vni> vni = model_.get_catalog().find_vni(name);
+  ASSIGN_OR_RETURN(Change change, model_.execute_request(request));
+  if (vni) retired_vnis_.retire_vni(*vni, name.tenant, change);
+  return change;
 }
 
 Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
@@ -219,6 +267,9 @@ Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
   auto assignment = admit_commitment(reservations_, planner_, tunnel, constraints,
                                      std::bind_front(&AdminService::request_capacity, this));
   if (assignment && is_update) repair_loop_.handle_capacity_release();
+  if (!assignment && tunnel.has_remote_session() && is_pool_recovering()) {
+    assignment.error().field = missing_nodes_field;
+  }
   return assignment;
 }
 
@@ -259,17 +310,35 @@ Expected<Change> AdminService::undrain_nodes(const proto::SetDrainingRequest& re
 }
 
 Error AdminService::request_capacity(Error refusal, std::size_t node_count) {
-  if (autoscaler_ && autoscaler_->request_growth(node_count)) {
+  if (autoscaler_ && !is_awaiting_frontend_status() && autoscaler_->request_growth(node_count)) {
     refusal.code = ErrorCode::unavailable;
     refusal.message += growth_notice;
   }
   return refusal;
 }
 
+bool AdminService::is_pool_recovering() const {
+  if (loop_.get_time() >= node_change_time_ + recovery_timeout) return false;
+  std::set<std::string_view> active_names;
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    if (state_.is_owner_active(owner)) active_names.insert(entry.record.node().name());
+  }
+  return std::ranges::any_of(state_.expected_nodes.get_entries(), [&](const auto& entry) {
+    return !active_names.contains(entry.first);
+  });
+}
+
 bool AdminService::may_wait_for_growth(const RequestId& request_id) {
   const TimePoint current_time = loop_.get_time();
   return current_time <
          growth_deadlines_.try_emplace(request_id, current_time + growth_timeout).first->second;
+}
+
+bool AdminService::is_awaiting_frontend_status() const {
+  return loop_.get_time() < start_time_ + growth_timeout &&
+         std::ranges::any_of(unreported_frontends_, [this](const IncarnationId& frontend) {
+           return state_.frontends.find_entry(frontend) != nullptr;
+         });
 }
 
 Expected<std::set<std::string>> AdminService::get_node_names(

@@ -13,6 +13,7 @@
 #include "control_plane/scheduler/repair_loop.h"
 #include "control_plane/scheduler/resource_model.h"
 #include "control_plane/scheduler/response_index.h"
+#include "control_plane/scheduler/retired_vnis.h"
 #include "control_plane/scheduler/session_reaper.h"
 #include "control_plane/scheduler/share_publisher.h"
 
@@ -34,10 +35,13 @@ class AdminService {
   // The API has validated each field of request by itself. Ignores a request that it has executed,
   // or cannot execute yet, because the sender repeats it.
   void handle_request(const proto::AdminRequest& request);
+  void handle_node_status(const proto::NodeStatus& status);
+  void handle_frontend_status(const proto::FrontendStatus& status);
   void handle_load(const proto::NodeLoad& summary);
   void handle_demand(const proto::NodeDemand& demand) { share_publisher_.handle_demand(demand); }
 
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
+  [[nodiscard]] RetiredVnis& get_retired_vnis() { return retired_vnis_; }
 
  private:
   void load_model();
@@ -61,6 +65,7 @@ class AdminService {
   void release_capacity(TunnelIndex index);
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
+  [[nodiscard]] Expected<Change> delete_network(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
   [[nodiscard]] Expected<Change> undrain_nodes(const proto::SetDrainingRequest& request);
   [[nodiscard]] Expected<Change> finish_drain(const std::set<std::string>& names,
@@ -68,7 +73,11 @@ class AdminService {
 
   // Grows the pool if it can, and then marks refusal as temporary.
   [[nodiscard]] Error request_capacity(Error refusal, std::size_t node_count);
+  // Whether a node is missing that may still return.
+  [[nodiscard]] bool is_pool_recovering() const;
   [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
+  // Whether a front end's first status since the takeover may still add its capacity.
+  [[nodiscard]] bool is_awaiting_frontend_status() const;
 
   [[nodiscard]] Expected<std::set<std::string>> get_node_names(
       const proto::SetDrainingRequest& request);
@@ -77,9 +86,11 @@ class AdminService {
 
   EventLoop& loop_;
   const ClusterState& state_;
+  TimePoint node_change_time_ = loop_.get_time();
   absl::flat_hash_map<RequestId, std::optional<proto::AuditEntry>> unstored_requests_;
   ResponseIndex responses_;
   CommitQueue commits_;
+  RetiredVnis retired_vnis_{loop_, state_, commits_};
   AuditTrimmer audit_trimmer_;
   ResourceModel model_;
   std::vector<Subscription> restorer_subscriptions_;
@@ -95,6 +106,8 @@ class AdminService {
   FailbackPlanner failback_planner_;
   std::optional<Autoscaler> autoscaler_;
   std::map<RequestId, TimePoint> growth_deadlines_;
+  TimePoint start_time_ = loop_.get_time();
+  std::set<IncarnationId> unreported_frontends_;  // Of the members at start_time_.
   Timer evaluation_timer_;
   SharePublisher share_publisher_;
   bool is_demand_known_ = false;

@@ -105,6 +105,26 @@ TEST_F(AdminServiceTest, ReusesAnIndexOnlyAfterTheShardHasRemovedItsTunnel) {
   EXPECT_EQ(get_index(1), deleted_index);
 }
 
+TEST_F(AdminServiceTest, StoresARemovedReauthLifetime) {
+  ASSERT_EQ(get_outcome(make_create_tunnel({})), "ok");
+  const auto set_lifetime = [&](std::uint32_t seconds) {
+    proto::AdminRequest request;
+    request.mutable_update_tunnel()->add_paths("reauth_lifetime_seconds");
+    proto::TunnelRecord& values = *request.mutable_update_tunnel()->mutable_tunnel();
+    values.set_tenant("acme");
+    values.set_name("t0");
+    values.set_reauth_lifetime_seconds(seconds);
+    EXPECT_EQ(get_outcome(request), "ok");
+    const proto::TunnelRecord& tunnel = state.tunnels.get_entries().begin()->second.record;
+    return std::pair<std::uint64_t, std::uint32_t>(tunnel.reauth_lifetime_change_count(),
+                                                   tunnel.former_reauth_lifetime_seconds());
+  };
+
+  EXPECT_THAT(set_lifetime(3600), testing::Pair(0, 0));
+  EXPECT_THAT(set_lifetime(10), testing::Pair(0, 0));
+  EXPECT_THAT(set_lifetime(0), testing::Pair(1, 10));
+}
+
 TEST_F(AdminServiceTest, TenantWithAWritableTokenHasDefaultQuotas) {
   const TestTunnelOptions options{.rate = {100'000'000, 1}};
   const auto has_quota_error = testing::HasSubstr("max_committed_rate is 1000000000 (the default");

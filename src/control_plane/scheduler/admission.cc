@@ -8,14 +8,30 @@
 namespace ipsecgw {
 namespace {
 
+// Scale-in keeps the running failure domains small, so they only bound this: at worst, every
+// stopped node belongs to the largest.
+std::size_t count_reserve_at_max_size(const NodePool& pool) {
+  const PoolOptions& options = pool.get_options();
+  if (options.max_node_count == 0 || options.failure_domain_size <= 1) return 0;
+  std::size_t stopped_count = count_attainable_nodes(pool);
+  std::size_t max_domain_size = 0;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (node.is_draining) continue;
+    --stopped_count;
+    max_domain_size = std::max(max_domain_size, pool.get_node_count(node.domain));
+  }
+  return std::min<std::size_t>(options.failure_domain_size, max_domain_size + stopped_count);
+}
+
 // Whether the pool at its maximum size could honor added_rate too, if it were finely divided.
 bool fits_pool(const NodePool& pool, const PoolSummary& summary, const Rate& added_rate) {
   const PoolNode& node = pool.get_nodes().front();  // Stopped machines are assumed to be like it.
   const std::size_t max_node_count = pool.get_options().max_node_count;
   const bool has_reserve = max_node_count > 0 || pool.get_domain_count() > 1;
-  const double free_node_count =
-      static_cast<double>(max_node_count > 0 ? max_node_count : summary.node_count) -
-      static_cast<double>(has_reserve ? summary.reserve_node_count : 0) - summary.committed;
+  const std::size_t reserve_count =
+      std::max(has_reserve ? summary.reserve_node_count : 0, count_reserve_at_max_size(pool));
+  const double free_node_count = static_cast<double>(count_attainable_nodes(pool)) -
+                                 static_cast<double>(reserve_count) - summary.committed;
   return added_rate.fits_within(node.total.get_capacity(),
                                 free_node_count * static_cast<double>(node.workers.size()));
 }
@@ -35,7 +51,7 @@ Expected<void> check_backing(const NodePool& pool, const Rate& added_rate) {
 Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
                               const AdmissionConstraints& constraints, const Rate& previous_rate,
                               const Rate& rate) {
-  const auto& [group_name, allows_transit, headroom] = constraints;
+  const auto& [group_name, allows_transit, headroom, is_successor] = constraints;
   if (headroom == Rate{} || pool.get_nodes().empty()) return {};
   if (pool.get_frontend_groups()
           .get_group(group_name)
@@ -77,7 +93,8 @@ Expected<void> check_frontend_group(const NodePool& pool, const std::string& nam
       has_capacity);
   const double utilization =
       is_transit ? group.get_transit_utilization(rate) : group.get_utilization(rate);
-  const bool needs_growth = utilization <= flow_count && grows_with_pool(pool, group);
+  const bool needs_growth = utilization <= flow_count && grows_with_pool(pool, group) &&
+                            group.get_withdrawn_count() < group.get_frontend_count();
   return needs_growth ? make_unexpected(handle_shortage(refusal.value(), 1)) : refusal;
 }
 
@@ -88,16 +105,17 @@ struct PoolChange {
   Rate required_rate;
   Rate previous_booked_rate = previous_required_rate;
   Rate booked_rate = required_rate;
+  std::size_t restartable_count = 0;  // Draining nodes that the autoscaler is about to retire.
 };
 
 Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
                                 ShortageHandler handle_shortage) {
   const std::size_t node_count = summarize_pool(pool).node_count;
-  const std::size_t max_node_count =
-      std::max<std::size_t>(pool.get_options().max_node_count, node_count);
+  const std::size_t max_node_count = count_attainable_nodes(pool) + change.restartable_count;
   const auto fits_max_pool = [&](const Rate& rate) {
     return count_missing_nodes(pool, pool.get_booked_shared_rate(), change.previous_booked_rate,
-                               rate) <= static_cast<double>(max_node_count - node_count);
+                               rate, count_reserve_at_max_size(pool)) <=
+           static_cast<double>(max_node_count - node_count);
   };
   constexpr std::string_view subject =
       "the capacity that the pool has free beside its failure reserve";
@@ -115,13 +133,11 @@ Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
       handle_shortage(refusal.value(), static_cast<std::size_t>(std::ceil(missing_count))));
 }
 
-}  // namespace
-
-Expected<proto::AssignmentRecord> admit_commitment(const ReservationTable& reservations,
-                                                   AssignmentPlanner& planner,
-                                                   const proto::TunnelRecord& tunnel,
-                                                   const AdmissionConstraints& constraints,
-                                                   ShortageHandler handle_shortage) {
+Expected<proto::AssignmentRecord> reserve_commitment(const ReservationTable& reservations,
+                                                     AssignmentPlanner& planner,
+                                                     const proto::TunnelRecord& tunnel,
+                                                     const AdmissionConstraints& constraints,
+                                                     ShortageHandler handle_shortage) {
   const NodePool& pool = reservations.get_pool();
   const TunnelReservation* previous = reservations.find_tunnel(tunnel.index());
   const Rate previous_rate = previous == nullptr ? Rate{} : previous->rate;
@@ -146,6 +162,21 @@ Expected<proto::AssignmentRecord> admit_commitment(const ReservationTable& reser
   return assignment.map_error([&](const Error& refusal) {
     return pool.fits_empty_worker(rate) ? handle_shortage(refusal, 1) : refusal;
   });
+}
+
+}  // namespace
+
+Expected<proto::AssignmentRecord> admit_commitment(ReservationTable& reservations,
+                                                   AssignmentPlanner& planner,
+                                                   const proto::TunnelRecord& tunnel,
+                                                   const AdmissionConstraints& constraints,
+                                                   ShortageHandler handle_shortage) {
+  std::optional<TunnelReservation> predecessor;
+  if (constraints.is_successor) predecessor = reservations.extract_tunnel(tunnel.index());
+  auto assignment = reserve_commitment(reservations, planner, tunnel, constraints, handle_shortage);
+  if (!assignment && predecessor)
+    reservations.insert_tunnel(tunnel.index(), std::move(*predecessor));
+  return assignment;
 }
 
 Expected<void> admit_shared_commitment(ReservationTable& reservations, const std::string& tenant,
@@ -214,9 +245,9 @@ Expected<void> change_frontend_group(ReservationTable& reservations,
   return {};
 }
 
-Expected<void> check_shared_commitments(const NodePool& pool) {
+Expected<void> check_shared_commitments(const NodePool& pool, std::size_t restartable_count) {
   if (pool.get_booked_shared_rate() == Rate{} ||
-      check_pool_total(pool, {},
+      check_pool_total(pool, {.restartable_count = restartable_count},
                        [](Error refusal, std::size_t /*node_count*/) { return refusal; })) {
     return {};
   }

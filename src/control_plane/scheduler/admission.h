@@ -10,6 +10,8 @@ struct AdmissionConstraints {
   std::string frontend_group;
   bool allows_transit = false;
   Rate headroom;  // What must stay free after an increase. See compute_quota_headroom().
+  // The tunnel is admitted as a new one would be after the release of the reservation at its index.
+  bool is_successor = false;
 };
 
 // Takes a refusal that node_count more running nodes could lift, and returns the one to report.
@@ -17,9 +19,8 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
 
 // Reserves capacity for a new tunnel, or for the new commitment of an existing one.
 [[nodiscard]] Expected<proto::AssignmentRecord> admit_commitment(
-    const ReservationTable& reservations, AssignmentPlanner& planner,
-    const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints,
-    ShortageHandler handle_shortage);
+    ReservationTable& reservations, AssignmentPlanner& planner, const proto::TunnelRecord& tunnel,
+    const AdmissionConstraints& constraints, ShortageHandler handle_shortage);
 
 // Replaces the tenant's shared commitment. A decrease always succeeds.
 [[nodiscard]] Expected<void> admit_shared_commitment(ReservationTable& reservations,
@@ -32,7 +33,9 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
                                                    const std::set<TunnelIndex>& indexes,
                                                    const proto::NetworkRecord& network);
 
-// Fails unless the nodes that are not draining hold every shared commitment.
-[[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool);
+// Fails unless the nodes that are not draining hold every shared commitment. For future ones,
+// restartable_count of the draining nodes count too.
+[[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool,
+                                                      std::size_t restartable_count);
 
 }  // namespace ipsecgw

@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/assignment_planner.h"
 
+#include "control_plane/placement/reserve_search.h"
 #include "control_plane/store/target_worker.h"
 #include "shared/common/units.h"
 
@@ -109,6 +110,12 @@ std::optional<Change> AssignmentPlanner::move_to_worker(TunnelIndex index, const
   return std::nullopt;
 }
 
+Change AssignmentPlanner::set_fallback(TunnelIndex index, const WorkerId& fallback) {
+  TunnelReservation tunnel = reservations_.extract_tunnel(index);
+  tunnel.fallback = fallback;
+  return reassign_tunnel(index, std::move(tunnel));
+}
+
 std::optional<Change> AssignmentPlanner::fail_back_tunnel(TunnelIndex index) {
   const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
   const FailureDomainIndex domain = pool_.find_domain(tunnel.original_domain);
@@ -154,6 +161,121 @@ std::optional<Change> AssignmentPlanner::repair_tunnel(TunnelIndex index) {
   }
   reservations_.insert_tunnel(index, std::move(tunnel));
   return std::nullopt;
+}
+
+std::vector<Change> AssignmentPlanner::relieve_deficit(TunnelIndex index) {
+  const TunnelReservation& current = *reservations_.find_tunnel(index);
+  const bool has_full_worker = has_deficit(current.worker);
+  // A fallback's deficit may be another domain's. Changing this tunnel would then relieve nothing,
+  // and every repair would change it again.
+  const WorkerReservation* fallback = pool_.find_worker(current.fallback);
+  const bool has_full_fallback = fallback != nullptr && !fallback->covers_loss(current.domain);
+  if (!has_full_worker && !has_full_fallback) return {};
+  const TunnelReservation original = reservations_.extract_tunnel(index);
+  std::vector<Change> changes;
+  if (has_full_fallback) changes = claim_any_fallback(index, original);
+  if (!changes.empty()) return changes;
+  if (const auto worker =
+          policy_.select_worker(original, accepts_tunnels, CapacityCheck::enforce)) {
+    TunnelReservation tunnel = original;
+    set_worker(tunnel, *worker);
+    if (auto moved = keep_or_replace_fallback(tunnel)) {
+      if (moved->worker != original.worker || moved->fallback != original.fallback) {
+        changes.push_back(reassign_tunnel(index, std::move(*moved)));
+      }
+    } else if (*worker != original.worker) {
+      changes = claim_any_fallback(index, tunnel);
+    }
+  }
+  if (changes.empty()) reservations_.insert_tunnel(index, original);
+  return changes;
+}
+
+std::vector<Change> AssignmentPlanner::recover_reserve() {
+  std::vector<Change> changes;
+  for (const Reassignment& reassignment : plan_reserve_recovery(reservations_)) {
+    TunnelReservation tunnel = reservations_.extract_tunnel(reassignment.index);
+    set_worker(tunnel, reassignment.worker);
+    tunnel.fallback = reassignment.fallback;
+    changes.push_back(reassign_tunnel(reassignment.index, std::move(tunnel)));
+  }
+  return changes;
+}
+
+bool AssignmentPlanner::has_deficit(const WorkerId& worker) const {
+  const WorkerReservation* reservation = pool_.find_worker(worker);
+  return reservation != nullptr && reservation->get_deficit() != Rate{};
+}
+
+std::vector<Change> AssignmentPlanner::claim_any_fallback(TunnelIndex index,
+                                                          const TunnelReservation& tunnel) {
+  constexpr std::size_t max_tried_worker_count = 8;
+  std::multimap<double, WorkerId> candidates;  // By the utilization that no displacement lowers.
+  for (const PoolNode& node : pool_.get_nodes()) {
+    if (node.is_draining || node.domain == tunnel.domain) continue;
+    for (WorkerId id{node.owner, 0}; id.index < node.workers.size(); ++id.index) {
+      const WorkerReservation& worker = node.workers[id.index];
+      candidates.emplace(worker.get_assigned().get_utilization(worker.get_capacity()), id);
+      if (candidates.size() > max_tried_worker_count) candidates.erase(std::prev(candidates.end()));
+    }
+  }
+  TunnelReservation changed = tunnel;
+  for (const auto& [utilization, worker] : candidates) {
+    changed.fallback = worker;
+    if (std::vector<Change> changes = claim_fallback(index, changed); !changes.empty())
+      return changes;
+  }
+  return {};
+}
+
+std::vector<Change> AssignmentPlanner::claim_fallback(TunnelIndex index,
+                                                      const TunnelReservation& tunnel) {
+  const WorkerReservation& fallback = *pool_.find_worker(tunnel.fallback);
+  const auto get_utilization = [&](const Rate& rate) {
+    return rate.get_utilization(fallback.get_capacity());
+  };
+  std::multimap<double, TunnelIndex> smaller_tunnels;
+  if (const auto entry = reservations_.get_tunnels_by_owner().find(tunnel.fallback.owner);
+      entry != reservations_.get_tunnels_by_owner().end()) {
+    for (const TunnelIndex other_index : entry->second) {
+      const TunnelReservation& other = *reservations_.find_tunnel(other_index);
+      if (other.fallback == tunnel.fallback && other.domain == tunnel.domain &&
+          get_utilization(other.rate) < get_utilization(tunnel.rate)) {
+        smaller_tunnels.emplace(get_utilization(other.rate), other_index);
+      }
+    }
+  }
+  std::vector<std::pair<TunnelIndex, TunnelReservation>> displaced_tunnels;
+  const auto has_room = [&] { return fallback.has_standby_capacity(tunnel.domain, tunnel.rate); };
+  for (const auto& [utilization, other_index] : smaller_tunnels) {
+    if (has_room()) break;
+    displaced_tunnels.emplace_back(other_index, reservations_.extract_tunnel(other_index));
+  }
+
+  std::vector<TunnelIndex> inserted_indexes;
+  const auto insert_tunnel = [&](TunnelIndex inserted_index, const TunnelReservation& inserted) {
+    reservations_.insert_tunnel(inserted_index, inserted);
+    inserted_indexes.push_back(inserted_index);
+  };
+  if (has_room()) {
+    insert_tunnel(index, tunnel);
+    for (auto other = displaced_tunnels.rbegin(); other != displaced_tunnels.rend(); ++other) {
+      const Expected<TunnelReservation> changed = keep_or_replace_fallback(other->second);
+      if (!changed) break;
+      insert_tunnel(other->first, *changed);
+    }
+  }
+  std::vector<Change> changes;
+  const bool is_complete = inserted_indexes.size() > displaced_tunnels.size();
+  for (const TunnelIndex inserted_index : inserted_indexes) {
+    TunnelReservation inserted = reservations_.extract_tunnel(inserted_index);
+    if (is_complete) changes.push_back(reassign_tunnel(inserted_index, std::move(inserted)));
+  }
+  if (is_complete) return changes;
+  for (auto& [other_index, original] : displaced_tunnels) {
+    reservations_.insert_tunnel(other_index, std::move(original));
+  }
+  return {};
 }
 
 Expected<TunnelReservation> AssignmentPlanner::place_tunnel(
@@ -211,12 +333,19 @@ void AssignmentPlanner::set_worker(TunnelReservation& tunnel, const WorkerId& wo
 
 void AssignmentPlanner::repair_worker(TunnelReservation& tunnel) {
   const WorkerReservation* current = pool_.find_worker(tunnel.worker);
+  const bool is_overloaded =
+      current != nullptr &&
+      !(current->get_assigned() + tunnel.rate)
+           .fits_within(current->get_capacity(), pool_.get_options().overcommit_ratio);
   if (current != nullptr && accepts_tunnels(*pool_.find_node(tunnel.worker.owner)) &&
-      (current->get_assigned() + tunnel.rate)
-          .fits_within(current->get_capacity(), pool_.get_options().overcommit_ratio)) {
+      !is_overloaded) {
     return;
   }
   auto worker = policy_.select_worker(tunnel, accepts_tunnels, CapacityCheck::enforce);
+  if (!worker && is_overloaded) {
+    // Present commitments take precedence over the reserve for a further failure.
+    worker = policy_.select_worker(tunnel, accepts_tunnels, CapacityCheck::enforce_without_reserve);
+  }
   if (!worker && current == nullptr) {
     // More has failed than the reserve covers. An overloaded or draining node is better than none.
     const auto is_candidate = [&](const PoolNode& node) {

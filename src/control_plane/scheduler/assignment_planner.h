@@ -34,6 +34,9 @@ class AssignmentPlanner {
   // Returns nullopt unless worker, which is active, and a fallback have capacity for the tunnel.
   [[nodiscard]] std::optional<Change> move_to_worker(TunnelIndex index, const WorkerId& worker);
 
+  // The caller has checked that fallback has the capacity, and is in another failure domain.
+  [[nodiscard]] Change set_fallback(TunnelIndex index, const WorkerId& fallback);
+
   // Moves a tunnel to its original domain. Returns nullopt if that has no capacity for it, or would
   // then have as many tunnels per node as the present domain has now.
   [[nodiscard]] std::optional<Change> fail_back_tunnel(TunnelIndex index);
@@ -45,7 +48,21 @@ class AssignmentPlanner {
   // capacity. Returns nullopt if nothing needs or allows a change.
   [[nodiscard]] std::optional<Change> repair_tunnel(TunnelIndex index);
 
+  // For a deficit that repair_tunnel() has left, because the free capacity is in pieces too small
+  // for the tunnel. Takes its standby or the tunnel itself off the worker that has the deficit, and
+  // gives smaller tunnels other fallbacks to make room. Never adds to a deficit.
+  [[nodiscard]] std::vector<Change> relieve_deficit(TunnelIndex index);
+  // For deficits that relieve_deficit() has left. It ends all of them, or changes nothing.
+  [[nodiscard]] std::vector<Change> recover_reserve();
+
  private:
+  [[nodiscard]] bool has_deficit(const WorkerId& worker) const;
+  // Both take a reservation that is not in the table. They insert it unless the result is empty.
+  [[nodiscard]] std::vector<Change> claim_any_fallback(TunnelIndex index,
+                                                       const TunnelReservation& tunnel);
+  [[nodiscard]] std::vector<Change> claim_fallback(TunnelIndex index,
+                                                   const TunnelReservation& tunnel);
+
   // These take a reservation that is not in the table.
   [[nodiscard]] Expected<TunnelReservation> place_tunnel(
       TunnelReservation tunnel, PlacementPolicy::NodeFilter is_candidate,

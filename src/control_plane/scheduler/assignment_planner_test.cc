@@ -301,6 +301,57 @@ TEST_F(AssignmentTest, RefusesTunnelsUntilTheFailureReserveIsRestored) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+// Returns whether a pool with a few large tunnels has its reserve again after a node's restart.
+bool has_reserve_after_restart(std::uint32_t seed, int node_count, std::uint64_t total_rate) {
+  std::mt19937 engine(seed);
+  AdminHarness harness;
+  const auto get_domain = [](std::size_t node_index) { return fmt::format("d{}", node_index / 2); };
+  for (int index = 0; index < node_count; ++index)
+    harness.add_nodes(1, {.failure_domain = get_domain(index)});
+  for (std::uint64_t committed_rate = 0, attempt_count = 0; attempt_count < 12; ++attempt_count) {
+    const std::uint64_t rate = 100 + engine() % 700;
+    if (committed_rate + rate > total_rate) continue;
+    committed_rate += rate * harness.create_tunnels(1, {.rate = make_rate(rate)});
+  }
+  const std::size_t index = engine() % node_count;
+  harness.control_plane.fail_node(harness.owners[index]);
+  harness.loop.run_for(2s);
+  harness.add_nodes(1, {.failure_domain = get_domain(index)});
+  harness.loop.run_for(3s);
+  return harness.list_violations().empty();
+}
+
+TEST(ReserveRecoveryTest, LargeTunnelsGetTheirReserveBackWithTheNode) {
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    EXPECT_TRUE(has_reserve_after_restart(seed, 4, 1700)) << "seed " << seed;
+    EXPECT_TRUE(has_reserve_after_restart(seed, 6, 3400)) << "seed " << seed;
+  }
+}
+
+// In some of these pools, such as that of seed 81, no change of a single tunnel makes room.
+TEST(ReserveRecoveryTest, NearlyFullPoolOfLargeTunnelsGetsItsReserveBack) {
+  for (std::uint32_t seed = 30; seed < 300; ++seed) {
+    EXPECT_TRUE(has_reserve_after_restart(seed, 6, 3400)) << "seed " << seed;
+  }
+}
+
+// No worker can carry two of the large tunnels, although the pool's total suffices.
+TEST_F(AssignmentTest, RepairEndsAlthoughADeficitRemains) {
+  add_nodes(1);
+  for (int count = 0; count < 3; ++count) {
+    add_nodes(1);
+    ASSERT_EQ(create_tunnels(1, {.rate = make_rate(550)}), 1);
+  }
+  ASSERT_EQ(create_tunnels(30, {.rate = make_rate(10)}), 30);
+
+  control_plane.fail_node(to_owner_id(get_assignment({"acme", "t0"}).worker().owner()));
+  loop.run_for(10s);
+  const Revision revision = state.get_revision();
+  loop.run_for(10s);
+
+  EXPECT_EQ(state.get_revision(), revision);
+}
+
 TEST_F(AssignmentTest, NodesThatRestartTogetherShareTheTunnels) {
   add_nodes(3);
   ASSERT_EQ(create_tunnels(30), 30);
@@ -330,6 +381,23 @@ TEST_F(AssignmentTest, OverloadsTheLastNodeAndRelievesItWhenOthersJoin) {
   add_nodes(2);
   wait_for_repair();
   EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(AssignmentTest, ReturnedNodeRelievesOverloadedOnesAlthoughNoReserveFits) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(33, {.rate = make_rate(80)}), 33);
+  control_plane.fail_node(owners[0]);
+  wait_for_repair();
+
+  control_plane.fail_node(owners[1]);
+  loop.run_for(80ms);
+  add_nodes(1);
+  loop.run_for(2s);
+
+  EXPECT_THAT(count_tunnels_by_node(), testing::Each(Pair(testing::_, testing::Le(12))));
+  const Revision revision = state.get_revision();
+  loop.run_for(20s);
+  EXPECT_EQ(state.get_revision(), revision);
 }
 
 TEST(CapacityCorrectionTest, TunnelsLeaveNodeWhoseCapacityFalls) {

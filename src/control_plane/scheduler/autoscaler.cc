@@ -16,13 +16,18 @@ std::set<std::string> Autoscaler::resize_pool(bool is_load_known) {
   const TimePoint current_time = loop_.get_time();
   PoolSummary summary = summarize_pool(pool_);
   for (const auto& [name, group] : pool_.get_frontend_groups().get_groups()) {
-    summary.has_deficit |= !group.holds_commitments() && grows_with_pool(pool_, group);
+    // A withdrawn front end is not replaced, because a new machine's may be withdrawn too.
+    summary.has_deficit |=
+        !group.holds_commitments_if_all_active() && grows_with_pool(pool_, group);
   }
   const std::size_t current_count = summary.node_count + lifecycle_.count_starting_nodes();
   // A new scheduler does not know what was required before it, so it assumes the whole pool.
   if (!has_history_) hysteresis_.record_requirement(current_time, current_count);
   has_history_ = is_load_known;
-  if (summary.node_count >= requested_node_count_) requested_node_count_ = 0;
+  requested_node_count_ = std::min(requested_node_count_, count_attainable_nodes(pool_));
+  if (summary.node_count >= requested_node_count_ || current_time >= request_end_time_) {
+    requested_node_count_ = 0;
+  }
 
   const auto required_count = std::clamp<std::size_t>(
       std::max(count_required_nodes(summary, options_), requested_node_count_),
@@ -51,9 +56,12 @@ void Autoscaler::finish_scale_in(const std::set<std::string>& names, bool is_dra
 
 bool Autoscaler::request_growth(std::size_t node_count) {
   const std::size_t active_count = summarize_pool(pool_).node_count;
-  if (active_count >= options_.max_node_count) return false;
-  requested_node_count_ = std::clamp<std::size_t>(active_count + node_count, requested_node_count_,
-                                                  options_.max_node_count);
+  const std::size_t attainable_count = count_attainable_nodes(pool_);
+  if (active_count >= attainable_count) return false;
+  requested_node_count_ =
+      std::min(std::max(active_count + node_count, requested_node_count_), attainable_count);
+  // Machines may never start. This leaves time to replace one whose start hangs.
+  request_end_time_ = loop_.get_time() + 2 * options_.start_timeout;
   return true;
 }
 

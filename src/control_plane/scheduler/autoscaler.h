@@ -17,7 +17,7 @@ class Autoscaler {
   void finish_scale_in(const std::set<std::string>& names, bool is_drain_planned);
 
   // Asks for node_count nodes beyond the active ones, whatever the totals say: free capacity may be
-  // too fragmented to use. Requests do not add up. Returns false if the pool is at its maximum.
+  // too fragmented to use. Requests do not add up. Returns false if no further node can start.
   bool request_growth(std::size_t node_count);
 
   [[nodiscard]] NodeLifecycle& get_lifecycle() { return lifecycle_; }
@@ -29,6 +29,7 @@ class Autoscaler {
   NodeLifecycle lifecycle_;
   ScalingHysteresis hysteresis_;
   std::size_t requested_node_count_ = 0;
+  TimePoint request_end_time_;
   std::optional<std::size_t> scale_in_limit_;  // Set after a drain of more nodes was refused.
   bool has_history_ = false;
 };

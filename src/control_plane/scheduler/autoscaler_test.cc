@@ -170,6 +170,15 @@ TEST_F(AutoscalerTest, DeposedSchedulerStartsNothing) {
   EXPECT_EQ(fleet.get_start_count(), 4);
 }
 
+TEST_F(AutoscalerTest, ProvisionerMayActOnlyWhileTheSchedulerHasOperations) {
+  fleet.set_start_policy([](const auto& /*name*/) { return StartBehavior{.delay = 8s}; });
+  set_load(5);
+  run_traffic(5s);
+  EXPECT_TRUE(fleet.is_permitted());
+  control_plane.get_controller(0).service.reset();
+  EXPECT_FALSE(fleet.is_permitted());
+}
+
 TEST_F(AutoscalerTest, ReturnsDrainingNodesToServiceBeforeStartingOthers) {
   set_load(8);
   run_traffic(20s);
@@ -183,6 +192,27 @@ TEST_F(AutoscalerTest, ReturnsDrainingNodesToServiceBeforeStartingOthers) {
   EXPECT_EQ(fleet.get_start_count(), 11);
 }
 
+TEST_F(AutoscalerTest, StopsNoNodeWithUnstoredTraffic) {
+  const auto send_statuses = [&](bool has_unstored_traffic) {
+    for (const auto& [owner, entry] : state.nodes.get_entries()) {
+      proto::NodeStatus status;
+      *status.mutable_node() = entry.record.node();
+      status.set_has_unstored_traffic(has_unstored_traffic);
+      control_plane.get_controller(0).service->handle_node_status(status);
+    }
+  };
+  set_load(8);
+  run_traffic(20s);
+  send_statuses(true);
+  set_load(1);
+  run_traffic(40s);
+  EXPECT_EQ(fleet.get_machine_count(), 11);
+
+  send_statuses(false);
+  run_traffic(3s);
+  expect_stable_pool(4);
+}
+
 TEST_F(AutoscalerTest, ReplacesButDoesNotStopANodeThatTheOperatorDrains) {
   ASSERT_EQ(format_outcome(run_request(make_set_draining({"node-1"}, true))), "ok");
 
@@ -190,6 +220,41 @@ TEST_F(AutoscalerTest, ReplacesButDoesNotStopANodeThatTheOperatorDrains) {
 
   EXPECT_EQ(fleet.get_machine_count(), 5);
   EXPECT_TRUE(state.is_node_draining("node-1"));
+}
+
+class SmallPoolTest : public AutoscalerTest {
+ protected:
+  SmallPoolTest()
+      : AutoscalerTest({.max_node_count = 8, .scale_in_delay = 5s, .start_timeout = 5s}) {}
+
+  std::string request_large_tunnel() {
+    return format_outcome(
+        run_request(make_create_tunnel({.number = 999, .rate = {999'000'000, 1}})));
+  }
+};
+
+TEST_F(SmallPoolTest, ShrinksAfterARefusalWhileANodeIsDrained) {
+  ASSERT_EQ(format_outcome(run_request(make_set_draining({"node-1"}, true))), "ok");
+  set_load(6);
+  run_traffic(10s);
+  ASSERT_EQ(fleet.get_machine_count(), 8);
+  EXPECT_THAT(request_large_tunnel(),
+              testing::AllOf(HasSubstr("exceeds"), Not(HasSubstr("growing"))));
+  set_load(0);
+  run_traffic(8s);
+  EXPECT_EQ(fleet.get_machine_count(), 5);
+}
+
+TEST_F(SmallPoolTest, ShrinksAfterARefusalAlthoughAMachineNeverStarts) {
+  fleet.set_start_policy(
+      [](const std::string& name) { return StartBehavior{.is_failure = name == "node-8"}; });
+  set_load(5);
+  run_traffic(10s);
+  ASSERT_EQ(state.nodes.get_entries().size(), 7);
+  EXPECT_THAT(request_large_tunnel(), HasSubstr("growing"));
+  set_load(0);
+  run_traffic(20s);
+  EXPECT_EQ(fleet.get_machine_count(), 4);
 }
 
 TEST_F(AutoscalerTest, ReplacesAFailedNodeWithAnotherMachine) {
@@ -219,8 +284,8 @@ TEST_F(OvercommitTest, StoppedMachinesBackIdleCommitments) {
   EXPECT_LE(max_utilization, 1);
 }
 
-TEST(ColocatedFrontendTest, PoolFollowsTheCommitmentsOnItsFrontends) {
-  LoadHarness harness(default_options);
+// The network "lab" uses them.
+void start_colocated_frontends(LoadHarness& harness) {
   harness.fleet.set_start_policy([](const std::string& /*name*/) {
     return StartBehavior{.node = {.frontend_capacity = Rate{100'000'000, 1'000'000}}};
   });
@@ -228,6 +293,100 @@ TEST(ColocatedFrontendTest, PoolFollowsTheCommitmentsOnItsFrontends) {
   proto::AdminRequest request = make_create_network({"acme", "lab"}, 2);
   request.mutable_create_network()->set_frontend_group("pool");
   ASSERT_TRUE(harness.run_request(request));
+}
+
+void withdraw_frontends(LoadHarness& harness, const std::set<std::string>& active_names) {
+  std::set<IncarnationId> frontends;
+  for (const auto& [incarnation, entry] : harness.state.frontends.get_entries()) {
+    if (!active_names.contains(entry.record.name())) frontends.insert(incarnation);
+  }
+  harness.control_plane.set_withdrawn_frontends(std::move(frontends));
+}
+
+TEST(ColocatedFrontendTest, ScaleInKeepsTheLastTwoActiveFrontends) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+  withdraw_frontends(harness, {"frontend-1", "frontend-2"});
+  const NodePool& pool =
+      harness.control_plane.get_controller(0).service->get_reservations().get_pool();
+
+  EXPECT_EQ(select_surplus_nodes(pool, 2, {"node-1", "node-2"}).size(), 0U);
+  EXPECT_EQ(select_surplus_nodes(pool, 2, {"node-3", "node-4"}).size(), 2U);
+}
+
+TEST(ColocatedFrontendTest, ScaleInCountsNoWithdrawnFrontendThatItHasKept) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+  withdraw_frontends(harness, {"frontend-4"});
+  const NodePool& pool =
+      harness.control_plane.get_controller(0).service->get_reservations().get_pool();
+
+  EXPECT_EQ(select_surplus_nodes(pool, 4, {"node-1", "node-2", "node-3", "node-4"}).size(), 0U);
+}
+
+TEST(ColocatedFrontendTest, PoolDoesNotGrowWhileItsFrontendsAreWithdrawn) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+  ASSERT_EQ(harness.create_tunnels(150, {.network = {"acme", "lab"}}), 150);
+
+  for (int count = 0; count < 10; ++count) {
+    withdraw_frontends(harness, /*active_names=*/{});
+    EXPECT_EQ(harness.create_tunnels(1, {.network = {"acme", "lab"}}), 0);
+    harness.run_traffic(1s);
+  }
+
+  EXPECT_EQ(harness.fleet.get_start_count(), 4);
+}
+
+TEST(ColocatedFrontendTest, NewSchedulerDoesNotGrowThePoolWhileItsFrontendsAreWithdrawn) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+  withdraw_frontends(harness, /*active_names=*/{});
+
+  harness.control_plane.get_controller(0).service.reset();
+  harness.control_plane.elect_scheduler(1);
+  EXPECT_EQ(harness.create_tunnels(400, {.network = {"acme", "lab"}}), 100);
+  harness.run_traffic(1s);
+
+  EXPECT_EQ(harness.fleet.get_start_count(), 4);
+}
+
+TEST(ColocatedFrontendTest, NewSchedulerAdmitsWhatItsActiveFrontendsCarry) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+
+  harness.control_plane.get_controller(0).service.reset();
+  harness.control_plane.elect_scheduler(1);
+  EXPECT_EQ(harness.create_tunnels(150, {.network = {"acme", "lab"}}), 150);
+  harness.run_traffic(1s);
+
+  EXPECT_EQ(harness.fleet.get_start_count(), 4);
+}
+
+TEST(ColocatedFrontendTest, DeadMachineIsReplacedWhileAnotherFrontendIsWithdrawn) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
+  for (int count = 0; count < 500; ++count)
+    ASSERT_EQ(harness.create_tunnels(1, {.network = {"acme", "lab"}}), 1);
+  harness.run_traffic(3 * default_options.scale_in_delay);
+  ASSERT_EQ(harness.fleet.get_start_count(), 9);
+  std::set<std::string> active_names;
+  for (int number = 2; number <= 10; ++number)
+    active_names.insert(fmt::format("frontend-{}", number));
+  withdraw_frontends(harness, active_names);
+
+  harness.fleet.stop_node("node-2", [](const auto& /*outcome*/) {});
+  for (int count = 0; count < 10; ++count) {
+    harness.run_traffic(1s);
+    withdraw_frontends(harness, active_names);
+  }
+
+  EXPECT_EQ(harness.fleet.get_start_count(), 10);
+}
+
+TEST(ColocatedFrontendTest, PoolFollowsTheCommitmentsOnItsFrontends) {
+  LoadHarness harness(default_options);
+  start_colocated_frontends(harness);
 
   for (int count = 0; count < 500; ++count)
     ASSERT_EQ(harness.create_tunnels(1, {.network = {"acme", "lab"}}), 1);

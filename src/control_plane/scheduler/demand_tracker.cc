@@ -8,6 +8,7 @@ void DemandTracker::handle_report(const WorkerId& worker, const proto::WorkerDem
   Report& entry = reports_[worker] = {};
   for (const proto::TenantDemand& tenant : report.tenants()) {
     entry.committed_traffic[tenant.tenant()] = to_two_way_rate(tenant.committed());
+    entry.forwarded_traffic[tenant.tenant()] = to_two_way_rate(tenant.forwarded());
     for (const proto::TunnelDemand& tunnel : tenant.tunnels()) {
       entry.demands[tunnel.tunnel_index()] = {to_two_way_rate(tunnel.excess()), tunnel.is_shed(),
                                               tunnel.is_capped()};
@@ -18,12 +19,18 @@ void DemandTracker::handle_report(const WorkerId& worker, const proto::WorkerDem
 Demand DemandTracker::update_demand(TunnelIndex index, const TunnelReservation& tunnel,
                                     bool is_moving, TimePoint current_time) {
   Entry entry{.worker = tunnel.worker};
-  const auto& demands = reports_[tunnel.worker].demands;
-  if (const auto reported = demands.find(index); reported != demands.end())
-    entry.demand = reported->second;
   const auto get_bit_rate = [](const Entry& other) {
     return other.demand.excess.get_mean().bits_per_second;
   };
+  const auto merge_report = [&](const WorkerId& worker) {
+    const auto& demands = reports_[worker].demands;
+    const auto reported = demands.find(index);
+    if (reported != demands.end() && get_bit_rate({reported->second}) >= get_bit_rate(entry)) {
+      entry.demand = reported->second;
+    }
+  };
+  merge_report(tunnel.worker);
+  for (const WorkerId& source : tunnel.sources) merge_report(source);
   if (const auto position = previous_entries_.find(index); position != previous_entries_.end()) {
     const Entry& previous = position->second;
     entry.hold_end_time = previous.worker != tunnel.worker || is_moving
@@ -33,6 +40,8 @@ Demand DemandTracker::update_demand(TunnelIndex index, const TunnelReservation& 
       entry.demand = previous.demand;
     }
   }
+  entry.demand.is_arriving =
+      get_bit_rate(entry) > 0 && (is_moving || current_time < entry.hold_end_time);
   if (get_bit_rate(entry) > 0) entries_[index] = entry;
   return entry.demand;
 }
@@ -43,6 +52,15 @@ TwoWayRate DemandTracker::get_committed_traffic(const WorkerId& worker,
   if (report == reports_.end()) return {};
   const auto traffic = report->second.committed_traffic.find(tenant);
   return traffic == report->second.committed_traffic.end() ? TwoWayRate{} : traffic->second;
+}
+
+absl::flat_hash_map<std::string, TwoWayRate> DemandTracker::take_forwarded_traffic() {
+  absl::flat_hash_map<std::string, TwoWayRate> totals;
+  for (auto& [worker, report] : reports_) {
+    for (const auto& [tenant, rate] : report.forwarded_traffic) totals[tenant] += rate;
+    report.forwarded_traffic.clear();
+  }
+  return totals;
 }
 
 void DemandTracker::finish_division(const NodePool& pool) {

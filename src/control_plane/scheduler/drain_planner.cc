@@ -18,7 +18,10 @@ DrainPlanner::DrainPlanner(EventLoop& loop, ReservationTable& reservations,
     if (node == nullptr || !node_names.contains(node->name)) continue;
     affected_indexes_.insert(affected_indexes_.end(), indexes.begin(), indexes.end());
   }
-  if (const Expected<void> status = check_shared_commitments(pool); !status) {
+  const bool is_scale_in = check == CapacityCheck::enforce_with_load;
+  if (const Expected<void> status =
+          check_shared_commitments(pool, is_scale_in ? node_names.size() : 0);
+      !status) {
     refusal_ = status.error();
     affected_indexes_.clear();
   }

@@ -1,11 +1,13 @@
 #include "control_plane/scheduler/dry_run.h"
 
 #include "control_plane/scheduler/admission.h"
+#include "control_plane/scheduler/retired_vnis.h"
 
 namespace ipsecgw {
 
 DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std::string& tenant)
-    : model_(context, options,
+    : state_(context.state),
+      model_(context, options,
              {.on_tunnel_load = std::bind_front(&DryRun::load_tunnel, this),
               .set_shared_commitment =
                   [this](const auto&... arguments) {
@@ -27,6 +29,13 @@ DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std
   planner_.emplace(context.state, *reservations_, context.random.generate_integer<std::uint64_t>());
 }
 
+void DryRun::exclude_withdrawn_frontends(const FrontendUsageTracker& frontends) {
+  if (!reservations_) return;
+  for (const auto& [incarnation, entry] : state_.frontends.get_entries()) {
+    reservations_->set_frontend_withdrawn(entry.record, !frontends.is_ready(incarnation));
+  }
+}
+
 bool DryRun::load_next_record() {
   if (load_phases_.empty()) return false;
   if (!load_phases_.front()()) load_phases_.erase(load_phases_.begin());
@@ -34,6 +43,9 @@ bool DryRun::load_next_record() {
 }
 
 Expected<void> DryRun::check_request(const proto::AdminRequest& request) {
+  if (request.has_create_network()) {
+    RETURN_IF_ERROR(check_vni_releasable(state_, request.create_network()));
+  }
   RETURN_IF_ERROR(model_.execute_request(request.has_conditional() ? request.conditional().request()
                                                                    : request));
   return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control_plane/scheduler/assignment_planner.h"
+#include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/resource_model.h"
 
 namespace ipsecgw {
@@ -11,6 +12,8 @@ class DryRun {
   // If tenant is not empty, only its resources are loaded and capacity is not checked, so that
   // neither results nor their timing depend on other tenants.
   DryRun(ControllerContext& context, const PoolOptions& options, const std::string& tenant);
+
+  void exclude_withdrawn_frontends(const FrontendUsageTracker& frontends);
 
   // Loads one record of the mirror. Call it until it returns false.
   [[nodiscard]] bool load_next_record();
@@ -26,6 +29,7 @@ class DryRun {
   [[nodiscard]] Error explain_refusal(Error refusal, std::size_t node_count) const;
   void release_capacity(TunnelIndex index);
 
+  const ClusterState& state_;
   std::optional<ReservationTable> reservations_;
   std::optional<AssignmentPlanner> planner_;
   ResourceModel model_;

@@ -48,10 +48,16 @@ void FrontendUsageTracker::handle_status(const IncarnationId& frontend,
   const TimePoint time = context_.loop.get_time();
   const TrafficCount count{status.steered_packet_count(), status.steered_byte_count()};
   Sample& sample = samples_.try_emplace(frontend, Sample{time, count}).first->second;
+  sample.is_ready = !status.is_unready();
   const bool is_overtaken =
       count.packet_count < sample.count.packet_count || count.byte_count < sample.count.byte_count;
   if (time < sample.time + 1s || is_overtaken) return;
-  sample = {time, count, (count - sample.count).get_rate(time - sample.time)};
+  sample = {time, count, (count - sample.count).get_rate(time - sample.time), sample.is_ready};
+}
+
+bool FrontendUsageTracker::is_ready(const IncarnationId& frontend) const {
+  const auto sample = samples_.find(frontend);
+  return sample != samples_.end() && sample->second.is_ready;
 }
 
 Rate FrontendUsageTracker::get_current_rate(const SharedCommitment& commitment) const {

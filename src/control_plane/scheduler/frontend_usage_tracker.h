@@ -21,6 +21,8 @@ class FrontendUsageTracker {
 
   void handle_status(const IncarnationId& frontend, const proto::FrontendStatus& status);
 
+  // Whether the latest status of frontend says that it could take over another's traffic.
+  [[nodiscard]] bool is_ready(const IncarnationId& frontend) const;
   // By name.
   [[nodiscard]] std::map<std::string, FrontendUsage> list_usages() const;
   // Returns the total of the tenants' shared commitments that apply now.
@@ -31,6 +33,7 @@ class FrontendUsageTracker {
     TimePoint time;
     TrafficCount count;
     TrafficRate rate;
+    bool is_ready = false;
   };
 
   void count_tunnel(const Stored<proto::TunnelRecord>* tunnel, bool is_added);

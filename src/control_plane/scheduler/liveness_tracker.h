@@ -17,17 +17,23 @@ class LivenessTracker {
   LivenessTracker(ControllerContext& context, Duration failure_timeout);
 
   void record_message(const Member& sender);
+  // sender counts as silent until its next message.
+  void record_disconnection(const Member& sender) { senders_.erase(sender.incarnation); }
+  void record_node_status(const Member& sender, const proto::NodeStatus& status);
 
   // The local controller is always live.
   [[nodiscard]] bool is_live(const IncarnationId& incarnation) const;
   [[nodiscard]] std::vector<Member> list_live_controllers() const;
   // Returns nullopt if the process is silent or has not stated its version.
   [[nodiscard]] std::optional<std::string> find_version(const IncarnationId& incarnation) const;
+  // False if the node is silent.
+  [[nodiscard]] bool has_unstored_traffic(const IncarnationId& node) const;
 
  private:
   struct Sender {
     Member member;
     TimePoint last_message_time;
+    bool has_unstored_traffic = false;
   };
 
   EventLoop& loop_;

@@ -71,6 +71,8 @@ void MemberRoster::write_changes() {
     }
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    // A joining owner has no tunnels, and may stem from the last report of a stopped process.
+    if (entry.record.state() == proto::OWNER_STATE_JOINING) continue;
     const proto::NodeDescriptor& node = entry.record.node();
     if (!state.is_node_draining(node.name())) expect_member(state.expected_nodes, node);
   }

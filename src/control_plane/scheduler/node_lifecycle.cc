@@ -2,6 +2,7 @@
 
 #include "control_plane/membership/membership.h"
 #include "control_plane/membership/node_records.h"
+#include "control_plane/placement/scaling_policy.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -10,12 +11,23 @@ namespace {
 constexpr Duration min_start_backoff = 1s;
 constexpr Duration max_start_backoff = 1min;
 constexpr Duration stop_retry_delay = 10s;
+// Shorter than a successor needs to take over, stop a node, start it again and give it tunnels.
+constexpr Duration permission_lifetime = 1s;
+
+// MemberRoster takes a failed node that has a record and is not draining for one that must return.
+bool is_node_remembered(const ClusterState& state, const std::string& name) {
+  return state.expected_nodes.find_entry(name) != nullptr ||
+         std::ranges::any_of(state.nodes.get_entries(), [&](const auto& entry) {
+           return entry.second.record.node().name() == name;
+         });
+}
 
 }  // namespace
 
 NodeLifecycle::NodeLifecycle(ControllerContext& context, ReservationTable& reservations,
                              CommitQueue& commits, Provisioner& provisioner)
     : loop_(context.loop),
+      store_(context.store),
       state_(context.state),
       reservations_(reservations),
       options_(reservations.get_pool().get_options()),
@@ -24,7 +36,7 @@ NodeLifecycle::NodeLifecycle(ControllerContext& context, ReservationTable& reser
       references_(state_),
       advance_timer_(loop_) {
   for (std::uint32_t number = 1; number <= options_.max_node_count; ++number) {
-    managed_names_.insert(start_order_.emplace_back(fmt::format("node-{}", number)));
+    managed_names_.insert(start_order_.emplace_back(get_managed_name(number)));
   }
   for (const auto& [name, entry] : state_.node_settings.get_entries()) {
     begin_transition(name, entry.record.scaling_phase());
@@ -80,7 +92,16 @@ Expected<void> NodeLifecycle::check_not_stopping(const std::set<std::string>& na
 }
 
 void NodeLifecycle::release_nodes(const std::set<std::string>& names) {
-  for (const std::string& name : names) transitions_.erase(name);
+  for (const std::string& name : names) begin_transition(name, proto::SCALING_PHASE_NONE);
+}
+
+void NodeLifecycle::handle_node_status(const proto::NodeStatus& status) {
+  const std::string& name = status.node().name();
+  if (status.has_unstored_traffic()) {
+    names_with_unstored_traffic_.insert(name);
+  } else if (names_with_unstored_traffic_.erase(name) > 0 && transitions_.contains(name)) {
+    schedule_advance();
+  }
 }
 
 void NodeLifecycle::advance_phases() {
@@ -111,6 +132,7 @@ std::size_t NodeLifecycle::count_starting_nodes() const {
 }
 
 void NodeLifecycle::begin_transition(const std::string& name, proto::ScalingPhase phase) {
+  reservations_.set_retiring(name, phase >= proto::SCALING_PHASE_DRAINING);
   transitions_.erase(name);
   if (phase != proto::SCALING_PHASE_NONE) transitions_[name].phase = phase;
 }
@@ -158,13 +180,17 @@ void NodeLifecycle::advance_stop(const std::string& name, Transition& transition
     log_warning("node {node} did not stop: {error}", name, transition.outcome->error().to_string());
     transition.outcome.reset();
     transition.deadline = loop_.get_time() + stop_retry_delay;
-  } else if (reservations_.get_pool().find_node_by_name(name) == nullptr) {
+  } else if (!is_node_remembered(state_, name)) {
     set_phase(name, proto::SCALING_PHASE_NONE);
+  } else if (loop_.get_time() >= transition.deadline) {
+    transition.outcome.reset();  // The node has outlived the command, so that is repeated.
   }
 }
 
 Provisioner::Callback NodeLifecycle::begin_request(Transition& transition) {
   transition.is_requested = true;
+  if (!permission_timer_.is_pending())
+    permission_timer_.start_once(0s, [this] { renew_permission(); });
   transition.deadline = loop_.get_time() + options_.start_timeout;
   return transition.scope.bind_callback([this, &transition](const Expected<void>& outcome) {
     transition.outcome = outcome;
@@ -172,12 +198,23 @@ Provisioner::Callback NodeLifecycle::begin_request(Transition& transition) {
   });
 }
 
+// If the mirror shows the loss of the lease, this object is destroyed before the callback runs.
+void NodeLifecycle::renew_permission() {
+  if (transitions_.empty()) return;
+  permission_timer_.start_once(permission_lifetime / 4, [this] { renew_permission(); });
+  store_.synchronize_watch(scope_.bind_callback(
+      [this, deadline = loop_.get_time() + permission_lifetime](bool is_synchronized) {
+        if (is_synchronized) provisioner_.permit_operations_until(deadline);
+      }));
+}
+
 bool NodeLifecycle::is_drained(const std::string& name) const {
   const PoolNode* node = reservations_.get_pool().find_node_by_name(name);
   const bool has_tunnels =
       node != nullptr && (references_.is_referenced(node->owner) ||
                           reservations_.get_tunnels_by_owner().contains(node->owner));
-  return !has_tunnels && !is_in_any_witness_set(state_, name);
+  const bool has_counts = node != nullptr && names_with_unstored_traffic_.contains(name);
+  return !has_tunnels && !has_counts && !is_in_any_witness_set(state_, name);
 }
 
 void NodeLifecycle::move_to_end_of_start_order(const std::string& name) {

@@ -13,11 +13,15 @@
 namespace ipsecgw {
 
 // It calls the provisioner only once the mirror shows the phase. So a deposed scheduler acts on no
-// new decision, and a successor finds every operation that may be unfinished.
+// new decision, and a successor finds every operation that may be unfinished. The provisioner may
+// begin one only shortly after the mirror, and so the lease, was confirmed to be current.
 class NodeLifecycle {
  public:
   NodeLifecycle(ControllerContext& context, ReservationTable& reservations, CommitQueue& commits,
                 Provisioner& provisioner);
+  NodeLifecycle(const NodeLifecycle&) = delete;
+  NodeLifecycle& operator=(const NodeLifecycle&) = delete;
+  ~NodeLifecycle() { provisioner_.cancel_operations(); }
 
   // Returns draining nodes to service, and then starts others. After failed starts it backs off,
   // and adds fewer than count.
@@ -28,6 +32,9 @@ class NodeLifecycle {
   // A drain or undrain by the operator needs this check, and then replaces the nodes' phases.
   [[nodiscard]] Expected<void> check_not_stopping(const std::set<std::string>& names) const;
   void release_nodes(const std::set<std::string>& names);
+
+  // A node with unstored traffic counts is not stopped.
+  void handle_node_status(const proto::NodeStatus& status);
 
   // Call periodically.
   void advance_phases();
@@ -53,8 +60,10 @@ class NodeLifecycle {
   [[nodiscard]] bool is_drained(const std::string& name) const;
   void move_to_end_of_start_order(const std::string& name);
   void schedule_advance();
+  void renew_permission();
 
   EventLoop& loop_;
+  Store& store_;
   const ClusterState& state_;
   ReservationTable& reservations_;
   const PoolOptions& options_;
@@ -64,10 +73,13 @@ class NodeLifecycle {
   std::set<std::string> managed_names_;
   std::vector<std::string> start_order_;  // By number, except that nodes that failed come last.
   std::map<std::string, Transition> transitions_;
+  std::set<std::string> names_with_unstored_traffic_;
   Duration start_backoff_{};
   TimePoint next_start_time_;
   Timer advance_timer_;
+  Timer permission_timer_{loop_};
   std::vector<Subscription> subscriptions_;
+  CallbackScope scope_;
 };
 
 }  // namespace ipsecgw

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "shared/common/error.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw {
 
@@ -22,6 +23,11 @@ class Provisioner {
   virtual void start_node(const std::string& name, Callback callback) = 0;
   // Succeeds once the node's process has ended.
   virtual void stop_node(const std::string& name, Callback callback) = 0;
+
+  // No operation begins after deadline, or before the first call: the caller may have been deposed.
+  virtual void permit_operations_until(TimePoint deadline) = 0;
+  // Cancels every operation, and withdraws the permission.
+  virtual void cancel_operations() = 0;
 };
 
 }  // namespace ipsecgw

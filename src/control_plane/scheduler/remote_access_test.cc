@@ -1,5 +1,6 @@
 // Endpoints, users, leases and the admission of sessions.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "shared/common/proto_conversion.h"
@@ -40,6 +41,32 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     return get_outcome(request);
   }
 
+  std::string update_endpoint(const std::string& path, const auto& set_field) {
+    proto::AdminRequest request;
+    proto::RemoteEndpointRecord& endpoint = *request.mutable_update_endpoint()->mutable_endpoint();
+    endpoint.set_tenant("acme");
+    endpoint.set_name("prod");
+    set_field(endpoint);
+    request.mutable_update_endpoint()->add_paths(path);
+    return get_outcome(request);
+  }
+
+  std::string set_committed_rate(std::uint64_t bits_per_second) {
+    return update_endpoint("tunnel_template.committed_rate", [&](auto& endpoint) {
+      proto::Rate& rate = *endpoint.mutable_tunnel_template()->mutable_committed_rate();
+      rate.set_bits_per_second(bits_per_second);
+      rate.set_packets_per_second(100);
+    });
+  }
+
+  std::string set_max_tunnels(std::uint32_t count) {
+    proto::AdminRequest request;
+    request.mutable_update_tenant()->mutable_tenant()->set_name("acme");
+    request.mutable_update_tenant()->mutable_tenant()->set_max_tunnels(count);
+    request.mutable_update_tenant()->add_paths("max_tunnels");
+    return get_outcome(request);
+  }
+
   std::string create_user(const std::string& name, std::uint32_t max_sessions = 32,
                           const std::string& certificate_id = "") {
     proto::AdminRequest request;
@@ -59,6 +86,7 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     proto::OpenSessionRequest& opening = *request.mutable_open_session();
     opening.set_tenant("acme");
     opening.set_endpoint("prod");
+    opening.set_is_new_device(true);
     opening.set_name(fmt::format("s{}", ++session_count_));
     opening.set_tunnel_uid(random.generate_integer<std::uint64_t>());
     opening.mutable_session()->set_user(user);
@@ -66,6 +94,13 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     for (const std::string& address : addresses) {
       opening.add_requested_addresses(to_proto(IpAddress::parse(address).value()));
     }
+    return request;
+  }
+
+  // A sign-in of the device that holds address.
+  proto::AdminRequest make_reauthentication(const std::string& user, const std::string& address) {
+    proto::AdminRequest request = make_sign_in(user, {address});
+    request.mutable_open_session()->clear_is_new_device();
     return request;
   }
 
@@ -87,6 +122,11 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
                              state.get_tunnels_by_name().at({"acme", session_name}), record);
   }
 
+  // The harness has no MemberRoster.
+  void store_expected_node(const std::string& name) {
+    control_plane.put_record(&ClusterState::expected_nodes, name, proto::ExpectedMemberRecord());
+  }
+
  private:
   int session_count_ = 0;
 };
@@ -101,6 +141,28 @@ TEST_F(RemoteAccessTest, PoolsContainNoRemotePrefixAndNoRoute) {
   EXPECT_THAT(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "10.9.0.128/25"})),
               HasSubstr("is in the address pool 10.9.0.0/24"));
   EXPECT_EQ(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "0.0.0.0/0"})), "ok");
+}
+
+TEST_F(RemoteAccessTest, NoPrefixOrPoolBecomesNestedWhileANodeCannotCheckSources) {
+  const auto create_tunnel = [&](std::uint32_t number, const char* prefix) {
+    return get_outcome(make_create_tunnel({.number = number, .remote_prefix = prefix}));
+  };
+  const auto is_refused = HasSubstr("while a process of the cluster runs release 0.2.0");
+  ASSERT_EQ(create_tunnel(0, "10.1.0.0/16"), "ok");
+  ASSERT_EQ(create_tunnel(1, "10.1.1.0/24"), "ok");
+  add_nodes(1, {.feature_level = 0});
+
+  EXPECT_THAT(create_tunnel(2, "10.1.2.0/24"), is_refused);
+  EXPECT_THAT(create_tunnel(2, "10.0.0.0/15"), is_refused);
+  EXPECT_THAT(create_endpoint({"10.1.9.0/24"}), is_refused);
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  EXPECT_THAT(create_tunnel(2, "10.9.0.0/16"), is_refused);
+  EXPECT_EQ(create_tunnel(2, "10.8.0.0/16"), "ok");
+  EXPECT_EQ(get_outcome(make_update_commitment({"acme", "t1"}, {2'000'000, 200})), "ok");
+
+  control_plane.remove_node(owners.back());
+  loop.run_for(1s);
+  EXPECT_EQ(create_tunnel(3, "10.0.0.0/8"), "ok");
 }
 
 TEST_F(RemoteAccessTest, RefusesDuplicatesAndDanglingReferences) {
@@ -174,6 +236,245 @@ TEST_F(RemoteAccessTest, SessionAboveMaxSessionsReplacesOldest) {
   ASSERT_EQ(create_user("alice", 2), "ok");
   for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
   EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+}
+
+TEST_F(RemoteAccessTest, SessionThatStartedFirstIsOldestDespiteAStepOfTheClock) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/29"}), "ok");
+  ASSERT_EQ(create_user("alice", 2), "ok");
+  for (const std::int64_t start_time : {9000, 1000, 2000}) {
+    proto::AdminRequest request = make_sign_in("alice");
+    request.mutable_open_session()->mutable_session()->set_start_unix_milliseconds(start_time);
+    ASSERT_EQ(get_outcome(request), "ok");
+  }
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+}
+
+TEST_F(RemoteAccessTest, RequestForAnAddressKeepsTheConnectedSessionThatHasIt) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice", 3), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.6"})), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  store_ike_state("s2", true);
+  loop.run_for(100ms);
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s2"), Key("s3")));
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3"), Key("s4")));
+}
+
+TEST_F(RemoteAccessTest, DeviceOfAConnectedSessionReplacesItAndKeepsItsAddress) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  store_ike_state("s1", true);
+  loop.run_for(100ms);
+
+  ASSERT_EQ(get_outcome(make_reauthentication("alice", "10.9.0.7")), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s2", "10.9.0.7/32")));
+}
+
+TEST_F(RemoteAccessTest, RenewalChangesALiveSessionOnlyIfItsNewRateFits) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24", "fd09::/64"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(set_max_tunnels(1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  const auto get_session = [&] {
+    return *state.tunnels.find_record(state.get_tunnels_by_name().at({"acme", "s1"}));
+  };
+  const proto::TunnelRecord original = get_session();
+  proto::AdminRequest renewal = make_sign_in("alice", {"10.9.0.7", "fd09::7"});
+  renewal.mutable_open_session()->set_name("s1");
+
+  ASSERT_EQ(set_committed_rate(900'000'000'000), "ok");
+  ASSERT_FALSE(run_request(renewal));
+  EXPECT_EQ(get_session().SerializeAsString(), original.SerializeAsString());
+  ASSERT_EQ(set_committed_rate(2'000'000), "ok");
+  ASSERT_EQ(get_outcome(renewal), "ok");
+
+  EXPECT_EQ(get_session().uid(), original.uid());
+  EXPECT_EQ(get_session().committed_rate().bits_per_second(), 2'000'000U);
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s1", "10.9.0.7/32"), Pair("s1", "fd09::7/128")));
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, DisconnectedSessionYieldsBeforeTheOldest) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice", 2), "ok");
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  store_ike_state("s1", true);
+  store_ike_state("s2", false);
+  loop.run_for(100ms);
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3")));
+}
+
+TEST_F(RemoteAccessTest, SignInWithoutAPoolOfItsFamilyEndsNoSession) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+
+  EXPECT_EQ(get_outcome(make_sign_in("alice", {"::"})), exhaustion_error);
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+}
+
+TEST_F(RemoteAccessTest, SignInThatARaisedRateRefusesEndsNoSession) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 400'000'000), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  store_ike_state("s1", true);
+  ASSERT_EQ(set_committed_rate(900'000'000'000), "ok");
+
+  ASSERT_FALSE(run_request(make_sign_in("alice")));
+  ASSERT_FALSE(run_request(make_reauthentication("alice", "10.9.0.7")));
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+}
+
+TEST_F(RemoteAccessTest, SignInThatALostNodeRefusesEndsNoSession) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 200'000'000), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  while (run_request(make_sign_in("bob"))) ASSERT_LE(list_leases().size(), 16U);
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  control_plane.remove_node(owners.back());
+  loop.run_for(1s);
+  const auto leases = list_leases();
+
+  ASSERT_FALSE(run_request(make_sign_in("alice")));
+
+  EXPECT_EQ(list_leases(), leases);
+}
+
+TEST_F(RemoteAccessTest, SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  const auto replace_pool = [](auto& endpoint) {
+    *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.8.0.1").value());
+  };
+  ASSERT_EQ(update_endpoint("address_pools", replace_pool), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("bob")), "ok");
+
+  EXPECT_EQ(get_outcome(make_sign_in("alice")), exhaustion_error);
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s2")));
+}
+
+TEST_F(RemoteAccessTest, SessionGetsTheLastAddressOfOneFamilyFromTheSessionThatItReplaces) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1", "fd09::/64"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::1"})), "ok");
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::2"})), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("bob", {"0.0.0.0", "fd09::3"})), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s2", "10.9.0.1/32"), Pair("s2", "fd09::2/128"),
+                                         Pair("s3", "fd09::3/128")));
+}
+
+TEST_F(RemoteAccessTest, SignInIsNotRefusedWhileEveryNodeIsDown) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  for (const OwnerId& owner : owners) control_plane.remove_node(owner);
+  loop.run_for(1s);
+  const proto::AdminRequest request = assign_request_id(make_sign_in("alice"));
+
+  const Expected<void> outcome = run_request(request);
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.error().code, ErrorCode::unavailable);
+  add_nodes(2);
+
+  EXPECT_EQ(get_outcome(request), "ok");
+}
+
+TEST_F(RemoteAccessTest, FullPoolOfOneFamilyEndsNoSessionBelowMaxSessions) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1", "fd09::/64"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  store_ike_state("s1", true);
+  loop.run_for(100ms);
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.1", "fd09::2"})), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s1", "10.9.0.1/32"), Pair("s2", "fd09::2/128")));
+}
+
+TEST_F(RemoteAccessTest, SignInWaitsForTheLastAddressOfOneFamilyFromAnotherUser) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1", "fd09::/64"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("bob")), "ok");
+  control_plane.set_shards_paused(true);
+  ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "s1"})), "ok");
+  loop.post_delayed_task(500ms, [this] { control_plane.set_shards_paused(false); });
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::2"})), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s2", "10.9.0.1/32"), Pair("s2", "fd09::2/128")));
+}
+
+TEST_F(RemoteAccessTest, SignInIsRefusedOnceALostNodeHasStayedAwayForAMinute) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 900'000'000'000), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  store_expected_node("n3");
+  control_plane.remove_node(owners.back());
+  loop.run_for(1s);
+  EXPECT_EQ(run_request(make_sign_in("alice")).error().code, ErrorCode::unavailable);
+
+  loop.run_for(1min);
+
+  EXPECT_EQ(run_request(make_sign_in("alice")).error().code, ErrorCode::resource_exhausted);
+}
+
+TEST_F(RemoteAccessTest, WaitingSignInIsNotRefusedWhenTheFirstNodeReturns) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 400'000'000), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  for (const OwnerId& owner : owners) control_plane.remove_node(owner);
+  loop.run_for(1s);
+  const proto::AdminRequest request = assign_request_id(make_sign_in("alice"));
+  store_expected_node("n7");
+  add_nodes(1);
+  ASSERT_FALSE(run_request(request));
+
+  add_nodes(3);
+
+  EXPECT_EQ(get_outcome(request), "ok");
+}
+
+TEST_F(RemoteAccessTest, SessionReplacesAnotherAtTheQuota) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(set_max_tunnels(1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.6"})), "ok");
+
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  ASSERT_EQ(get_outcome(make_reauthentication("alice", "10.9.0.7")), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.9.0.7/32")));
+}
+
+// See journal/refused-sign-in-ended-a-session.md.
+TEST_F(RemoteAccessTest, KnownIssueSignInLosesItsQuotaWhileItWaitsForItsAddress) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  ASSERT_EQ(set_max_tunnels(1), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+
+  const auto outcomes =
+      run_requests({make_reauthentication("alice", "10.9.0.7"), make_sign_in("bob")});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(format_outcome(outcomes[0]), "ok"), "max_tunnels");
 }
 
 TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {

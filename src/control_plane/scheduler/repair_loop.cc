@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/repair_loop.h"
 
+#include "control_plane/placement/scaling_policy.h"
 #include "control_plane/store/traffic_records.h"
 
 namespace ipsecgw {
@@ -55,10 +56,20 @@ void RepairLoop::start_repair() {
   const auto run_pass = [this] { return repair_next_tunnel(); };
   // The first pass follows the failovers. Only then are the deficits known that the second
   // relieves.
-  job_.start_phases({start_pass, run_pass, start_pass, run_pass}, [this] {
-    first_pool_change_time_.reset();
-    if (has_new_capacity_) handle_capacity_release();
-  });
+  const auto start_relief = [this] {
+    collect_largest_tunnels();
+    return false;
+  };
+  const auto run_relief = [this] { return relieve_next_deficit(); };
+  const auto run_search = [this] {
+    recover_reserve();
+    return false;
+  };
+  job_.start_phases(
+      {start_pass, run_pass, start_pass, run_pass, start_relief, run_relief, run_search}, [this] {
+        first_pool_change_time_.reset();
+        if (has_new_capacity_) handle_capacity_release();
+      });
 }
 
 void RepairLoop::collect_tunnels() {
@@ -80,6 +91,43 @@ bool RepairLoop::repair_next_tunnel() {
   if (reservations_.find_tunnel(index) == nullptr) return true;
   if (auto change = planner_.repair_tunnel(index)) commits_.enqueue_change(std::move(*change));
   return true;
+}
+
+// No arrangement ends a deficit if the pool's total is short.
+void RepairLoop::collect_largest_tunnels() {
+  constexpr std::size_t max_tunnel_count = 32;  // Bounds the time for which admission waits.
+  const NodePool& pool = reservations_.get_pool();
+  pending_indexes_.clear();
+  if (count_missing_nodes(pool, {}, {}, {}) > 0) return;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (node.is_draining || node.deficit == Rate{}) continue;
+    for (const TunnelIndex index : reservations_.get_tunnels_by_owner().at(node.owner)) {
+      const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
+      const WorkerId& worker = tunnel.worker.owner == node.owner ? tunnel.worker : tunnel.fallback;
+      if (pool.find_worker(worker)->get_deficit() == Rate{}) continue;
+      pending_indexes_.emplace(tunnel.rate.bits_per_second, index);
+      if (pending_indexes_.size() > max_tunnel_count)
+        pending_indexes_.erase(std::prev(pending_indexes_.end()));
+    }
+  }
+}
+
+bool RepairLoop::relieve_next_deficit() {
+  if (pending_indexes_.empty()) return false;
+  const TunnelIndex index = pending_indexes_.begin()->second;
+  pending_indexes_.erase(pending_indexes_.begin());
+  if (reservations_.find_tunnel(index) == nullptr) return true;
+  for (Change& change : planner_.relieve_deficit(index)) {
+    commits_.enqueue_change(std::move(change));
+    has_new_capacity_ = true;
+  }
+  return true;
+}
+
+// If another repair follows, its single changes may still end the deficits.
+void RepairLoop::recover_reserve() {
+  if (has_new_capacity_ || count_missing_nodes(reservations_.get_pool(), {}, {}, {}) > 0) return;
+  for (Change& change : planner_.recover_reserve()) commits_.enqueue_change(std::move(change));
 }
 
 }  // namespace ipsecgw

@@ -29,6 +29,9 @@ class RepairLoop {
   void start_repair();
   void collect_tunnels();
   bool repair_next_tunnel();
+  void collect_largest_tunnels();
+  bool relieve_next_deficit();
+  void recover_reserve();
 
   EventLoop& loop_;
   const ClusterState& state_;
@@ -38,7 +41,7 @@ class RepairLoop {
   std::optional<TimePoint> first_pool_change_time_;  // Since the last complete repair.
   bool has_new_capacity_ = false;                    // Since the start of the last repair.
   bool is_paused_ = false;
-  // What remains of the present pass, by packet count.
+  // What remains of the present pass, by packet count or by rate.
   absl::btree_multimap<std::uint64_t, TunnelIndex, std::greater<>> pending_indexes_;
   Timer debounce_timer_;
   IncrementalJob job_;

@@ -2,10 +2,21 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/catalog/not_found_error.h"
+#include "control_plane/catalog/peak_rate_lock.h"
 #include "control_plane/catalog/route_changes.h"
 
 namespace ipsecgw {
 namespace {
+
+// The tunnel's shard may have had no controller while the previous value applied.
+void preserve_reauth_lifetime(const proto::TunnelRecord& previous, proto::TunnelRecord& tunnel) {
+  const std::uint32_t previous_seconds = previous.reauth_lifetime_seconds();
+  const std::uint32_t seconds = tunnel.reauth_lifetime_seconds();
+  if (previous_seconds == 0 || (seconds != 0 && seconds <= previous_seconds)) return;
+  tunnel.set_former_reauth_lifetime_seconds(previous_seconds);
+  tunnel.set_reauth_lifetime_change_count(previous.reauth_lifetime_change_count() + 1);
+}
 
 // As make_table_scan(), for the values of one tenant's names.
 template <typename Value, typename Visitor>
@@ -122,12 +133,14 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
     case proto::AdminRequest::kUpdateTunnel:
       return update_tunnel(request.update_tunnel());
     case proto::AdminRequest::kDeleteTunnel:
+      RETURN_IF_ERROR(check_tunnel_deletion(request));
       return delete_tunnel(to_qualified_name(request.delete_tunnel()));
     case proto::AdminRequest::kCreateEndpoint:
       return remote_access_.create_endpoint(request.create_endpoint());
     case proto::AdminRequest::kUpdateEndpoint:
       return remote_access_.update_endpoint(request.update_endpoint());
     case proto::AdminRequest::kDeleteEndpoint:
+      RETURN_IF_ERROR(check_endpoint_deletion(request));
       return remote_access_.delete_endpoint(to_qualified_name(request.delete_endpoint()));
     case proto::AdminRequest::kCreateUser:
       return remote_access_.create_user(request.create_user());
@@ -170,9 +183,10 @@ Expected<Change> ResourceModel::create_tenant(const proto::TenantRecord& tenant)
 
 Expected<Change> ResourceModel::update_tenant(const proto::UpdateTenantRequest& request) {
   RETURN_IF_ERROR(credentials_.check_tenant(request.tenant()));
-  ASSIGN_OR_RETURN(Change change,
-                   catalog_.update_tenant(
-                       request, std::bind_front(&ResourceModel::reserve_shared_capacity, this)));
+  ASSIGN_OR_RETURN(
+      Change change,
+      catalog_.update_tenant(request, remote_access_.get_endpoints(),
+                             std::bind_front(&ResourceModel::reserve_shared_capacity, this)));
   if (absl::c_linear_search(request.paths(), "verified_identities")) {
     credentials_.set_tenant(request.tenant());
   }
@@ -181,6 +195,7 @@ Expected<Change> ResourceModel::update_tenant(const proto::UpdateTenantRequest& 
 
 Expected<Change> ResourceModel::delete_tenant(const std::string& name) {
   RETURN_IF_ERROR(tokens_.check_has_no_tokens(name));
+  RETURN_IF_ERROR(remote_access_.check_tenant_unused(name));
   ASSIGN_OR_RETURN(Change change, catalog_.delete_tenant(name));
   credentials_.remove_tenant(name);
   changed_tenants_.insert(name);
@@ -192,13 +207,14 @@ void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
       !credentials_.is_shared({stored_tunnel.tenant(), stored_tunnel.name()})) {
     return;
   }
-  proto::TunnelRecord tunnel = stored_tunnel;
+  // In a dry run, stored_tunnel may be newer than the tunnel that was loaded.
+  proto::TunnelRecord tunnel = catalog_.get_tunnel({stored_tunnel.tenant(), stored_tunnel.name()});
   tunnel.set_has_shared_psk(true);
   callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
 }
 
-Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
-    const proto::TunnelRecord& tunnel) {
+Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(const proto::TunnelRecord& tunnel,
+                                                                  bool is_successor) {
   SharedCommitment commitment = catalog_.get_shared_commitment(tunnel.tenant());
   if (!commitment.is_empty()) {
     commitment.tier = std::max(commitment.tier, get_reserved_rate(tunnel).get_tier());
@@ -207,8 +223,9 @@ Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
     }));
   }
   const proto::NetworkRecord& network = catalog_.get_network(tunnel.vni());
-  return callbacks_.reserve_capacity(tunnel, {network.frontend_group(), network.allows_transit(),
-                                              catalog_.get_required_headroom(tunnel)});
+  return callbacks_.reserve_capacity(tunnel,
+                                     {network.frontend_group(), network.allows_transit(),
+                                      catalog_.get_required_headroom(tunnel), is_successor});
 }
 
 Expected<void> ResourceModel::reserve_shared_capacity(const std::string& tenant,
@@ -263,11 +280,41 @@ Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& 
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
   RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
   tunnel.set_has_shared_psk(tunnel.has_shared_psk() && credentials_.has_same_credential(tunnel));
+  preserve_reauth_lifetime(catalog_.get_tunnel({tunnel.tenant(), tunnel.name()}), tunnel);
+  return admit_tunnel_update(tunnel);
+}
+
+Expected<Change> ResourceModel::admit_tunnel_update(const proto::TunnelRecord& tunnel) {
   ASSIGN_OR_RETURN(const auto assignment, reserve_capacity(tunnel));
   Change change = catalog_.update_tunnel(tunnel);
   credentials_.set_tunnel(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
   return change;
+}
+
+Expected<void> ResourceModel::check_tunnel_deletion(const proto::AdminRequest& request) const {
+  if (!request.has_deletion_scope()) return {};
+  const proto::DeletionScope& scope = request.deletion_scope();
+  const QualifiedName name = to_qualified_name(request.delete_tunnel());
+  RETURN_IF_ERROR(catalog_.check_tenant_exists(name.tenant));
+  if (!catalog_.find_tunnel_index(name) ||
+      catalog_.get_tunnel(name).has_remote_session() != scope.is_session()) {
+    return make_not_found_error(scope.is_session() ? "session" : "tunnel", name);
+  }
+  if (scope.is_by_tenant() && !scope.is_session() &&
+      is_peak_rate_locked(catalog_.get_tunnel(name))) {
+    return make_locked_field_error("peak_rate", "tunnel");
+  }
+  return {};
+}
+
+Expected<void> ResourceModel::check_endpoint_deletion(const proto::AdminRequest& request) const {
+  ASSIGN_OR_RETURN(const auto* endpoint, remote_access_.find_endpoint_to_delete(
+                                             to_qualified_name(request.delete_endpoint())));
+  if (request.deletion_scope().is_by_tenant() && is_peak_rate_locked(endpoint->tunnel_template())) {
+    return make_locked_field_error("peak_rate", "endpoint");
+  }
+  return {};
 }
 
 Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
@@ -280,8 +327,28 @@ Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
 }
 
 Expected<Change> ResourceModel::open_session(const proto::OpenSessionRequest& request) {
-  ASSIGN_OR_RETURN(const auto creation, remote_access_.prepare_session(request));
-  return create_tunnel(creation);
+  return remote_access_.open_session(request,
+                                     {std::bind_front(&ResourceModel::create_tunnel, this),
+                                      std::bind_front(&ResourceModel::close_for_successor, this),
+                                      std::bind_front(&ResourceModel::update_session, this)});
+}
+
+Expected<Change> ResourceModel::update_session(const proto::TunnelRecord& session) {
+  RETURN_IF_ERROR(catalog_.check_replacement(session));
+  ASSIGN_OR_RETURN(Change change, admit_tunnel_update(session));
+  remote_access_.add_session(session);
+  return change;
+}
+
+Expected<void> ResourceModel::close_for_successor(proto::TunnelRecord successor) {
+  const QualifiedName name{successor.tenant(), successor.name()};
+  ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
+  successor.set_index(index);
+  successor.set_vni(catalog_.get_tunnel(name).vni());
+  RETURN_IF_ERROR(catalog_.check_replacement(successor));
+  RETURN_IF_ERROR(reserve_capacity(successor, /*is_successor=*/true));
+  close_session(name);  // It releases that reservation.
+  return {};
 }
 
 }  // namespace ipsecgw

@@ -50,7 +50,7 @@ class ResourceModel {
 
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
-      const proto::TunnelRecord& tunnel);
+      const proto::TunnelRecord& tunnel, bool is_successor = false);
   // Tentative: execute_request() ends by reserving what the catalog then has.
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
@@ -60,8 +60,15 @@ class ResourceModel {
   [[nodiscard]] Expected<Change> change_routes(const proto::ChangeRoutesRequest& request);
   [[nodiscard]] Expected<Change> create_tunnel(const proto::CreateTunnelRequest& request);
   [[nodiscard]] Expected<Change> update_tunnel(const proto::UpdateTunnelRequest& request);
+  // Each checks the deletion_scope of request.
+  [[nodiscard]] Expected<void> check_tunnel_deletion(const proto::AdminRequest& request) const;
+  [[nodiscard]] Expected<void> check_endpoint_deletion(const proto::AdminRequest& request) const;
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
   [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
+  [[nodiscard]] Expected<Change> update_session(const proto::TunnelRecord& session);
+  [[nodiscard]] Expected<Change> admit_tunnel_update(const proto::TunnelRecord& tunnel);
+  // See RemoteAccessCatalog::TunnelAdmission.
+  [[nodiscard]] Expected<void> close_for_successor(proto::TunnelRecord successor);
   [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant);
   [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);

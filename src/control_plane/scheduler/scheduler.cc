@@ -8,23 +8,27 @@
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/scheduler/transfer_recorder.h"
 #include "control_plane/scheduler/usage_trimmer.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 
 struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
-             const PoolOptions& pool_options, Provisioner* provisioner)
+             const PoolOptions& pool_options, Provisioner* provisioner,
+             const DeletedTunnels& deleted_tunnels)
       : transport(context.transport),
+        epoch(lease.epoch),
         admin_service(context, lease, pool_options, provisioner),
         membership(context, lease, failure_timeout),
         edge_monitor(context.loop, failure_timeout),
-        traffic_collector(context, lease),
+        traffic_collector(context, lease, deleted_tunnels),
         usage_trimmer(context, lease),
         load_publisher(context, lease),
         member_roster(context, lease),
         transfer_recorder(context, lease) {}
 
   Transport& transport;
+  Epoch epoch;
   AdminService admin_service;
   Membership membership;
   EdgeMonitor edge_monitor;
@@ -36,9 +40,10 @@ struct Scheduler::Components {
 };
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
-                     const PoolOptions& pool_options, Provisioner* provisioner)
+                     const PoolOptions& pool_options, Provisioner* provisioner,
+                     const DeletedTunnels& deleted_tunnels)
     : components_(std::make_unique<Components>(context, lease, failure_timeout, pool_options,
-                                               provisioner)) {}
+                                               provisioner, deleted_tunnels)) {}
 
 Scheduler::~Scheduler() = default;
 
@@ -51,15 +56,28 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
   } else if (message.has_node_demand()) {
     components_->admin_service.handle_demand(message.node_demand());
+  } else if (message.has_steering_subscription()) {
+    components_->admin_service.get_retired_vnis().handle_subscription(
+        sender.incarnation, message.steering_subscription());
   } else if (message.has_traffic_response()) {
-    components_->traffic_collector.handle_response(message.traffic_response());
+    const proto::TrafficResponse& response = message.traffic_response();
+    TrafficCollector& collector = components_->traffic_collector;
+    collector.handle_response(response);
+    if (response.reports().empty()) {
+      collector.request_reports(sender.incarnation, to_owner_id(response.owner()));
+    }
   } else if (message.has_edge_report()) {
     auto directive = components_->edge_monitor.handle_report(message.edge_report());
     if (!directive) return;
+    directive->set_scheduler_epoch(components_->epoch);
     proto::ControlMessage response;
     *response.mutable_edge_directive() = std::move(*directive);
     components_->transport.send_message(sender.incarnation, std::move(response));
   } else {
+    if (message.has_node_status())
+      components_->admin_service.handle_node_status(message.node_status());
+    if (message.has_frontend_status())
+      components_->admin_service.handle_frontend_status(message.frontend_status());
     components_->membership.handle_message(sender, message);
   }
 }

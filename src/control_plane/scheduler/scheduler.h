@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "control_plane/placement/pool_options.h"
+#include "control_plane/scheduler/deleted_tunnels.h"
 #include "control_plane/scheduler/provisioner.h"
 #include "control_plane/store/controller_context.h"
 
@@ -15,7 +16,8 @@ class Scheduler {
  public:
   // Must not be called from a listener of context.state. provisioner may be null in a fixed pool.
   Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
-            const PoolOptions& pool_options, Provisioner* provisioner);
+            const PoolOptions& pool_options, Provisioner* provisioner,
+            const DeletedTunnels& deleted_tunnels);
   ~Scheduler();
 
   // Ignores the kinds of message that neither it nor Membership owns.

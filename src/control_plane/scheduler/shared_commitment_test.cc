@@ -1,8 +1,10 @@
 // Tenants' shared commitments in a whole scheduler. Nodes have 1 Gbit/s.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/share_harness.h"
 #include "shared/common/log.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -111,6 +113,63 @@ TEST_F(SharedCommitmentTest, MovesEndAlthoughThePoolHasLostMoreThanItsReserve) {
   EXPECT_GT(forwarded_rate, 5600 * mbit);
 }
 
+TEST_F(SharedCommitmentTest, SharesFollowAMoveAtOnce) {
+  add_nodes(4);
+  ASSERT_EQ(create_tunnels(8), 8);
+  ASSERT_TRUE(run_request(make_share_commitment(500 * mbit, /*peak_bits_per_second=*/600 * mbit)));
+  demands[get_index(0)] = 450 * mbit;
+  run_demand(2s);
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "")));
+    EXPECT_EQ(run_demand(1050ms), 0s) << "move " << count;
+  }
+}
+
+class ShareFailoverTest : public SharedCommitmentTest {
+ protected:
+  ShareFailoverTest() {
+    add_nodes(4);
+    EXPECT_EQ(create_tunnels(12), 12);
+  }
+
+  // Fails the node of tunnel t0. Returns for how long after its failover the demand is not served.
+  Duration measure_failover() {
+    run_demand(3s);
+    EXPECT_EQ(run_demand(1s), 0s);
+    control_plane.fail_node(to_owner_id(get_assignment({"acme", "t0"}).worker().owner()));
+    const auto has_failed_over = [&] {
+      return state.is_owner_active(
+          to_owner_id(state.placements.find_record(get_index(0))->worker().owner()));
+    };
+    loop.run_for(10ms);
+    EXPECT_TRUE(loop.run_until(has_failed_over, 1s));
+    return run_demand(2s);
+  }
+};
+
+TEST_F(ShareFailoverTest, FailoverKeepsTheShareOfATunnelOnTheFirstFallback) {
+  ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
+  const std::string fallback_name = get_node_name(get_assignment({"acme", "t0"}).fallback());
+  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t1"}, fallback_name)));
+  demands[get_index(0)] = demands[get_index(1)] = 700 * mbit;
+
+  EXPECT_EQ(measure_failover(), 0s);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+// Only a move makes room for t0.
+TEST_F(ShareFailoverTest, KnownIssueFailoverCutsSharesIfNoWorkerHasRoom) {
+  ASSERT_TRUE(run_request(make_share_commitment(2 * gbit)));
+  for (int number = 0; number < 4; ++number) {
+    ASSERT_TRUE(run_request(
+        make_move_tunnel({"acme", fmt::format("t{}", number)}, fmt::format("n{}", number))));
+    demands[get_index(number)] = number == 0 ? 700 * mbit : 400 * mbit;
+  }
+
+  const Duration duration = measure_failover();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duration, 0s), "duration");
+}
+
 TEST_F(SharedCommitmentTest, NewSchedulerKeepsTheShares) {
   add_nodes(4);
   ASSERT_EQ(create_tunnels(100), 100);
@@ -135,10 +194,50 @@ TEST_F(SharedCommitmentTest, PeakRateLimitsTheTotalWhereverTheDemandIs) {
   EXPECT_LE(run_demand(2s), 1s);
 }
 
+TEST_F(SharedCommitmentTest, TrafficThatHasLeftAWorkerDoesNotCountWhenATunnelMovesThere) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(2, {.rate = {50 * mbit, 100}}), 2);
+  for (const char* name : {"t0", "t1"})
+    ASSERT_TRUE(run_request(make_move_tunnel({"acme", name}, "n1")));
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
+  committed_traffic[get_index(0)] = 50 * mbit;
+  demands[get_index(1)] = 30 * mbit;
+  for (const char* node : {"n0", "n1"}) {
+    ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, node)));
+    run_demand(3s);
+  }
+  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t1"}, "n0")));
+  EXPECT_EQ(run_demand(1s), 0s);
+}
+
+TEST_F(SharedCommitmentTest, BurstIsExhaustedOnlyWhileTheDemandExceedsThePeakRate) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(4), 4);
+  ASSERT_TRUE(run_request(make_share_commitment(100 * mbit, /*peak_bits_per_second=*/400 * mbit)));
+  const auto is_exhausted_after = [&](double rate, Duration duration) {
+    demands[get_index(0)] = rate;
+    run_demand(duration);
+    EXPECT_EQ(totals.is_inbound_burst_exhausted(), totals.is_outbound_burst_exhausted());
+    return totals.is_inbound_burst_exhausted();
+  };
+  EXPECT_FALSE(is_exhausted_after(400 * mbit, 5s));
+  EXPECT_FALSE(is_exhausted_after(440 * mbit, 2s));
+  EXPECT_TRUE(is_exhausted_after(440 * mbit, 2s));
+  EXPECT_TRUE(is_exhausted_after(900 * mbit, 10s));
+  EXPECT_FALSE(is_exhausted_after(390 * mbit, 1s));
+  EXPECT_EQ(totals.peak_bits_per_second(), 400 * mbit);
+  EXPECT_EQ(totals.committed().outbound_bits_per_second(), 100 * mbit);
+}
+
 class ExtraRateTest : public SharedCommitmentTest {
  protected:
-  ExtraRateTest()
-      : SharedCommitmentTest({.max_node_count = 12, .scale_in_delay = 5s, .start_timeout = 5s}) {
+  explicit ExtraRateTest(std::uint32_t failure_domain_size = 1)
+      : SharedCommitmentTest({.max_node_count = 12,
+                              .scale_in_delay = 5s,
+                              .start_timeout = 5s,
+                              .failure_domain_size = failure_domain_size}) {
     run_demand(3s);
   }
 
@@ -171,9 +270,57 @@ TEST_F(ExtraRateTest, PoolGrowsBeforeThePeriodAndShrinksAfterIt) {
   EXPECT_EQ(fleet.get_machine_count(), 4);
 }
 
+TEST_F(ExtraRateTest, TotalExcludesAnExtraRateBeforeItsPeriod) {
+  ASSERT_EQ(create_tunnels(1), 1);
+  ASSERT_TRUE(book_extra_rate(gbit, 1h, 1h));
+  run_demand(3s);
+  EXPECT_EQ(totals.committed().inbound_bits_per_second(), 0);
+  ASSERT_EQ(totals.changes_size(), 2);
+  EXPECT_NEAR(static_cast<double>(totals.changes(0).delay_milliseconds()), 3'597'000, 1000);
+  EXPECT_EQ(totals.changes(0).committed().inbound_bits_per_second(), gbit);
+  EXPECT_NEAR(static_cast<double>(totals.changes(1).delay_milliseconds()), 7'197'000, 1000);
+  EXPECT_EQ(totals.changes(1).committed().inbound_bits_per_second(), 0);
+}
+
 TEST_F(ExtraRateTest, BookingLimitsLaterAdmissionsToMaxNodes) {
   ASSERT_TRUE(book_extra_rate(10'900 * mbit, 1h, 1h));
   EXPECT_EQ(create_other_tunnels(20), 10);
+}
+
+TEST_F(ExtraRateTest, NodeThatTheOperatorDrainsBacksNoBooking) {
+  ASSERT_TRUE(run_request(make_set_draining({"node-1"}, true)));
+  run_demand(3s);
+  EXPECT_THAT(format_outcome(book_extra_rate(10'900 * mbit, 1h, 1h)),
+              HasSubstr("at most 10 Gbit/s"));
+  ASSERT_TRUE(book_extra_rate(9900 * mbit, 1h, 1h));
+  EXPECT_THAT(format_outcome(run_request(make_set_draining({"node-2"}, true))),
+              HasSubstr("shared commitments"));
+}
+
+TEST_F(ExtraRateTest, PoolShrinksAlthoughABookingNeedsEveryNode) {
+  ASSERT_TRUE(run_request(make_share_commitment(5 * gbit)));
+  ASSERT_TRUE(book_extra_rate(10'900 * mbit, 1h, 1h));
+  run_demand(10s);
+  EXPECT_EQ(fleet.get_machine_count(), 4);
+}
+
+class LargeDomainTest : public ExtraRateTest {
+ protected:
+  LargeDomainTest() : ExtraRateTest(/*failure_domain_size=*/3) {}
+};
+
+TEST_F(LargeDomainTest, BookingLeavesTheReserveOfThePoolAtMaxNodes) {
+  EXPECT_THAT(format_outcome(book_extra_rate(9100 * mbit, 1h, 1h)), HasSubstr("at most 9 Gbit/s"));
+  EXPECT_TRUE(book_extra_rate(9 * gbit, 1h, 1h));
+}
+
+TEST_F(LargeDomainTest, ReserveCountsNoDomainThatTheStoppedNodesCannotFill) {
+  ASSERT_TRUE(run_request(make_share_commitment(9 * gbit)));
+  run_demand(3s);
+  ASSERT_EQ(state.nodes.get_entries().size(), 12);  // Each is a failure domain.
+  EXPECT_THAT(format_outcome(book_extra_rate(11'100 * mbit, 1h, 1h)),
+              HasSubstr("at most 11 Gbit/s"));
+  EXPECT_TRUE(book_extra_rate(11 * gbit, 1h, 1h));
 }
 
 TEST_F(ExtraRateTest, CommitmentWaitsForTheNodesThatItNeeds) {

@@ -9,34 +9,35 @@ namespace {
 
 constexpr Duration hour_check_interval = 10s;
 
-// A deleted owner never has a record again, and its reports are ignored.
-template <typename Value>
-void erase_deleted_owners(std::map<OwnerId, Value>& values, const ClusterState& state) {
-  std::erase_if(values,
-                [&](const auto& entry) { return state.nodes.find_entry(entry.first) == nullptr; });
-}
-
 }  // namespace
 
-TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease)
+TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
+                                   const DeletedTunnels& deleted_tunnels)
     : context_(context),
       lease_(std::move(lease)),
+      deleted_tunnels_(deleted_tunnels),
       write_timer_(context.loop),
       hour_timer_(context.loop) {
-  tunnel_subscription_ = context.state.tunnels.add_listener(
-      [this](TunnelIndex index, const auto* previous, const auto* /*current*/) {
-        if (previous != nullptr &&
-            find_tunnel(context_.state, index, previous->record.uid()) == nullptr) {
-          retain_deleted_tunnel(previous->record);
-        }
-      });
   hour_timer_.start_periodic(hour_check_interval, [this] { close_usage_hours(); });
 }
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
-  if (!load.has_unstored_traffic()) return;
-  const OwnerId owner = to_owner_id(load.owner());
-  if (!sources_.contains(owner)) erase_deleted_owners(sources_, context_.state);
+  if (load.has_unstored_traffic()) request_reports(node, to_owner_id(load.owner()));
+}
+
+void TrafficCollector::request_reports(const IncarnationId& node, const OwnerId& owner) {
+  proto::ControlMessage message;
+  proto::TrafficRequest& request = *message.mutable_traffic_request();
+  *request.mutable_owner() = to_proto(owner);
+  if (!counted_owners_.is_counted(owner)) {
+    // Its reports might count twice, so the node is to free them.
+    request.set_stored_number(std::numeric_limits<std::uint64_t>::max());
+    return context_.transport.send_message(node, std::move(message));
+  }
+  if (!sources_.contains(owner)) {
+    std::erase_if(sources_,
+                  [this](const auto& entry) { return !counted_owners_.is_counted(entry.first); });
+  }
   Source& source = sources_[owner];
   if (context_.loop.get_time() < source.next_request_time) return;
   source.next_request_time = context_.loop.get_time() + request_interval;
@@ -44,9 +45,6 @@ void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeL
   const Serial first_unstored_serial = find_first_unstored_serial();
   source.stored_number += std::erase_if(
       source.unstored_serials, [&](Serial serial) { return serial < first_unstored_serial; });
-  proto::ControlMessage message;
-  proto::TrafficRequest& request = *message.mutable_traffic_request();
-  *request.mutable_owner() = load.owner();
   request.set_received_number(source.get_received_number());
   request.set_stored_number(source.stored_number);
   context_.transport.send_message(node, std::move(message));
@@ -54,7 +52,7 @@ void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeL
 
 void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   const OwnerId owner = to_owner_id(response.owner());
-  if (context_.state.nodes.find_entry(owner) == nullptr) return;
+  if (!counted_owners_.is_counted(owner)) return;
   Source& source = sources_[owner];
   // An earlier scheduler has stored these.
   if (response.stored_number() > source.get_received_number()) {
@@ -76,7 +74,7 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
 }
 
 bool TrafficCollector::prepare_usage_accounts(const proto::TrafficReport& report) {
-  const UnixHour hour = to_unix_hour(context_.loop.get_wall_time());
+  const UnixHour hour = usage_clock_.select_hour();
   for (const proto::TunnelTraffic& increment : report.tunnels()) {
     Chunk& chunk = load_chunk(increment.tunnel_index() / traffic_chunk_size);
     if (chunk.usage.set_hour(hour)) {
@@ -112,11 +110,11 @@ void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& i
   proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
   const bool has_totals =
       totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid();
-  const auto deleted_tunnel = deleted_tunnels_.find(increment.tunnel_uid());
+  const proto::TunnelRecord* deleted_tunnel = deleted_tunnels_.find_names(increment.tunnel_uid());
   chunk.usage.add_increment(
       increment,
-      deleted_tunnel != deleted_tunnels_.end()
-          ? &deleted_tunnel->second
+      deleted_tunnel != nullptr
+          ? deleted_tunnel
           : find_tunnel(context_.state, increment.tunnel_index(), increment.tunnel_uid()),
       has_totals ? totals : proto::TunnelTraffic::default_instance());
   if (has_totals) {
@@ -158,7 +156,8 @@ proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
   for (const auto& [index, totals] : chunk.totals) {
     if (is_present(totals)) *record.add_tunnels() = totals;
   }
-  erase_deleted_owners(chunk.report_numbers, context_.state);
+  std::erase_if(chunk.report_numbers,
+                [this](const auto& entry) { return !counted_owners_.needs_cursor(entry.first); });
   for (const auto& [owner, number] : chunk.report_numbers) {
     proto::TrafficCursor& cursor = *record.add_cursors();
     *cursor.mutable_owner() = to_proto(owner);
@@ -217,7 +216,7 @@ void TrafficCollector::mark_changed(Chunk& chunk) const {
 // For chunks without a report in the new hour. Each takes a task, so that no failover waits for
 // all.
 void TrafficCollector::close_usage_hours() {
-  const UnixHour hour = to_unix_hour(context_.loop.get_wall_time());
+  const UnixHour hour = usage_clock_.select_hour();
   for (const auto& [key, entry] : context_.state.usage_baselines.get_entries()) {
     if (entry.record.unix_hour() == hour || entry.record.accounts().empty()) continue;
     Chunk& chunk = load_chunk(key);
@@ -227,18 +226,10 @@ void TrafficCollector::close_usage_hours() {
     if (!is_writing_) write_oldest_chunks();
     return context_.loop.post_task(scope_.bind_callback([this] { close_usage_hours(); }));
   }
-}
-
-void TrafficCollector::retain_deleted_tunnel(const proto::TunnelRecord& tunnel) {
-  proto::TunnelRecord& names = deleted_tunnels_[tunnel.uid()];
-  names.set_index(tunnel.index());
-  names.set_uid(tunnel.uid());
-  names.set_tenant(tunnel.tenant());
-  names.set_name(tunnel.name());
-  *names.mutable_remote_session() = tunnel.remote_session();
-  context_.loop.post_delayed_task(
-      deleted_tunnel_retention,
-      scope_.bind_callback([this, uid = tunnel.uid()] { deleted_tunnels_.erase(uid); }));
+  Transaction transaction = lease_.create_transaction();
+  usage_clock_.add_ended_hour(transaction);
+  if (transaction.writes.empty()) return;
+  context_.store.commit_transaction(std::move(transaction), [](CommitOutcome /*outcome*/) {});
 }
 
 }  // namespace ipsecgw

@@ -3,7 +3,10 @@
 #include <deque>
 #include <map>
 
+#include "control_plane/scheduler/counted_owners.h"
+#include "control_plane/scheduler/deleted_tunnels.h"
 #include "control_plane/scheduler/usage_accounts.h"
+#include "control_plane/scheduler/usage_clock.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
@@ -20,14 +23,13 @@ class TrafficCollector {
   // Usage is written in about one pass an hour, and has its own limit so as not to delay totals.
   static constexpr std::int64_t max_usage_bytes_per_second = 2 * max_written_bytes_per_second;
 
-  // A tunnel's last report arrives within this time after the removal of its record.
-  static constexpr Duration deleted_tunnel_retention = 10min;
-
-  // Must not be called from a listener of context.state.
-  TrafficCollector(ControllerContext& context, Lease lease);
+  // deleted_tunnels must outlive this object.
+  TrafficCollector(ControllerContext& context, Lease lease, const DeletedTunnels& deleted_tunnels);
 
   void handle_load(const IncarnationId& node, const proto::NodeLoad& load);
   void handle_response(const proto::TrafficResponse& response);
+  // A node names each of its former owners that has unstored reports in a response without any.
+  void request_reports(const IncarnationId& node, const OwnerId& owner);
 
  private:
   // Counts the reports of all owners, in their order of arrival.
@@ -63,16 +65,16 @@ class TrafficCollector {
   void write_oldest_chunks();
   void mark_changed(Chunk& chunk) const;
   void close_usage_hours();
-  void retain_deleted_tunnel(const proto::TunnelRecord& tunnel);
 
   ControllerContext& context_;
   Lease lease_;
+  const DeletedTunnels& deleted_tunnels_;
+  CountedOwners counted_owners_{context_, lease_};
+  UsageClock usage_clock_{context_.loop, context_.state};
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;
   Serial serial_ = 0;
   bool is_writing_ = false;  // A commit or the pause after it is in progress.
-  std::map<std::uint64_t, proto::TunnelRecord> deleted_tunnels_;  // By uid. Only their names.
-  Subscription tunnel_subscription_;
   Timer write_timer_;
   Timer hour_timer_;
   CallbackScope scope_;

@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/usage_trimmer.h"
 
+#include "control_plane/scheduler/deleted_tunnels.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -26,7 +28,38 @@ UsageTrimmer::UsageTrimmer(ControllerContext& context, Lease lease, UsageRetenti
         if ((hour_byte_counts_[key.unix_hour] += growth) == 0)
           hour_byte_counts_.erase(key.unix_hour);
       });
-  timer_.start_periodic(trim_interval, [this] { discard_oldest_records(); });
+  names_subscription_ = context.state.deleted_tunnels.watch_entries(
+      [this](const std::string& key, const auto* /*previous*/, const auto* current) {
+        if (current == nullptr) return;
+        name_deadlines_.emplace_back(context_.loop.get_time() + DeletedTunnels::retention, key);
+      });
+  timer_.start_periodic(trim_interval, [this] {
+    discard_oldest_records();
+    discard_expired_names();
+  });
+}
+
+void UsageTrimmer::discard_expired_names() {
+  const auto& table = context_.state.deleted_tunnels;
+  while (!name_deadlines_.empty() && table.find_entry(name_deadlines_.front().second) == nullptr) {
+    name_deadlines_.pop_front();
+  }
+  std::set<std::string> keys;
+  for (const auto& [deadline, key] : name_deadlines_) {
+    if (deadline > context_.loop.get_time() ||
+        keys.size() + 1 == Transaction::max_operation_count) {
+      break;
+    }
+    keys.insert(key);
+  }
+  if (keys.empty()) return;
+  Transaction transaction = lease_.create_transaction();
+  for (const std::string& key : keys) table.add_delete(transaction, key);
+  context_.store.commit_transaction(std::move(transaction),
+                                    scope_.bind_callback([this](CommitOutcome outcome) {
+                                      if (outcome == CommitOutcome::committed)
+                                        discard_expired_names();
+                                    }));
 }
 
 // An hour may take several transactions. The first writes the marker, which hides the rest.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "control_plane/store/controller_context.h"
 #include "control_plane/store/usage_records.h"
 
@@ -11,7 +13,7 @@ struct UsageRetention {
   std::size_t max_byte_count = std::size_t{256} << 20U;
 };
 
-// Discards the oldest hours of usage records, each as a whole.
+// Discards the oldest hours of usage records, each as a whole, and old names of removed tunnels.
 class UsageTrimmer {
  public:
   // Must not be called from a listener of context.state.
@@ -19,6 +21,7 @@ class UsageTrimmer {
 
  private:
   void discard_oldest_records();
+  void discard_expired_names();
 
   ControllerContext& context_;
   Lease lease_;
@@ -26,7 +29,11 @@ class UsageTrimmer {
   std::map<UnixHour, std::size_t> hour_byte_counts_;
   std::size_t byte_count_ = 0;
   Subscription subscription_;
+  // Keys of deleted_tunnels, by the end of their retention.
+  std::deque<std::pair<TimePoint, std::string>> name_deadlines_;
+  Subscription names_subscription_;
   Timer timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace ipsecgw

@@ -2,6 +2,7 @@
 
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/shard/ike_datagrams.h"
+#include "control_plane/shard/remote_sign_in.h"
 
 namespace ipsecgw {
 namespace {
@@ -199,8 +200,14 @@ void HalfOpenTable::remove_expired_entries() {
   const TimePoint current_time = context_.loop.get_time();
   absl::erase_if(source_cookie_end_times_,
                  [&](const auto& entry) { return entry.second <= current_time; });
-  while (!entries_.empty() && entries_.begin()->second.expiry_time <= current_time) {
-    remove_entry(entries_.begin()->first);
+  for (auto next = entries_.begin();
+       next != entries_.end() && next->second.expiry_time <= current_time;) {
+    const auto& [id, entry] = *next++;
+    const auto* handshake = std::get_if<Handshake>(&entry.stage);
+    const bool is_extended =
+        handshake != nullptr && handshake->sign_in && handshake->sign_in->has_admission_timed_out();
+    if (!is_extended || entry.expiry_time + sign_in_lifetime_extension <= current_time)
+      remove_entry(id);
   }
 }
 

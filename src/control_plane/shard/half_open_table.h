@@ -22,6 +22,8 @@ struct Handshake : ReplicatedHandshake {
   enum class MirrorCheck : std::uint8_t { none, running, finished };
 
   MirrorCheck mirror_check = MirrorCheck::none;
+  // Set once no credential has matched. See ike::HalfOpenSa::list_alternative_requests().
+  std::optional<std::vector<Bytes>> untried_requests;
   // At most one of these is set, and it never changes. The keys thus reach only one session, which
   // accepts them only once.
   std::optional<TunnelReference> tunnel;
@@ -42,6 +44,8 @@ class HalfOpenTable {
   static constexpr std::size_t max_request_size = 8'192;
   // Covers the third retransmission of IKE_AUTH by strongSwan, after 24 s.
   static constexpr Duration entry_lifetime = 30s;
+  // For an authenticated sign-in that waits for the scheduler. strongSwan gives up after 165 s.
+  static constexpr Duration sign_in_lifetime_extension = 135s;
   // An established tunnel's key exchange waits on the pool behind at most this many handshakes.
   static constexpr std::size_t max_key_exchange_count = 32;
 

@@ -16,7 +16,8 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
                         replicator_,
                         claims_,
                         std::move(submit_request),
-                        std::bind_front(&IkeRouter::send_to_shard, this)},
+                        std::bind_front(&IkeRouter::send_to_shard, this),
+                        [this] { return half_open_.get_cookie_rule(); }},
       half_open_(context, telemetry, replicator_) {
   reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
     reassembler_.discard_expired_requests(context_.loop.get_time());
@@ -136,8 +137,7 @@ void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthReques
   if (!tunnel) {
     // Another controller may have asked for a cookie, in answer to an earlier transmission.
     if (handshake.mirror_check == Handshake::MirrorCheck::finished &&
-        !verdicts->has_valid_credential() &&
-        handshake.half_open_sa.insert_cookie(half_open_.get_cookie_rule())) {
+        !verdicts->has_valid_credential() && select_alternative_request(handshake)) {
       return authenticate_request(handshake, request, datagram, frontend_group);
     }
     return handle_authentication_failure(
@@ -145,6 +145,17 @@ void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthReques
         directory_.list_tenant_failures(request, *verdicts, frontend_group));
   }
   handshake.tunnel = *tunnel;
+}
+
+bool IkeRouter::select_alternative_request(Handshake& handshake) {
+  auto& requests = handshake.untried_requests;
+  if (!requests) {
+    requests = handshake.half_open_sa.list_alternative_requests(half_open_.get_cookie_rule());
+  }
+  if (requests->empty()) return false;
+  handshake.half_open_sa.set_signed_request(std::move(requests->front()));
+  requests->erase(requests->begin());
+  return true;
 }
 
 bool IkeRouter::refuse_invalid_request(Handshake& handshake, const proto::IkeDatagram& datagram) {

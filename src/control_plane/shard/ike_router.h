@@ -49,6 +49,9 @@ class IkeRouter {
   // Sets handshake.tunnel or handshake.failure_response, now or when the request is handled again.
   void authenticate_request(Handshake& handshake, const ike::AuthRequest& request,
                             const proto::IkeDatagram& datagram, const std::string& frontend_group);
+  // Gives the transcript the next request that the peer may have signed. Returns false after the
+  // last.
+  [[nodiscard]] bool select_alternative_request(Handshake& handshake);
   void handle_fragment(Handshake& handshake, proto::IkeDatagram datagram);
   void handle_authentication_failure(Handshake& handshake, const proto::IkeDatagram& datagram,
                                      const std::string& message,

@@ -249,9 +249,15 @@ TEST_F(IkeRouterTest, PeerWhoseCookieArrivesAfterTheLoadHasEndedAuthenticates) {
   EXPECT_TRUE(peer.session.is_established());
 }
 
-TEST_F(IkeRouterTest, PeerThatAnotherControllerAskedForACookieAuthenticates) {
+// The parameter is the time from the cookie to the end of its minute.
+struct CookieRaceTest : IkeRouterTest, testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(, CookieRaceTest, testing::Values(50s, 100ms));
+
+TEST_P(CookieRaceTest, PeerThatAnotherControllerAskedForACookieAuthenticates) {
   const auto idle_controller = add_controller();
   create_tunnel(1);
+  loop.run_for(2min - loop.get_wall_time().time_since_epoch() % 1min - GetParam());
   abandon_handshakes(HalfOpenTable::cookie_threshold);
   TestPeer& peer = add_peer(1);
   peer.is_paused = true;

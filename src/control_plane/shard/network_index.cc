@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "control_plane/store/transit_prefixes.h"
+#include "shared/common/inside_address.h"
 #include "shared/common/nested_prefixes.h"
 #include "shared/common/proto_conversion.h"
 
@@ -49,14 +49,11 @@ ike::TunnelSelectors NetworkIndex::get_selectors(const TunnelRecords& records) {
     entry->second = {ike::list_selector_prefixes(network.record), network.mod_revision,
                      network.record.allows_transit()};
   }
-  std::span<const IpPrefix> transit_prefixes;
-  if (has_transit_selectors(records)) {
-    std::vector<IpPrefix>& prefixes = transit_prefixes_[network.record.vni()];
-    if (prefixes.empty()) prefixes = list_transit_prefixes(state_, network.record);
-    transit_prefixes = prefixes;
+  if (!has_transit_selectors(records)) {
+    return ike::make_tunnel_selectors(records.tunnel.record, entry->second.prefixes, {});
   }
   return ike::make_tunnel_selectors(records.tunnel.record, entry->second.prefixes,
-                                    transit_prefixes);
+                                    state_.get_transit_prefixes().get_prefixes(network.record));
 }
 
 Revision NetworkIndex::get_policy_revision(const TunnelRecords& records) const {
@@ -75,7 +72,9 @@ Revision NetworkIndex::get_spec_revision(const TunnelRecords& records,
   const Revision revision = std::max(records.get_settings_revision(), records.network.mod_revision);
   if (!node.fetches_route_tables()) return revision;
   const auto change = nested_change_revisions_.find(records.index);
+  const auto* endpoint = state_.endpoints.find_entry(records.network.record.vni());
   return std::max({revision, get_history_revision(),
+                   endpoint != nullptr ? endpoint->mod_revision : 0,
                    change != nested_change_revisions_.end() ? change->second : 0});
 }
 
@@ -88,11 +87,22 @@ void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeD
   network.set_gateway_mac(record.gateway_mac());
   network.set_frontend_group(record.frontend_group());
   network.set_allows_transit(record.allows_transit());
+  // Transit and an endpoint's routes widen the selectors of child SAs. Selectors that follow the
+  // routes exclude no route.
+  if ((record.allows_transit() || records.tunnel.record.has_remote_session()) &&
+      !record.selectors().empty()) {
+    *network.mutable_selectors() = record.selectors();
+    for (const auto& [address, subnet] : list_inside_addresses(records.tunnel.record)) {
+      *network.add_selectors() =
+          to_proto(IpPrefix{address, static_cast<std::uint8_t>(address.get_bit_count())});
+    }
+  }
   if (record.routes_size() <= max_inline_route_count || !node.fetches_route_tables()) {
     *network.mutable_routes() = record.routes();
   } else {
     *spec.mutable_vtep_routes() = get_version(records.network, proto::ROUTE_TABLE_KIND_VTEP);
   }
+  fill_tunnel_prefixes(records, spec);
   const auto table = tunnel_tables_.find(record.vni());
   if (table == tunnel_tables_.end()) return;
   if (record.allows_transit() || !records.tunnel.record.inside_addresses().empty() ||
@@ -125,7 +135,7 @@ std::optional<proto::RouteTableUpdate> NetworkIndex::create_update(
 }
 
 void NetworkIndex::handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network) {
-  transit_prefixes_.erase(vni);
+  coverages_.erase(vni);
   if (network == nullptr) transit_selector_revisions_.erase(vni);
   // A snapshot may hide a change and its reversal.
   if (network == nullptr || network->mod_revision <= state_.get_snapshot_revision()) {
@@ -167,32 +177,76 @@ void NetworkIndex::change_tunnel_routes(const proto::TunnelRecord& tunnel, bool 
     table.set_target(prefix, target, revision);
     if (revision > start_revision_) mark_covering_tunnels(table, prefix);
   }
-  transit_prefixes_.erase(tunnel.vni());
-  if (revision > start_revision_) mark_transit_tunnels(table, tunnel);
-  if (table.is_empty()) tunnel_tables_.erase(tunnel.vni());
+  absl::btree_set<TunnelIndex>& indexes = network_tunnels_[tunnel.vni()].indexes;
+  if (is_addition) {
+    indexes.insert(tunnel.index());
+  } else {
+    indexes.erase(tunnel.index());
+  }
+  update_office_summaries(tunnel.vni());
+  if (revision > start_revision_) mark_transit_tunnels(tunnel);
+  if (table.is_empty()) {
+    tunnel_tables_.erase(tunnel.vni());
+    network_tunnels_.erase(tunnel.vni());
+  }
 }
 
 // A worker passes a packet without a route to a front end. So it needs to know a remote prefix only
 // if that lies within a route.
-void NetworkIndex::mark_transit_tunnels(const VersionedRouteTable& table,
-                                        const proto::TunnelRecord& changed_tunnel) {
+void NetworkIndex::mark_transit_tunnels(const proto::TunnelRecord& changed_tunnel) {
   const proto::NetworkRecord* network = state_.networks.find_record(changed_tunnel.vni());
   if (network == nullptr || !network->allows_transit()) return;
+  const auto [entry, is_new] = coverages_.try_emplace(network->vni());
+  Coverage& coverage = entry->second;
+  if (is_new) {
+    std::vector<IpPrefix> routes;
+    for (const auto& route : network->routes()) routes.push_back(to_ip_prefix(route.prefix()));
+    coverage = {list_outermost_prefixes(ike::list_selector_prefixes(*network)),
+                list_outermost_prefixes(std::move(routes))};
+  }
   const bool is_office = !changed_tunnel.has_remote_session();
-  const auto selectors =
-      is_office ? ike::list_selector_prefixes(*network) : std::vector<IpPrefix>();
   bool changes_selectors = false;
   bool changes_routes = false;
   for (const proto::IpPrefix& message : changed_tunnel.remote_prefixes()) {
-    const auto contains_prefix = std::bind_front(is_prefix_within, to_ip_prefix(message));
-    changes_selectors |= is_office && absl::c_none_of(selectors, contains_prefix);
-    changes_routes |= absl::c_any_of(network->routes(), [&](const proto::VxlanRoute& route) {
-      return contains_prefix(to_ip_prefix(route.prefix()));
-    });
+    const IpPrefix prefix = to_ip_prefix(message);
+    changes_selectors |= is_office && find_covering_prefix(coverage.selectors, prefix) == nullptr;
+    changes_routes |= find_covering_prefix(coverage.routes, prefix) != nullptr;
   }
   if (changes_selectors) transit_selector_revisions_[network->vni()] = state_.get_revision();
-  if (!changes_selectors && !changes_routes) return;
-  for (const TunnelIndex index : table.list_tunnel_indexes()) mark_tunnel(index);
+  if (changes_selectors || changes_routes) mark_network_tunnels(network->vni());
+}
+
+// The mirror has already applied the whole update, so one computation serves all of its changes.
+void NetworkIndex::update_office_summaries(Vni vni) {
+  const Revision revision = state_.get_revision();
+  NetworkTunnels& tunnels = network_tunnels_.at(vni);
+  if (std::exchange(tunnels.summary_revision, revision) == revision) return;
+  std::vector<IpPrefix> summaries =
+      ike::summarize_office_prefixes(state_.get_transit_prefixes().get_office_prefixes(vni));
+  if (summaries == tunnels.office_summaries) return;
+  tunnels.office_summaries = std::move(summaries);
+  if (revision > start_revision_) mark_network_tunnels(vni);
+}
+
+void NetworkIndex::fill_tunnel_prefixes(const TunnelRecords& records,
+                                        proto::TunnelSpec& spec) const {
+  const Vni vni = records.network.record.vni();
+  if (const auto tunnels = network_tunnels_.find(vni); tunnels != network_tunnels_.end()) {
+    for (const IpPrefix& prefix : tunnels->second.office_summaries) {
+      *spec.add_tunnel_prefixes() = to_proto(prefix);
+    }
+  }
+  if (const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(vni)) {
+    spec.mutable_tunnel_prefixes()->MergeFrom(endpoint->address_pools());
+  }
+}
+
+// A tunnel that the same update adds later has a new spec anyway.
+void NetworkIndex::mark_network_tunnels(Vni vni) {
+  const Revision revision = state_.get_revision();
+  NetworkTunnels& tunnels = network_tunnels_.at(vni);
+  if (std::exchange(tunnels.marked_revision, revision) == revision) return;
+  for (const TunnelIndex index : tunnels.indexes) mark_tunnel(index);
 }
 
 void NetworkIndex::mark_tunnel(TunnelIndex index) {

@@ -28,7 +28,7 @@ class NetworkIndex {
   // Returns the revision of the spec that node must have for the tunnel.
   [[nodiscard]] Revision get_spec_revision(const TunnelRecords& records,
                                            const proto::NodeDescriptor& node) const;
-  // Fills network, vtep_routes and tunnel_routes.
+  // Fills network, vtep_routes, tunnel_routes and tunnel_prefixes.
   void fill_network(const TunnelRecords& records, const proto::NodeDescriptor& node,
                     proto::TunnelSpec& spec) const;
 
@@ -42,13 +42,26 @@ class NetworkIndex {
     Revision revision = 0;
     bool allows_transit = false;
   };
+  // Each is a result of list_outermost_prefixes().
+  struct Coverage {
+    std::vector<IpPrefix> selectors;
+    std::vector<IpPrefix> routes;
+  };
+  struct NetworkTunnels {
+    absl::btree_set<TunnelIndex> indexes;
+    Revision marked_revision = 0;  // The last one at which all of them were marked.
+    std::vector<IpPrefix> office_summaries;
+    Revision summary_revision = 0;  // When office_summaries was last computed.
+  };
 
   void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* network);
   void handle_tunnel_change(const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current);
   void change_tunnel_routes(const proto::TunnelRecord& tunnel, bool is_addition);
-  void mark_transit_tunnels(const VersionedRouteTable& table,
-                            const proto::TunnelRecord& changed_tunnel);
+  void mark_transit_tunnels(const proto::TunnelRecord& changed_tunnel);
+  void update_office_summaries(Vni vni);
+  void fill_tunnel_prefixes(const TunnelRecords& records, proto::TunnelSpec& spec) const;
+  void mark_network_tunnels(Vni vni);
   void mark_tunnel(TunnelIndex index);
   void mark_covering_tunnels(const VersionedRouteTable& table, IpPrefix prefix);
 
@@ -61,10 +74,11 @@ class NetworkIndex {
   const Revision start_revision_;
   NestedChangeHandler handle_nested_change_;
   // An element of these three is created on first use.
-  absl::flat_hash_map<Vni, std::vector<IpPrefix>> transit_prefixes_;
+  absl::flat_hash_map<Vni, Coverage> coverages_;
   absl::node_hash_map<Vni, Selectors> selectors_;
   absl::node_hash_map<Vni, VersionedRouteTable> vtep_tables_;
   absl::node_hash_map<Vni, VersionedRouteTable> tunnel_tables_;  // None is empty.
+  absl::node_hash_map<Vni, NetworkTunnels> network_tunnels_;     // Has the same keys.
   absl::flat_hash_map<TunnelIndex, Revision> nested_change_revisions_;
   absl::flat_hash_map<Vni, Revision> transit_selector_revisions_;
   std::vector<Subscription> subscriptions_;

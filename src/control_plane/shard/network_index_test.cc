@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -45,6 +46,14 @@ class NetworkIndexTest : public testing::Test, public ShardCluster {
     *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse(remote_prefix).value());
     put_record(state.tunnels, index, tunnel);
     loop.run_for(1ms);
+  }
+
+  // Further prefixes within 10.0.0.0/8 then leave the tunnel_prefixes of specs unchanged.
+  void add_summarized_offices() {
+    for (TunnelIndex number = 0; number <= 16; ++number) {
+      add_tunnel(100 + number, fmt::format("10.{}.255.0/24", number * 15));
+    }
+    notified_tunnels_.clear();
   }
 
   [[nodiscard]] proto::TunnelSpec get_spec(TunnelIndex index) const {
@@ -107,6 +116,7 @@ TEST_F(NetworkIndexTest, UpdatesBringANodeThatSkipsRevisionsToTheStoredRoutes) {
 }
 
 TEST_F(NetworkIndexTest, OnlyACoveringTunnelGetsTheOtherTunnelsPrefixes) {
+  add_summarized_offices();
   add_tunnel(2, "10.7.0.0/24");
   EXPECT_THAT(notified_tunnels_, IsEmpty());
   const proto::TunnelSpec previous_spec = get_spec(1);
@@ -127,11 +137,13 @@ TEST_F(NetworkIndexTest, TransitUpdatesOtherTunnelsOnlyForANewSelectorOrAPrefixW
   put_record(state.networks, vni, network);
   loop.run_for(1ms);
   set_routes({{0, 1}});
+  add_summarized_offices();
   add_tunnel(2, "10.7.0.0/24");
   EXPECT_THAT(notified_tunnels_, IsEmpty());
 
   add_tunnel(3, "10.2.0.128/25");
-  EXPECT_THAT(std::exchange(notified_tunnels_, {}), testing::UnorderedElementsAre(1, 2, 3));
+  EXPECT_THAT(std::exchange(notified_tunnels_, {}),
+              testing::AllOf(testing::SizeIs(20), testing::IsSupersetOf({1, 2, 3})));
   EXPECT_TRUE(get_spec(1).has_tunnel_routes());
 
   const auto get_records = [&] { return TunnelRecords::find(state, 1).value(); };
@@ -143,6 +155,48 @@ TEST_F(NetworkIndexTest, TransitUpdatesOtherTunnelsOnlyForANewSelectorOrAPrefixW
   EXPECT_THAT(
       index_->get_selectors(get_records()).gateway_prefixes,
       ElementsAre(IpPrefix::parse("10.0.0.0/8").value(), IpPrefix::parse("172.16.0.0/24").value()));
+}
+
+TEST_F(NetworkIndexTest, SpecHasTheConfiguredSelectorsOnlyWithTransit) {
+  proto::NetworkRecord network = *state.networks.find_record(vni);
+  *network.add_selectors() = to_proto(IpPrefix::parse("10.2.0.0/25").value());
+  for (const bool allows_transit : {false, true}) {
+    network.set_allows_transit(allows_transit);
+    put_record(state.networks, vni, network);
+    loop.run_for(1ms);
+    EXPECT_EQ(get_spec(1).network().selectors_size(), allows_transit ? 1 : 0);
+  }
+}
+
+TEST_F(NetworkIndexTest, SpecOfALaptopHasTheConfiguredSelectors) {
+  proto::NetworkRecord network = *state.networks.find_record(vni);
+  *network.add_selectors() = to_proto(IpPrefix::parse("10.2.0.0/25").value());
+  put_record(state.networks, vni, network);
+  proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
+  tunnel.mutable_remote_session()->set_user("alice");
+  put_record(state.tunnels, tunnel.index(), tunnel);
+  loop.run_for(1ms);
+
+  EXPECT_THAT(format_prefixes(get_spec(1).network().selectors()), ElementsAre("10.2.0.0/25"));
+}
+
+TEST_F(NetworkIndexTest, SpecNamesTheAddressesOfOtherOfficesAndOfLaptops) {
+  const Revision first_revision = get_spec(1).revision();
+  add_tunnel(2, "10.7.0.0/24");
+  EXPECT_THAT(notified_tunnels_, testing::Contains(1));
+  const Revision second_revision = get_spec(1).revision();
+  EXPECT_GT(second_revision, first_revision);
+
+  proto::RemoteEndpointRecord endpoint;
+  endpoint.set_vni(vni);
+  endpoint.set_tenant(state.networks.find_record(vni)->tenant());
+  *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.0.0/24").value());
+  put_record(state.endpoints, vni, endpoint);
+  loop.run_for(1ms);
+
+  EXPECT_GT(get_spec(1).revision(), second_revision);
+  EXPECT_THAT(format_prefixes(get_spec(1).tunnel_prefixes()),
+              testing::IsSupersetOf({"10.7.0.0/24", "10.9.0.0/24"}));
 }
 
 TEST_F(NetworkIndexTest, LaterControllerReplacesASpecThatPrecedesADeletion) {

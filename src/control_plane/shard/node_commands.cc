@@ -23,8 +23,10 @@ void fill_spec(const TunnelRecords& records, const NetworkIndex& networks,
   spec.set_child_lifetime_bytes(records.tunnel.record.child_lifetime_bytes());
 }
 
-void fill_counter_source(const TunnelContext& context, const proto::WorkerId& worker,
+void fill_counter_source(const TunnelContext& context, const proto::Predecessor& predecessor,
                          proto::CounterSource& source) {
+  const proto::WorkerId& worker = predecessor.worker();
+  source.set_epoch(predecessor.epoch());
   *source.mutable_worker() = worker;
   const OwnerId owner = to_owner_id(worker.owner());
   const proto::OwnerState owner_state = get_owner_state(context.state, worker);
@@ -80,7 +82,7 @@ bool send_acquire(const TunnelContext& context, AcquireContent content) {
     *command.mutable_sa_set() = std::move(*sa_set);
   }
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
-    fill_counter_source(context, predecessor.worker(), *command.add_predecessors());
+    fill_counter_source(context, predecessor, *command.add_predecessors());
   }
   context.services.outbox.add_acquire(to_incarnation_id(node.incarnation()), std::move(command));
   return true;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "shared/common/proto_conversion.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -10,9 +12,13 @@ IpAddress get_source_key(const IpAddress& address) {
   return address.is_ipv4() ? address : address.fill_host_bits(ipv6_source_length, false);
 }
 
-// All addresses of an IPv4 /16 or an IPv6 /32 are in one group.
-std::uint8_t get_network_group(const IpAddress& address) {
-  const ByteSpan network = address.get_bytes().first(address.is_ipv4() ? 2 : 4);
+IpAddress get_network_key(const IpAddress& address) {
+  return address.fill_host_bits(address.is_ipv4() ? 16 : 32, false);
+}
+
+// All addresses with one network key are in one group.
+std::uint8_t get_network_group(const IpAddress& network_key) {
+  const ByteSpan network = network_key.get_bytes();
   return std::accumulate(network.begin(), network.end(), std::uint8_t{0},
                          std::bit_xor<std::uint8_t>());
 }
@@ -31,16 +37,80 @@ void PasswordThrottle::record_failure(const PasswordAttempt& attempt, TimePoint 
     cleanup_time_ = current_time + drain_interval;
   }
   for (const Bucket& bucket : list_buckets(attempt, current_time)) {
-    const auto entry = limiters_.try_emplace(bucket.key, bucket.interval, bucket.capacity).first;
-    entry->second.charge_tokens(current_time);
+    get_limiter(bucket.key).charge_tokens(current_time);
   }
 }
 
-void PasswordThrottle::record_success(std::uint64_t user_uid, const IpAddress& source) {
+bool PasswordThrottle::record_success(std::uint64_t user_uid, const IpAddress& source) {
   std::vector<IpAddress>& sources = known_sources_by_user_[user_uid];
+  if (!sources.empty() && sources.back() == get_source_key(source)) return false;
   std::erase(sources, get_source_key(source));
   if (sources.size() == max_known_sources_per_user) sources.erase(sources.begin());
   sources.push_back(get_source_key(source));
+  return true;
+}
+
+proto::PasswordThrottleRecord PasswordThrottle::save_subject(const ThrottleSubject& subject,
+                                                             TimePoint current_time) const {
+  proto::PasswordThrottleRecord record;
+  record.set_endpoint_uid(subject.endpoint_uid);
+  record.set_user_uid(subject.user_uid);
+  for (auto entry = limiters_.lower_bound({subject.endpoint_uid, subject.user_uid, {}, {}});
+       entry != limiters_.end(); ++entry) {
+    const auto& [endpoint_uid, user_uid, source, group] = entry->first;
+    if (ThrottleSubject{endpoint_uid, user_uid} != subject) break;
+    if (entry->second.is_full(current_time)) continue;
+    const int capacity = get_interval_and_capacity(entry->first).second;
+    proto::PasswordThrottleRecord::Bucket& bucket = *record.add_buckets();
+    if (source) bucket.set_source_address(to_proto(*source));
+    if (group) bucket.set_network_group(*group);
+    bucket.set_drain_milliseconds((entry->second.get_available_time(capacity) - current_time) /
+                                  1ms);
+  }
+  auto& buckets = *record.mutable_buckets();
+  // Those of single networks are dropped first, because their groups still limit the attempts.
+  const auto get_rank = [](const auto* bucket) {
+    return std::pair(!bucket->has_network_group() || bucket->source_address().empty(),
+                     bucket->drain_milliseconds());
+  };
+  std::stable_sort(
+      buckets.pointer_begin(), buckets.pointer_end(),
+      [&](const auto* left, const auto* right) { return get_rank(left) > get_rank(right); });
+  while (std::cmp_greater(buckets.size(), max_saved_bucket_count)) buckets.RemoveLast();
+  if (const auto known = known_sources_by_user_.find(subject.user_uid);
+      known != known_sources_by_user_.end()) {
+    for (const IpAddress& source : known->second) record.add_known_sources(to_proto(source));
+  }
+  return record;
+}
+
+void PasswordThrottle::merge_record(const proto::PasswordThrottleRecord& record,
+                                    TimePoint save_time) {
+  for (const proto::PasswordThrottleRecord::Bucket& bucket : record.buckets()) {
+    Key key{record.endpoint_uid(), record.user_uid(), {}, {}};
+    if (!bucket.source_address().empty()) std::get<2>(key) = to_ip_address(bucket.source_address());
+    if (bucket.has_network_group()) std::get<3>(key) = bucket.network_group();
+    // A charge of no token only postpones the time at which the limiter is full.
+    get_limiter(key).charge_tokens(
+        save_time + std::chrono::milliseconds(bucket.drain_milliseconds()), 0);
+  }
+  remove_user(record.user_uid());
+  for (const std::string& source : record.known_sources()) {
+    record_success(record.user_uid(), to_ip_address(source));
+  }
+}
+
+std::pair<Duration, int> PasswordThrottle::get_interval_and_capacity(const Key& key) {
+  const auto& [endpoint_uid, user_uid, source, group] = key;
+  if (group) return {group_drain_interval, exempt_failures_per_group};
+  if (!source) return {drain_interval, max_failures_per_user};
+  return {drain_interval,
+          user_uid != 0 ? max_failures_per_user_and_source : max_failures_per_endpoint_and_source};
+}
+
+RateLimiter& PasswordThrottle::get_limiter(const Key& key) {
+  const auto [interval, capacity] = get_interval_and_capacity(key);
+  return limiters_.try_emplace(key, interval, capacity).first->second;
 }
 
 bool PasswordThrottle::has_room(const Bucket& bucket, TimePoint current_time) const {
@@ -51,22 +121,24 @@ bool PasswordThrottle::has_room(const Bucket& bucket, TimePoint current_time) co
 std::vector<PasswordThrottle::Bucket> PasswordThrottle::list_buckets(const PasswordAttempt& attempt,
                                                                      TimePoint current_time) const {
   const IpAddress source = get_source_key(attempt.source);
-  std::vector<Bucket> buckets{
-      {{attempt.endpoint_uid, 0, source, {}}, max_failures_per_endpoint_and_source}};
+  std::vector<Bucket> buckets{Bucket{{attempt.endpoint_uid, 0, source, {}}}};
   if (attempt.user_uid == 0) return buckets;
-  buckets.push_back({{0, attempt.user_uid, source, {}}, max_failures_per_user_and_source});
+  buckets.push_back({{0, attempt.user_uid, source, {}}});
   const auto known = known_sources_by_user_.find(attempt.user_uid);
   if (known != known_sources_by_user_.end() && std::ranges::count(known->second, source) != 0) {
     return buckets;
   }
-  const Bucket exemption{.key = {0, attempt.user_uid, {}, get_network_group(source)},
-                         .capacity = exempt_failures_per_group,
-                         .interval = group_drain_interval,
-                         .is_enforced = false};
-  buckets.push_back(exemption);
-  buckets.push_back({.key = {0, attempt.user_uid, {}, {}},
-                     .capacity = max_failures_per_user,
-                     .is_enforced = !has_room(exemption, current_time)});
+  const IpAddress network = get_network_key(source);
+  const std::uint8_t group = get_network_group(network);
+  const Bucket network_bucket{{0, attempt.user_uid, network, group}};
+  const Bucket group_bucket{{0, attempt.user_uid, {}, group}};
+  Bucket user_bucket{{0, attempt.user_uid, {}, {}}};
+  if (has_room(network_bucket, current_time)) {
+    buckets.push_back(network_bucket);
+    user_bucket.is_enforced = false;
+    if (!has_room(user_bucket, current_time)) buckets.push_back(group_bucket);
+  }
+  buckets.push_back(user_bucket);
   return buckets;
 }
 

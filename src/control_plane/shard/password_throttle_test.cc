@@ -1,5 +1,6 @@
 #include "control_plane/shard/password_throttle.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ipsecgw {
@@ -15,6 +16,13 @@ struct PasswordThrottleTest : testing::Test {
       throttle.record_failure(attempt, current_time);
     }
     return count;
+  }
+
+  // Keeps only what the store has of user_uid.
+  void restart_throttle(std::uint64_t user_uid) {
+    const auto record = throttle.save_subject({.user_uid = user_uid}, current_time);
+    throttle = {};
+    throttle.merge_record(record, current_time);
   }
 
   PasswordThrottle throttle;
@@ -55,6 +63,50 @@ TEST_F(PasswordThrottleTest, SourcesOfTenNetworksCannotLockUserOutOfAnother) {
     }
   }
   EXPECT_EQ(exhaust_attempts(7, "203.0.113.9"), 2);
+}
+
+// 10.0.0.0/16 and 11.1.0.0/16 are in one group.
+TEST_F(PasswordThrottleTest, OneNetworkCannotLockUserOutOfAnotherOfItsGroup) {
+  const PasswordAttempt attempt{1, 7, IpAddress::parse("11.1.0.1").value()};
+  for (int minute = 0; minute < 1000; ++minute) {
+    for (int host = 0; host < 5; ++host) exhaust_attempts(7, fmt::format("10.0.0.{}", host));
+    ASSERT_TRUE(throttle.is_allowed(attempt, current_time)) << "minute " << minute;
+    restart_throttle(7);
+    current_time += 1min;
+  }
+}
+
+// See journal/lockout-within-a-network-group.md.
+TEST_F(PasswordThrottleTest, KnownIssueTwoNetworksLockUserOutOfAnotherOfTheirGroup) {
+  for (int host = 0; host < 4; ++host) exhaust_attempts(7, fmt::format("203.0.113.{}", host));
+  exhaust_attempts(7, "10.0.0.1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(exhaust_attempts(7, "11.1.0.1"), 0), "11.1.0.1");
+}
+
+TEST_F(PasswordThrottleTest, NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures) {
+  for (int host = 0; host < 4; ++host) exhaust_attempts(7, fmt::format("10.0.0.{}", host));
+  current_time += 4h;
+  for (int host = 0; host < 4; ++host) exhaust_attempts(7, fmt::format("203.0.113.{}", host));
+  EXPECT_EQ(exhaust_attempts(7, "10.0.0.9"), 1);
+}
+
+TEST_F(PasswordThrottleTest, RestartAllowsNoAttemptAfterFailuresFromThousandsOfNetworks) {
+  int network = 0;
+  const auto exhaust_networks = [&](int network_count) {
+    int count = 0;
+    for (const int end = network + network_count; network < end; ++network) {
+      count += exhaust_attempts(7, fmt::format("fd00:{:x}::1", network));
+    }
+    return count;
+  };
+  for (int minute = 0; minute < 400; ++minute) {
+    current_time += 1min;
+    exhaust_networks(100);
+  }
+
+  restart_throttle(7);
+
+  EXPECT_EQ(exhaust_networks(1000), 0);
 }
 
 TEST_F(PasswordThrottleTest, LimitsOneUserOverAllNetworks) {

@@ -1,6 +1,7 @@
 #include "control_plane/shard/placement_index.h"
 
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/reserved_entries.h"
 
 namespace ipsecgw {
 namespace {
@@ -49,8 +50,11 @@ void PlacementIndex::copy_sealed_entry(const OwnerId& owner, SaId sa_id,
   const auto [iterator, is_new] = sealed_ledgers_.try_emplace(owner);
   SealedLedger& ledger = iterator->second;
   if (is_new) ledger = read_sealed_ledger(owner);
-  const auto entry = ledger.find(sa_id);
-  if (entry != ledger.end()) *output.add_entries() = entry->second;
+  const SaId counter_entry_id = ledger.contains(sa_id) ? sa_id : deletion_watermark_id;
+  for (const SaId entry_id : {counter_entry_id, get_successor_entry_id(sa_id)}) {
+    const auto entry = ledger.find(entry_id);
+    if (entry != ledger.end()) *output.add_entries() = entry->second;
+  }
 }
 
 PlacementIndex::SealedLedger PlacementIndex::read_sealed_ledger(const OwnerId& owner) const {

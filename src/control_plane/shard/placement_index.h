@@ -26,8 +26,8 @@ class PlacementIndex {
   [[nodiscard]] std::vector<TunnelIndex> list_owner_tunnels(const OwnerId& owner) const;
   [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
 
-  // Adds nothing if owner never used the SA. owner must be SEALED. The first call for an owner
-  // indexes its whole ledger.
+  // Adds the SA's entry or else the deletion watermark, and its successor entry, as far as the
+  // ledger has them. owner must be SEALED. The first call for an owner indexes its whole ledger.
   void copy_sealed_entry(const OwnerId& owner, SaId sa_id, proto::SealedLedgerRecord& output);
 
  private:

@@ -35,6 +35,11 @@ Expected<std::function<ike::Effects(ike::Session&, const ike::StepContext&)>> cr
   if (!is_parsed || !response) {
     return make_error(ErrorCode::invalid_argument, "completed_sign_in is malformed");
   }
+  if (records.tunnel.mod_revision < sign_in.tunnel_revision()) {
+    return make_error(
+        ErrorCode::unavailable,
+        "the session's new settings have not arrived; a retransmission completes the sign-in");
+  }
   ike::AuthVerdict verdict{std::move(*response)};
   if (sign_in.has_peer_certificates()) {
     verdict.peer_certificates =

@@ -1,5 +1,8 @@
 #include "control_plane/shard/remote_sign_in.h"
 
+#include <absl/algorithm/container.h>
+#include <google/protobuf/util/message_differencer.h>
+
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/configuration_payload.h"
 #include "control_plane/shard/ike_datagrams.h"
@@ -47,6 +50,48 @@ ike::SignIn start_exchange(const ReplicatedHandshake& handshake, const proto::Ik
           Bytes(challenge.begin(), challenge.begin() + crypto::mschap_challenge_size), random};
 }
 
+// other_requests is a result of sa.list_alternative_requests().
+ike::CertificateVerdict verify_certificate(const ike::TrustPolicy& trust, ike::HalfOpenSa sa,
+                                           const std::vector<Bytes>& other_requests,
+                                           const ike::Payloads& payloads, WallTime wall_time) {
+  for (auto request = other_requests.begin();; ++request) {
+    auto verdict = ike::verify_certificate_auth(trust, sa.get_keys(), sa.get_transcript(), payloads,
+                                                wall_time);
+    if (verdict || request == other_requests.end()) return verdict;
+    sa.set_signed_request(*request);
+  }
+}
+
+bool has_template_settings(const proto::TunnelRecord& session,
+                           const proto::RemoteEndpointRecord& endpoint) {
+  return google::protobuf::util::MessageDifferencer::Equivalent(
+      session, apply_tunnel_template(session, endpoint));
+}
+
+bool has_leases_in_pools(const proto::TunnelRecord& session,
+                         const proto::RemoteEndpointRecord& endpoint) {
+  return absl::c_all_of(session.remote_prefixes(), [&](const proto::IpPrefix& lease) {
+    return absl::c_any_of(endpoint.address_pools(), [&](const proto::IpPrefix& pool) {
+      return to_ip_prefix(pool).contains(to_ip_address(lease.address()));
+    });
+  });
+}
+
+// Whether each lease of session is in a pool, and each requested family with a pool has a lease.
+bool has_current_leases(const proto::TunnelRecord& session,
+                        const proto::RemoteEndpointRecord& endpoint,
+                        const proto::OpenSessionRequest& opening) {
+  const auto lacks_lease = [&](const std::string& address) {
+    const auto has_family = [&](const proto::IpPrefix& prefix) {
+      return prefix.address().size() == address.size();
+    };
+    return absl::c_any_of(endpoint.address_pools(), has_family) &&
+           absl::c_none_of(session.remote_prefixes(), has_family);
+  };
+  return has_leases_in_pools(session, endpoint) &&
+         absl::c_none_of(opening.requested_addresses(), lacks_lease);
+}
+
 }  // namespace
 
 bool SignInServices::is_sign_in(const ike::AuthRequest& request) const {
@@ -61,31 +106,7 @@ void SignInServices::handle_password_failure(const proto::PasswordFailure& failu
   }
   throttle.record_failure(
       {failure.endpoint_uid(), failure.user_uid(), to_ip_address(failure.source_address())},
-      context.loop.get_time());
-}
-
-std::vector<Subscription> SignInServices::watch_user_addresses() {
-  const auto record_address = [this](TunnelIndex index, const auto* /*previous*/,
-                                     const auto* current) {
-    const proto::TunnelRecord* tunnel = context.state.tunnels.find_record(index);
-    if (current == nullptr || !current->record.has_peer() || tunnel == nullptr ||
-        !tunnel->has_remote_session()) {
-      return;
-    }
-    if (const proto::UserRecord* user =
-            context.state.users.find_record({tunnel->tenant(), tunnel->remote_session().user()})) {
-      throttle.record_success(user->uid(), to_endpoint(current->record.peer()).address);
-    }
-  };
-  const auto remove_user = [this](const QualifiedName& /*name*/, const auto* previous,
-                                  const auto* current) {
-    if (previous != nullptr &&
-        (current == nullptr || current->record.uid() != previous->record.uid())) {
-      throttle.remove_user(previous->record.uid());
-    }
-  };
-  return {context.state.sessions.watch_entries(record_address),
-          context.state.users.add_listener(remove_user)};
+      /*is_local=*/false);
 }
 
 RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handshake,
@@ -114,7 +135,8 @@ void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
     return continue_sign_in();
   }
   const auto is_valid = exchange_.handle_request(
-      as_byte_span(datagram.payload()), std::bind_front(&RemoteSignIn::find_password, this));
+      as_byte_span(datagram.payload()), std::bind_front(&RemoteSignIn::find_password, this),
+      services_.get_cookie_rule());
   if (is_valid == false) return services_.telemetry.count_refused_message("invalid_auth_request");
   latest_request_ = datagram;
   if (!is_valid) {
@@ -135,7 +157,8 @@ void RemoteSignIn::continue_sign_in() {
 Expected<void, ike::SignInFailure> RemoteSignIn::replay_requests() {
   for (const std::string& request : handshake_.sign_in_requests) {
     RETURN_IF_ERROR(exchange_.handle_request(as_byte_span(request),
-                                             std::bind_front(&RemoteSignIn::find_password, this)));
+                                             std::bind_front(&RemoteSignIn::find_password, this),
+                                             services_.get_cookie_rule()));
   }
   handle_request(proto::IkeDatagram(latest_request_));
   return {};
@@ -166,16 +189,20 @@ Expected<void, ike::SignInFailure> RemoteSignIn::start_first_round() {
       /*tenant_name=*/"", endpoint_ ? endpoint_->gateway_id() : shared_gateway_id, frontend_group_);
   if (!selector) return make_failure("gateway_error", selector.error().message);
   ike::Policy policy{.select_credential = std::move(*selector)};
+  std::vector<Bytes> other_requests;
   if (!exchange_.uses_eap()) {
     policy.trust = services_.credentials.share_trust_policy(endpoint_->tenant());
+    other_requests =
+        exchange_.get_half_open_sa().list_alternative_requests(services_.get_cookie_rule());
   }
   const auto round = std::make_shared<FirstRound>();
   services_.signature_pool.post_task(
       [round, policy = std::move(policy), sa = exchange_.get_half_open_sa(),
-       payloads = request.payloads, wall_time = services_.context.loop.get_wall_time()] {
+       other_requests = std::move(other_requests), payloads = request.payloads,
+       wall_time = services_.context.loop.get_wall_time()] {
         if (policy.trust) {
-          round->verdict = ike::verify_certificate_auth(*policy.trust, sa.get_keys(),
-                                                        sa.get_transcript(), payloads, wall_time);
+          round->verdict =
+              verify_certificate(*policy.trust, sa, other_requests, payloads, wall_time);
         }
         if (!round->verdict) return;
         ike::add_local_authentication(policy, sa.get_keys(), sa.get_transcript(), &payloads,
@@ -246,7 +273,7 @@ Expected<SecretBytes, ike::SignInFailure> RemoteSignIn::find_password(const std:
   const proto::UserRecord* user = services_.directory.find_user_by_name(*endpoint_, identity);
   const PasswordAttempt attempt{endpoint_->uid(), user != nullptr ? user->uid() : 0,
                                 source_address_};
-  if (!services_.throttle.is_allowed(attempt, services_.context.loop.get_time())) {
+  if (!services_.throttle.is_allowed(attempt)) {
     return make_failure("too_many_failures",
                         fmt::format("the password of {} was not checked", quote_text(identity)));
   }
@@ -265,7 +292,7 @@ Expected<SecretBytes, ike::SignInFailure> RemoteSignIn::find_password(const std:
 void RemoteSignIn::report_password_failure() {
   if (!password_attempt_) return;
   ControllerContext& context = services_.context;
-  services_.throttle.record_failure(*password_attempt_, context.loop.get_time());
+  services_.throttle.record_failure(*password_attempt_, /*is_local=*/true);
   proto::ControlMessage message;
   proto::PasswordFailure& failure = *message.mutable_shard_message()->mutable_password_failure();
   *failure.mutable_controller() = to_proto(context.transport.get_local_member().incarnation);
@@ -276,6 +303,7 @@ void RemoteSignIn::report_password_failure() {
 }
 
 Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
+  services_.throttle.record_success(admission_request_.open_session().user_uid(), source_address_);
   const auto suite_check =
       exchange_.get_half_open_sa().check_policy(ike::make_ike_policy(endpoint_->tunnel_template()));
   if (!suite_check) return make_failure("negotiation_failed", suite_check.error().to_string());
@@ -289,6 +317,25 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
   for (const IpAddress& address : *addresses) {
     request.mutable_open_session()->add_requested_addresses(to_proto(address));
   }
+  const proto::TunnelRecord* session = services_.directory.find_device_session(
+      request.open_session(), endpoint_->vni(), to_endpoint(latest_request_.peer()));
+  const ClusterState& state = services_.context.state;
+  // The new IKE SA joins the session, which keeps its address, its reservation and its traffic.
+  if (session != nullptr && (state.tunnels.get_condition(session->index()).mod_revision >
+                                 state.endpoints.get_condition(endpoint_->vni()).mod_revision ||
+                             (has_template_settings(*session, *endpoint_) &&
+                              has_current_leases(*session, *endpoint_, request.open_session())))) {
+    admission_request_.mutable_open_session()->set_name(session->name());
+    admission_ = Progress::finished;
+    return {};
+  }
+  // The scheduler first renews outdated settings. It replaces a session whose address must change.
+  if (session != nullptr && has_leases_in_pools(*session, *endpoint_)) {
+    admission_request_.mutable_open_session()->set_name(session->name());
+    request.mutable_open_session()->set_name(session->name());
+    renews_session_ = true;
+  }
+  request.mutable_open_session()->set_is_new_device(session == nullptr);
   admission_ = Progress::running;
   services_.submit_request(std::move(request), scope_.bind_callback(std::bind_front(
                                                    &RemoteSignIn::handle_admission, this)));
@@ -298,7 +345,9 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
 void RemoteSignIn::handle_admission(const Expected<void>& outcome) {
   if (outcome || outcome.error().code == ErrorCode::unavailable) {
     admission_ = outcome ? Progress::finished : Progress::idle;
-    return hand_over_to_shard();
+    if (!outcome) has_admission_timed_out_ = true;
+    if (outcome || !renews_session_) hand_over_to_shard();
+    return;
   }
   const Error& error = outcome.error();
   if (error.field == "address_pools") {
@@ -326,7 +375,12 @@ void RemoteSignIn::hand_over_to_shard() {
   message.set_tunnel_uid(uid);
   *message.mutable_datagram() = latest_request_;
   message.set_half_open_sa(copy_to_string(exchange_.get_half_open_sa().serialize_state()));
-  message.set_completed_sign_in(exchange_.get_result().SerializeAsString());
+  proto::ike::CompletedSignIn result = exchange_.get_result();
+  if (renews_session_) {
+    result.set_tunnel_revision(
+        services_.context.state.tunnels.get_condition(tunnel->second).mod_revision);
+  }
+  message.set_completed_sign_in(result.SerializeAsString());
   services_.send_to_shard(std::move(message));
 }
 

@@ -9,8 +9,8 @@
 #include "control_plane/shard/handshake_claims.h"
 #include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/limited_pool.h"
-#include "control_plane/shard/password_throttle.h"
 #include "control_plane/shard/shard_telemetry.h"
+#include "control_plane/shard/stored_password_throttle.h"
 #include "control_plane/shard/user_directory.h"
 
 namespace ipsecgw {
@@ -23,8 +23,6 @@ struct SignInServices {
   // request does not name a tunnel as the responder.
   [[nodiscard]] bool is_sign_in(const ike::AuthRequest& request) const;
   void handle_password_failure(const proto::PasswordFailure& failure);
-  // Makes throttle learn each user's addresses from the stored sessions.
-  [[nodiscard]] std::vector<Subscription> watch_user_addresses();
 
   ControllerContext& context;
   ShardTelemetry& telemetry;
@@ -33,11 +31,11 @@ struct SignInServices {
   AdminSubmitter submit_request;
   // Sends a message to the shard of the tunnel that it names.
   std::function<void(proto::ShardMessage)> send_to_shard;
+  std::function<ike::CookieRule()> get_cookie_rule;
   UserDirectory directory{context.state};
   GatewayCredentials credentials{context};
   LimitedPool signature_pool{context.loop, max_running_signature_count};
-  PasswordThrottle throttle;
-  std::vector<Subscription> subscriptions = watch_user_addresses();
+  StoredPasswordThrottle throttle{context};
 };
 
 class RemoteSignIn {
@@ -49,6 +47,8 @@ class RemoteSignIn {
 
   // For each whole IKE_AUTH request, the first included.
   void handle_request(const proto::IkeDatagram& datagram);
+  // Whether the client is authenticated, and the scheduler has left a request for it undecided.
+  [[nodiscard]] bool has_admission_timed_out() const { return has_admission_timed_out_; }
 
  private:
   using Failure = ike::SignInFailure;
@@ -95,6 +95,8 @@ class RemoteSignIn {
   proto::IkeDatagram latest_request_;
   Progress synchronization_ = Progress::idle;
   Progress admission_ = Progress::idle;
+  bool has_admission_timed_out_ = false;
+  bool renews_session_ = false;  // admission_request_ names a session that existed before.
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;
   std::optional<PasswordAttempt> password_attempt_;  // Set once the throttle has allowed it.

@@ -1,6 +1,9 @@
 // Sign-ins with a password, and MOBIKE, through real shard hosts. The test plays the scheduler.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "control_plane/ike/half_open_sa.h"
+#include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/password_client.h"
 #include "control_plane/ike/testing/test_authority.h"
 #include "control_plane/shard/testing/shard_cluster.h"
@@ -64,7 +67,8 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
   void handle_admin_request(const proto::AdminRequest& request,
                             const std::function<void(const Expected<void>&)>& callback) {
     const proto::OpenSessionRequest& opening = admin_requests.emplace_back(request).open_session();
-    if (admission_outcome) {
+    if (admission_outcome &&
+        !state.get_tunnels_by_name().contains({opening.tenant(), opening.name()})) {
       proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
       tunnel.set_index(session_index);
       tunnel.set_uid(opening.tunnel_uid());
@@ -90,7 +94,8 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
     loop.run_for(1s);
     for (const ike::Datagram& datagram : receiver->received_datagrams) {
       constexpr std::size_t first_payload_offset = 16;
-      if (ike::PayloadType{datagram.payload[first_payload_offset]} != ike::PayloadType::notify) {
+      if (ike::PayloadType{datagram.payload[first_payload_offset]} != ike::PayloadType::notify &&
+          ike::parse_header(datagram.payload).value().is_response) {
         return datagram.payload;
       }
     }
@@ -99,8 +104,11 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
 
   // Sends each request twice, and returns whether the client gets a child SA.
   bool sign_in(PasswordClient& client) {
-    std::optional<Bytes> request =
-        client.handle_response(send_request(client.make_sa_init_request(path)));
+    return finish_sign_in(client, send_request(client.make_sa_init_request(path)));
+  }
+
+  bool finish_sign_in(PasswordClient& client, const Bytes& sa_init_response) {
+    std::optional<Bytes> request = client.handle_response(sa_init_response);
     while (request) {
       last_request = *request;
       const Bytes response = send_request(*request);
@@ -111,9 +119,47 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
     return !client.responses.back().proposals.empty();
   }
 
+  void restart_controllers() {
+    for (auto& controller : controllers) controller.reset();
+    add_controller();
+    grant_leases(add_controller());
+    loop.run_for(10ms);
+  }
+
   bool sign_in_as(const std::string& user_name, const std::string& password) {
     PasswordClient client = make_client(user_name, password);
     return sign_in(client);
+  }
+
+  bool request_same_address() {
+    PasswordClient client = make_client();
+    client.first_request.configuration_body = {1, 0, 0, 0, 0, 1, 0, 4, 10, 9, 0, 7};
+    return sign_in(client);
+  }
+
+  // Stores an endpoint with the settings of the session, except for what change_endpoint sets.
+  void update_endpoint(const std::function<void(proto::RemoteEndpointRecord&)>& change_endpoint) {
+    proto::RemoteEndpointRecord endpoint = *state.endpoints.find_record(vni);
+    *endpoint.mutable_tunnel_template() = *state.tunnels.find_record(1);
+    endpoint.clear_address_pools();
+    *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.0.0/24").value());
+    change_endpoint(endpoint);
+    put_record(state.endpoints, vni, endpoint);
+  }
+
+  void delete_session() {
+    proto::TunnelRecord tunnel = *state.tunnels.find_record(session_index);
+    tunnel.set_is_deleted(true);
+    put_record(state.tunnels, session_index, tunnel);
+  }
+
+  // Returns how many requests the client receives in the next duration.
+  std::size_t count_requests(Duration duration) {
+    receiver->received_datagrams.clear();
+    loop.run_for(duration);
+    return std::ranges::count_if(receiver->received_datagrams, [](const ike::Datagram& datagram) {
+      return !ike::parse_header(datagram.payload).value().is_response;
+    });
   }
 
   const ike::Payloads& send_notifies(PasswordClient& client, std::vector<ike::Notify> notifies) {
@@ -156,6 +202,133 @@ TEST_F(RemoteSignInTest, RoundsAcrossControllersYieldChildForOnlyTheLease) {
   EXPECT_EQ(to_ip_address(selectors[0].last_address()).to_string(), "10.9.0.7");
 }
 
+TEST_F(RemoteSignInTest, ClientThatAnotherControllerAskedForACookieSignsIn) {
+  PasswordClient client = make_client();
+  const Bytes request = client.make_sa_init_request(path);
+  const SecretBytes secret = observer.master_key.derive_key("ike_cookie");
+  const auto refusal = ike::screen_sa_init({{path.remote, path.local, true}, request}, {},
+                                           ike::CookieRule{secret, loop.get_wall_time()});
+  const ike::Payloads demand = ike::parse_plain_message(refusal.error().response->payload).value();
+  const Bytes response = send_request(request);
+  std::ignore = client.make_sa_init_request(path, demand.find_notify(NotifyType::cookie)->data);
+
+  EXPECT_TRUE(finish_sign_in(client, response));
+}
+
+TEST_F(RemoteSignInTest, ReauthenticationJoinsTheSessionOnlyFromItsDevice) {
+  ASSERT_TRUE(request_same_address());
+
+  EXPECT_TRUE(request_same_address());
+  EXPECT_EQ(admin_requests.size(), 1U);
+  EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
+
+  ++path.local.port;
+  admission_outcome = make_error(ErrorCode::resource_exhausted, "no capacity");
+  EXPECT_FALSE(request_same_address());
+  ASSERT_EQ(admin_requests.size(), 2U);
+  EXPECT_TRUE(admin_requests.back().open_session().is_new_device());
+
+  --path.local.port;
+  proto::RemoteEndpointRecord endpoint = *state.endpoints.find_record(vni);
+  endpoint.mutable_tunnel_template()->set_mtu(1300);
+  put_record(state.endpoints, vni, endpoint);
+  EXPECT_FALSE(request_same_address());
+  ASSERT_EQ(admin_requests.size(), 3U);
+  EXPECT_FALSE(admin_requests.back().open_session().is_new_device());
+}
+
+TEST_F(RemoteSignInTest, ReauthenticationJoinsASessionThatAnUpdateLeavesCurrent) {
+  ASSERT_TRUE(request_same_address());
+  admission_outcome = make_error(ErrorCode::resource_exhausted, "no capacity");
+
+  update_endpoint([](auto& endpoint) { endpoint.add_dns_domains("acme.example"); });
+  EXPECT_TRUE(request_same_address());
+
+  update_endpoint([](auto& endpoint) {
+    *endpoint.mutable_address_pools(0) = to_proto(IpPrefix::parse("10.8.0.0/24").value());
+  });
+  EXPECT_FALSE(request_same_address());
+}
+
+TEST_F(RemoteSignInTest, ReauthenticationWithNewSettingsJoinsTheSessionAfterItsRenewal) {
+  ASSERT_TRUE(request_same_address());
+  update_endpoint([](auto& endpoint) { endpoint.mutable_tunnel_template()->set_mtu(1300); });
+  admission_outcome = make_error(ErrorCode::unavailable, "timeout");
+  ASSERT_FALSE(request_same_address());
+  admission_outcome = {};
+
+  EXPECT_FALSE(send_request(last_request).empty());
+
+  EXPECT_EQ(admin_requests.back().open_session().name(), admin_requests[0].open_session().name());
+  EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
+}
+
+TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionIsRepeated) {
+  ASSERT_TRUE(request_same_address());
+  delete_session();
+
+  EXPECT_EQ(count_requests(500ms), 1U);
+  EXPECT_EQ(state.tunnels.find_record(session_index), nullptr);
+  EXPECT_EQ(count_requests(3min), 8U);
+}
+
+TEST_F(RemoteSignInTest, ResponseToTheClientsDeleteIsRepeatedAfterTheSessionsEnd) {
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  const Bytes response = send_request(
+      client.encrypt_request({.deletes_ike_sa = true}, ike::ExchangeType::informational));
+  receiver->received_datagrams.clear();
+
+  delete_session();
+  loop.run_for(1500ms);
+
+  EXPECT_THAT(receiver->received_datagrams,
+              ElementsAre(testing::Field(&ike::Datagram::payload, response)));
+}
+
+// See journal/lost-delete-revived-a-session.md.
+TEST_F(RemoteSignInTest, KnownIssueLaptopThatReturnsLaterGetsNoDelete) {
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  delete_session();
+  loop.run_for(3min);
+
+  send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_requests(3min), 0U), "count_requests");
+}
+
+TEST_F(RemoteSignInTest, KnownIssueLaptopAtANewAddressGetsNoDelete) {
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  delete_session();
+  loop.run_for(500ms);
+
+  ++path.local.port;
+  send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
+
+  ASSERT_GT(count_requests(3min), 0U);
+  const Endpoint destination = receiver->received_datagrams.back().path.local;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(destination.port, path.local.port), "destination");
+}
+
+TEST_F(RemoteSignInTest, SignInThatWaitedOverThirtySecondsIsCompleted) {
+  const auto is_answered_after = [&](Duration outage) {
+    admission_outcome = make_error(ErrorCode::unavailable, "no node runs");
+    PasswordClient client = make_client();
+    EXPECT_FALSE(sign_in(client));
+    loop.run_for(outage);
+    admission_outcome = {};
+    return !send_request(last_request).empty();
+  };
+
+  EXPECT_FALSE(is_answered_after(3min));
+  EXPECT_TRUE(is_answered_after(90s));
+  delete_session();
+  loop.run_for(3min);
+  EXPECT_TRUE(is_answered_after(8s));
+}
+
 TEST_F(RemoteSignInTest, OnlyGatewayIdSelectsTenant) {
   EXPECT_FALSE(sign_in_as("alice", "correct"));
   PasswordClient client = make_client("alice@globex.ipsecgw.internal");
@@ -185,6 +358,17 @@ TEST_F(RemoteSignInTest, FailuresOnAllControllersCountTowardOneLimit) {
   EXPECT_THAT(list_events(),
               ElementsAre(HasSubstr("wrong_password"), HasSubstr("too_many_failures")));
   loop.run_for(1min);
+  EXPECT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+}
+
+TEST_F(RemoteSignInTest, LockOutlastsARestartOfAllControllersAndStillEnds) {
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "wrong"));
+  }
+  restart_controllers();
+  EXPECT_FALSE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
+  loop.run_for(20s);
+  restart_controllers();
   EXPECT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
 }
 
@@ -251,6 +435,25 @@ TEST_F(RemoteSignInTest, AfterTakeoverOnlyAddressUpdateMovesEspAndIsStored) {
   EXPECT_EQ(get_installed_child().peer().port(), 4501U);
 }
 
+TEST_F(RemoteSignInTest, EveryRetransmissionReachesANewAddress) {
+  PasswordClient client = make_client();
+  client.first_request.notifies.push_back({NotifyType::mobike_supported});
+  ASSERT_TRUE(sign_in(client));
+  TestPeer& old_peer = *receiver;
+  old_peer.received_datagrams.clear();
+  receiver = &add_peer(1);
+  receiver->is_paused = true;
+  path.local.address = receiver->address;
+
+  send_from_peer({path, client.encrypt_request({.notifies = {{NotifyType::update_sa_addresses}}},
+                                               ike::ExchangeType::informational)});
+  loop.run_for(10s);
+
+  // Only the response and the first transmission of the check omit the old address.
+  ASSERT_THAT(old_peer.received_datagrams, testing::Not(IsEmpty()));
+  EXPECT_EQ(receiver->received_datagrams.size(), old_peer.received_datagrams.size() + 2);
+}
+
 TEST_F(RemoteSignInTest, AnswersAMalformedEapRoundWithInvalidSyntax) {
   PasswordClient client = make_client();
   const auto request = client.handle_response(send_request(client.make_sa_init_request(path)));
@@ -268,12 +471,22 @@ TEST_F(RemoteSignInTest, FailuresFromManySourcesLockAUserOutOnlyAtNewAddresses) 
   };
   TestPeer& known_peer = *receiver;
   ASSERT_TRUE(sign_in_as(user_name, "correct"));
+  // The laptop roams. These are no addresses of a sign-in, so they displace none.
+  for (int count = 0; count < 4; ++count) {
+    proto::SessionRecord session = *state.sessions.find_record(session_index);
+    session.mutable_peer()->set_address(to_proto(add_peer(1).address));
+    put_record(state.sessions, session_index, session);
+    loop.run_for(10ms);
+  }
   mark_tunnel_deleted(session_index);
   for (int count = 0; count < 25; ++count) {
     use_address_of(add_peer(1));
     ASSERT_FALSE(sign_in_as(user_name, "wrong"));
   }
   use_address_of(add_peer(1));
+  EXPECT_FALSE(sign_in_as(user_name, "correct"));
+  restart_controllers();
+  ASSERT_FALSE(sign_in_as(user_name, "wrong"));  // It takes an attempt that has drained meanwhile.
   EXPECT_FALSE(sign_in_as(user_name, "correct"));
   use_address_of(known_peer);
   EXPECT_TRUE(sign_in_as(user_name, "correct"));

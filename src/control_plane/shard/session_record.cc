@@ -44,11 +44,10 @@ proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& ses
                            const proto::SaSet& stored_set) {
   const ike::Policy policy = create_ike_policy(context);
   proto::SaSet sa_set;
-  std::optional<ike::Path> path = session.get_path();
+  const std::optional<ike::Path> path = session.get_path();
   if (path && !session.uses_encapsulation()) {
     *sa_set.mutable_separate_ike_peer() = to_proto(path->remote);
     sa_set.set_is_ike_on_nat_t_port(path->is_nat_t_port);
-    path->remote.port = raw_esp_port;
   }
   for (proto::ChildSaParameters& parameters : session.get_children(&policy)) {
     proto::ChildSa& child = *sa_set.add_child_sas();
@@ -56,9 +55,14 @@ proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& ses
       child = *stored_child;
     } else {
       child.set_first_epoch(context.get_new_sa_epoch());
+      child.set_creation_revision(context.state.get_revision());
     }
     *child.mutable_parameters() = std::move(parameters);
-    if (path) *child.mutable_peer() = to_proto(path->remote);
+    const SaId sa_id = child.parameters().sa_id();
+    if (std::optional<ike::Path> child_path = session.get_path(sa_id)) {
+      if (!session.uses_encapsulation(sa_id)) child_path->remote.port = raw_esp_port;
+      *child.mutable_peer() = to_proto(child_path->remote);
+    }
   }
   for (const Spi spi : session.get_pending_inbound_spis()) sa_set.add_pending_inbound_spis(spi);
 
@@ -148,13 +152,15 @@ Revision get_policy_revision(const TunnelRecords& records) {
 
 Expected<Transaction> create_session_write(const TunnelContext& context,
                                            const ike::Session& session, std::uint64_t state_id,
-                                           bool has_new_handshake, Revision policy_revision) {
+                                           bool has_new_handshake, Revision policy_revision,
+                                           const std::string& frontend_group) {
   ASSIGN_OR_RETURN(const proto::SaSet stored_set, read_replaced_sa_set(context, session));
   const proto::SaSet sa_set = create_sa_set(context, session, stored_set);
 
   proto::SessionRecord record;
   record.set_state_id(state_id);
   record.set_policy_revision(policy_revision);
+  record.set_frontend_group(frontend_group);
   if (!has_new_handshake) record.set_handshake_revision(get_handshake_revision(context));
   record.set_encrypted_state(
       encrypt_field(context, session_state_label, session.serialize_state()));

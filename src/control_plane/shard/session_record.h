@@ -25,10 +25,8 @@ namespace ipsecgw {
 
 // Returns the transaction that replaces the stored session with session. Fails if it is too large
 // for the store, or if session has a child SA and the stored SA set is unreadable.
-[[nodiscard]] Expected<Transaction> create_session_write(const TunnelContext& context,
-                                                         const ike::Session& session,
-                                                         std::uint64_t state_id,
-                                                         bool has_new_handshake,
-                                                         Revision policy_revision);
+[[nodiscard]] Expected<Transaction> create_session_write(
+    const TunnelContext& context, const ike::Session& session, std::uint64_t state_id,
+    bool has_new_handshake, Revision policy_revision, const std::string& frontend_group);
 
 }  // namespace ipsecgw

@@ -62,6 +62,7 @@ void StandbyActivator::activate_standbys(const OwnerId& owner,
     command.set_standby_sa_set_version(entry.sa_set_version);
     proto::CounterSource& source = *command.add_predecessors();
     *source.mutable_worker() = to_proto(WorkerId{owner, entry.worker_index});
+    source.set_epoch(entry.standby_epoch - 1);
     proto::SealedLedgerRecord& sealed = *source.mutable_sealed();
     for (const SaId sa_id : entry.sa_ids) services_.index.copy_sealed_entry(owner, sa_id, sealed);
     services_.outbox.add_acquire(get_node_incarnation(state_, entry.standby), std::move(command));

@@ -15,8 +15,9 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   const proto::FrontendGroupRecord* group =
       records.state.frontend_groups.find_record(records.network.record.frontend_group());
   policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
-  policy.requests_missing_children =
-      !tunnel.has_remote_session();  // A laptop accepts only one child.
+  // A laptop accepts only one child, and does not replace it.
+  policy.requests_missing_children = !tunnel.has_remote_session();
+  policy.keeps_excluded_children = tunnel.has_remote_session();
   policy.confirms_liveness = tunnel.route_priority() != 0;
   if (tunnel.dpd_timeout_seconds() != 0) {
     policy.set_request_timeout(std::chrono::seconds(tunnel.dpd_timeout_seconds()));
@@ -24,6 +25,11 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   if (tunnel.reauth_lifetime_seconds() != 0) {
     policy.authentication_lifetime = std::chrono::seconds(tunnel.reauth_lifetime_seconds());
   }
+  policy.former_authentication_lifetime = {
+      tunnel.reauth_lifetime_change_count(),
+      std::chrono::seconds(tunnel.former_reauth_lifetime_seconds()),
+      records.tunnel.mod_revision <
+          records.state.sessions.get_condition(records.index).mod_revision};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/store/tunnel_names.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -36,7 +37,7 @@ void TunnelRemoval::handle_status(const TunnelRecords& records, const proto::Tun
 
 void TunnelRemoval::delete_records(const TunnelContext& context) {
   Transaction transaction = context.lease.create_transaction();
-  context.state.tunnels.add_delete(transaction, context.index);
+  add_tunnel_removal(context.state, transaction, context.tunnel.record);
   context.state.assignments.add_delete(transaction, context.index);
   context.state.placements.add_delete(transaction, context.index);
   context.state.sessions.add_delete(transaction, context.index);

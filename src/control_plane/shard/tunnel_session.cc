@@ -112,8 +112,9 @@ void TunnelSession::handle_status(const TunnelContext& context, const proto::Tun
   }
   if (status.has_observed_peer()) {
     const Endpoint peer = to_endpoint(status.observed_peer());
-    queue_step(context, {[peer](auto& session, const auto& step_context) {
-                 return session.set_peer_endpoint(step_context, peer);
+    queue_step(context,
+               {[peer, sa_id = status.moved_sa_id()](auto& session, const auto& step_context) {
+                 return session.set_peer_endpoint(step_context, peer, sa_id);
                }});
   }
   if (status.is_peer_silent()) {
@@ -162,8 +163,14 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
   run_step(context, {&ike::Session::delete_all_sas});
-  for (const ike::Datagram& datagram : unapplied_effects_->datagrams) {
-    send_datagram(context, datagram);
+  const std::vector<ike::Datagram>& requests = unapplied_effects_->datagrams;
+  for (const ike::Datagram& datagram : requests) send_datagram(context, datagram);
+  if (!context.tunnel.record.has_remote_session()) return;
+  for (const auto& datagrams : {requests, session_->list_deletion_responses()}) {
+    for (const ike::Datagram& datagram : datagrams) {
+      context.services.delete_repeater.schedule_repetition(context.network.record.frontend_group(),
+                                                           datagram);
+    }
   }
 }
 
@@ -212,13 +219,21 @@ void TunnelSession::queue_policy_change(const TunnelContext& context) {
 // The devices must connect to the address of the new group. They expect the deletion from the old.
 void TunnelSession::queue_group_change(const TunnelContext& context) {
   const std::string& group = context.network.record.frontend_group();
-  if (group == frontend_group_ || group.empty() || is_step_running_) return;
+  if (group.empty()) return;
+  if (frontend_group_.empty()) {
+    const proto::SessionRecord& stored = context.session;
+    const bool is_stored = !stored.local_ike_spis().empty() && !stored.frontend_group().empty();
+    frontend_group_ = sa_group_ = is_stored ? stored.frontend_group() : group;
+  }
+  if (group == frontend_group_ || is_step_running_) return;
   const std::string former_group = std::exchange(frontend_group_, group);
-  if (former_group.empty()) return;
   if (!session_) restore_session(context);
   if (const std::optional<ike::Path> path = session_->get_path())
     former_group_ = {former_group, path->local.address};
-  queued_steps_.push_back({&ike::Session::delete_all_sas});
+  queued_steps_.push_back({[this, group](auto& session, const auto& step_context) {
+    sa_group_ = group;
+    return session.delete_all_sas(step_context);
+  }});
 }
 
 void TunnelSession::schedule_handshake(const TunnelContext& context) {
@@ -311,7 +326,7 @@ void TunnelSession::request_write(const TunnelContext& context) {
 
 void TunnelSession::store_session(const TunnelContext& context) {
   auto transaction = create_session_write(context, *session_, *unstored_state_id_,
-                                          has_unstored_handshake_, policy_revision_);
+                                          has_unstored_handshake_, policy_revision_, sa_group_);
   if (transaction) {
     next_write_time_ = context.services.large_write_limiter.charge_write(
         context.tunnel.record.tenant(), get_byte_count(*transaction), context.current_time);
@@ -364,6 +379,13 @@ void TunnelSession::run_step(const TunnelContext& context, Step step) {
       scope_.bind_callback(finish_step));
 }
 
+void TunnelSession::HeldDatagram::add_path(const ike::Path& path) {
+  constexpr std::size_t max_path_count = 4;  // A retransmission reaches a path that was dropped.
+  std::erase(paths, path);
+  if (paths.size() == max_path_count) paths.erase(paths.begin());
+  paths.push_back(path);
+}
+
 void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects effects) {
   for (const ike::Event& event : effects.events) {
     context.services.telemetry.report_ike_event(context.tunnel.record, event);
@@ -383,12 +405,14 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
   if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
   if (effects.must_store) unstored_state_id_ = generate_state_id(context);
   for (ike::Datagram& datagram : effects.datagrams) {
-    const bool is_already_held = absl::c_any_of(held_datagrams_, [&](const HeldDatagram& held) {
-      return held.datagram.payload == datagram.payload;
+    const auto held = absl::c_find_if(held_datagrams_, [&](const HeldDatagram& other) {
+      return other.datagram.payload == datagram.payload;
     });
-    if (is_already_held) continue;
-    if (effects.must_store || effects.must_install) {
-      held_datagrams_.push_back({std::move(datagram), effects.must_install});
+    if (held != held_datagrams_.end()) {
+      held->add_path(datagram.path);
+    } else if (effects.must_store || effects.must_install) {
+      const ike::Path path = datagram.path;
+      held_datagrams_.push_back({std::move(datagram), effects.must_install, {path}});
     } else {
       // It repeats a datagram that has left, or answers a liveness check. Holding it behind a later
       // change would make the peer drop a working tunnel while the store is unavailable.
@@ -402,7 +426,10 @@ void TunnelSession::release_datagrams(const TunnelContext& context, bool is_sa_s
   for (HeldDatagram& held : std::exchange(held_datagrams_, {})) {
     if (held.must_install && !is_sa_set_installed) {
       held_datagrams_.push_back(std::move(held));
-    } else {
+      continue;
+    }
+    for (const ike::Path& path : held.paths) {
+      held.datagram.path = path;
       send_datagram(context, held.datagram);
     }
   }
@@ -416,13 +443,15 @@ void TunnelSession::send_datagram(const TunnelContext& context,
     send_ike_datagram(controller.transport, last_ingress_frontend_, datagram);
     return;
   }
-  // A random choice lets a retransmission avoid a front end that hangs.
   const bool uses_former_group =
       former_group_ && former_group_->address == datagram.path.local.address;
   const std::vector<IncarnationId> frontends = context.services.index.list_group_frontends(
       uses_former_group ? former_group_->name : context.network.record.frontend_group());
   if (frontends.empty()) return;
-  const std::size_t index = controller.random.generate_integer<std::uint32_t>() % frontends.size();
+  // Each retransmission takes the next front end, since one may hang or have lost its outside link.
+  const std::size_t first_index =
+      context.index + ike::parse_header(datagram.payload).value().message_id;
+  const std::size_t index = (first_index + datagram.transmission_index) % frontends.size();
   send_ike_datagram(controller.transport, frontends[index], datagram);
 }
 

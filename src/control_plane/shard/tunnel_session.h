@@ -36,7 +36,7 @@ class TunnelSession {
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
   [[nodiscard]] bool has_held_datagrams() const { return !held_datagrams_.empty(); }
 
-  // Tells the peer, once and without storing anything, that the tunnel is deleted. The session
+  // Tells the peer, without storing anything, that the tunnel is deleted. The session
   // must not be used afterwards.
   void send_delete_requests(const TunnelContext& context);
 
@@ -55,8 +55,11 @@ class TunnelSession {
   };
 
   struct HeldDatagram {
+    void add_path(const ike::Path& path);
+
     ike::Datagram datagram;
     bool must_install = false;
+    std::vector<ike::Path> paths;  // Of its latest transmissions. They replace datagram.path.
   };
 
   [[nodiscard]] Expected<Step> create_message_step(const TunnelContext& context,
@@ -101,6 +104,7 @@ class TunnelSession {
   LivenessSchedule liveness_;
 
   std::string frontend_group_;
+  std::string sa_group_;  // Of the SAs of session_. It lags until their deletion has run.
   std::optional<FormerGroup> former_group_;
   IncarnationId last_ingress_frontend_;
   std::shared_ptr<const TimeoutPacer::Permit> timeout_permit_;

@@ -102,6 +102,21 @@ TEST_F(TunnelSessionTest, SuccessorRepeatsTheResponseUnderTheSameCondition) {
   EXPECT_EQ(peer.received_datagrams[2].payload, peer.received_datagrams[1].payload);
 }
 
+TEST_F(TunnelSessionTest, CopiesOfAHeldDatagramDoNotBlockLivenessChecks) {
+  TestPeer& peer = connect_tunnel(1, {.child_lifetime_seconds = 10});
+  ike::Datagram request = peer.sent_datagrams.back();
+  set_store_available(false);
+  loop.run_for(11s);
+
+  for (int count = 0; count < 50; ++count) {
+    ++request.path.local.port;
+    send_from_peer(request);
+    loop.run_for(10ms);
+  }
+
+  EXPECT_FALSE(check_liveness(peer).empty());
+}
+
 TEST_F(TunnelSessionTest, SurvivesTakeoversAfterUnstoredLivenessChecksWithUniqueIvs) {
   TestPeer& peer = connect_tunnel(1);
   const Revision revision = state.sessions.find_entry(1)->mod_revision;
@@ -177,6 +192,21 @@ TEST_F(TunnelSessionTest, FollowsThePeerEndpointThatTheNodeObserves) {
   loop.run_for(10ms);
   EXPECT_EQ(to_endpoint(state.sessions.find_record(1)->peer()), endpoint);
   EXPECT_EQ(to_endpoint(get_sa_set(0).child_sas(0).peer()), endpoint);
+}
+
+TEST_F(TunnelSessionTest, FirstRetransmissionAvoidsAFrontendThatSendsNothing) {
+  TestPeer& peer = connect_tunnel(1);
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.set_is_peer_silent(true);
+  loop.run_for(1min);
+  frontends[1].is_paused = true;
+
+  for (int check_index = 0; check_index < 30; ++check_index) {
+    peer.received_datagrams.clear();
+    nodes[0].broadcast_status(status);
+    loop.run_for(1500ms);
+    ASSERT_EQ(peer.received_datagrams.size(), 1U) << check_index;
+  }
 }
 
 TEST_F(TunnelSessionTest, ChecksASilentPeerAndRemovesItsSasOnlyIfItIsDead) {
@@ -317,8 +347,23 @@ TEST_F(TunnelSessionTest, ChangeOfFrontendGroupDeletesTheSasThroughTheFormerGrou
   EXPECT_EQ(get_sa_set(0).child_sas_size(), 0);
 }
 
+TEST_F(TunnelSessionTest, SuccessorDeletesTheSasOfTheFormerGroup) {
+  const TestPeer& peer = connect_tunnel(1);
+  proto::NetworkRecord record = *state.networks.find_record(vni);
+  record.set_frontend_group("west");
+  put_record(state.networks, vni, record);
+  replace_controller();
+  loop.run_for(1s);
+
+  EXPECT_FALSE(peer.session.is_established());
+  EXPECT_EQ(get_sa_set(0).child_sas_size(), 0);
+}
+
 TEST_F(TunnelSessionTest, SuccessorAnswersNoLivenessCheckThroughTheFormerGroup) {
   TestPeer& peer = connect_tunnel(1);
+  proto::SessionRecord session = *state.sessions.find_record(1);
+  session.clear_frontend_group();  // As release 0.3.0 stores it.
+  put_record(state.sessions, TunnelIndex{1}, session);
   proto::NetworkRecord record = *state.networks.find_record(vni);
   record.set_frontend_group("west");
   put_record(state.networks, vni, record);

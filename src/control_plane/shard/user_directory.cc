@@ -1,14 +1,20 @@
 #include "control_plane/shard/user_directory.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 
+#include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
 
 namespace ipsecgw {
 namespace {
 
-QualifiedName get_certificate_key(const proto::UserRecord& user) {
-  return {user.tenant(), ike::Identity::parse(user.certificate_id()).value().get_lookup_key()};
+// Returns nullopt if user is null, or if its certificate_id is empty or does not parse.
+std::optional<QualifiedName> find_certificate_key(const Stored<proto::UserRecord>* user) {
+  if (user == nullptr) return std::nullopt;
+  const Expected<ike::Identity> identity = ike::Identity::parse(user->record.certificate_id());
+  if (!identity) return std::nullopt;
+  return QualifiedName{user->record.tenant(), identity->get_lookup_key()};
 }
 
 }  // namespace
@@ -20,15 +26,48 @@ UserDirectory::UserDirectory(const ClusterState& state) : state_(state) {
   };
   const auto index_user = [this](const QualifiedName& key, const auto* previous,
                                  const auto* current) {
-    if (previous != nullptr && !previous->record.certificate_id().empty()) {
-      names_by_certificate_id_.remove_entry(get_certificate_key(previous->record), key.name);
+    if (const auto certificate_key = find_certificate_key(previous)) {
+      names_by_certificate_id_.remove_entry(*certificate_key, key.name);
     }
-    if (current != nullptr && !current->record.certificate_id().empty()) {
-      names_by_certificate_id_.add_entry(get_certificate_key(current->record), key.name);
+    if (const auto certificate_key = find_certificate_key(current)) {
+      names_by_certificate_id_.add_entry(*certificate_key, key.name);
+    }
+  };
+  const auto index_session = [this](TunnelIndex index, const auto* previous, const auto* current) {
+    if (previous != nullptr && previous->record.has_remote_session()) {
+      sessions_by_user_.remove_entry(
+          {previous->record.tenant(), previous->record.remote_session().user()}, index);
+    }
+    if (current != nullptr && current->record.has_remote_session() &&
+        !current->record.is_deleted()) {
+      sessions_by_user_.add_entry(
+          {current->record.tenant(), current->record.remote_session().user()}, index);
     }
   };
   subscriptions_ = {state.endpoints.watch_entries(index_endpoint),
-                    state.users.watch_entries(index_user)};
+                    state.users.watch_entries(index_user),
+                    state.tunnels.watch_entries(index_session)};
+}
+
+const proto::TunnelRecord* UserDirectory::find_device_session(
+    const proto::OpenSessionRequest& opening, Vni vni, const Endpoint& source) const {
+  const proto::UserRecord* user =
+      state_.users.find_record({opening.tenant(), opening.session().user()});
+  if (user == nullptr || user->uid() != opening.user_uid()) return nullptr;
+  for (const TunnelIndex index : sessions_by_user_.list_values({user->tenant(), user->name()})) {
+    const proto::TunnelRecord& tunnel = *state_.tunnels.find_record(index);
+    const proto::SessionRecord* session = state_.sessions.find_record(index);
+    const bool has_requested_address =
+        absl::c_any_of(tunnel.remote_prefixes(), [&](const proto::IpPrefix& lease) {
+          return absl::c_linear_search(opening.requested_addresses(), lease.address());
+        });
+    if (has_requested_address && tunnel.vni() == vni && session != nullptr && session->has_peer() &&
+        to_endpoint(session->peer()) == source &&
+        tunnel.remote_session().uses_password() == opening.session().uses_password()) {
+      return &tunnel;
+    }
+  }
+  return nullptr;
 }
 
 const proto::RemoteEndpointRecord* UserDirectory::find_endpoint(

@@ -29,6 +29,11 @@ class UserDirectory {
   [[nodiscard]] const proto::UserRecord* find_user_by_certificate(
       const proto::RemoteEndpointRecord& endpoint, const ike::Identity& identity) const;
 
+  // Returns the connected session of the client that sends opening from source, if opening requests
+  // that session's address. Such a client reauthenticates before it deletes its old IKE SA.
+  [[nodiscard]] const proto::TunnelRecord* find_device_session(
+      const proto::OpenSessionRequest& opening, Vni vni, const Endpoint& source) const;
+
  private:
   [[nodiscard]] const proto::RemoteEndpointRecord* find_by_gateway_id(
       const std::string& gateway_id) const;
@@ -36,6 +41,7 @@ class UserDirectory {
   const ClusterState& state_;
   SecondaryIndex<std::string, Vni> vnis_by_gateway_id_;
   SecondaryIndex<QualifiedName, std::string> names_by_certificate_id_;
+  SecondaryIndex<QualifiedName, TunnelIndex> sessions_by_user_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -17,14 +17,6 @@ bool VersionedRouteTable::has_longer_prefix_within(const IpPrefix& prefix) const
   return successor != routes_.end() && prefix.contains(successor->first.address);
 }
 
-std::vector<TunnelIndex> VersionedRouteTable::list_tunnel_indexes() const {
-  std::vector<TunnelIndex> indexes;
-  for (const auto& [prefix, route] : routes_) {
-    std::ranges::copy(route.target.tunnel_indexes, std::back_inserter(indexes));
-  }
-  return indexes;
-}
-
 void VersionedRouteTable::set_target(const IpPrefix& prefix, const RouteTarget& target,
                                      Revision revision) {
   revision_ = revision;

@@ -23,8 +23,6 @@ class VersionedRouteTable {
   // Returns an empty target if no route has exactly prefix.
   [[nodiscard]] RouteTarget get_target(const IpPrefix& prefix) const;
   [[nodiscard]] bool has_longer_prefix_within(const IpPrefix& prefix) const;
-  // Has a tunnel once for each of its prefixes.
-  [[nodiscard]] std::vector<TunnelIndex> list_tunnel_indexes() const;
 
   // An empty target removes the route.
   void set_target(const IpPrefix& prefix, const RouteTarget& target, Revision revision);

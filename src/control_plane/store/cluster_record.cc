@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 constexpr std::string_view key_check_context = "master_key_check";
 constexpr std::string_view retired_key_context = "retired_master_key";
+
+}  // namespace
 
 Expected<std::size_t> find_key_version(const proto::ClusterRecord& cluster,
                                        const MasterKey& master_key) {
@@ -21,7 +25,16 @@ Expected<std::size_t> find_key_version(const proto::ClusterRecord& cluster,
                           "the key differs from the one that encrypts the stored secrets");
 }
 
-}  // namespace
+Expected<std::vector<SecretBytes>> decrypt_retired_keys(const proto::ClusterRecord& cluster,
+                                                        const MasterKey& master_key) {
+  std::vector<SecretBytes> keys;
+  for (const std::string& encrypted_key : cluster.encrypted_retired_keys()) {
+    ASSIGN_OR_RETURN(SecretBytes key,
+                     master_key.decrypt_secret(retired_key_context, encrypted_key));
+    keys.push_back(std::move(key));
+  }
+  return keys;
+}
 
 std::string encode_cluster_record(const proto::ClusterRecord& cluster) {
   return encode_record(cluster_record_key, cluster);
@@ -52,10 +65,8 @@ Expected<void> select_master_key(const proto::ClusterRecord& cluster, MasterKey&
 
 Expected<void> open_master_key(const proto::ClusterRecord& cluster, MasterKey& master_key) {
   RETURN_IF_ERROR(select_master_key(cluster, master_key));
-  for (const std::string& encrypted_key : cluster.encrypted_retired_keys()) {
-    ASSIGN_OR_RETURN(const auto key, master_key.decrypt_secret(retired_key_context, encrypted_key));
-    master_key.add_retired_key(key);
-  }
+  ASSIGN_OR_RETURN(const auto keys, decrypt_retired_keys(cluster, master_key));
+  for (const SecretBytes& key : keys) master_key.add_retired_key(key);
   return {};
 }
 
@@ -68,6 +79,11 @@ Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cl
   if (index + 1 == master_key.get_version_count()) return replacement;
   for (std::string& encrypted_key : *replacement.mutable_encrypted_retired_keys()) {
     ASSIGN_OR_RETURN(const auto key, master_key.decrypt_secret(retired_key_context, encrypted_key));
+    if (std::ranges::equal(key, master_key.get_version(master_key.get_version_count() - 1))) {
+      return make_field_error(ErrorCode::failed_precondition, "master_key_file",
+                              "its last key is a retired one; remove that line, or make it the "
+                              "first");
+    }
     encrypted_key = master_key.encrypt_secret(retired_key_context, key, random);
   }
   replacement.add_encrypted_retired_keys(

@@ -19,6 +19,13 @@ namespace ipsecgw {
 void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
                     RandomSource& random);
 
+// Returns the index of the version of master_key that cluster names.
+[[nodiscard]] Expected<std::size_t> find_key_version(const proto::ClusterRecord& cluster,
+                                                     const MasterKey& master_key);
+// Returns the keys that rotations have replaced, oldest first.
+[[nodiscard]] Expected<std::vector<SecretBytes>> decrypt_retired_keys(
+    const proto::ClusterRecord& cluster, const MasterKey& master_key);
+
 // Makes current the version of master_key that cluster names. Fails if master_key lacks it.
 [[nodiscard]] Expected<void> select_master_key(const proto::ClusterRecord& cluster,
                                                MasterKey& master_key);
@@ -26,6 +33,7 @@ void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
 [[nodiscard]] Expected<void> open_master_key(const proto::ClusterRecord& cluster,
                                              MasterKey& master_key);
 // Returns cluster with the last of versions as its master key, and its present one as retired.
+// Fails if that key is a retired one.
 [[nodiscard]] Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cluster,
                                                                 const SecretBytes& versions,
                                                                 RandomSource& random);

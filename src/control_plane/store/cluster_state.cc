@@ -100,7 +100,12 @@ void Table<Key, Record>::plan_damage_removal(std::vector<Transaction>& transacti
 
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
-      tunnels("tunnels", make_name_indexer(tunnels_by_name_)),
+      tunnels("tunnels",
+              [this](TunnelIndex index, const auto* previous, const auto* current) {
+                make_name_indexer(tunnels_by_name_)(index, previous, current);
+                if (previous != nullptr) transit_prefixes_.remove_tunnel(previous->record);
+                if (current != nullptr) transit_prefixes_.add_tunnel(current->record);
+              }),
       endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
   tables_ = {&cluster,
              &leases,
@@ -113,6 +118,7 @@ ClusterState::ClusterState()
              &gateway_authority,
              &tenants,
              &networks,
+             &retired_vnis,
              &tunnels,
              &assignments,
              &placements,
@@ -122,6 +128,7 @@ ClusterState::ClusterState()
              &endpoints,
              &endpoint_events,
              &users,
+             &password_throttles,
              &scheduler_commits,
              &tokens,
              &audit_log,
@@ -132,6 +139,7 @@ ClusterState::ClusterState()
              &expected_frontends,
              &usage_baselines,
              &usage_changes,
+             &deleted_tunnels,
              &usage};
 }
 

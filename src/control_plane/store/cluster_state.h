@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control_plane/store/table.h"
+#include "control_plane/store/transit_prefixes.h"
 #include "proto/admin.pb.h"
 #include "proto/configuration.pb.h"
 #include "proto/controller.pb.h"
@@ -36,9 +37,9 @@ struct QualifiedName {
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "endpoint_events", "expected_frontends", "expected_nodes",
-     "frontends", "handshake_claims", "leases", "nodes", "placements", "pool_load",
-     "scheduler_commits", "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
+    {"clients", "deleted_owners", "endpoint_events", "frontends", "handshake_claims", "leases",
+     "nodes", "password_throttles", "placements", "pool_load", "sealed_ledgers", "sessions",
+     "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -74,6 +75,7 @@ class ClusterState {
   [[nodiscard]] const std::map<QualifiedName, Vni>& get_endpoints_by_name() const {
     return endpoints_by_name_;
   }
+  [[nodiscard]] const TransitPrefixes& get_transit_prefixes() const { return transit_prefixes_; }
 
   [[nodiscard]] bool is_owner_active(const OwnerId& owner) const;
   [[nodiscard]] bool is_node_draining(const std::string& node_name) const;
@@ -92,6 +94,7 @@ class ClusterState {
   Table<std::string, proto::GatewayAuthorityRecord> gateway_authority{"gateway_authority"};
   Table<std::string, proto::TenantRecord> tenants{"tenants"};
   Table<Vni, proto::NetworkRecord> networks;
+  Table<Vni, proto::RetiredVniRecord> retired_vnis{"retired_vnis"};
   Table<TunnelIndex, proto::TunnelRecord> tunnels;
   Table<TunnelIndex, proto::AssignmentRecord> assignments{"assignments"};
   Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
@@ -101,6 +104,7 @@ class ClusterState {
   Table<Vni, proto::RemoteEndpointRecord> endpoints;
   Table<Vni, proto::TunnelEventsRecord> endpoint_events{"endpoint_events"};
   Table<QualifiedName, proto::UserRecord> users{"users"};
+  Table<std::string, proto::PasswordThrottleRecord> password_throttles{"password_throttles"};
   Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
   Table<QualifiedName, proto::TokenRecord> tokens{"tokens"};
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
@@ -112,6 +116,8 @@ class ClusterState {
   // The accounts of the open hour, and those that were added or ended since that record's write.
   Table<std::uint32_t, proto::UsageAccountsRecord> usage_baselines{"usage_baselines"};
   Table<std::uint32_t, proto::UsageAccountsRecord> usage_changes{"usage_changes"};
+  // The names of removed tunnels, for their last traffic reports. The key is the uid, in decimal.
+  Table<std::string, proto::TunnelRecord> deleted_tunnels{"deleted_tunnels"};
   Table<UsageKey, proto::UsageRecord> usage{"usage"};
 
  private:
@@ -121,6 +127,7 @@ class ClusterState {
   std::map<QualifiedName, Vni> networks_by_name_;
   std::map<QualifiedName, TunnelIndex> tunnels_by_name_;
   std::map<QualifiedName, Vni> endpoints_by_name_;
+  TransitPrefixes transit_prefixes_;
 };
 
 }  // namespace ipsecgw

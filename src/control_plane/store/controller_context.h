@@ -21,6 +21,8 @@ struct ControllerContext {
   const MasterKey& master_key;
   PeerAddressRules peer_address_rules{};
   std::size_t configured_controller_count = 1;
+  // Whether this controller has stopped hearing a member. It is for status reports only.
+  std::function<bool(const IncarnationId&)> is_member_silent = [](const auto&) { return false; };
 };
 
 // The right to run one shard or the scheduler. When the holder's logic is constructed, the state

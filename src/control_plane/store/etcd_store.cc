@@ -7,6 +7,7 @@
 #include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/etcd_member_monitor.h"
 #include "control_plane/store/etcd_watcher.h"
+#include "control_plane/store/former_clusters.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store/transaction_batch.h"
 #include "shared/common/log.h"
@@ -48,8 +49,11 @@ class EtcdStore final : public Store {
       : loop_(loop),
         random_(random),
         client_name_(options.client_name),
+        member_count_(options.endpoints.size()),
         on_history_lost_(options.on_history_lost),
-        connection_(EtcdConnection::create(loop, options)),
+        get_reported_revision_(options.get_reported_revision),
+        connection_(
+            exclude_former_clusters(loop, EtcdConnection::create(loop, options), member_count_)),
         member_monitor_(loop, *connection_, options.endpoints),
         flush_timer_(loop),
         tick_timer_(loop),
@@ -59,11 +63,12 @@ class EtcdStore final : public Store {
     watcher_.emplace(
         loop_, *connection_, random_.generate_integer<std::uint16_t>(),
         [this, handler = std::move(handler)](const StoreUpdate& update, bool is_snapshot) {
-          track_cluster_record(update);
+          rollback_fence_.record_update(update);
           handler(update);
           settle_batches(update, is_snapshot);
           settle_read();
-        });
+        },
+        member_count_);
     tick_timer_.start_periodic(tick_interval, [this] { handle_tick(); });
     status_timer_.start_periodic(
         status_interval, [this] { refresh_space_alarm(watcher_->get_member_index(), [] {}); });
@@ -126,12 +131,6 @@ class EtcdStore final : public Store {
     SynchronizeCallback callback;
   };
 
-  void track_cluster_record(const StoreUpdate& update) {
-    for (const StoreEvent& event : update.events) {
-      if (event.key == cluster_record_key && event.value) cluster_record_ = *event.value;
-    }
-  }
-
   void refresh_space_alarm(std::size_t member_index, Task on_refresh) {
     connection_->call_status(member_index,
                              [this, on_refresh = std::move(on_refresh)](const auto& status) {
@@ -189,9 +188,11 @@ class EtcdStore final : public Store {
   }
 
   void send_batch(PendingBatch& pending) {
+    // AdminClient then refuses changes, and what remains keeps the tunnels running.
+    if (is_full_) pending.batch.exempt_from_quota();
     connection_->call_txn(
         start_attempt(pending.attempts),
-        pending.batch.prepare_request(watcher_->get_revision(), cluster_record_),
+        pending.batch.prepare_request(watcher_->get_revision(), rollback_fence_),
         pending.attempts.scope.bind_callback([this, &pending](const auto& response) {
           if (!response) fail_attempt(pending.attempts, response.error());
         }));
@@ -228,10 +229,16 @@ class EtcdStore final : public Store {
   void send_read() {
     proto::etcd::RangeRequest request;
     request.set_key(std::string(cluster_record_key));
-    const auto handle_response = [this,
-                                  known_revision = watcher_->get_revision()](const auto& response) {
+    const auto handle_response = [this, known_revision = watcher_->get_revision(),
+                                  reported_revision =
+                                      get_reported_revision_()](const auto& response) {
       if (!response) return fail_attempt(read_->attempts, response.error());
-      if (contradicts_watch(*response, known_revision)) return on_history_lost_();
+      if (contradicts_watch(*response, known_revision)) {
+        return leave_history(*read_->attempts.member_index, *response, /*is_loss_proven=*/false);
+      }
+      if (response->header().revision() < reported_revision) {
+        return verify_revision(*read_->attempts.member_index, *response, reported_revision);
+      }
       standby_reason_.clear();
       watcher_->record_store_revision(response->header().revision());
       const auto accept_revision = [this, revision = response->header().revision()] {
@@ -254,7 +261,35 @@ class EtcdStore final : public Store {
     const Revision revision = response.header().revision();
     if (revision < known_revision) return true;
     return !response.kvs().empty() && response.kvs(0).mod_revision() <= watcher_->get_revision() &&
-           watcher_->get_revision() <= revision && response.kvs(0).value() != cluster_record_;
+           watcher_->get_revision() <= revision &&
+           rollback_fence_.has_other_cluster_record(response.kvs(0).value());
+  }
+
+  // A write passes through the log, so a stale read cannot end the generation. This one changes
+  // nothing, because no record has its key.
+  void verify_revision(std::size_t member_index, const proto::etcd::RangeResponse& response,
+                       Revision reported_revision) {
+    proto::etcd::TxnRequest request;
+    request.add_success()->mutable_delete_range()->set_key(std::string(store_key_prefix));
+    connection_->call_txn(member_index, request, [=, this](const auto& result) {
+      if (!result || result->header().revision() >= reported_revision) return;
+      leave_history(member_index, response, /*is_loss_proven=*/true);
+    });
+  }
+
+  // The restart forgets the lost writes, so etcd must have answered the fence before it.
+  void leave_history(std::size_t member_index, const proto::etcd::RangeResponse& response,
+                     bool is_loss_proven) {
+    const proto::etcd::TxnRequest request = rollback_fence_.plan_new_generation(
+        response.kvs().empty() ? "" : response.kvs(0).value(), is_loss_proven, random_);
+    if (request.success().empty()) return on_history_lost_();
+    connection_->call_txn(member_index, request, [this](const auto& result) {
+      if (!result) return;  // The next read repeats it.
+      if (result->succeeded()) {
+        log_error("the store has lost acknowledged writes, so every SA is discarded");
+      }
+      on_history_lost_();
+    });
   }
 
   void settle_read() {
@@ -340,7 +375,9 @@ class EtcdStore final : public Store {
   EventLoop& loop_;
   RandomSource& random_;
   std::string client_name_;
+  std::size_t member_count_;
   Task on_history_lost_;
+  std::function<Revision()> get_reported_revision_;
   std::unique_ptr<EtcdConnection> connection_;
   EtcdMemberMonitor member_monitor_;
   std::optional<EtcdWatcher> watcher_;
@@ -351,7 +388,7 @@ class EtcdStore final : public Store {
   std::list<UnverifiedRead> unverified_reads_;
   bool is_verifying_ = false;
   TimePoint next_verification_time_;  // For a retry, and for users of the mirror that do not read.
-  std::string cluster_record_;        // Its value at the revision of the watch.
+  RollbackFence rollback_fence_;      // At the revision of the watch.
   bool is_full_ = false;
   std::string standby_reason_;
   TimePoint last_read_time_;

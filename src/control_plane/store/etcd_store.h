@@ -17,6 +17,9 @@ struct EtcdOptions {
   // Called if the endpoints answer with a history other than the one that the watch has delivered,
   // as when every disk was replaced. The Store then never synchronizes again.
   Task on_history_lost = [] {};
+  // Returns the highest revision that another process of this cluster generation has seen. A store
+  // below it has lost writes, and the Store then ends the generation.
+  std::function<Revision()> get_reported_revision = [] { return 0; };
 };
 
 // Connects in the background. The etcd cluster must hold nothing but this gateway's keys.

@@ -1,5 +1,8 @@
 #include "control_plane/store/etcd_watcher.h"
 
+#include <algorithm>
+
+#include "control_plane/store/record_codec.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -10,6 +13,7 @@ namespace etcd = proto::etcd;
 // Two of five members may be down, which must not lengthen the timeout.
 constexpr int max_failed_member_count = 2;
 constexpr int max_timeout_exponent = 7;
+constexpr std::size_t max_comparison_round_count = 3;
 constexpr Duration retry_delay = 20ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
@@ -22,13 +26,20 @@ StoreEvent to_store_event(etcd::KeyValue& entry, bool is_deleted) {
   return event;
 }
 
+std::ptrdiff_t count_damaged_records(const etcd::RangeResponse& page) {
+  return std::ranges::count_if(page.kvs(), [](const etcd::KeyValue& entry) {
+    return has_invalid_checksum(entry.key(), entry.value());
+  });
+}
+
 }  // namespace
 
 EtcdWatcher::EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
-                         Handler handler)
+                         Handler handler, std::size_t member_count)
     : loop_(loop),
       connection_(connection),
       member_index_(member_index),
+      member_count_(member_count),
       handler_(std::move(handler)),
       retry_timer_(loop) {
   request_snapshot_page(zero_key);
@@ -52,7 +63,7 @@ void EtcdWatcher::reload_snapshot(std::string_view reason) {
 }
 
 void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
-  if (first_key == zero_key) partial_snapshot_.emplace();
+  if (first_key == zero_key && !page_comparison_) partial_snapshot_.emplace();
   etcd::RangeRequest request;
   request.set_key(first_key);
   request.set_range_end(zero_key);
@@ -60,11 +71,43 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
   request.set_revision(partial_snapshot_->revision);
   connection_.call_range(member_index_, request,
                          [this, first_key](Expected<etcd::RangeResponse> response) {
-                           if (response) return handle_snapshot_page(*response);
-                           const bool is_compacted = response.error().code == ErrorCode::not_found;
-                           if (!is_compacted) page_size_.record_failure();
-                           retry_snapshot_page(is_compacted ? zero_key : first_key);
+                           if (!response && response.error().code == ErrorCode::not_found) {
+                             page_comparison_.reset();  // The revision is compacted.
+                             return retry_snapshot_page(zero_key);
+                           }
+                           if (response || page_comparison_) {
+                             return select_intact_page(first_key, std::move(response));
+                           }
+                           page_size_.record_failure();
+                           retry_snapshot_page(first_key);
                          });
+}
+
+// Damage may be on one member's disk only. A controller that accepted it would replace the record
+// on every member, so it first asks a majority, or every member that it can reach.
+void EtcdWatcher::select_intact_page(const std::string& first_key,
+                                     Expected<etcd::RangeResponse> response) {
+  if (response) {
+    if (partial_snapshot_->revision == 0) {
+      partial_snapshot_->revision = response->header().revision();
+    }
+    if (!page_comparison_) {
+      page_comparison_ = PageComparison{.best_page = std::move(*response)};
+    } else if (count_damaged_records(*response) <
+               count_damaged_records(page_comparison_->best_page)) {
+      log_warning("a store member has returned damaged records; see `ipsecgw store status`");
+      page_comparison_->best_page = std::move(*response);
+    }
+    page_comparison_->answered_indexes.insert(member_index_ % member_count_);
+  }
+  if (page_comparison_->answered_indexes.size() <= member_count_ / 2 &&
+      ++page_comparison_->call_count < max_comparison_round_count * member_count_ &&
+      count_damaged_records(page_comparison_->best_page) > 0) {
+    return retry_snapshot_page(first_key);
+  }
+  etcd::RangeResponse page = std::move(page_comparison_->best_page);
+  page_comparison_.reset();
+  handle_snapshot_page(page);
 }
 
 void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
@@ -74,7 +117,6 @@ void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
 
 void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
   StoreUpdate& snapshot = *partial_snapshot_;
-  if (snapshot.revision == 0) snapshot.revision = response.header().revision();
   for (etcd::KeyValue& entry : *response.mutable_kvs()) {
     snapshot.events.push_back(to_store_event(entry, /*is_deleted=*/false));
   }

@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
+
 #include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/range_page_size.h"
 
@@ -17,7 +19,7 @@ class EtcdWatcher {
   using Handler = std::function<void(const StoreUpdate& update, bool is_snapshot)>;
 
   EtcdWatcher(EventLoop& loop, EtcdConnection& connection, std::size_t member_index,
-              Handler handler);
+              Handler handler, std::size_t member_count = 1);
 
   // Zero until the first update.
   [[nodiscard]] Revision get_revision() const { return revision_; }
@@ -37,9 +39,18 @@ class EtcdWatcher {
   void verify_events(std::size_t member_index, Task on_success);
 
  private:
+  // The copies of a page that has records with an invalid checksum.
+  struct PageComparison {
+    proto::etcd::RangeResponse best_page;
+    std::set<std::size_t> answered_indexes;
+    std::size_t call_count = 0;
+  };
+
   void reload_snapshot(std::string_view reason);
   void request_snapshot_page(const std::string& first_key);
   void retry_snapshot_page(const std::string& first_key);
+  void select_intact_page(const std::string& first_key,
+                          Expected<proto::etcd::RangeResponse> response);
   void handle_snapshot_page(proto::etcd::RangeResponse& response);
   [[nodiscard]] StoreUpdate compute_difference(StoreUpdate snapshot) const;
   void start_stream();
@@ -50,10 +61,12 @@ class EtcdWatcher {
   EventLoop& loop_;
   EtcdConnection& connection_;
   std::size_t member_index_;
+  std::size_t member_count_;
   Handler handler_;
   Revision revision_ = 0;
   absl::btree_map<std::string, Revision> mod_revisions_;  // Of every key that exists at revision_.
   std::optional<StoreUpdate> partial_snapshot_;
+  std::optional<PageComparison> page_comparison_;
   RangePageSize page_size_;
   bool is_store_ahead_ = false;   // By a read since the stream started.
   int stalled_stream_count_ = 0;  // Replaced while the store was ahead, since the last update.

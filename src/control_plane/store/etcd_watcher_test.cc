@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control_plane/store/record_codec.h"
 #include "shared/common/testing/virtual_event_loop.h"
 
 namespace ipsecgw {
@@ -64,6 +65,42 @@ TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
 
   EXPECT_THAT(changes, testing::ElementsAre("put changed", "put created", "delete deleted"));
   EXPECT_EQ(watcher.get_revision(), 9);
+}
+
+// Returns the value that a watcher loads from members with these values. Null means no answer.
+std::string load_value(const std::vector<const std::string*>& values) {
+  VirtualEventLoop loop;
+  FakeConnection connection;
+  std::string loaded_value;
+  const EtcdWatcher watcher(
+      loop, connection, 0,
+      [&](const StoreUpdate& update, bool /*is_snapshot*/) {
+        loaded_value = update.events.at(0).value.value_or("");
+      },
+      values.size());
+  for (int call_count = 0; call_count < 100 && connection.range_callback; ++call_count) {
+    EXPECT_EQ(connection.range_request.revision(), call_count == 0 ? 0 : 5);
+    Expected<etcd::RangeResponse> response = make_error(ErrorCode::unavailable, "no answer");
+    if (const std::string* value = values[watcher.get_member_index() % values.size()]) {
+      response.emplace();
+      response->mutable_header()->set_revision(5 + call_count);
+      etcd::KeyValue& entry = *response->add_kvs();
+      entry.set_key("key");
+      entry.set_value(*value);
+    }
+    std::exchange(connection.range_callback, {})(response);
+    loop.run_for(1s);
+  }
+  return loaded_value;
+}
+
+TEST(EtcdWatcherTest, AcceptsDamagedRecordOnlyIfOtherMembersLackIntactOne) {
+  const std::string intact = encode_record("key", etcd::Empty());
+  const std::string damaged = encode_record("other key", etcd::Empty());
+  EXPECT_EQ(load_value({&damaged, nullptr, &intact}), intact);
+  EXPECT_EQ(load_value({&damaged, &damaged, nullptr, nullptr, &intact}), intact);
+  EXPECT_EQ(load_value({&damaged, &damaged, &damaged}), damaged);
+  EXPECT_EQ(load_value({&damaged, nullptr, nullptr}), damaged);
 }
 
 // The watcher has loaded the keys "tenant" and "token" at revision 5.

@@ -3,6 +3,8 @@
 #include <google/protobuf/message.h>
 #include <zlib.h>
 
+#include <optional>
+
 #include "proto/membership.pb.h"
 #include "shared/common/bytes.h"
 
@@ -42,6 +44,31 @@ std::string compute_checksum(std::string_view store_key, std::string_view serial
   std::array<std::uint8_t, checksum_size> checksum{};
   write_big_endian(checksum.data(), static_cast<std::uint32_t>(crc));
   return copy_to_string(checksum);
+}
+
+std::string_view remove_exclusion_prefix(std::string_view value) {
+  return value.starts_with(exclusion_prefix) && value.substr(1).starts_with(header)
+             ? value.substr(1)
+             : value;
+}
+
+bool is_framed(std::string_view value) {
+  return remove_exclusion_prefix(value).starts_with(header) || value.ends_with(trailer);
+}
+
+// Returns the serialized record, unless the framing or the checksum is invalid.
+std::optional<std::string_view> verify_frame(std::string_view store_key, std::string_view value) {
+  value = remove_exclusion_prefix(value);
+  if (!value.starts_with(header) || !value.ends_with(trailer) || value.size() < framing_size) {
+    return std::nullopt;
+  }
+  const std::string_view serialized_record =
+      value.substr(header.size() + checksum_size, value.size() - framing_size);
+  if (value.substr(header.size(), checksum_size) !=
+      compute_checksum(store_key, serialized_record)) {
+    return std::nullopt;
+  }
+  return serialized_record;
 }
 
 RecordStatus parse_record(std::string_view serialized_record, google::protobuf::Message& record) {
@@ -84,20 +111,13 @@ std::string encode_record(std::string_view store_key, const google::protobuf::Me
 
 RecordStatus decode_record(std::string_view store_key, std::string_view value,
                            google::protobuf::Message& record) {
-  if (value.starts_with(exclusion_prefix) && value.substr(1).starts_with(header)) {
-    value.remove_prefix(1);
-  }
-  const bool has_header = value.starts_with(header);
-  const bool has_trailer = value.ends_with(trailer);
-  if (!has_header && !has_trailer) return decode_unframed_record(value, record);
-  if (!has_header || !has_trailer || value.size() < framing_size) return RecordStatus::damaged;
-  const std::string_view serialized_record =
-      value.substr(header.size() + checksum_size, value.size() - framing_size);
-  if (value.substr(header.size(), checksum_size) !=
-      compute_checksum(store_key, serialized_record)) {
-    return RecordStatus::damaged;
-  }
-  return parse_record(serialized_record, record);
+  if (!is_framed(value)) return decode_unframed_record(value, record);
+  const auto serialized_record = verify_frame(store_key, value);
+  return serialized_record ? parse_record(*serialized_record, record) : RecordStatus::damaged;
+}
+
+bool has_invalid_checksum(std::string_view store_key, std::string_view value) {
+  return is_framed(value) && !verify_frame(store_key, value);
 }
 
 }  // namespace ipsecgw

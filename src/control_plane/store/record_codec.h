@@ -24,4 +24,7 @@ enum class RecordStatus { intact, damaged, next_format };
 [[nodiscard]] RecordStatus decode_record(std::string_view store_key, std::string_view value,
                                          google::protobuf::Message& record);
 
+// Whether value was written with a checksum that no longer matches. It needs no record type.
+[[nodiscard]] bool has_invalid_checksum(std::string_view store_key, std::string_view value);
+
 }  // namespace ipsecgw

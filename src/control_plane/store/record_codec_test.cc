@@ -1,5 +1,6 @@
 #include "control_plane/store/record_codec.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control_plane/store/cluster_state.h"
@@ -42,6 +43,19 @@ TEST(RecordCodecTest, AcceptsTheVersionAloneOnlyForTypesThatThePreviousReleaseSt
   EXPECT_EQ(decode_version(proto::TrafficRecord()), RecordStatus::intact);
   EXPECT_EQ(decode_version(proto::TenantRecord()), RecordStatus::damaged);
   EXPECT_EQ(decode_version(proto::SealedLedgerRecord()), RecordStatus::damaged);
+}
+
+TEST(RecordCodecTest, KnownIssueDetectsDamageThatThePreviousReleaseCouldHaveWritten) {
+  std::string changed_value = '\1' + make_placement(5).SerializeAsString();
+  changed_value[changed_value.find('\5')] = '\4';
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(changed_value), RecordStatus::damaged), "damaged");
+
+  proto::TrafficRecord totals;
+  totals.add_tunnels()->set_inbound_packets(1);
+  const std::string truncated_value = encode_record(store_key, totals).substr(0, 1);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(decode_record(store_key, truncated_value, totals), RecordStatus::damaged),
+      "damaged");
 }
 
 TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {

@@ -1,4 +1,4 @@
-// What every reader of a UserRecord must interpret alike.
+// What every reader of a UserRecord or an endpoint must interpret alike.
 #pragma once
 
 #include "proto/remote_access.pb.h"
@@ -9,6 +9,10 @@ namespace ipsecgw {
 // Fails unless user may have a session on endpoint, which belongs to the same tenant.
 [[nodiscard]] Expected<void> check_user_access(const proto::UserRecord& user,
                                                const proto::RemoteEndpointRecord& endpoint);
+
+// Returns session with the settings that endpoint gives to a new session.
+[[nodiscard]] proto::TunnelRecord apply_tunnel_template(
+    const proto::TunnelRecord& session, const proto::RemoteEndpointRecord& endpoint);
 
 // The MasterKey context of user.encrypted_password_hash.
 [[nodiscard]] std::string get_password_context(const proto::UserRecord& user);

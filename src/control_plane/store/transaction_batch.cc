@@ -13,6 +13,8 @@ namespace etcd = proto::etcd;
 // transaction. One outer operation writes the slot.
 constexpr std::size_t max_transaction_count = 128 - Transaction::max_operation_count - 1;
 
+}  // namespace
+
 void add_comparison(etcd::TxnRequest& request, const std::string& key, etcd::Compare::Result result,
                     Revision mod_revision) {
   etcd::Compare& comparison = *request.add_compare();
@@ -27,8 +29,6 @@ void add_put(etcd::TxnRequest& request, const std::string& key, const std::strin
   put.set_key(key);
   put.set_value(value);
 }
-
-}  // namespace
 
 TransactionBatch::TransactionBatch(std::string slot_key, std::string batch_id)
     : slot_key_(std::move(slot_key)), batch_id_(std::move(batch_id)) {
@@ -67,6 +67,12 @@ bool TransactionBatch::add_transaction(const Transaction& transaction) {
 
 bool TransactionBatch::is_full() const { return marker_keys_.size() == max_transaction_count; }
 
+void TransactionBatch::exempt_from_quota() {
+  etcd::TxnRequest slot_write;
+  add_put(slot_write, slot_key_, batch_id_);
+  *request_.mutable_success(0)->mutable_txn() = std::move(slot_write);
+}
+
 bool TransactionBatch::is_independent(const Transaction& transaction) const {
   const auto is_written = [&](const auto& operation) {
     return written_keys_.contains(operation.key);
@@ -79,15 +85,10 @@ bool TransactionBatch::is_independent(const Transaction& transaction) const {
 }
 
 const etcd::TxnRequest& TransactionBatch::prepare_request(Revision watch_revision,
-                                                          const std::string& cluster_record) {
+                                                          const RollbackFence& fence) {
   request_.clear_compare();
   add_comparison(request_, slot_key_, etcd::Compare::LESS, watch_revision + 1);
-  if (!cluster_record.empty()) {
-    etcd::Compare& comparison = *request_.add_compare();
-    comparison.set_key(std::string(cluster_record_key));
-    comparison.set_target(etcd::Compare::VALUE);
-    comparison.set_value(cluster_record);
-  }
+  fence.require_history(request_);
   return request_;
 }
 

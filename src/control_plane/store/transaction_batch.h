@@ -3,10 +3,15 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "control_plane/store/rollback_fence.h"
 #include "control_plane/store/store.h"
 #include "proto/etcd.pb.h"
 
 namespace ipsecgw {
+
+void add_comparison(proto::etcd::TxnRequest& request, const std::string& key,
+                    proto::etcd::Compare::Result result, Revision mod_revision);
+void add_put(proto::etcd::TxnRequest& request, const std::string& key, const std::string& value);
 
 // The request writes batch_id to slot_key, on the condition that nobody has written slot_key since
 // a revision that the client has seen. Therefore:
@@ -21,12 +26,14 @@ class TransactionBatch {
   // evaluates all conditions of a request before any write, so they must not name another's writes.
   [[nodiscard]] bool add_transaction(const Transaction& transaction);
   [[nodiscard]] bool is_full() const;
+  // Lets a full store apply the request. etcd refuses only one with a put outside a nested
+  // transaction.
+  void exempt_from_quota();
 
   // The caller has seen every update up to watch_revision, and find_outcomes() found none in them.
-  // It also requires the cluster record to have the value cluster_record, unless that is empty, so
-  // it is never applied to a store that was restored or replaced.
-  [[nodiscard]] const proto::etcd::TxnRequest& prepare_request(
-      Revision watch_revision, const std::string& cluster_record = {});
+  // The request also requires the history that fence has recorded.
+  [[nodiscard]] const proto::etcd::TxnRequest& prepare_request(Revision watch_revision,
+                                                               const RollbackFence& fence = {});
 
   // Returns one outcome per transaction, in order, if update settles this batch.
   [[nodiscard]] std::optional<std::vector<CommitOutcome>> find_outcomes(const StoreUpdate& update,

@@ -1,23 +1,30 @@
 #pragma once
 
-#include "control_plane/store/cluster_state.h"
-#include "shared/common/proto_conversion.h"
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "proto/configuration.pb.h"
+#include "shared/common/address.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw {
 
-// Returns the remote prefixes of the network's site-to-site tunnels, or none without transit.
-[[nodiscard]] inline std::vector<IpPrefix> list_transit_prefixes(
-    const ClusterState& state, const proto::NetworkRecord& network) {
-  if (!network.allows_transit()) return {};
-  std::set<IpPrefix> prefixes;
-  const auto& indexes = state.get_tunnels_by_name();
-  for (auto entry = indexes.lower_bound({network.tenant(), ""});
-       entry != indexes.end() && entry->first.tenant == network.tenant(); ++entry) {
-    const proto::TunnelRecord& tunnel = *state.tunnels.find_record(entry->second);
-    if (tunnel.vni() != network.vni() || tunnel.has_remote_session()) continue;
-    for (const auto& prefix : tunnel.remote_prefixes()) prefixes.insert(to_ip_prefix(prefix));
-  }
-  return {prefixes.begin(), prefixes.end()};
-}
+// The remote prefixes of each network's site-to-site tunnels.
+class TransitPrefixes {
+ public:
+  // Each ignores a session, and a tunnel that is marked deleted.
+  void add_tunnel(const proto::TunnelRecord& tunnel);
+  void remove_tunnel(const proto::TunnelRecord& tunnel);
+
+  // Has a prefix once for each of its tunnels.
+  [[nodiscard]] const absl::btree_multiset<IpPrefix>& get_office_prefixes(Vni vni) const;
+  // The same, but empty if network allows no transit.
+  [[nodiscard]] const absl::btree_multiset<IpPrefix>& get_prefixes(
+      const proto::NetworkRecord& network) const;
+
+ private:
+  std::map<Vni, absl::btree_multiset<IpPrefix>> prefixes_;
+};
 
 }  // namespace ipsecgw

@@ -1,5 +1,7 @@
 #include "control_plane/store/usage_records.h"
 
+#include <algorithm>
+
 #include "control_plane/store/traffic_records.h"
 
 namespace ipsecgw {
@@ -22,6 +24,13 @@ proto::UsageCounters to_usage_counters(const proto::TunnelTraffic& traffic) {
 
 void add_counters(proto::UsageCounters& sum, const proto::UsageCounters& addend) {
   combine_counters(sum, addend, std::plus());
+}
+
+void subtract_common_counts(proto::UsageCounters& left, proto::UsageCounters& right) {
+  proto::UsageCounters common = left;
+  combine_counters(common, right, std::ranges::min);
+  combine_counters(left, common, std::minus());
+  combine_counters(right, common, std::minus());
 }
 
 bool has_packets(const proto::UsageCounters& counters) {
@@ -50,6 +59,8 @@ proto::UsageRow make_usage_row(const proto::UsageAccount& account,
                    });
   return row;
 }
+
+QualifiedName get_row_name(const proto::UsageRow& row) { return {row.tenant(), row.name()}; }
 
 void append_usage_row(proto::UsageRecord& record, const proto::UsageRow& row) {
   row.AppendToString(record.mutable_rows());

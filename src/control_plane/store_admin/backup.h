@@ -2,7 +2,7 @@
 // using them again would repeat sequence numbers. Each endpoint is that of a member with a quorum.
 #pragma once
 
-#include "control_plane/store_admin/restored_credentials.h"
+#include "control_plane/store_admin/restore_plan.h"
 #include "control_plane/store_admin/store_client.h"
 #include "proto/store_admin.pb.h"
 
@@ -11,15 +11,11 @@ namespace ipsecgw {
 // Returns the configuration at one revision, with its secrets still encrypted.
 [[nodiscard]] Expected<proto::Backup> create_backup(StoreClient& client, const Endpoint& endpoint);
 
-// Returns what is to be restored of a backup, such as the result of apply_revocations().
-using BackupFilter =
-    std::function<Expected<proto::Backup>(const proto::Backup&, const StoredCredentials&)>;
-
-// Replaces the whole store with the filtered backup, under a new cluster generation. If it is
-// interrupted, controllers wait until it is run again.
+// Replaces the store's configuration as plan_restore() decides, under a new cluster generation. If
+// it is interrupted, controllers wait until it is run again.
 [[nodiscard]] Expected<void> restore_backup(StoreClient& client, const Endpoint& endpoint,
                                             const proto::Backup& backup,
-                                            const BackupFilter& filter_backup);
+                                            const RestoreOptions& options);
 
 [[nodiscard]] std::size_t count_records(const proto::Backup& backup, std::string_view table_name);
 

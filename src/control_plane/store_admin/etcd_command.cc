@@ -18,10 +18,15 @@ std::string format_initial_cluster(const StoreConfig& config) {
 
 std::string format_store_url(const Endpoint& endpoint) { return "https://" + endpoint.to_string(); }
 
+Expected<Endpoint> parse_store_url(std::string_view url) {
+  return Endpoint::parse(url.substr(url.rfind('/') + 1));
+}
+
 // --pre-vote: a member that was cut off does not depose the leader when it returns.
 // --election-timeout: a failover writes to the store, so an election counts toward its 3 s.
 // --strict-reconfig-check: it refuses a learner, which has no vote, while another member is down.
 // --auto-compaction-mode: every rekey and move adds revisions, and a full store refuses writes.
+// --max-wals: a log segment that no snapshot needs may hold secrets under a retired master key.
 std::vector<std::string> make_etcd_command(const StoreConfig& config,
                                            const std::vector<std::string>& overrides) {
   const std::string client_url = format_store_url(config.local_member.client_endpoint);
@@ -43,7 +48,8 @@ std::vector<std::string> make_etcd_command(const StoreConfig& config,
       "--auto-compaction-mode=periodic",
       fmt::format("--auto-compaction-retention={}s", config.history_retention / 1s),
       fmt::format("--quota-backend-bytes={}", config.quota_bytes),
-      "--snapshot-count=10000",
+      fmt::format("--snapshot-count={}", etcd_snapshot_entry_count),
+      "--max-wals=1",
       "--enable-grpc-gateway=false",
       "--logger=zap"};
   for (const std::string prefix : {"--", "--peer-"}) {

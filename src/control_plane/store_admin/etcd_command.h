@@ -4,7 +4,11 @@
 
 namespace ipsecgw {
 
+// etcd takes a snapshot whenever it has applied more entries than this since the last one.
+inline constexpr int etcd_snapshot_entry_count = 10'000;
+
 [[nodiscard]] std::string format_store_url(const Endpoint& endpoint);
+[[nodiscard]] Expected<Endpoint> parse_store_url(std::string_view url);
 
 // Returns the command that runs the local member with the settings that the gateway requires. An
 // option in overrides replaces the one of the same name.

@@ -6,7 +6,13 @@
 #include <thread>
 
 #include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/space_polling.h"
+#include "control_plane/store_admin/etcd_command.h"
+#include "control_plane/store_admin/log_erasure.h"
+#include "control_plane/store_admin/member_comparison.h"
+#include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/standby_server.h"
+#include "shared/common/log.h"
 
 namespace ipsecgw {
 namespace {
@@ -49,6 +55,56 @@ Expected<void> clear_space_alarms(StoreClient& client, const Endpoint& endpoint)
   return {};
 }
 
+// A member that joins serves only its peers, on its client endpoint.
+void report_learners(const etcd::MemberListResponse& list,
+                     std::vector<StoreMemberReport>& reports) {
+  for (StoreMemberReport& report : reports) {
+    for (const etcd::Member& member : list.members()) {
+      if (report.state == StoreMemberState::unreachable && member.is_learner() &&
+          member.peer_urls(0) == format_store_url(report.endpoint) &&
+          is_listening(report.endpoint)) {
+        report = {report.endpoint, member.name(), StoreMemberState::learner,
+                  "it copies and verifies the data"};
+      }
+    }
+  }
+}
+
+void append_unlisted_voters(StoreClient& client, const etcd::MemberListResponse& list,
+                            std::vector<StoreMemberReport>& reports) {
+  for (const etcd::Member& member : list.members()) {
+    if (member.is_learner() || member.client_urls().empty()) continue;
+    const Expected<Endpoint> endpoint = parse_store_url(member.client_urls(0));
+    if (!endpoint || std::ranges::any_of(reports, [&](const StoreMemberReport& report) {
+          return report.endpoint == *endpoint || report.name == member.name();
+        })) {
+      continue;
+    }
+    StoreMemberReport& report = reports.emplace_back(inspect_store_member(client, *endpoint));
+    report.name = member.name();
+    report.problem = fmt::format(
+        "it counts toward the quorum, but store_endpoints omits it; distribute the inventory, or "
+        "stop it and run `ipsecgw store remove-member {}`",
+        member.name());
+  }
+}
+
+void report_corrupt_members(StoreClient& client, std::vector<StoreMemberReport>& reports) {
+  std::vector<Endpoint> endpoints;
+  for (const StoreMemberReport& report : reports) {
+    if (report.is_in_quorum()) endpoints.push_back(report.endpoint);
+  }
+  const Expected<MemberComparison> comparison = compare_members(client, endpoints);
+  for (StoreMemberReport& report : reports) {
+    if (comparison && std::ranges::count(comparison->corrupt_members, report.endpoint) > 0) {
+      report.problem = corrupt_member_message;
+    } else if (!comparison && comparison.error().code == ErrorCode::failed_precondition &&
+               report.is_in_quorum()) {
+      report.problem = comparison.error().message;
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view get_state_name(StoreMemberState state) {
@@ -74,10 +130,30 @@ StoreMemberReport inspect_store_member(StoreClient& client, const Endpoint& endp
   if (has_space_alarm(*status)) report.problem = store_full_message;
   if (status->is_learner()) {
     report.state = StoreMemberState::learner;
-  } else if (!client.check_quorum(endpoint)) {
+  } else if (const Expected<void> quorum = client.check_quorum(endpoint); !quorum) {
     report.state = StoreMemberState::no_quorum;
+    if (quorum.error().code == ErrorCode::failed_precondition) {
+      report.problem = quorum.error().message;
+    }
   }
   return report;
+}
+
+std::vector<StoreMemberReport> inspect_store(StoreClient& client,
+                                             const std::vector<Endpoint>& endpoints) {
+  std::vector<StoreMemberReport> reports;
+  reports.reserve(endpoints.size());
+  for (const Endpoint& endpoint : endpoints) {
+    reports.push_back(inspect_store_member(client, endpoint));
+  }
+  const auto first_member = std::ranges::find_if(reports, &StoreMemberReport::is_in_quorum);
+  if (first_member == reports.end()) return reports;
+  if (const auto list = client.call_method(first_member->endpoint, etcd_methods::list_members)) {
+    report_learners(*list, reports);
+    append_unlisted_voters(client, *list, reports);
+  }
+  report_corrupt_members(client, reports);
+  return reports;
 }
 
 Expected<void> recover_quorum(StoreClient& client, const std::vector<Endpoint>& endpoints,
@@ -101,31 +177,52 @@ Expected<void> recover_quorum(StoreClient& client, const std::vector<Endpoint>& 
 
 Expected<void> remove_store_member(StoreClient& client, const std::vector<Endpoint>& endpoints,
                                    const std::string& name) {
-  for (const Endpoint& endpoint : endpoints) {
-    if (inspect_store_member(client, endpoint).name != name) continue;
+  for (const StoreMemberReport& report : inspect_store(client, endpoints)) {
+    if (report.name != name || report.state == StoreMemberState::unreachable) continue;
     return make_error(ErrorCode::failed_precondition, "member '{}' is running; stop it first",
                       name);
   }
   ASSIGN_OR_RETURN(const Endpoint quorum_member, client.find_quorum_member(endpoints));
   ASSIGN_OR_RETURN(const auto list, client.call_method(quorum_member, etcd_methods::list_members));
-  const auto member = std::ranges::find(list.members(), name, &etcd::Member::name);
-  if (member == list.members().end()) {
+  if (std::ranges::count(list.members(), name, &etcd::Member::name) == 0) {
     return make_error(ErrorCode::not_found, "the store has no member '{}'", name);
   }
-  etcd::MemberRequest removal;
-  removal.set_id(member->id());
-  RETURN_IF_ERROR(client.call_method(quorum_member, etcd_methods::remove_member, removal));
+  for (const etcd::Member& member : list.members()) {  // It may have stopped while it joined.
+    if (member.name() != name) continue;
+    etcd::MemberRequest removal;
+    removal.set_id(member.id());
+    RETURN_IF_ERROR(client.call_method(quorum_member, etcd_methods::remove_member, removal));
+  }
   return {};
 }
 
 Expected<void> reclaim_store_space(StoreClient& client, const std::vector<Endpoint>& endpoints) {
   ASSIGN_OR_RETURN(const Endpoint quorum_member, client.find_quorum_member(endpoints));
-  RETURN_IF_ERROR(compact_history(client, quorum_member));
+  bool are_all_defragmented = true;
   for (const Endpoint& endpoint : endpoints) {
-    if (!client.check_quorum(endpoint)) continue;
+    if (!client.check_quorum(endpoint)) {
+      are_all_defragmented = false;
+      continue;
+    }
+    // Only the member that is asked waits until it has deleted the old revisions.
+    RETURN_IF_ERROR(compact_history(client, endpoint));
     RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::defragment));
   }
-  return clear_space_alarms(client, quorum_member);
+  RETURN_IF_ERROR(clear_space_alarms(client, quorum_member));
+  // Controllers refuse creations until they have read every member's new size.
+  std::this_thread::sleep_for((std::ssize(endpoints) + 1) *
+                              (space_poll_interval + space_request_timeout));
+  ASSIGN_OR_RETURN(const bool needs_erasure, has_retired_master_key(client, quorum_member));
+  if (!needs_erasure) return {};
+  log_info("erasing the ciphertexts of old master keys from the logs, which takes about a minute");
+  const Expected<void> erasure = are_all_defragmented
+                                     ? erase_raft_logs(client, endpoints)
+                                     : make_error(ErrorCode::unavailable, "a member has no quorum");
+  if (erasure) return {};
+  return make_error(ErrorCode::unavailable,
+                    "the space is reclaimed, but ciphertexts of old master keys may remain; repair "
+                    "again when every member runs: {}",
+                    erasure.error().message);
 }
 
 }  // namespace ipsecgw

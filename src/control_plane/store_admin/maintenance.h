@@ -24,6 +24,10 @@ struct StoreMemberReport {
 
 [[nodiscard]] StoreMemberReport inspect_store_member(StoreClient& client, const Endpoint& endpoint);
 
+// Also reports each member whose data is corrupt, and appends etcd's voters that endpoints omits.
+[[nodiscard]] std::vector<StoreMemberReport> inspect_store(StoreClient& client,
+                                                           const std::vector<Endpoint>& endpoints);
+
 // Lets the members in standby start without lost_members, and returns when they have a quorum.
 [[nodiscard]] Expected<void> recover_quorum(StoreClient& client,
                                             const std::vector<Endpoint>& endpoints,
@@ -35,7 +39,8 @@ struct StoreMemberReport {
                                                  const std::string& name);
 
 // Discards old revisions, shrinks the database of each running member in turn, and clears the alarm
-// with which a full store refuses writes.
+// with which a full store refuses writes. After a rotation of the master key, it then erases the
+// Raft logs, which needs every member.
 [[nodiscard]] Expected<void> reclaim_store_space(StoreClient& client,
                                                  const std::vector<Endpoint>& endpoints);
 

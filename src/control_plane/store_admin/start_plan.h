@@ -1,14 +1,15 @@
 // How a store member starts when the other members have no quorum from which it could copy.
 //
 // A disk cannot show that it is old, and Raft lets an old disk elect a leader that lacks
-// acknowledged writes. So the members first compare their logs, and only a bare majority starts,
-// with the newest log in it. A leader then needs the vote of each, so it has that log.
+// acknowledged writes. So the members first compare their logs, and only a bare majority of the
+// newest log's voters starts, with that log in it. A leader then needs the vote of each, so it has
+// that log. Logs of different etcd clusters are never compared.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "control_plane/store_admin/log_position.h"
+#include "proto/store_admin.pb.h"
 
 namespace ipsecgw {
 
@@ -22,16 +23,21 @@ enum class MemberPresence {
 struct MemberObservation {
   std::string name;
   MemberPresence presence = MemberPresence::absent;
+  // Of a running member, only cluster_id is known. Of release 0.3.0 in standby, only the log's end.
+  proto::StoreDisk disk;
   // These are known in standby only.
-  LogPosition log_position;
   bool is_bootstrapping = false;
   bool is_disk_full = false;
+  bool is_rebuilding = false;
+  std::uint64_t proposed_token = 0;
+  std::uint64_t bootstrap_token = 0;
 };
 
 enum class StartAction {
   wait,
   wait_for_operator,
   announce_bootstrap,  // Wait with is_bootstrapping set. Every other action clears it.
+  announce_damage,     // Wait with disk.is_suspect set, which lasts until the disk is read again.
   start,               // Run etcd on the disk as it is.
   start_alone,         // Discard every SA, and run etcd as a cluster of one that the others join.
 };
@@ -39,7 +45,14 @@ enum class StartAction {
 struct StartPlan {
   StartAction action = StartAction::wait;
   std::string wait_reason;
+  // With announce_bootstrap, the token from which etcd derives the new cluster's ID.
+  std::uint64_t bootstrap_token = 0;
+  // With start_alone, the clusters that the new one replaces.
+  proto::FormerClusters former_clusters;
 };
+
+// Whether etcd can start on disk, and is a voter by the log on it.
+[[nodiscard]] bool can_vote(const proto::StoreDisk& disk);
 
 // local is in standby.
 [[nodiscard]] StartPlan plan_start(const MemberObservation& local,

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control_plane/store_admin/raft_log.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -16,9 +18,24 @@ const MemberObservation empty_member{.presence = MemberPresence::standby};
 const MemberObservation bootstrapping_member{.presence = MemberPresence::standby,
                                              .is_bootstrapping = true};
 
+// It reports no more than release 0.3.0 does.
 MemberObservation make_member(LogPosition position, bool is_disk_full = false) {
-  return {
-      .presence = MemberPresence::standby, .log_position = position, .is_disk_full = is_disk_full};
+  MemberObservation member{.presence = MemberPresence::standby, .is_disk_full = is_disk_full};
+  member.disk.set_log_term(position.term);
+  member.disk.set_log_index(position.index);
+  return member;
+}
+
+MemberObservation make_voter(std::uint64_t member_id, LogPosition position,
+                             const std::vector<std::uint64_t>& voters = {1, 2, 3},
+                             std::uint64_t cluster_id = 100) {
+  MemberObservation member = make_member(position);
+  member.disk.set_cluster_id(cluster_id);
+  member.disk.set_member_id(member_id);
+  member.disk.set_commit_index(position.index);
+  member.disk.mutable_committed_voters()->Add(voters.begin(), voters.end());
+  *member.disk.mutable_latest_voters() = member.disk.committed_voters();
+  return member;
 }
 
 // Returns the action of each member that is in standby.
@@ -59,6 +76,8 @@ TEST(StartPlanTest, EmptyMajorityNeverOutvotesSurvivor) {
               ElementsAre(StartAction::wait, StartAction::wait));
   EXPECT_THAT(plan_actions({empty_member, empty_member, make_member({2, 10})}),
               ElementsAre(wait_for_operator, wait_for_operator, wait_for_operator));
+  EXPECT_THAT(plan_actions({empty_member, empty_member, running_member}),
+              ElementsAre(wait_for_operator, wait_for_operator));
   EXPECT_THAT(plan_actions({lost_member, lost_member, make_member({2, 10})}),
               ElementsAre(start_alone));
 }
@@ -81,6 +100,67 @@ TEST(StartPlanTest, SkipsFullDiskUnlessItAloneHasNewestLog) {
               ElementsAre(StartAction::wait, start, start));
   EXPECT_THAT(plan_actions({full_member, make_member({2, 9}), make_member({2, 9})}),
               ElementsAre(wait_for_operator, wait_for_operator, wait_for_operator));
+}
+
+TEST(StartPlanTest, RepairedStoreOutranksNewerLogsOfClusterThatItReplaced) {
+  MemberObservation repaired_member = make_voter(7, {2, 5}, {7}, /*cluster_id=*/200);
+  Members members{make_voter(1, {9, 90}), make_voter(2, {9, 90}), repaired_member};
+  EXPECT_THAT(plan_actions(members), testing::Each(wait_for_operator));
+  members[2].disk.mutable_former_clusters()->add_cluster_ids(100);
+  EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, StartAction::wait, start));
+}
+
+TEST(StartPlanTest, OperatorChoosesBetweenUnrelatedClusters) {
+  Members members{make_voter(1, {9, 90}, {1, 2, 3}, /*cluster_id=*/200), make_voter(2, {2, 5}),
+                  make_voter(3, {2, 5})};
+  EXPECT_THAT(plan_actions(members), testing::Each(wait_for_operator));
+  members[0].presence = MemberPresence::lost;
+  EXPECT_THAT(plan_actions(members), ElementsAre(start, start));
+}
+
+TEST(StartPlanTest, ForcedLogOfInterruptedRepairDoesNotStart) {
+  MemberObservation forced_member = make_voter(1, {3, 12}, {1});
+  forced_member.disk.set_is_forced(true);
+  EXPECT_THAT(plan_actions({forced_member, make_voter(2, {2, 11}), make_voter(3, {2, 11})}),
+              ElementsAre(StartAction::wait, start, start));
+  EXPECT_THAT(plan_actions({forced_member, lost_member, lost_member}), ElementsAre(start_alone));
+}
+
+TEST(StartPlanTest, DamagedDiskStartsOnlyIfMajorityNeedsItsRecords) {
+  Members members{make_voter(1, {2, 10}), make_voter(2, {2, 10}), make_voter(3, {2, 10})};
+  members[0].disk.set_damaged_record_count(1);
+  EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, start, start));
+  EXPECT_THAT(plan_actions({members[0], members[1], lost_member}), ElementsAre(start, start));
+  members[0].disk.set_damage("truncated");
+  EXPECT_THAT(plan_actions({members[0], members[1], lost_member}),
+              testing::Each(wait_for_operator));
+}
+
+TEST(StartPlanTest, OutvotedDiskAnnouncesThatBeforeOthersStart) {
+  Members members{make_voter(1, {2, 10}), make_voter(2, {2, 10}), make_voter(3, {2, 10})};
+  for (MemberObservation& member : members) {
+    (*member.disk.mutable_state_hashes())[8] = member.disk.member_id() == 1 ? 5 : 6;
+  }
+  EXPECT_THAT(plan_actions(members),
+              ElementsAre(announce_damage, StartAction::wait, StartAction::wait));
+  members[0].disk.set_is_suspect(true);
+  EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, start, start));
+  members[1] = running_member;
+  EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, start));
+}
+
+TEST(StartPlanTest, QuorumComesFromLogAndNotFromConfiguration) {
+  EXPECT_THAT(plan_actions({make_voter(1, {2, 10}, {1, 2, 3, 4}), running_member, running_member}),
+              ElementsAre(start));
+  EXPECT_THAT(plan_actions({make_voter(1, {2, 10}), make_voter(2, {2, 10}), make_voter(3, {2, 10}),
+                            empty_member}),
+              ElementsAre(start, start, StartAction::wait, StartAction::wait));
+}
+
+TEST(StartPlanTest, DiskOfReplacedMemberIdHasNoVote) {
+  EXPECT_THAT(plan_actions({make_voter(1, {2, 20}, {1, 3, 4}), make_voter(2, {2, 15}),
+                            make_voter(3, {2, 10})}),
+              ElementsAre(start, StartAction::wait, start));
 }
 
 }  // namespace

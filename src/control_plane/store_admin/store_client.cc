@@ -14,11 +14,23 @@ constexpr Duration quorum_timeout = 1s;
 
 }  // namespace
 
+void StoreClient::exclude_former_clusters(const std::vector<Endpoint>& endpoints) {
+  for (const Endpoint& endpoint : endpoints) {
+    proto::etcd::RangeResponse response;
+    if (exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout,
+                          FormerClusterSet::make_request(), response)) {
+      former_clusters_.record_response(response);
+    }
+  }
+}
+
 Expected<void> StoreClient::check_quorum(const Endpoint& endpoint) {
   proto::etcd::RangeRequest request;
   request.set_key(std::string(cluster_record_key));
   proto::etcd::RangeResponse response;
-  return exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout, request, response);
+  RETURN_IF_ERROR(
+      exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout, request, response));
+  return former_clusters_.check_header(response.header());
 }
 
 Expected<Endpoint> StoreClient::find_quorum_member(const std::vector<Endpoint>& endpoints) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "control_plane/store/former_clusters.h"
 #include "proto/etcd.pb.h"
 #include "shared/common/address.h"
 #include "shared/common/time.h"
@@ -40,6 +41,11 @@ inline constexpr StoreMethod<MemberRequest, Empty> remove_member{
     "/etcdserverpb.Cluster/MemberRemove", 2s};
 inline constexpr StoreMethod<MemberRequest, Empty> promote_member{
     "/etcdserverpb.Cluster/MemberPromote", 2s};
+inline constexpr StoreMethod<MemberRequest, Empty> update_member{
+    "/etcdserverpb.Cluster/MemberUpdate", 2s};
+inline constexpr StoreMethod<MemberRequest, Empty> move_leader{
+    "/etcdserverpb.Maintenance/MoveLeader", 2s};
+inline constexpr StoreMethod<HashRequest, HashResponse> hash{"/etcdserverpb.Maintenance/HashKV"};
 
 }  // namespace etcd_methods
 
@@ -56,6 +62,8 @@ class StoreClient {
     return response;
   }
 
+  // From now on, check_quorum() fails for each cluster that one of endpoints names as former.
+  void exclude_former_clusters(const std::vector<Endpoint>& endpoints);
   // Succeeds if the member answers a linearizable read: it votes, has a quorum and has caught up.
   [[nodiscard]] Expected<void> check_quorum(const Endpoint& endpoint);
   // Returns the first of endpoints that passes check_quorum().
@@ -67,6 +75,7 @@ class StoreClient {
                                    google::protobuf::Message& response);
 
   TlsCredentials tls_;
+  FormerClusterSet former_clusters_;
   std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
 };
 

@@ -1,93 +1,105 @@
 #include "control_plane/store_admin/store_process.h"
 
-#include <boost/asio/ip/tcp.hpp>
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <thread>
 
+#include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/learner_join.h"
+#include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/standby_server.h"
 #include "control_plane/store_admin/start_plan.h"
 #include "control_plane/store_admin/store_rebuild.h"
 #include "shared/common/file.h"
+#include "shared/common/file_descriptor.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
+#include "shared/common/random.h"
 
 namespace ipsecgw {
 namespace {
 
 constexpr Duration min_poll_interval = 20ms;
 constexpr Duration max_poll_interval = 500ms;
-constexpr Duration connect_timeout = 500ms;
-// etcd preallocates two log segments of 64 MB. The rest is for the database to grow.
-constexpr std::uintmax_t min_free_megabytes = 192;
-
-// An etcd without a quorum may not answer clients yet, but it always accepts its peers.
-bool is_listening(const Endpoint& endpoint) {
-  boost::asio::ip::tcp::iostream stream;
-  stream.expires_after(connect_timeout);
-  stream.connect(endpoint.address.to_string(), std::to_string(endpoint.port));
-  return stream.good();
-}
 
 MemberObservation to_observation(const std::string& name, const proto::StandbyStatus& status) {
-  return {name, MemberPresence::standby, LogPosition{status.log_term(), status.log_index()},
-          status.is_bootstrapping(), status.is_disk_full()};
+  MemberObservation member{.name = name,
+                           .presence = MemberPresence::standby,
+                           .disk = status.disk(),
+                           .is_bootstrapping = status.is_bootstrapping(),
+                           .is_disk_full = status.is_disk_full(),
+                           .is_rebuilding = status.is_rebuilding(),
+                           .proposed_token = status.proposed_token(),
+                           .bootstrap_token = status.bootstrap_token()};
+  if (!status.has_disk()) {
+    member.disk.set_log_term(status.log_term());
+    member.disk.set_log_index(status.log_index());
+  }
+  return member;
 }
 
 class StoreStarter {
  public:
   explicit StoreStarter(const StoreConfig& config)
-      : config_(config), client_(config.tls.credentials) {
+      : config_(config), directory_(config.data_directory), client_(config.tls.credentials) {
     status_.set_name(config.local_member.name);
     status_.set_wait_reason("it is starting");
+    status_.set_proposed_token(SecureRandom().generate_integer<std::uint64_t>() | 1U);
   }
 
-  // Returns when etcd may run on the data directory.
-  Expected<void> prepare_data_directory() {
-    RETURN_IF_ERROR(inspect_disk());
-    ASSIGN_OR_RETURN(server_, StandbyServer::start(config_, status_));
+  // Returns etcd's further options, when it may run on the data directory.
+  Expected<std::vector<std::string>> prepare_data_directory() {
+    RETURN_IF_ERROR(enter_standby());
     for (Duration interval = min_poll_interval;; interval += interval / 16) {
       ASSIGN_OR_RETURN(const bool is_prepared, attempt_start());
-      if (is_prepared) return {};
+      if (is_prepared) break;
       interval = std::min(interval, max_poll_interval);
       std::this_thread::sleep_for(interval);
     }
+    RETURN_IF_ERROR(directory_.set_unfinished_join(false));
+    if (status_.bootstrap_token() == 0) return {};
+    return std::vector{fmt::format("--initial-cluster-token={}", status_.bootstrap_token())};
   }
 
  private:
-  Expected<void> inspect_disk() {
-    ASSIGN_OR_RETURN(const LogPosition position, has_unfinished_join(config_)
-                                                     ? LogPosition{}
-                                                     : read_log_position(config_.data_directory));
-    log_info("the Raft log ends at term {}, index {}", position.term, position.index);
-    status_.set_log_term(position.term);
-    status_.set_log_index(position.index);
-    status_.set_is_disk_full(!check_free_space());
+  Expected<void> enter_standby() {
+    RETURN_IF_ERROR(directory_.resolve_staged_copies());
+    const proto::StoreDisk& disk = *status_.mutable_disk() = directory_.inspect_disk();
+    log_info("the Raft log ends at term {}, index {}, in etcd cluster {:x}", disk.log_term(),
+             disk.log_index(), disk.cluster_id());
+    if (!disk.damage().empty()) log_warning("the disk cannot vote: {}", disk.damage());
+    if (disk.is_suspect()) log_warning("the database is inconsistent, so other disks start first");
+    if (disk.damaged_record_count() > 0) {
+      log_warning("{} records on the disk have an invalid checksum", disk.damaged_record_count());
+    }
+    status_.set_log_term(can_vote(disk) ? disk.log_term() : 0);
+    status_.set_log_index(can_vote(disk) ? disk.log_index() : 0);
+    status_.set_is_disk_full(!directory_.check_free_space());
+    ASSIGN_OR_RETURN(server_, StandbyServer::start(config_, status_));
     return {};
   }
 
-  [[nodiscard]] Expected<void> check_free_space() const {
-    std::error_code error;
-    const auto megabytes =
-        std::filesystem::space(config_.data_directory, error).available / 1'000'000;
-    if (megabytes >= min_free_megabytes) return {};
-    return make_error(ErrorCode::resource_exhausted,
-                      "its disk is full: {} has {} MB free, and etcd needs {} MB",
-                      config_.data_directory.string(), megabytes, min_free_megabytes);
-  }
-
   Expected<bool> attempt_start() {
-    const Expected<void> space = check_free_space();
+    const Expected<void> space = directory_.check_free_space();
     status_.set_is_disk_full(!space);
     if (!space) return apply_plan({StartAction::wait_for_operator, space.error().message});
 
     std::vector<MemberObservation> others;
     std::vector<Endpoint> running_endpoints;
+    std::set<std::uint64_t> running_cluster_ids;
     for (const StoreMember& member : config_.other_members) {
-      if (others.emplace_back(observe_member(member)).presence == MemberPresence::running) {
-        running_endpoints.push_back(member.client_endpoint);
-      }
+      const MemberObservation& observation = others.emplace_back(observe_member(member));
+      if (observation.presence != MemberPresence::running) continue;
+      running_cluster_ids.insert(observation.disk.cluster_id());
+      // Its own cluster comes first, if two unrelated ones have a quorum.
+      const bool has_same_cluster = observation.disk.cluster_id() == status_.disk().cluster_id();
+      running_endpoints.insert(
+          has_same_cluster ? running_endpoints.begin() : running_endpoints.end(),
+          member.client_endpoint);
     }
+    if (running_cluster_ids.size() > 1) client_.exclude_former_clusters(running_endpoints);
     if (!status_.is_bootstrapping()) {
       if (const auto member = client_.find_quorum_member(running_endpoints)) {
         return join_quorum(*member);
@@ -105,38 +117,72 @@ class StoreStarter {
   }
 
   MemberObservation observe_member(const StoreMember& member) {
-    if (is_listening(member.peer_endpoint)) return {member.name, MemberPresence::running};
+    MemberObservation observation{member.name};
+    if (const auto cluster_id = fetch_cluster_id(member.peer_endpoint, config_.tls.credentials)) {
+      observation.presence = MemberPresence::running;
+      observation.disk.set_cluster_id(*cluster_id);
+      return observation;
+    }
     const auto status = client_.call_method(member.client_endpoint, standby_method);
-    return status ? to_observation(member.name, *status) : MemberObservation{member.name};
+    return status ? to_observation(member.name, *status) : observation;
   }
 
   Expected<bool> apply_plan(const StartPlan& plan) {
-    if (plan.action == StartAction::start_alone) RETURN_IF_ERROR(rebuild_store(config_, client_));
-    if (plan.action == StartAction::start || plan.action == StartAction::start_alone) return true;
+    if (plan.action == StartAction::start) return true;
+    if (plan.action == StartAction::start_alone) return start_alone(plan.former_clusters);
+    if (plan.action == StartAction::announce_damage) status_.mutable_disk()->set_is_suspect(true);
     publish_status(plan);
     return false;
   }
 
   void publish_status(const StartPlan& plan) {
     status_.set_is_bootstrapping(plan.action == StartAction::announce_bootstrap);
+    status_.set_bootstrap_token(plan.bootstrap_token);
+    status_.set_is_rebuilding(plan.action == StartAction::start_alone);
     if (plan.wait_reason != status_.wait_reason()) log_info("standby: {}", plan.wait_reason);
     status_.set_wait_reason(plan.wait_reason);
     status_.set_needs_operator(plan.action == StartAction::wait_for_operator);
     server_->set_status(status_);
   }
 
-  Expected<bool> join_quorum(const Endpoint& quorum_member) {
-    status_.clear_log_term();
-    status_.clear_log_index();
-    publish_status({StartAction::wait, "it joins as a learner"});
-    const Expected<void> result = join_as_learner(config_, client_, quorum_member);
+  Expected<bool> start_alone(const proto::FormerClusters& former_clusters) {
+    publish_status({StartAction::start_alone, "it rebuilds the store from its own data"});
+    Expected<void> result = stage_rebuilt_store(config_, client_, former_clusters);
+    // A member that returned just before the announcement may have started the former cluster.
+    for (const StoreMember& member : config_.other_members) {
+      if (result && fetch_cluster_id(member.peer_endpoint, config_.tls.credentials)) {
+        result = make_error(ErrorCode::aborted, "{} has started", member.name);
+      }
+    }
+    if (result) RETURN_IF_ERROR(directory_.commit_rebuild(former_clusters));
+    RETURN_IF_ERROR(directory_.resolve_staged_copies());
     if (result) return true;
-    RETURN_IF_ERROR(inspect_disk());
-    publish_status({StartAction::wait, "cannot join as a learner: " + result.error().message});
+    publish_status({StartAction::wait, "cannot rebuild the store: " + result.error().message});
+    return false;
+  }
+
+  Expected<bool> join_quorum(const Endpoint& quorum_member) {
+    const Expected<JoinSource> source =
+        prepare_join(config_, client_, status_.disk(), quorum_member);
+    if (!source) return report_join_failure(source.error());
+    publish_status({StartAction::wait, "it joins as a learner"});
+    server_.reset();
+    const Expected<void> result = join_as_learner(config_, client_, status_.disk(), *source);
+    if (result) return directory_.resolve_staged_copies().map([] { return true; });
+    RETURN_IF_ERROR(enter_standby());
+    return report_join_failure(result.error());
+  }
+
+  bool report_join_failure(const Error& error) {
+    const bool needs_operator =
+        error.code == ErrorCode::failed_precondition || error.code == ErrorCode::resource_exhausted;
+    publish_status({needs_operator ? StartAction::wait_for_operator : StartAction::wait,
+                    "cannot join as a learner: " + error.message});
     return false;
   }
 
   const StoreConfig& config_;
+  DataDirectory directory_;
   StoreClient client_;
   proto::StandbyStatus status_;
   std::unique_ptr<StandbyServer> server_;
@@ -147,9 +193,15 @@ class StoreStarter {
 Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
-  RETURN_IF_ERROR(StoreStarter(config).prepare_data_directory());
+  // A second process on this directory would delete the staged files of the first. etcd does not
+  // inherit the lock, but has its own.
+  const FileDescriptor lock(open(config.data_directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(lock.get_value(), LOCK_EX | LOCK_NB) != 0) {
+    return make_system_error("cannot lock " + config.data_directory.string());
+  }
+  ASSIGN_OR_RETURN(const auto options, StoreStarter(config).prepare_data_directory());
   log_info("starting etcd as voting member {}", config.local_member.name);
-  return execute_command(make_etcd_command(config));
+  return execute_command(make_etcd_command(config, options));
 }
 
 }  // namespace ipsecgw

@@ -1,12 +1,17 @@
 #include "control_plane/store_admin/store_rebuild.h"
 
-#include <fcntl.h>
-
+#include <algorithm>
 #include <thread>
 
-#include "control_plane/store_admin/backup.h"
+#include "control_plane/store/cluster_record.h"
+#include "control_plane/store/cluster_state.h"
+#include "control_plane/store/unknown_vnis.h"
+#include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
-#include "shared/common/file.h"
+#include "control_plane/store_admin/key_range.h"
+#include "control_plane/store_admin/peer_probe.h"
+#include "control_plane/store_admin/raft_log.h"
+#include "control_plane/store_admin/tunnel_order.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
 #include "shared/common/random.h"
@@ -14,55 +19,119 @@
 namespace ipsecgw {
 namespace {
 
-constexpr Duration poll_interval = 20ms;
+namespace etcd = proto::etcd;
 
-// Returns the result of operation, during which etcd serves clients on the peer endpoint. No
-// controller finds it there, and the other members see that this one is running.
+constexpr Duration poll_interval = 20ms;
+constexpr Duration start_timeout = 5min;
+constexpr int max_operation_count = 128;  // etcd's limit.
+constexpr std::size_t max_batch_size = 256'000;
+
+// Returns the result of operation, which takes the client endpoint of an etcd on the staging
+// directory. Neither controllers nor other members find it there.
 template <typename Operation>
-std::invoke_result_t<Operation> run_with_private_etcd(const StoreConfig& config,
-                                                      StoreClient& client,
-                                                      std::vector<std::string> overrides,
-                                                      Operation operation) {
-  const Endpoint& endpoint = config.local_member.peer_endpoint;
+std::invoke_result_t<Operation, Endpoint> run_with_private_etcd(const StoreConfig& config,
+                                                                StoreClient& client,
+                                                                std::vector<std::string> overrides,
+                                                                Operation operation) {
+  ASSIGN_OR_RETURN(const Endpoint endpoint, find_private_endpoint());
+  overrides.push_back("--data-dir=" +
+                      DataDirectory(config.data_directory).get_rebuild_path().string());
   overrides.emplace_back("--listen-peer-urls=https://127.0.0.1:0");
   overrides.push_back("--listen-client-urls=" + format_store_url(endpoint));
-  for (ChildProcess etcd(make_etcd_command(config, overrides)); etcd.is_running();) {
-    if (client.check_quorum(endpoint)) return operation();
-    std::this_thread::sleep_for(poll_interval);
+  const TimePoint deadline = Clock::now() + start_timeout;
+  for (ChildProcess etcd(make_etcd_command(config, overrides));
+       etcd.is_running() && Clock::now() < deadline; std::this_thread::sleep_for(poll_interval)) {
+    if (client.check_quorum(endpoint)) return operation(endpoint);
   }
-  return make_error(ErrorCode::internal, "etcd exited during a repair");
+  return make_error(ErrorCode::internal, "etcd did not start on the staged data");
+}
+
+// A store that is in the middle of a restore stays so.
+void start_new_generation(std::vector<etcd::KeyValue>& entries) {
+  for (const std::string_view table_name : generation_table_names) {
+    std::erase_if(entries, [prefix = get_table_prefix(table_name)](const etcd::KeyValue& entry) {
+      return entry.key().starts_with(prefix);
+    });
+  }
+  for (etcd::KeyValue& entry : entries) {
+    if (entry.key() != cluster_record_key) continue;
+    if (auto cluster = decode_cluster_record(entry.value())) {
+      SecureRandom random;
+      cluster->set_generation(generate_cluster_generation(random));
+      entry.set_value(encode_cluster_record(*cluster));
+    }
+  }
+}
+
+// This disk may lack the creation of a network that a lost node or front end still forwards.
+void reserve_unknown_vnis(std::vector<etcd::KeyValue>& entries) {
+  const auto record = encode_unknown_vnis_record();
+  std::erase_if(entries, [&](const etcd::KeyValue& entry) { return entry.key() == record.first; });
+  entries.emplace_back().set_key(record.first);
+  entries.back().set_value(record.second);
+}
+
+Expected<void> write_entries(StoreClient& client, const Endpoint& endpoint,
+                             const std::vector<etcd::KeyValue>& entries) {
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    etcd::TxnRequest request;
+    for (std::size_t size = 0;
+         entry != entries.end() && request.success_size() < max_operation_count &&
+         (size == 0 || size + entry->ByteSizeLong() < max_batch_size);
+         ++entry) {
+      add_put_operation(request, entry->key(), entry->value());
+      size += entry->ByteSizeLong();
+    }
+    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
+  }
+  return {};
+}
+
+Expected<void> write_entries_by_age(StoreClient& client, const Endpoint& endpoint,
+                                    std::vector<etcd::KeyValue> entries) {
+  TunnelRanker ranker;
+  std::map<std::size_t, std::vector<etcd::KeyValue>> entries_by_rank;
+  for (etcd::KeyValue& entry : entries) {
+    const std::size_t rank = ranker.assign_rank(entry.key(), entry.value());
+    entries_by_rank[rank].push_back(std::move(entry));
+  }
+  for (const auto& [rank, ranked_entries] : entries_by_rank) {
+    RETURN_IF_ERROR(write_entries(client, endpoint, ranked_entries));
+  }
+  return {};
 }
 
 }  // namespace
 
 // After --force-new-cluster, the database can hold writes that the log no longer does, and members
 // that replay the log would diverge. So that cluster is only read (journal/store-member-start.md).
-Expected<void> rebuild_store(const StoreConfig& config, StoreClient& client) {
+Expected<void> stage_rebuilt_store(const StoreConfig& config, StoreClient& client,
+                                   const proto::FormerClusters& former_clusters) {
   log_warning("continuing from this member's data alone, without any SA");
-  const Endpoint& endpoint = config.local_member.peer_endpoint;
-  ASSIGN_OR_RETURN(const proto::Backup backup,
-                   run_with_private_etcd(config, client, {"--force-new-cluster"},
-                                         [&] { return create_backup(client, endpoint); }));
-  const std::filesystem::path staging_directory = config.data_directory / "rebuild";
-  std::error_code error;
-  std::filesystem::remove_all(staging_directory, error);
-  if (error) return make_system_error("cannot delete " + staging_directory.string());
-  RETURN_IF_ERROR(run_with_private_etcd(
-      config, client,
-      {"--data-dir=" + staging_directory.string(),
-       fmt::format("--initial-cluster={}={}", config.local_member.name, format_store_url(endpoint)),
-       fmt::format("--initial-cluster-token={}", SecureRandom().generate_integer<std::uint64_t>())},
-      [&] {
-        return restore_backup(
-            client, endpoint, backup,
-            [](const auto& whole_backup, const auto& /*stored*/) { return whole_backup; });
+  const DataDirectory directory(config.data_directory);
+  RETURN_IF_ERROR(directory.copy_for_rebuild());
+  RETURN_IF_ERROR(commit_raft_log(directory.get_rebuild_path() / "member"));
+  ASSIGN_OR_RETURN(
+      std::vector<etcd::KeyValue> entries,
+      run_with_private_etcd(config, client, {"--force-new-cluster"}, [&](const Endpoint& endpoint) {
+        return read_key_range(client, endpoint, get_prefix_range(store_key_prefix));
       }));
-  const std::filesystem::path member_directory = config.data_directory / "member";
-  if (renameat2(AT_FDCWD, (staging_directory / "member").c_str(), AT_FDCWD,
-                member_directory.c_str(), RENAME_EXCHANGE) != 0) {
-    return make_system_error("cannot replace " + member_directory.string());
-  }
-  return rename_durably(member_directory, member_directory);  // Syncs the directory entry.
+  RETURN_IF_ERROR(directory.resolve_staged_copies());
+
+  start_new_generation(entries);
+  reserve_unknown_vnis(entries);
+  sort_tunnels_by_age(entries);
+  etcd::KeyValue& lineage = entries.emplace_back();
+  lineage.set_key(std::string(former_clusters_key));
+  lineage.set_value(former_clusters.SerializeAsString());
+  return run_with_private_etcd(
+      config, client,
+      {fmt::format("--initial-cluster={}={}", config.local_member.name,
+                   format_store_url(config.local_member.peer_endpoint)),
+       fmt::format("--initial-cluster-token={}", SecureRandom().generate_integer<std::uint64_t>())},
+      [&](const Endpoint& endpoint) {
+        return write_entries_by_age(client, endpoint, std::move(entries));
+      });
 }
 
 }  // namespace ipsecgw

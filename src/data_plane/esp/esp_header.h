@@ -34,14 +34,13 @@ inline constexpr Epoch max_epoch_offset = (Epoch{1} << (64 - iv_sequence_number_
   return (SequenceNumber{1} << (uses_esn ? iv_sequence_number_bits : 32)) - 1;
 }
 
-// Returns the gateway's IV. epoch_offset is the ownership epoch minus the SA's first epoch, so two
+// Returns the gateway's IV. prefix differs between the SA's epochs and workers, so two
 // owners of an SA would not share a nonce even if they shared a sequence number.
-[[nodiscard]] inline std::uint64_t make_iv(Epoch epoch_offset, SequenceNumber sequence_number) {
-  IPSECGW_CHECK(epoch_offset <= max_epoch_offset &&
-                    sequence_number <= get_max_sequence_number(/*uses_esn=*/true),
-                "epoch_offset={} or sequence_number={} overflows the IV", epoch_offset,
-                sequence_number);
-  return (epoch_offset << iv_sequence_number_bits) | sequence_number;
+[[nodiscard]] inline std::uint64_t make_iv(std::uint64_t prefix, SequenceNumber sequence_number) {
+  IPSECGW_CHECK(
+      prefix <= max_epoch_offset && sequence_number <= get_max_sequence_number(/*uses_esn=*/true),
+      "prefix={} or sequence_number={} overflows the IV", prefix, sequence_number);
+  return (prefix << iv_sequence_number_bits) | sequence_number;
 }
 
 }  // namespace ipsecgw::esp

@@ -8,7 +8,6 @@
 namespace ipsecgw {
 namespace {
 
-constexpr Duration edge_maintenance_interval = 200ms;
 // By then, other front ends have delivered later packets of the same flows.
 constexpr Duration stall_timeout = 2s;
 constexpr double drained_occupancy = 0.001;
@@ -96,6 +95,12 @@ void ForwarderThread::set_standby(bool is_standby) {
 void ForwarderThread::send_edge_probes(std::vector<EdgeProbe> probes) {
   thread_->post_task([this, probes = std::move(probes)] {
     forwarder_->get_packet_router().send_edge_probes(probes);
+  });
+}
+
+void ForwarderThread::release_edge_input() {
+  thread_->post_task([this] {
+    if (edge_) edge_->release_input();
   });
 }
 

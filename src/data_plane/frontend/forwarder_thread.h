@@ -18,6 +18,10 @@ class ForwarderThread {
     std::function<void(Expected<void>)> handle_edge_opened;
   };
 
+  static constexpr Duration edge_maintenance_interval = 200ms;
+  // From release_edge_input() until the queues are empty and a sibling receives raw ESP.
+  static constexpr Duration input_handover_time = 2 * edge_maintenance_interval;
+
   // loop must outlive the result. cpu_share is the share of a core that the thread may use.
   [[nodiscard]] static Expected<std::unique_ptr<ForwarderThread>> start(
       EventLoop& loop, const FrontendConfig& config, const IncarnationId& incarnation,
@@ -27,6 +31,8 @@ class ForwarderThread {
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
   void set_standby(bool is_standby);
   void send_edge_probes(std::vector<EdgeProbe> probes);
+  // Leaves new datagrams to the other front ends of the machine, and still forwards queued ones.
+  void release_edge_input();
   // A withdrawn edge is closed, so the other front ends of the machine receive its traffic.
   void set_edge_withdrawn(bool is_withdrawn);
   [[nodiscard]] const Endpoint& get_link_endpoint() const {

@@ -59,14 +59,15 @@ EdgeConfig read_edge_config(FieldReader& reader) {
   EdgeConfig edge{.ike_endpoint = read_edge_endpoint(reader, "ike_endpoint"),
                   .nat_t_endpoint = read_edge_endpoint(reader, "nat_t_endpoint"),
                   .vxlan_endpoint = read_edge_endpoint(reader, "vxlan_endpoint"),
-                  .uses_vxlan_gro = settings::vxlan_gro.read_value(reader),
                   .has_virtual_addresses =
                       reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
                   .accepts_raw_esp = settings::raw_esp.read_value(reader)};
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     edge.interface_names[index] = read_interface_names(reader, interface_field_names[index]);
+    edge.routers[index] = reader.read_optional_list(router_field_names[index], IpAddress::parse);
   }
   check_edge_field(reader);
+  std::ignore = settings::vxlan_gro.read_value(reader);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
   if (edge.nat_t_endpoint == edge.ike_endpoint) {
     reader.reject_field("nat_t_endpoint", "must differ from ike_endpoint");

@@ -12,17 +12,13 @@ namespace ipsecgw {
 
 inline constexpr PerEdgeSide<std::string_view> interface_field_names{"peer_interfaces",
                                                                      "tenant_interfaces"};
+inline constexpr PerEdgeSide<std::string_view> router_field_names{"peer_routers", "tenant_routers"};
 
 // The front ends of one group have the same endpoints.
 struct EdgeConfig {
   Endpoint ike_endpoint;
   Endpoint nat_t_endpoint;
   Endpoint vxlan_endpoint;
-  // vxlan_gro: receives a tenant's bulk traffic with less CPU. It is off because the kernel reports
-  // a tenant's own UDP aggregate in the same way, so part of its payload would be read as a VXLAN
-  // header. Turn it on if every VTEP is behind a physical network card. See
-  // journal/kernel-vxlan-offloads.md.
-  bool uses_vxlan_gro = false;
   // virtual_addresses: lets the front end start and send while another machine holds the addresses.
   // It is off because it needs CAP_NET_RAW and hides a mistyped address. Turn it on with
   // keepalived. See journal/front-end-loss.md.
@@ -31,6 +27,9 @@ struct EdgeConfig {
   bool accepts_raw_esp = false;
   // Where each side's packets arrive. If empty, on the interface that has the side's address.
   PerEdgeSide<std::vector<std::string>> interface_names;
+  // Each is on a link of the machine. Nodes avoid the front end while a side reaches none of its
+  // own.
+  PerEdgeSide<std::vector<IpAddress>> routers;
 };
 
 struct FrontendConfig {

@@ -35,7 +35,6 @@ TEST(FrontendConfigTest, HasDefaults) {
 
   EXPECT_EQ(config.group, "default");
   EXPECT_EQ(config.mtu, 1500U);
-  EXPECT_FALSE(config.edge.uses_vxlan_gro);
   EXPECT_FALSE(config.edge.accepts_raw_esp);
   EXPECT_EQ(config.data_path, DataPath::relay);
 }

@@ -31,7 +31,13 @@ FrontendPolicy::Observation FrontendPolicy::make_observation(const ForwarderEven
                             counters.drops.get_count(DropReason::above_fair_share)};
 }
 
+bool FrontendPolicy::is_directive_expired() const {
+  return liveness_.get_silence(directive_time_) >= liveness_.get_timings().edge_directive_lifetime;
+}
+
 void FrontendPolicy::handle_directive(const proto::EdgeDirective& directive) {
+  // A restore of the store or a rollback of the release can lower the epoch of the real scheduler.
+  if (directive.scheduler_epoch() < directive_.scheduler_epoch() && !is_directive_expired()) return;
   if (directive.has_failed_link() && !directive_.has_failed_link()) {
     log_warning("probes fail on an outside link, so other machines take the traffic");
   }
@@ -43,9 +49,7 @@ FrontendPolicy::Decision FrontendPolicy::handle_observation(const Observation& o
                                                             TimePoint current_time) {
   liveness_.advance_time(current_time);
   // Only the scheduler knows whether another machine still carries the traffic.
-  if (liveness_.get_silence(directive_time_) >= liveness_.get_timings().edge_directive_lifetime) {
-    directive_.clear_has_failed_link();
-  }
+  if (is_directive_expired()) directive_.clear_has_failed_link();
   HealthChecks::Status status = observation.status;
   has_opened_edge_ |= status.is_edge_open;
   Decision decision{.is_ready = status.is_edge_open && status.reaches_most_nodes() &&
@@ -56,15 +60,15 @@ FrontendPolicy::Decision FrontendPolicy::handle_observation(const Observation& o
   decision.is_edge_withdrawn =
       observation.has_healthy_sibling && (!status.reaches_most_nodes() || awaits_table);
 
-  const bool is_yielding = observation.is_stopping || directive_.has_failed_link();
-  status.is_edge_open &= !is_yielding;
+  decision.is_yielding = observation.is_stopping || directive_.has_failed_link();
+  status.is_edge_open &= !decision.is_yielding;
   health_.set_status(status, current_time);
 
   // Output follows input, so that whatever moves the addresses moves both directions.
   ingress_.record_interval(std::ranges::any_of(observation.inputs, &EdgeInput::has_traffic),
                            observation.sent_count, current_time);
   decision.is_standby =
-      is_yielding || !decision.is_ready ||
+      decision.is_yielding || !decision.is_ready || observation.has_lost_routers ||
       (address_location_ == AddressLocation::one_machine && !observation.holds_virtual_addresses) ||
       (address_location_ == AddressLocation::load_balancer &&
        ingress_.has_lost_ingress(current_time));

@@ -23,6 +23,7 @@ class FrontendPolicy {
     bool is_stopping = false;
     bool has_healthy_sibling = false;  // On the same machine.
     bool holds_virtual_addresses = false;
+    bool has_lost_routers = false;  // Of one side.
     // Where each side receives probes from other machines.
     PerEdgeSide<std::optional<Endpoint>> probe_endpoints;
     PerEdgeSide<EdgeInput> inputs;  // Since the previous observation.
@@ -32,7 +33,8 @@ class FrontendPolicy {
   };
 
   struct Decision {
-    bool is_ready = false;  // It can take over the traffic of a sibling.
+    bool is_ready = false;     // It can take over the traffic of a sibling.
+    bool is_yielding = false;  // It leaves the traffic to other machines.
     bool is_edge_withdrawn = false;
     bool is_standby = false;  // Nodes are to send through other front ends.
     std::vector<EdgeProbe> probes;
@@ -55,6 +57,7 @@ class FrontendPolicy {
   [[nodiscard]] const HealthChecks& get_health_checks() const { return health_; }
 
  private:
+  [[nodiscard]] bool is_directive_expired() const;
   [[nodiscard]] proto::EdgeReport make_report(const Observation& observation, bool is_ready);
 
   const AddressLocation address_location_;

@@ -40,6 +40,21 @@ TEST_F(FrontendPolicyTest, YieldsForAFailedLinkUntilTheDirectiveExpires) {
   EXPECT_TRUE(policy_.get_health_checks().run_checks(time_).reaches_most_nodes);
 }
 
+TEST_F(FrontendPolicyTest, IgnoresADeposedSchedulerWhileItsSuccessorAnswers) {
+  proto::EdgeDirective directive;
+  directive.set_scheduler_epoch(2);
+  policy_.handle_directive(directive);
+  directive.set_scheduler_epoch(1);
+  directive.set_has_failed_link(true);
+
+  policy_.handle_directive(directive);
+  EXPECT_FALSE(observe_for(timings.heartbeat_interval).is_yielding);
+
+  observe_for(timings.edge_directive_lifetime);
+  policy_.handle_directive(directive);
+  EXPECT_TRUE(observe_for(timings.heartbeat_interval).is_yielding);
+}
+
 TEST_F(FrontendPolicyTest, WithdrawsItsEdgeOnlyForAHealthySiblingAndReturnsWithACurrentTable) {
   observation_.status.responsive_node_count = 1;
   EXPECT_FALSE(observe_for(1s).is_edge_withdrawn);

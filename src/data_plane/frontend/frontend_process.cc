@@ -1,8 +1,10 @@
 #include "data_plane/frontend/frontend_process.h"
 
+#include "data_plane/frontend/direct/steering_interfaces.h"
 #include "data_plane/frontend/forwarder_thread.h"
 #include "data_plane/frontend/frontend_calibration.h"
 #include "data_plane/frontend/frontend_policy.h"
+#include "data_plane/frontend/router_monitor.h"
 #include "data_plane/frontend/sibling_watchdog.h"
 #include "data_plane/frontend/standby_sockets.h"
 #include "data_plane/packet_io/routing/network_interface.h"
@@ -51,7 +53,7 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
 // Returns the interfaces toward nodes, peers and tenants. A name is empty if it is unknown.
 std::array<std::string, 3> list_interface_names(const FrontendConfig& config) {
   const auto select_name = [](const std::vector<std::string>& names, const IpAddress& address) {
-    return names.empty() ? find_interface_name(address).value_or("") : names.front();
+    return names.empty() ? find_default_interface(address).value_or("") : names.front();
   };
   const EdgeConfig& edge = config.edge;
   return {select_name({}, config.address),
@@ -102,7 +104,8 @@ class FrontendProcess {
   // Keeps forwarding while nodes select another egress, and while whatever holds the group's
   // addresses notices the failed health check. A second signal ends the wait.
   void hand_over_traffic() {
-    const bool has_sibling = watchdog_->has_healthy_sibling();
+    // A sibling that is starting may be healthy by the end of the wait.
+    const bool has_sibling = watchdog_->has_sibling();
     const bool has_movable_addresses =
         get_address_location(config_) != AddressLocation::every_machine;
     if (!has_sibling && !has_movable_addresses) return;
@@ -110,7 +113,11 @@ class FrontendProcess {
     is_stopping_ = true;
     const Duration delay = LivenessTimings(config_.member.failure_timeout).health_lifetime +
                            (has_movable_addresses ? address_handover_time : 0s);
-    loop_.post_delayed_task(delay, [this] { loop_.stop(); });
+    loop_.post_delayed_task(delay, [this] {
+      if (!watchdog_->has_healthy_sibling()) return loop_.stop();
+      forwarder_->release_edge_input();
+      loop_.post_delayed_task(ForwarderThread::input_handover_time, [this] { loop_.stop(); });
+    });
     loop_.run_until_signal();
     // The rest of the shutdown can take long enough for a sibling to take it for a hang.
     forwarder_->set_edge_withdrawn(true);
@@ -160,6 +167,10 @@ class FrontendProcess {
       standby_sockets_.emplace(
           incarnation, std::array{config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint});
     }
+    if (!std::ranges::all_of(config_.edge.routers, [](const auto& side) { return side.empty(); })) {
+      ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open([] {}));
+      router_monitor_.emplace(config_.edge.routers, std::move(next_hops));
+    }
     transport_->set_message_handler(std::bind_front(&FrontendProcess::handle_message, this));
     return {};
   }
@@ -183,16 +194,21 @@ class FrontendProcess {
   // A periodic status has passed through both threads, so it shows that neither hangs.
   void handle_status(const ForwarderEvents& events) {
     if (has_opened_edge_ && !is_stopping_) watchdog_->kill_hung_siblings(loop_.get_time());
+    if (is_stopping_) watchdog_->probe_siblings();
     auto observation =
         FrontendPolicy::make_observation(events, *control_, forwarder_->get_counters());
     observation.status.is_edge_open = forwarder_->is_edge_open();
     observation.is_stopping = is_stopping_;
     observation.has_healthy_sibling = watchdog_->has_healthy_sibling();
     observation.probe_endpoints = {config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint};
+    observation.has_lost_routers =
+        router_monitor_ && !router_monitor_->check_routers(loop_.get_time());
     if (standby_sockets_) standby_sockets_->update_observation(observation);
 
     FrontendPolicy::Decision decision = policy_->handle_observation(observation, loop_.get_time());
     watchdog_->answer_probes(decision.is_ready);
+    control_->set_ready(decision.is_ready && !decision.is_yielding &&
+                        !observation.has_lost_routers);
     forwarder_->set_edge_withdrawn(decision.is_edge_withdrawn);
     forwarder_->set_standby(decision.is_standby);
     if (standby_sockets_ && !observation.holds_virtual_addresses) {
@@ -238,6 +254,7 @@ class FrontendProcess {
   std::vector<Task> next_status_tasks_;
   std::optional<FrontendPolicy> policy_;
   std::optional<StandbySockets> standby_sockets_;
+  std::optional<RouterMonitor> router_monitor_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;
   std::unique_ptr<Transport> transport_;

@@ -13,8 +13,7 @@ inline constexpr Setting<bool> raw_esp{
 inline constexpr Setting<bool> vxlan_gro{
     .path = "vxlan_gro",
     .type = setting_types::boolean,
-    .description =
-        "Save CPU on bulk traffic. Safe only if every VTEP is behind a physical network card",
+    .description = "Has no effect. Files of release 0.3.0 may contain it",
     .default_value = false};
 
 inline constexpr Setting<bool> xdp_steering{

@@ -73,23 +73,29 @@ void SiblingWatchdog::answer_probes(bool is_healthy) {
 
 void SiblingWatchdog::kill_hung_siblings(TimePoint current_time) {
   liveness_.advance_time(current_time);
+  probe_siblings();
   std::erase_if(probes_, [this](const auto& entry) {
     const auto& [index, probe] = entry;
-    const std::optional<bool> is_healthy = read_answer(probe.connection);
-    if (!is_healthy.has_value() &&
-        liveness_.get_silence(probe.start_time) < liveness_.get_timings().watchdog_timeout) {
+    if (liveness_.get_silence(probe.start_time) < liveness_.get_timings().watchdog_timeout) {
       return false;
     }
     healthy_indexes_.erase(index);
-    if (is_healthy.has_value()) {
-      if (*is_healthy) healthy_indexes_.insert(index);
-      return true;
-    }
     if (const Expected<pid_t> pid = kill_listener(probe.connection)) {
       log_warning("killed the hung front end with pid={}", *pid);
     } else {
       log_warning("cannot kill a hung front end: {}", pid.error().to_string());
     }
+    return true;
+  });
+}
+
+void SiblingWatchdog::probe_siblings() {
+  std::erase_if(probes_, [this](const auto& entry) {
+    const auto& [index, probe] = entry;
+    const std::optional<bool> is_healthy = read_answer(probe.connection);
+    if (!is_healthy.has_value()) return false;
+    healthy_indexes_.erase(index);
+    if (*is_healthy) healthy_indexes_.insert(index);
     return true;
   });
   for (int index = 0; index < max_frontend_count; ++index) {

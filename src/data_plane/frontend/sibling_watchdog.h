@@ -29,7 +29,10 @@ class SiblingWatchdog {
   // Call each at least once per heartbeat_interval. Neither blocks.
   void answer_probes(bool is_healthy);
   void kill_hung_siblings(TimePoint current_time);
+  // The part of kill_hung_siblings() that updates has_healthy_sibling().
+  void probe_siblings();
 
+  [[nodiscard]] bool has_sibling() const { return !probes_.empty(); }
   [[nodiscard]] bool has_healthy_sibling() const { return !healthy_indexes_.empty(); }
   // The lowest index that no sibling had in open().
   [[nodiscard]] std::size_t get_index() const { return static_cast<std::size_t>(index_); }

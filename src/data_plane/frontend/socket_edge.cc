@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "data_plane/frontend/abstract_socket.h"
+#include "data_plane/packet_io/socket_address.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -10,7 +11,9 @@ namespace ipsecgw {
 Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
                                                        DropCounters& drops) {
   std::unique_ptr<SocketEdge> edge(new SocketEdge(config, drops));
-  UdpSocketOptions vxlan_options = edge->make_options(config.vxlan_endpoint, config.uses_vxlan_gro);
+  // With GRO, a tenant's own UDP aggregate looks like several datagrams, so part of its payload
+  // would be read as a VXLAN header. See journal/kernel-vxlan-offloads.md.
+  UdpSocketOptions vxlan_options = edge->make_options(config.vxlan_endpoint, /*uses_gro=*/false);
   vxlan_options.accepts_zero_checksum = true;  // RFC 7348, section 5.
   ASSIGN_OR_RETURN(edge->vxlan_, UdpSocket::open(vxlan_options, drops));
   const auto open_socket = [&](const Endpoint& endpoint) {
@@ -30,6 +33,9 @@ Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
       edge->make_options(config.nat_t_endpoint, /*uses_gro=*/false), drops);
   if (too_big_receiver) {
     edge->too_big_receiver_ = std::move(*too_big_receiver);
+    ASSIGN_OR_RETURN(edge->vtep_too_big_receiver_,
+                     UdpSocket::open_too_big_receiver(
+                         edge->make_options(config.vxlan_endpoint, /*uses_gro=*/false), drops));
   } else {
     log_info("ESP above a path MTU will be fragmented: {}", too_big_receiver.error().to_string());
   }
@@ -45,14 +51,21 @@ void SocketEdge::add_inputs(PacketThread& thread, PacketRouter& router) {
   thread.add_input(*nat_t_, std::bind_front(&PacketRouter::handle_nat_t_datagrams, &router));
   thread.add_input(
       *vxlan_, [&router](auto datagrams, TimePoint) { router.handle_vxlan_datagrams(datagrams); });
+  if (vxlan_->get_local_endpoint().address.is_ipv4()) {
+    vxlan_->set_oversize_handler([&router](const OutgoingDatagram& datagram, std::uint16_t mtu) {
+      router.handle_oversized_vxlan(datagram, mtu, Clock::now());
+    });
+  }
   if (too_big_receiver_) {
     thread.add_input(*too_big_receiver_,
                      std::bind_front(&PacketRouter::handle_icmp_messages, &router));
+    thread.add_input(*vtep_too_big_receiver_,
+                     std::bind_front(&PacketRouter::handle_vtep_icmp_messages, &router));
   }
 }
 
 void SocketEdge::run_maintenance(PacketThread& thread, PacketRouter& router) {
-  if (!raw_esp_sender_ || raw_esp_receiver_) return;
+  if (!raw_esp_sender_ || raw_esp_receiver_ || is_input_released_) return;
   const Endpoint& endpoint = raw_esp_sender_->get_local_endpoint();
   auto lock = bind_abstract_socket("ipsecgw-raw-esp/" + endpoint.address.to_string());
   if (!lock) return;
@@ -64,6 +77,19 @@ void SocketEdge::run_maintenance(PacketThread& thread, PacketRouter& router) {
   filtered_sockets_.emplace_back(raw_esp_receiver_.get(), ingress_side_peer);
   thread.add_input(*raw_esp_receiver_,
                    std::bind_front(&PacketRouter::handle_nat_t_datagrams, &router));
+}
+
+void SocketEdge::release_input() {
+  is_input_released_ = true;
+  raw_esp_lock_.reset();  // The replay window drops the second copy of each packet.
+  // SO_REUSEPORT never selects a connected socket, which can still send to any address.
+  for (const UdpSocket* socket : {ike_.get(), nat_t_.get(), vxlan_.get()}) {
+    const SocketAddress address = SocketAddress::from_endpoint(socket->get_local_endpoint());
+    if (connect(socket->get_descriptor(), &address.generic, address.get_size()) != 0) {
+      log_warning("cannot release the input of {}: errno={}",
+                  socket->get_local_endpoint().to_string(), errno);
+    }
+  }
 }
 
 double SocketEdge::get_queue_occupancy() const {

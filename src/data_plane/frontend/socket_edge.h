@@ -23,6 +23,9 @@ class SocketEdge {
   // Takes over the input that only one front end of a machine can have, once it is free. Call it
   // from a task after add_inputs(), and then several times a second.
   void run_maintenance(PacketThread& thread, PacketRouter& router);
+  // Makes the kernel give new datagrams to the machine's other front ends, and lets one of them
+  // receive raw ESP too. Closing a socket would discard its queue. It cannot be undone.
+  void release_input();
 
   // Returns the share of the fullest receive queue that its latest read left occupied.
   [[nodiscard]] double get_queue_occupancy() const;
@@ -36,6 +39,7 @@ class SocketEdge {
   [[nodiscard]] UdpSocketOptions make_options(const Endpoint& endpoint, bool uses_gro) const;
 
   bool is_transparent_;
+  bool is_input_released_ = false;
   DropCounters& drops_;
   std::unique_ptr<UdpSocket> ike_;
   std::unique_ptr<UdpSocket> nat_t_;
@@ -44,7 +48,8 @@ class SocketEdge {
   // The kernel does not divide packets between raw sockets, so only the lock's holder receives.
   std::optional<FileDescriptor> raw_esp_lock_;
   std::unique_ptr<UdpSocket> raw_esp_receiver_;
-  std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
+  std::unique_ptr<UdpSocket> too_big_receiver_;       // Null without CAP_NET_RAW.
+  std::unique_ptr<UdpSocket> vtep_too_big_receiver_;  // Likewise.
   std::vector<std::pair<UdpSocket*, IngressSide>> filtered_sockets_;
 };
 

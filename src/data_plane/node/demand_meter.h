@@ -26,7 +26,8 @@ class DemandMeter {
   TunnelTable& tunnels_;
   TimePoint last_scan_time_;
   TunnelIndex last_scanned_index_ = 0;
-  std::map<std::string, proto::TenantDemand> tenants_;  // Of the present scan.
+  std::map<std::string, proto::TenantDemand> tenants_;   // Of the present scan.
+  std::map<std::string, TwoWayRate> uncapped_excesses_;  // Likewise.
   std::optional<proto::WorkerDemand> demand_;
 };
 

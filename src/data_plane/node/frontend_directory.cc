@@ -86,6 +86,10 @@ void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
       write_probe_response(member);
     }
     if (!frontend.is_responsive()) continue;
+    // Only the worker knows that a response is missing. This makes the front end measure the link.
+    if (frontend.unanswered_probe_count > 0) {
+      link_.write_record(member, {.type = LinkRecordType::loss_probe});
+    }
     ++frontend.unanswered_probe_count;
     if (frontend.is_responsive()) {
       ++awaited_response_count_;
@@ -101,6 +105,7 @@ void FrontendDirectory::send_probes(TimePoint current_time, bool has_quorum,
 }
 
 void FrontendDirectory::update_groups() {
+  std::vector<std::string> responsive_groups;
   for (auto& [group_name, group] : monitored_groups_) {
     std::vector<IncarnationId> members;
     std::vector<IncarnationId> responsive_members;
@@ -110,12 +115,16 @@ void FrontendDirectory::update_groups() {
       members.push_back(frontend.incarnation);
       if (frontend.is_responsive()) responsive_members.push_back(frontend.incarnation);
     }
+    if (!responsive_members.empty()) responsive_groups.push_back(group_name);
     group = {.version = group.version + 1,
              .incarnations = responsive_members.empty() ? members : responsive_members,
              .endpoints = group.endpoints};
     for (const IncarnationId& incarnation : group.incarnations) {
       group.links.push_back(make_link_member_id(incarnation));
     }
+  }
+  if (responsive_groups_ ? *responsive_groups_ != responsive_groups : !responsive_groups.empty()) {
+    responsive_groups_ = std::make_shared<std::vector<std::string>>(std::move(responsive_groups));
   }
 }
 

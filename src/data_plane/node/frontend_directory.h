@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,8 @@ class EgressSelector {
   std::optional<LinkMemberId> previous_selection_;
 };
 
+using GroupNames = std::shared_ptr<const std::vector<std::string>>;
+
 class FrontendDirectory {
  public:
   // link must outlive this object, which manages its members.
@@ -68,6 +71,8 @@ class FrontendDirectory {
   // The result is valid and current for the lifetime of this object. Only the groups that were ever
   // passed here are probed, so an idle worker's cost does not grow with the cluster.
   [[nodiscard]] const UsableFrontends& monitor_group(const std::string& group_name);
+  // The monitored groups with a responsive front end, or null. Each change makes a new object.
+  [[nodiscard]] const GroupNames& get_responsive_groups() const { return responsive_groups_; }
 
   void write_probe_response(LinkMemberId frontend);
   void handle_probe_response(LinkMemberId sender);
@@ -108,6 +113,7 @@ class FrontendDirectory {
   int awaited_response_count_ = 0;       // From responsive front ends.
   std::map<LinkMemberId, Frontend> frontends_;
   std::map<std::string, UsableFrontends> monitored_groups_;
+  GroupNames responsive_groups_;
 };
 
 }  // namespace ipsecgw

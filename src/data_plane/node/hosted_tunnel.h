@@ -32,6 +32,15 @@ struct alignas(64) HostedTunnel {
     return ownership.get_phase() == OwnershipPhase::collecting ||
            ownership.get_phase() == OwnershipPhase::registering;
   }
+  // Whether packets between the device's address and other are forbidden, because the former is in
+  // an inside subnet and the latter is not the gateway's address in it.
+  [[nodiscard]] bool leaves_inside_subnet(const IpAddress& device_address,
+                                          const IpAddress& other) const {
+    return settings.has_inside_addresses &&
+           std::ranges::any_of(inside_addresses, [&](const InsideAddress& inside) {
+             return inside.subnet.contains(device_address) && inside.address != other;
+           });
+  }
 
   // Starts loading what every packet reads.
   void prefetch_state() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "data_plane/node/tenant_routes.h"
+#include "shared/common/nested_prefixes.h"
 
 namespace ipsecgw {
 
@@ -12,19 +13,37 @@ struct HostedTunnelSettings {
   [[nodiscard]] bool is_transit(const IpAddress& destination) const {
     return allows_transit && !routes.is_behind_vtep(destination);
   }
+  // Whether address is behind a VTEP and outside the network's selectors. Requires has_selectors.
+  [[nodiscard]] bool is_excluded(const IpAddress& address) const {
+    return !is_within(selectors, address) && routes.is_behind_vtep(address);
+  }
+  // Whether address may be that of a host behind a VTEP or behind any tunnel of the network.
+  [[nodiscard]] bool may_be_assigned(const IpAddress& address) const {
+    return is_within(tunnel_prefixes, address) || routes.is_behind_vtep(address);
+  }
 
   Vni vni = 0;
   MacAddress gateway_mac;
   std::uint16_t mtu = unlimited_mtu;  // Of inner packets, in both directions.
   bool allows_transit = false;
   bool has_inside_addresses = false;
+  bool has_selectors = false;
   TenantRoutes routes;
+  // The outermost of the network's, if transit makes those of the child SAs wider.
+  std::vector<IpPrefix> selectors;
+  std::vector<IpPrefix> tunnel_prefixes;  // The outermost of TunnelSpec's.
 
   // No packet reads the rest.
   Revision revision = -1;
   bool has_route_priority = false;
   std::uint32_t dpd_delay_seconds = 0;
   std::uint64_t child_lifetime_bytes = 0;
+
+ private:
+  static bool is_within(const std::vector<IpPrefix>& prefixes, const IpAddress& address) {
+    const IpPrefix host{address, static_cast<std::uint8_t>(address.get_bit_count())};
+    return find_covering_prefix(prefixes, host) != nullptr;
+  }
 };
 
 }  // namespace ipsecgw

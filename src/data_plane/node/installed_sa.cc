@@ -1,5 +1,6 @@
 #include "data_plane/node/installed_sa.h"
 
+#include "data_plane/transfer/rollback_guard.h"
 #include "proto/transfer.pb.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/outbound_block.h"
@@ -45,6 +46,7 @@ InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
       is_outbound_enabled_(child_sa.parameters().is_outbound_enabled()),
       ike_peer_(to_endpoint(child_sa.peer())),
       id_(child_sa.parameters().sa_id()),
+      creation_revision_(child_sa.creation_revision()),
       inbound_(esp::Transform::create_inbound(child_sa.parameters())),
       outbound_(esp::Transform::create_outbound(child_sa.parameters())) {}
 
@@ -57,8 +59,13 @@ void InstalledSa::update_settings(const proto::ChildSa& child_sa, LedgerReplicat
   if (epoch_ != 0) ledger.clear_peer(ledger_handle_);
 }
 
-LedgerRound InstalledSa::register_counters(Epoch epoch, LedgerReplicator& ledger) {
+LedgerRound InstalledSa::register_counters(Epoch epoch, const WorkerId& worker,
+                                           LedgerReplicator& ledger) {
   if (std::exchange(epoch_, epoch) == epoch) return registration_round_;
+  // One worker never repeats an epoch, but a store that is rolled back can give it to another.
+  static_assert(esp::max_epoch_offset >> worker_tag_bits == 0);
+  iv_prefix_ = ((epoch - first_epoch_) ^ get_worker_tag(worker)) & esp::max_epoch_offset;
+  counters_.is_known = true;
   ledger_handle_ = ledger.open_entry(id_, epoch);
   ledger.raise_inbound_mark(ledger_handle_, counters_.window.get_highest_number(),
                             counters_.observed_peer);
@@ -106,6 +113,7 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
       return make_unexpected(DropReason::selector_mismatch);
     }
   }
+  has_received_ = true;
   return *inner_packet;
 }
 
@@ -150,8 +158,7 @@ void InstalledSa::encrypt_packet(ByteSpan inner_packet, MutableByteSpan output,
   IPSECGW_CHECK(number < committed_limit_, "sequence_number={} is not below committed_limit={}",
                 number, committed_limit_);
   counters_.outbound_byte_count += output.size();
-  outbound_.encrypt_packet(number, esp::make_iv(epoch_ - first_epoch_, number), inner_packet,
-                           output, &batch);
+  outbound_.encrypt_packet(number, esp::make_iv(iv_prefix_, number), inner_packet, output, &batch);
 }
 
 void InstalledSa::reserve_outbound_numbers(LedgerReplicator& ledger) {

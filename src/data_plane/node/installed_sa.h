@@ -36,7 +36,10 @@ class InstalledSa {
 
   // Raises the ledger to the counters and reserves outbound numbers, once per epoch. Returns the
   // round that must commit before the tunnel activates. It precedes every use of the keys.
-  LedgerRound register_counters(Epoch epoch, LedgerReplicator& ledger);
+  LedgerRound register_counters(Epoch epoch, const WorkerId& worker, LedgerReplicator& ledger);
+  // Returns the epoch of the latest registration, or zero.
+  [[nodiscard]] Epoch get_registered_epoch() const { return epoch_; }
+  [[nodiscard]] Revision get_creation_revision() const { return creation_revision_; }
 
   // Checks packet for replay, decrypts it into output, which has packet.size() bytes, and checks
   // the selectors. The result may be delivered only after ledger.get_required_round() has
@@ -44,6 +47,8 @@ class InstalledSa {
   [[nodiscard]] Expected<esp::InnerPacket, DropReason> decrypt_packet(
       const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
       const esp::ExpectedIcv* icv, LedgerReplicator& ledger);
+  // Returns whether decrypt_packet() has returned a packet since the previous call.
+  [[nodiscard]] bool take_received_flag() { return std::exchange(has_received_, false); }
   [[nodiscard]] bool uses_cbc() const { return inbound_.uses_cbc(); }
   // As Transform::queue_icv(). Also returns false for a replay.
   [[nodiscard]] bool queue_icv(const esp::Header& header, ByteSpan packet, esp::ExpectedIcv& icv,
@@ -70,6 +75,18 @@ class InstalledSa {
   }
   // Whether an outbound packet matches the selectors only because of its ports.
   [[nodiscard]] bool requires_ports(const IpPacketInfo& packet) const;
+  // Whether ICMP of any type may pass between the addresses of an inbound packet.
+  [[nodiscard]] bool allows_icmp(IpPacketInfo packet) const {
+    packet.protocol = packet.source.is_ipv4() ? ip_protocol_icmp : ip_protocol_icmpv6;
+    packet.has_ports = false;
+    return selectors_.matches_inbound(packet);
+  }
+  // For a packet that decrypt_packet() has returned: whether it is an ICMP error that matches the
+  // selectors only by its quote.
+  [[nodiscard]] bool is_admitted_by_quote(const IpPacketInfo& packet) const {
+    return (packet.protocol == ip_protocol_icmp || packet.protocol == ip_protocol_icmpv6) &&
+           !packet.is_fragment && !selectors_.matches_inbound(packet);
+  }
   [[nodiscard]] Spi get_outbound_spi() const { return outbound_.get_spi(); }
   [[nodiscard]] std::size_t get_max_inner_size(std::size_t max_esp_size) const {
     return outbound_.get_max_inner_size(max_esp_size);
@@ -80,6 +97,7 @@ class InstalledSa {
   void prefetch_outbound() const;
 
   [[nodiscard]] SaId get_id() const { return id_; }
+  [[nodiscard]] const Endpoint& get_ike_peer() const { return ike_peer_; }
   [[nodiscard]] const Endpoint& get_peer() const {
     return counters_.observed_peer.port != 0 ? counters_.observed_peer : ike_peer_;
   }
@@ -125,10 +143,13 @@ class InstalledSa {
   Epoch first_epoch_;
   Epoch epoch_ = 0;  // Of the latest registration.
   LedgerHandle ledger_handle_{};
+  std::uint32_t iv_prefix_ = 0;
   bool is_outbound_enabled_ = false;
+  bool has_received_ = false;
   Endpoint ike_peer_;
   SaCounters counters_;
   SaId id_;
+  Revision creation_revision_;
   LedgerRound registration_round_ = 0;
   std::size_t unverified_credit_ = initial_unverified_credit;
   esp::FragmentTracker inbound_fragments_;

@@ -4,8 +4,9 @@
 
 namespace ipsecgw {
 
-std::vector<SaId> InstalledSaSet::replace_sas(const proto::SaSet& sa_set, HugePagePool& pool,
-                                              LedgerReplicator& ledger) {
+std::vector<InstalledSaSet::Child> InstalledSaSet::replace_sas(const proto::SaSet& sa_set,
+                                                               HugePagePool& pool,
+                                                               LedgerReplicator& ledger) {
   version_ = sa_set.version();
   pending_inbound_spis_.assign(sa_set.pending_inbound_spis().begin(),
                                sa_set.pending_inbound_spis().end());
@@ -24,11 +25,11 @@ std::vector<SaId> InstalledSaSet::replace_sas(const proto::SaSet& sa_set, HugePa
     }
   }
   std::ranges::reverse(children_);
-  std::vector<SaId> removed_ids;
-  for (const Child& child : previous_children) {
-    if (child.sa != nullptr) removed_ids.push_back(child.sa->get_id());
+  std::vector<Child> removed_children;
+  for (Child& child : previous_children) {
+    if (child.sa != nullptr) removed_children.push_back(std::move(child));
   }
-  return removed_ids;
+  return removed_children;
 }
 
 }  // namespace ipsecgw

@@ -18,9 +18,9 @@ class InstalledSaSet {
     HugePagePool::Pointer<InstalledSa> sa;
   };
 
-  // Keeps the counters of the SAs that remain, and returns the IDs of those that it destroys.
-  [[nodiscard]] std::vector<SaId> replace_sas(const proto::SaSet& sa_set, HugePagePool& pool,
-                                              LedgerReplicator& ledger);
+  // Keeps the counters of the SAs that remain, and returns those that it removes.
+  [[nodiscard]] std::vector<Child> replace_sas(const proto::SaSet& sa_set, HugePagePool& pool,
+                                               LedgerReplicator& ledger);
 
   // Each returns null if no SA matches.
   [[nodiscard]] InstalledSa* find_sa(SaId sa_id) const {

@@ -18,6 +18,13 @@ constexpr Duration urgent_status_interval = 50ms;
 constexpr Duration departure_report_interval = 100ms;
 // Groups the demand reports of all workers.
 constexpr Duration demand_report_delay = 10ms;
+// A worker that hangs must not keep the node in its generation.
+constexpr Duration worker_stop_timeout = 500ms;
+
+// Such a scheduler leaves the former owners listed, so its successor would count reports twice.
+bool erases_former_cursors(const Member& scheduler) {
+  return scheduler.version.empty() || scheduler.version.starts_with("0.3.");
+}
 
 }  // namespace
 
@@ -33,7 +40,7 @@ std::function<void(Argument)> NodeAgent::bind_to_loop(Handler handler) {
 NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
                      proto::NodeDescriptor descriptor, Duration failure_timeout,
                      std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
-                     PortProber probe_port)
+                     PortProber probe_port, const std::string& saved_counts)
     : loop_(loop),
       transport_(transport),
       random_(random),
@@ -53,12 +60,34 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       scope_.bind_callback([this](const Member& sender, const proto::ControlMessage& message) {
         handle_message(sender, message);
       }));
+  traffic_.load_counts(saved_counts);
   start_owner();
+}
+
+void NodeAgent::stop_node(std::function<void(const std::string& counts)> callback) {
+  if (std::exchange(is_stopping_, true)) return;
+  const auto finish_stop = [this, callback = std::move(callback)] {
+    callback(traffic_.take_counts());
+  };
+  stop_timer_.start_once(worker_stop_timeout, finish_stop);
+  const auto collect_last_traffic =
+      bind_to_loop<TrafficBatch>([this, finish_stop](const TrafficBatch& batch) {
+        collect_traffic(batch);
+        if (++stopped_worker_count_ == workers_.size()) stop_timer_.start_once(0s, finish_stop);
+      });
+  for (const HostBinding<WorkerHost>& worker : workers_) {
+    worker.post_task([host = worker.host, collect_last_traffic] {
+      TrafficBatch batch = host->take_all_traffic();
+      host->stop_owner();
+      collect_last_traffic(std::move(batch));
+    });
+  }
 }
 
 void NodeAgent::start_owner() {
   owner_ = {.id = OwnerId::generate(random_),
             .worker_healths = std::vector<LedgerHealth>(workers_.size())};
+  traffic_.start_owner(owner_.id);
   send_node_status();
 }
 
@@ -68,11 +97,16 @@ void NodeAgent::replace_failed_owner() {
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.post_task([host = worker.host] { host->stop_owner(); });
   }
+  // A failed owner has counted packets that it could not deliver, and that its successor may.
+  traffic_.get_outbox() = {};
+  has_former_owner_ |= owner_.state != proto::OWNER_STATE_UNSPECIFIED;
   start_owner();
 }
 
 void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (is_stopping_) return;  // A directive would start the stopped owner again.
   if (message.has_node_directive()) {
+    if (erases_former_cursors(sender)) traffic_.drop_former_owners();
     handle_directive(sender.incarnation, message.node_directive());
   } else if (message.has_tunnel_commands()) {
     handle_commands(sender.incarnation, message.tunnel_commands());
@@ -82,15 +116,16 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
       handle_commands(controller, commands);
     }
   } else if (message.has_node_shares()) {
-    handle_shares(message.node_shares());
+    // A deposed scheduler keeps sending them until it reaches the store.
+    if (sender.incarnation == scheduler_) handle_shares(message.node_shares());
   } else if (message.has_seal_request()) {
     handle_seal_request(sender.incarnation, message.seal_request());
   } else if (message.has_port_probe_request()) {
     crash_detector_.handle_request(message.port_probe_request());
-  } else if (message.has_traffic_request() &&
-             to_owner_id(message.traffic_request().owner()) == owner_.id) {
-    owner_.traffic.handle_request(message.traffic_request());
-    send_traffic(sender.incarnation);
+  } else if (message.has_traffic_request()) {
+    const proto::TrafficRequest& request = message.traffic_request();
+    send_traffic(sender.incarnation, to_owner_id(request.owner()),
+                 traffic_.handle_request(request));
   }
 }
 
@@ -215,16 +250,23 @@ void NodeAgent::send_node_status() {
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);
+  status.set_has_former_owner(has_former_owner_);
+  owner_.has_reported_traffic = !traffic_.get_outbox().is_empty();
+  status.set_has_unstored_traffic(owner_.has_reported_traffic);
 
   std::set<std::uint64_t> ready_generations;
   std::set<IncarnationId> silent_witnesses;
+  std::set<std::string> responsive_groups;
   for (const LedgerHealth& health : owner_.worker_healths) {
+    if (const GroupNames& groups = health.responsive_frontend_groups)
+      responsive_groups.insert(groups->begin(), groups->end());
     ready_generations.insert(health.ready_witness_generation);
     silent_witnesses.insert(health.silent_witnesses.begin(), health.silent_witnesses.end());
   }
   if (ready_generations.size() == 1)
     status.set_ready_witness_generation(*ready_generations.begin());
   for (const IncarnationId& id : silent_witnesses) *status.add_silent_witnesses() = to_proto(id);
+  for (const std::string& group : responsive_groups) status.add_responsive_frontend_groups(group);
   std::set<OwnerId> silent_owners = crash_detector_.get_crashed_owners();
   silent_owners.insert(witness_report_.silent_owners.begin(), witness_report_.silent_owners.end());
   for (const OwnerId& id : silent_owners) *status.add_silent_owners() = to_proto(id);
@@ -280,11 +322,12 @@ void NodeAgent::send_load() {
   proto::NodeLoad& node_load = *message.mutable_node_load();
   *node_load.mutable_owner() = to_proto(owner_.id);
   node_load.set_sequence_number(++owner_.load_count);
-  node_load.set_has_unstored_traffic(!owner_.traffic.is_empty());
+  node_load.set_has_unstored_traffic(!traffic_.get_outbox().is_empty());
   for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
     *node_load.add_workers() = std::move(entry.second);
   }
   transport_.send_message(scheduler_, std::move(message));
+  announce_former_owners();
 }
 
 void NodeAgent::handle_shares(const proto::NodeShares& shares) {
@@ -313,19 +356,34 @@ void NodeAgent::collect_demand(WorkerIndex index, proto::WorkerDemand demand) {
 
 void NodeAgent::collect_traffic(const TrafficBatch& batch) {
   for (const TrafficIncrement& increment : batch.increments)
-    owner_.traffic.add_increment(increment);
+    traffic_.get_outbox().add_increment(increment);
+  // Controllers must know of the counts before the store shows that the tunnel has left.
+  if (batch.has_departure && !owner_.has_reported_traffic && !traffic_.get_outbox().is_empty()) {
+    send_node_status();
+  }
   if (batch.has_departure && !departure_timer_.is_pending()) {
-    departure_timer_.start_once(departure_report_interval, [this] { send_traffic(scheduler_); });
+    departure_timer_.start_once(departure_report_interval, [this] {
+      send_traffic(scheduler_, owner_.id, traffic_.get_outbox().take_response());
+    });
   }
 }
 
-void NodeAgent::send_traffic(const IncarnationId& controller) {
-  proto::ControlMessage message;
-  proto::TrafficResponse& response = *message.mutable_traffic_response();
-  response = owner_.traffic.take_response();
+void NodeAgent::send_traffic(const IncarnationId& controller, const OwnerId& owner,
+                             proto::TrafficResponse response) {
   if (response.reports().empty()) return;
-  *response.mutable_owner() = to_proto(owner_.id);
+  *response.mutable_owner() = to_proto(owner);
+  proto::ControlMessage message;
+  *message.mutable_traffic_response() = std::move(response);
   transport_.send_message(controller, std::move(message));
+}
+
+// The scheduler answers a response without reports with a request.
+void NodeAgent::announce_former_owners() {
+  for (const OwnerId& owner : traffic_.list_former_owners()) {
+    proto::ControlMessage message;
+    *message.mutable_traffic_response()->mutable_owner() = to_proto(owner);
+    transport_.send_message(scheduler_, std::move(message));
+  }
 }
 
 void NodeAgent::send_tunnel_statuses(StatusBatch statuses) {

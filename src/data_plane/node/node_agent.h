@@ -7,7 +7,7 @@
 #include "data_plane/node/crash_detector.h"
 #include "data_plane/node/route_cache.h"
 #include "data_plane/node/standby_copies.h"
-#include "data_plane/node/traffic_outbox.h"
+#include "data_plane/node/unstored_traffic.h"
 #include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
@@ -28,10 +28,15 @@ class NodeAgent {
  public:
   // Sets the message handler of transport and the report handler of each host, so the hosts'
   // threads must start afterwards. Every reference and host must outlive this object.
+  // saved_counts is what stop_node() gave the process's previous incarnation.
   NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random,
             proto::NodeDescriptor descriptor, Duration failure_timeout,
             std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
-            PortProber probe_port);
+            PortProber probe_port, const std::string& saved_counts = "");
+
+  // Stops the workers for good, and calls callback with the unstored traffic counts. callback must
+  // end this incarnation. A repeated call does nothing.
+  void stop_node(std::function<void(const std::string& counts)> callback);
 
   [[nodiscard]] const OwnerId& get_owner_id() const { return owner_.id; }
   [[nodiscard]] bool is_active() const { return owner_.state == proto::OWNER_STATE_ACTIVE; }
@@ -51,7 +56,7 @@ class NodeAgent {
     std::map<WorkerIndex, proto::WorkerLoad> unsent_loads;
     std::uint64_t load_count = 0;
     proto::NodeDemand unsent_demand;
-    TrafficOutbox traffic;
+    bool has_reported_traffic = false;  // has_unstored_traffic of the latest status.
     StandbyCopies standby_copies;
   };
 
@@ -83,7 +88,9 @@ class NodeAgent {
   void handle_shares(const proto::NodeShares& shares);
   void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
-  void send_traffic(const IncarnationId& controller);
+  void send_traffic(const IncarnationId& controller, const OwnerId& owner,
+                    proto::TrafficResponse response);
+  void announce_former_owners();
   void send_tunnel_statuses(StatusBatch statuses);
 
   EventLoop& loop_;
@@ -96,6 +103,11 @@ class NodeAgent {
   const HostBinding<WitnessHost> witness_;
 
   Owner owner_;
+  UnstoredTraffic traffic_;
+  bool is_stopping_ = false;
+  std::size_t stopped_worker_count_ = 0;
+  Timer stop_timer_{loop_};
+  bool has_former_owner_ = false;
   IncarnationId scheduler_;  // The sender of the newest directive. Each new scheduler sends one.
   WitnessReport witness_report_;
   CrashDetector crash_detector_;

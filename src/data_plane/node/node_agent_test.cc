@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "data_plane/node/load_meter.h"
 #include "data_plane/node/testing/node_cluster.h"
 #include "shared/common/proto_conversion.h"
 
@@ -61,6 +62,30 @@ TEST_F(NodeAgentTest, KeepsWitnessedLedgersWhenItsOwnerFails) {
   fail_owner(2);
   const auto has_mark = testing::Property(&proto::LedgerEntry::inbound_mark, 5);
   EXPECT_THAT(seal_owner(get_worker(0).owner).entries(), ElementsAre(has_mark, has_mark));
+}
+
+TEST_F(NodeAgentTest, DepartureOfAnIdleTunnelAnnouncesItsEarlierCounts) {
+  place_tunnel(get_worker(0));
+  send_inbound(1);
+  // The first periodic collection takes the count, between two statuses.
+  loop.run_for(LoadMeter::interval + settle_time);
+  ASSERT_FALSE(get_status(0).has_unstored_traffic());
+
+  move_tunnel(get_worker(1));
+
+  EXPECT_TRUE(get_status(0).has_unstored_traffic());
+}
+
+TEST_F(NodeAgentTest, FailedOwnerLeavesNoCountsToItsSuccessor) {
+  place_tunnel(get_worker(0));
+  send_inbound(1);
+  loop.run_for(settle_time);
+  move_tunnel(get_worker(1));
+  ASSERT_TRUE(get_status(0).has_unstored_traffic());
+
+  fail_owner(0);
+
+  EXPECT_FALSE(get_status(0).has_unstored_traffic());
 }
 
 TEST_F(NodeAgentTest, RefusesCommandOfStaleShardEpoch) {

@@ -1,5 +1,7 @@
 #include "data_plane/node/node_process.h"
 
+#include <fcntl.h>
+
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/node/port_probe.h"
@@ -19,6 +21,7 @@
 #include "shared/common/log.h"
 #include "shared/common/process.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/restart_state.h"
 #include "shared/rpc/grpc_transport.h"
 #include "shared/server/process_monitor.h"
 
@@ -33,6 +36,7 @@ constexpr Duration acknowledgement_delay = 200us;
 // The first holds 25 ms at 10 Gbit/s, and the second every update in flight of many workers.
 constexpr std::uint32_t link_ring_size = 32U << 20U;
 constexpr std::uint32_t ledger_ring_size = 2U << 20U;
+constexpr int min_witness_descriptor = 1023;  // The highest that the default RLIMIT_NOFILE allows.
 
 // No front end's thread delays a packet on the direct path, so a worker can wake up less often.
 constexpr Duration direct_batch_interval = 400us;
@@ -182,6 +186,10 @@ class DataPlane {
     }
     ASSIGN_OR_RETURN(ReceiveRings rings, ReceiveRings::open(address, options));
     rings_.emplace(std::move(rings));
+    // The kernel releases a dead process's files from the highest descriptor down, and each ring
+    // takes tens of milliseconds. Witnesses detect the crash only once this port has closed.
+    witness_descriptor_.emplace(fcntl(workers_.front().ledger_socket->get_descriptor(),
+                                      F_DUPFD_CLOEXEC, min_witness_descriptor));
     return {};
   }
 
@@ -201,7 +209,8 @@ class DataPlane {
   std::deque<WorkerThread> workers_;
   std::optional<SharedLedgerPort> shared_port_;
   std::unique_ptr<WitnessHost> witness_;
-  std::optional<ReceiveRings> rings_;  // On the direct path.
+  std::optional<ReceiveRings> rings_;                 // On the direct path.
+  std::optional<FileDescriptor> witness_descriptor_;  // Likewise.
 };
 
 proto::NodeDescriptor make_descriptor(const NodeConfig& config, const IncarnationId& incarnation,
@@ -219,6 +228,13 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
       config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
+}
+
+void leave_generation_with_counts(const std::string& counts) {
+  if (const Expected<void> status = save_restart_state(counts); !status) {
+    log_error("unstored traffic counts are lost: {}", status.error().message);
+  }
+  leave_generation();
 }
 
 }  // namespace
@@ -269,12 +285,19 @@ Expected<void> run_node(const NodeConfig& config) {
                         .measured_capacity = CapacityModel(cost_model)});
   RETURN_IF_ERROR(data_plane.open_sockets(config));
 
+  ASSIGN_OR_RETURN(const std::string saved_counts, take_restart_state());
+  Task stop_node;
+  const GrpcTransportOptions transport_options{.role = Role::node,
+                                               .incarnation = incarnation,
+                                               .member = config.member,
+                                               .on_other_generation = [&] { stop_node(); }};
   ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
-                   create_grpc_transport(loop, {Role::node, incarnation, config.member}));
+                   create_grpc_transport(loop, transport_options));
   NodeAgent agent(
       loop, *transport, random, make_descriptor(config, incarnation, cost_model, data_plane),
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness(),
-      std::bind_front(probe_udp_port, std::ref(loop), config.address));
+      std::bind_front(probe_udp_port, std::ref(loop), config.address), saved_counts);
+  stop_node = [&] { agent.stop_node(leave_generation_with_counts); };
   std::unique_ptr<EgressMonitor> egress_monitor;
   std::string egress_problem;
   if (config.data_path == DataPath::direct) {

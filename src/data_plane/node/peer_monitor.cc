@@ -2,7 +2,7 @@
 
 namespace ipsecgw {
 
-bool PeerMonitor::finish_scan(const HostedTunnelSettings& settings, bool has_sa,
+bool PeerMonitor::finish_scan(const HostedTunnelSettings& settings, bool has_sa, bool has_received,
                               bool has_peer_moved) {
   unanswered_report_count_ = has_peer_moved ? unanswered_report_count_ + 1 : 0;
   if (std::exchange(has_sent_, false) || unanswered_scan_count_ > 0) ++unanswered_scan_count_;
@@ -14,7 +14,6 @@ bool PeerMonitor::finish_scan(const HostedTunnelSettings& settings, bool has_sa,
        silent_scan_count_ * status_scan_interval >= settings.dpd_delay_seconds * 1s) ||
       (!has_dpd_delay && unanswered_time >= peer_silence_timeout) ||
       (settings.has_route_priority && unanswered_time >= redundant_peer_silence_timeout);
-  const bool has_received = std::exchange(has_received_, false);
   if (is_silent || has_received) silent_scan_count_ = unanswered_scan_count_ = 0;
   return is_silent && !has_received;
 }

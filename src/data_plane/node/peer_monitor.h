@@ -16,7 +16,6 @@ inline constexpr Duration redundant_peer_silence_timeout = 2s;
 class PeerMonitor {
  public:
   void record_sent_packet() { has_sent_ = true; }
-  void record_received_packet() { has_received_ = true; }
   // A controller has sent a command for the tunnel.
   void record_command() { unanswered_report_count_ = 0; }
 
@@ -29,11 +28,10 @@ class PeerMonitor {
   // Returns true once per dpd_delay without a received packet, and once per silence timeout after a
   // sent packet that no received one follows.
   [[nodiscard]] bool finish_scan(const HostedTunnelSettings& settings, bool has_sa,
-                                 bool has_peer_moved);
+                                 bool has_received, bool has_peer_moved);
 
  private:
   bool has_sent_ = false;
-  bool has_received_ = false;
   std::uint32_t unanswered_report_count_ = 0;  // Of a moved peer, since the last command.
   int silent_scan_count_ = 0;                  // Since the last received packet.
   int unanswered_scan_count_ = 0;              // Since the first sent packet after that.

@@ -34,11 +34,6 @@ const NextHop* TenantRoutes::find_next_hop_in_table(const IpAddress& destination
   return target != nullptr ? &target->next_hop : nullptr;
 }
 
-bool TenantRoutes::is_behind_tunnel(const IpAddress& address, TunnelIndex tunnel_index) const {
-  return tables_.tunnel_routes && tables_.tunnel_routes->find_longest_match(address) != nullptr &&
-         is_source_allowed_by_table(address, tunnel_index);
-}
-
 bool TenantRoutes::is_behind_vtep(const IpAddress& destination) const {
   const auto get_match_length = [&](const auto& table) {
     return table ? table->get_match_length(destination) : -1;

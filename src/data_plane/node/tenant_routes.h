@@ -60,9 +60,6 @@ class TenantRoutes {
     return !tables_.tunnel_routes || is_source_allowed_by_table(source, tunnel_index);
   }
 
-  // Returns whether the longest remote prefix that contains address is one of tunnel_index.
-  [[nodiscard]] bool is_behind_tunnel(const IpAddress& address, TunnelIndex tunnel_index) const;
-
   // Returns whether a route contains destination, and no longer remote prefix does.
   [[nodiscard]] bool is_behind_vtep(const IpAddress& destination) const;
 

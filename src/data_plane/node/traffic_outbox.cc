@@ -6,6 +6,13 @@
 
 namespace ipsecgw {
 
+TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
+    : reports_(reports.reports().begin(), reports.reports().end()),
+      stored_number_(reports.stored_number()),
+      sent_number_(stored_number_) {
+  for (const std::string& report : reports_) unstored_size_ += report.size();
+}
+
 void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
   proto::TunnelTraffic traffic;
   traffic.set_tunnel_index(increment.tunnel_index);
@@ -19,9 +26,26 @@ void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
     drop.set_reason(std::string(to_string(reason)));
     drop.set_packet_count(packet_count);
   }
+  add_sum(traffic);
+}
+
+void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic) {
   const auto [sum, is_new] =
-      open_sums_.try_emplace({increment.tunnel_index, increment.tunnel_uid}, traffic);
+      open_sums_.try_emplace({traffic.tunnel_index(), traffic.tunnel_uid()}, traffic);
   if (!is_new) add_traffic(sum->second, traffic);
+}
+
+proto::TrafficReport TrafficOutbox::take_open_sums() {
+  proto::TrafficReport sums;
+  for (auto& [key, sum] : std::exchange(open_sums_, {})) *sums.add_tunnels() = std::move(sum);
+  return sums;
+}
+
+proto::TrafficResponse TrafficOutbox::copy_reports() const {
+  proto::TrafficResponse response;
+  response.set_stored_number(stored_number_);
+  response.mutable_reports()->Add(reports_.begin(), reports_.end());
+  return response;
 }
 
 void TrafficOutbox::handle_request(const proto::TrafficRequest& request) {

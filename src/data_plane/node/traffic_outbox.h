@@ -16,7 +16,16 @@ class TrafficOutbox {
   // Above this size of unstored reports, increments are summed instead of starting another one.
   static constexpr std::size_t max_unstored_size = std::size_t{8} << 20U;
 
+  TrafficOutbox() = default;
+  // Continues from the result of copy_reports().
+  explicit TrafficOutbox(const proto::TrafficResponse& reports);
+
   void add_increment(const TrafficIncrement& increment);
+  void add_sum(const proto::TunnelTraffic& traffic);
+  // Removes the increments that no report has yet. No scheduler can have counted them.
+  [[nodiscard]] proto::TrafficReport take_open_sums();
+  // Returns every unstored report, without the field `owner`.
+  [[nodiscard]] proto::TrafficResponse copy_reports() const;
   [[nodiscard]] bool is_empty() const { return open_sums_.empty() && reports_.empty(); }
 
   // Frees the stored reports, and makes take_response() continue where request says.

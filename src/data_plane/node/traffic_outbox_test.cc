@@ -6,6 +6,7 @@
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/store/testing/test_controller.h"
 #include "control_plane/store/traffic_records.h"
+#include "data_plane/node/unstored_traffic.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/virtual_event_loop.h"
 
@@ -41,7 +42,8 @@ class TrafficTotalsTest : public testing::Test {
     put_record(state_.leases, scheduler_lease_index, proto::LeaseRecord());
     loop_.run_for(10ms);
     collector_.emplace(controller_.context,
-                       Lease{1, state_.leases.get_condition(scheduler_lease_index)});
+                       Lease{1, state_.leases.get_condition(scheduler_lease_index)},
+                       deleted_tunnels_);
   }
 
   static void count_packets(Node& node, TunnelIndex index, std::uint64_t uid, std::uint64_t count) {
@@ -111,6 +113,7 @@ class TrafficTotalsTest : public testing::Test {
     put_record(state_.nodes, node.owner, proto::NodeRecord());
   }
 
+  DeletedTunnels deleted_tunnels_{loop_, state_};
   std::optional<TrafficCollector> collector_;
   std::vector<proto::TrafficResponse> responses_;
   std::vector<proto::TrafficResponse> old_responses_;
@@ -172,6 +175,7 @@ TEST_F(TrafficTotalsTest, IgnoreAResentReportOfADeletedOwner) {
   Transaction deletion;
   state_.nodes.add_delete(deletion, nodes_[0].owner);
   ASSERT_TRUE(store_.apply_transaction(deletion));
+  loop_.run_for(CountedOwners::retention + 1min);
   count_packets(nodes_[1], 1, /*uid=*/1, /*count=*/1);
   wait_until_stored();
   ASSERT_EQ(state_.traffic.find_record(0)->cursors_size(), 1);
@@ -181,6 +185,40 @@ TEST_F(TrafficTotalsTest, IgnoreAResentReportOfADeletedOwner) {
   for (int step = 0; step < 10; ++step) run_step();
 
   EXPECT_EQ(get_totals(1).inbound_packets(), 101);
+}
+
+TEST_F(TrafficTotalsTest, CountOnceTheReportsThatANodeKeepsThroughARestart) {
+  start_cluster(/*node_count=*/2, /*tunnel_count=*/1);
+  count_packets(nodes_[0], 1, /*uid=*/1, /*count=*/100);
+  for (int step = 0; step < 2; ++step) run_step();
+  ASSERT_EQ(get_totals(1).inbound_packets(), 100);
+  count_packets(nodes_[0], 1, /*uid=*/1, /*count=*/20);
+  ASSERT_EQ(nodes_[0].outbox.take_response().stored_number(), 0);  // The response is lost.
+  count_packets(nodes_[0], 1, /*uid=*/1, /*count=*/3);
+  UnstoredTraffic previous_traffic;
+  previous_traffic.start_owner(nodes_[0].owner);
+  previous_traffic.get_outbox() = std::exchange(nodes_[0].outbox, {});
+  Transaction deletion;
+  state_.nodes.add_delete(deletion, nodes_[0].owner);
+  ASSERT_TRUE(store_.apply_transaction(deletion));
+  replace_scheduler();
+
+  UnstoredTraffic traffic;
+  traffic.load_counts(previous_traffic.take_counts());
+  traffic.start_owner(nodes_[1].owner);
+  nodes_[1].outbox = traffic.get_outbox();
+  wait_until_stored();
+  EXPECT_EQ(get_totals(1).inbound_packets(), 103);
+  replace_scheduler();
+  proto::TrafficRequest request;
+  *request.mutable_owner() = to_proto(traffic.list_former_owners().at(0));
+  nodes_[0].outbox = TrafficOutbox(traffic.handle_request(request));
+  wait_until_stored();
+
+  EXPECT_EQ(get_totals(1).inbound_packets(), 123);
+  request.set_stored_number(2);
+  EXPECT_TRUE(traffic.handle_request(request).reports().empty());
+  EXPECT_TRUE(traffic.list_former_owners().empty());
 }
 
 TEST_F(TrafficTotalsTest, UsageHasEveryTunnelOfAChunkThatWasReplacedBetweenTwoWrites) {

@@ -1,8 +1,10 @@
 #include "data_plane/node/transfer_driver.h"
 
 #include "data_plane/transfer/transfer_relay.h"
+#include "shared/common/log.h"
 #include "shared/common/message_validation.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/reserved_entries.h"
 
 namespace ipsecgw {
 namespace {
@@ -22,7 +24,34 @@ void prefault_move_buffers(const proto::AcquireCommand& command) {
   PacketBuffer<>::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
 }
 
-void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source) {
+void merge_sealed_entry(HostedTunnel& tunnel, const proto::LedgerEntry& entry,
+                        RollbackGuard& guard) {
+  if (entry.sa_id() == deletion_watermark_id) {
+    guard.merge_source_watermark(static_cast<Revision>(entry.outbound_limit()));
+  }
+  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
+    if (entry.sa_id() == child.sa->get_id()) {
+      child.sa->get_counters().merge_sealed_entry(entry);
+    } else if (entry.sa_id() == get_successor_entry_id(child.sa->get_id())) {
+      guard.merge_source_successor(entry.outbound_limit());
+    }
+  }
+}
+
+void exhaust_sa_if_unsafe(const HostedTunnel& tunnel, InstalledSa& sa, const RollbackGuard& guard) {
+  if (sa.get_registered_epoch() == tunnel.ownership.get_acquired_epoch() ||
+      guard.can_use_sa(sa.get_creation_revision(), sa.get_counters().is_known)) {
+    return;
+  }
+  log_warning(
+      "child SA {sa_id} of tunnel {tunnel_index} must be replaced: it may have been used by a "
+      "worker that the store does not name, as after a rollback of the store",
+      sa.get_id(), tunnel.index);
+  sa.get_counters().exhaust_numbers();
+}
+
+void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source,
+                          RollbackGuard& guard) {
   const WorkerId predecessor = to_worker_id(source.worker());
   if (!tunnel.ownership.is_pending(epoch, predecessor)) return;
   if (source.has_live()) {
@@ -30,8 +59,7 @@ void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::Counte
                                                            to_endpoint(source.live().ledger())});
   } else if (source.has_sealed()) {
     for (const proto::LedgerEntry& entry : source.sealed().entries()) {
-      InstalledSa* sa = tunnel.sas.find_sa(entry.sa_id());
-      if (sa != nullptr) sa->get_counters().merge_sealed_entry(entry);
+      merge_sealed_entry(tunnel, entry, guard);
     }
     tunnel.ownership.record_collection(predecessor);
   }
@@ -61,10 +89,11 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
     if (command.is_steered()) tunnel->release_requests.mark_steered();
     tunnel->peer.record_command();
-    tunnels_.apply_spec(*tunnel, command.spec(), routes);
+    tunnels_.apply_spec(*tunnel, command.spec(), routes, current_time);
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
     for (const proto::CounterSource& source : command.predecessors()) {
-      apply_counter_source(*tunnel, command.epoch(), source);
+      apply_counter_source(*tunnel, command.epoch(), source,
+                           tunnels_.get_rollback_guard(tunnel->index));
     }
     request_releases(*tunnel, current_time);
     advance_registration(*tunnel, current_time);
@@ -83,6 +112,11 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
     predecessors.push_back(to_worker_id(source.worker()));
   }
   if (!tunnels_.get_ownership(index).start_acquire(command.epoch(), worker_, predecessors)) return;
+  // Predecessors are ordered by epoch.
+  const Epoch first_epoch = predecessors.empty() ? 0 : command.predecessors(0).epoch();
+  std::vector<WorkerId> holders = std::move(predecessors);
+  holders.push_back(worker_);
+  tunnels_.get_rollback_guard(index).start_acquire(first_epoch, command.epoch(), holders);
 
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   if (tunnel != nullptr && tunnel->uid != command.spec().tunnel_uid()) {
@@ -106,6 +140,7 @@ void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_ti
     request.set_epoch(tunnel.ownership.get_acquired_epoch());
     *request.mutable_source() = to_proto(predecessor.worker);
     request.set_is_steered(requests.is_steered());
+    request.set_successor(make_successor(request.epoch(), worker_));
     outbox_.queue_request(*predecessor.address, std::move(request));
     if (!requests.is_steered() || current_time - requests.get_wait_start_time() < relay_delay) {
       continue;
@@ -158,6 +193,10 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
   HostedTunnel* tunnel = tunnels_.find_tunnel(response.tunnel_index());
   const WorkerId source = to_worker_id(response.source());
   if (tunnel == nullptr || !tunnel->ownership.is_pending(response.epoch(), source)) return;
+  RollbackGuard& guard = tunnels_.get_rollback_guard(tunnel->index);
+  guard.merge_source_watermark(response.deletion_watermark());
+  guard.merge_source_successor(response.previous_successor());
+  if (response.has_share()) tunnel->meters.import_share(response.share(), current_time);
   if (response.has_counters()) {
     // The source may hold an SA that a later set has removed.
     InstalledSa* sa = tunnel->sas.find_sa(response.counters().sa_id());
@@ -179,9 +218,14 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
   if (!is_activation && tunnel.sas.is_registered()) return;
 
   LedgerRound round = 0;
+  const Epoch epoch = ownership.get_acquired_epoch();
+  RollbackGuard& guard = tunnels_.get_rollback_guard(tunnel.index);
   for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
-    round = std::max(round, child.sa->register_counters(ownership.get_acquired_epoch(), ledger_));
+    exhaust_sa_if_unsafe(tunnel, *child.sa, guard);
+    round = std::max(round, child.sa->register_counters(epoch, worker_, ledger_));
+    ledger_.delete_entry(get_successor_entry_id(child.sa->get_id()), epoch);
   }
+  guard.finish_acquire();
   if (round > ledger_.get_committed_round()) {
     registration_waiters_.add_waiter(round, tunnel.index);
     ledger_.expedite_round();
@@ -216,11 +260,11 @@ void TransferDriver::handle_request(const proto::ReleaseRequest& request, const 
       !tunnels_.get_ownership(index).can_release(request.epoch())) {
     return;
   }
-  const ReleaseTarget target{request.epoch(), sender};
+  const ReleaseTarget target{request.epoch(), sender, request.successor()};
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->sas.is_empty() &&
                                           tunnel->ownership.get_phase() == OwnershipPhase::active;
-  if (!may_have_packets_in_flight) return release_tunnel(index, target);
+  if (!may_have_packets_in_flight) return release_tunnel(index, target, current_time);
   tunnel->drain.handle_release_request(target, request.is_steered());
   advance_drain(*tunnel, current_time);
 }
@@ -251,7 +295,7 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
       tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
   if (action == DrainAction::release) {
     if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
-    return release_tunnel(tunnel.index, *target);
+    return release_tunnel(tunnel.index, *target, current_time);
   }
   if (action == DrainAction::write_barrier) packets_.write_barrier(tunnel);
   const TimePoint deadline = tunnel.drain.get_deadline();
@@ -259,7 +303,8 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
   timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
 }
 
-void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& target) {
+void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& target,
+                                    TimePoint current_time) {
   Ownership& ownership = tunnels_.get_ownership(index);
   const bool was_idle = ownership.get_phase() == OwnershipPhase::idle;
   ownership.release(target.epoch);
@@ -275,11 +320,22 @@ void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& targ
   response.set_tunnel_index(index);
   response.set_epoch(target.epoch);
   *response.mutable_source() = to_proto(worker_);
-  if (tunnel == nullptr || tunnel->sas.is_empty()) {
+  RollbackGuard& guard = tunnels_.get_rollback_guard(index);
+  response.set_deletion_watermark(guard.get_deletion_watermark());
+  response.set_previous_successor(guard.record_release(target.successor));
+  const auto has_counters = [](const auto& child) { return child.sa->get_counters().is_known; };
+  if (tunnel == nullptr || std::ranges::none_of(tunnel->sas.get_children(), has_counters)) {
     return outbox_.queue_response(target.address, std::move(response));
   }
-  response.set_sa_count(static_cast<std::uint32_t>(tunnel->sas.get_children().size()));
+  if (auto share = tunnel->meters.export_share(current_time)) *response.mutable_share() = *share;
+  response.set_sa_count(
+      static_cast<std::uint32_t>(std::ranges::count_if(tunnel->sas.get_children(), has_counters)));
   for (const InstalledSaSet::Child& child : tunnel->sas.get_children()) {
+    if (!has_counters(child)) continue;
+    // Witnesses keep the SA's entry for seconds after the discard, although it is outdated by then.
+    const SaId entry_id = get_successor_entry_id(child.sa->get_id());
+    ledger_.raise_outbound_limit(ledger_.open_entry(entry_id, ownership.get_acquired_epoch()),
+                                 target.successor);
     *response.mutable_counters() = child.sa->get_counters().export_counters(child.sa->get_id());
     outbox_.queue_response(target.address, response);
   }

@@ -57,7 +57,7 @@ class TransferDriver {
   void handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
                       TimePoint current_time);
   void advance_drain(HostedTunnel& tunnel, TimePoint current_time);
-  void release_tunnel(TunnelIndex index, const ReleaseTarget& target);
+  void release_tunnel(TunnelIndex index, const ReleaseTarget& target, TimePoint current_time);
   void erase_tunnel(HostedTunnel& tunnel);
 
   WorkerId worker_;

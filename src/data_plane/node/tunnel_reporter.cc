@@ -1,5 +1,7 @@
 #include "data_plane/node/tunnel_reporter.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -9,6 +11,23 @@ proto::TunnelPhase get_tunnel_phase(const HostedTunnel& tunnel) {
   if (tunnel.is_acquiring()) return proto::TUNNEL_PHASE_ACQUIRING;
   return tunnel.ownership.get_phase() == OwnershipPhase::active ? proto::TUNNEL_PHASE_ACTIVE
                                                                 : proto::TUNNEL_PHASE_RELEASED;
+}
+
+// Returns whether every device that gets outbound packets has sent a packet, on any of its SAs,
+// since the previous call.
+bool take_received_flags(HostedTunnel& tunnel) {
+  absl::InlinedVector<Endpoint, 2> senders;
+  const auto is_sender = [&](const InstalledSa& sa) {
+    return std::ranges::count(senders, sa.get_ike_peer()) != 0;
+  };
+  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
+    if (child.sa->take_received_flag() && !is_sender(*child.sa)) {
+      senders.push_back(child.sa->get_ike_peer());
+    }
+  }
+  return !senders.empty() && std::ranges::all_of(tunnel.sas.get_children(), [&](const auto& child) {
+    return !child.sa->is_outbound_enabled() || is_sender(*child.sa);
+  });
 }
 
 }  // namespace
@@ -34,8 +53,8 @@ void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   keepalives_.scan_tunnel(tunnel);
   const bool has_peer_moved = std::ranges::any_of(
       tunnel.sas.get_children(), [](const auto& child) { return child.sa->has_peer_moved(); });
-  const bool is_peer_silent =
-      tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(), has_peer_moved);
+  const bool is_peer_silent = tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(),
+                                                      take_received_flags(tunnel), has_peer_moved);
   const bool has_sa_alert =
       has_peer_moved || std::ranges::any_of(tunnel.sas.get_children(), [&](const auto& child) {
         return child.sa->is_expiring(tunnel.settings.child_lifetime_bytes);
@@ -72,6 +91,7 @@ proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) cons
       status.add_expired_sa_ids(sa_id);
     if (child.sa->has_peer_moved() && !status.has_observed_peer()) {
       *status.mutable_observed_peer() = to_proto(child.sa->get_peer());
+      status.set_moved_sa_id(sa_id);
     }
   }
   return status;

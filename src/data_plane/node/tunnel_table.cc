@@ -1,11 +1,19 @@
 #include "data_plane/node/tunnel_table.h"
 
 #include "proto/transfer.pb.h"
+#include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/reserved_entries.h"
 #include "shared/packet/icmp_error.h"
 
 namespace ipsecgw {
 namespace {
+
+std::vector<IpPrefix> read_outermost_prefixes(const PrefixMessages& messages) {
+  std::vector<IpPrefix> prefixes;
+  std::ranges::transform(messages, std::back_inserter(prefixes), to_ip_prefix);
+  return list_outermost_prefixes(std::move(prefixes));
+}
 
 HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRoutes& routes) {
   constexpr std::size_t max_mtu = HostedTunnelSettings::unlimited_mtu;
@@ -16,7 +24,10 @@ HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRo
           .mtu = static_cast<std::uint16_t>(mtu),
           .allows_transit = spec.network().allows_transit(),
           .has_inside_addresses = !spec.inside_addresses().empty(),
+          .has_selectors = !spec.network().selectors().empty(),
           .routes = TenantRoutes(spec.network(), routes),
+          .selectors = read_outermost_prefixes(spec.network().selectors()),
+          .tunnel_prefixes = read_outermost_prefixes(spec.tunnel_prefixes()),
           .revision = spec.revision(),
           .has_route_priority = spec.has_route_priority(),
           .dpd_delay_seconds = spec.dpd_delay_seconds(),
@@ -60,34 +71,41 @@ HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelS
 void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {
   const TunnelIndex index = tunnel.index;
   collect_traffic(tunnel, /*is_departure=*/true);
-  for (const auto& child : tunnel.sas.get_children()) schedule_deletion(tunnel, child.sa->get_id());
+  for (const auto& child : tunnel.sas.get_children()) schedule_deletion(tunnel, *child.sa);
   fences_[index] = std::move(tunnel.ownership);
   lookup_table_.erase(index);
   tunnels_.erase(index);
 }
 
 void TunnelTable::collect_traffic(HostedTunnel& tunnel, bool is_departure) {
+  // Also without new counts, because earlier ones may still be unstored.
+  traffic_.has_departure |= is_departure;
   auto [inbound, outbound, drops] = std::exchange(tunnel.traffic, {});
   if (inbound.packets == 0 && outbound.packets == 0 && drops.entries.empty()) return;
   traffic_.increments.push_back({tunnel.index, tunnel.uid, inbound, outbound, std::move(drops)});
-  traffic_.has_departure |= is_departure;
+}
+
+TrafficBatch TunnelTable::take_all_traffic() {
+  for (const auto& [index, tunnel] : tunnels_) collect_traffic(*tunnel, /*is_departure=*/false);
+  return take_traffic();
 }
 
 void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec,
-                             const SharedRoutes& routes) {
+                             const SharedRoutes& routes, TimePoint current_time) {
   if (spec.revision() <= tunnel.settings.revision) return;
   const proto::NetworkRecord& network = spec.network();
   tunnel.egress = {frontends_.monitor_group(network.frontend_group()), tunnel.index};
   tunnel.settings = make_settings(spec, routes);
   tunnel.inside_addresses = list_inside_addresses(spec);
-  tunnel.meters.set_rates(get_commitment(spec), static_cast<double>(spec.peak_bits_per_second()));
+  tunnel.meters.set_rates(get_commitment(spec), static_cast<double>(spec.peak_bits_per_second()),
+                          current_time);
   tunnel.meters.tenant = tenants_.get_tenant(network.tenant());
 }
 
 bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {
   if (sa_set.version() <= tunnel.sas.get_version()) return false;
-  for (const SaId sa_id : tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_)) {
-    schedule_deletion(tunnel, sa_id);
+  for (const auto& child : tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_)) {
+    schedule_deletion(tunnel, *child.sa);
   }
   tunnel.keepalive.separate_ike_peer = to_endpoint(sa_set.separate_ike_peer());
   tunnel.keepalive.is_ike_on_nat_t_port = sa_set.is_ike_on_nat_t_port();
@@ -97,9 +115,16 @@ bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
 
 // Deleting the entry now could remove a mark from the round that held packets wait for, and they
 // would then be delivered although no witness has the mark.
-void TunnelTable::schedule_deletion(const HostedTunnel& tunnel, SaId sa_id) {
-  pending_deletions_.push_back(
-      {ledger_.get_required_round(), sa_id, tunnel.ownership.get_acquired_epoch()});
+void TunnelTable::schedule_deletion(const HostedTunnel& tunnel, const InstalledSa& sa) {
+  if (sa.get_registered_epoch() != 0 && sa.get_creation_revision() > 0) {
+    guards_[tunnel.index].record_deletion(sa.get_creation_revision());
+    ledger_.raise_outbound_limit(ledger_.open_entry(deletion_watermark_id, /*epoch=*/0),
+                                 static_cast<std::uint64_t>(sa.get_creation_revision()));
+  }
+  for (const SaId entry_id : {sa.get_id(), get_successor_entry_id(sa.get_id())}) {
+    pending_deletions_.push_back(
+        {ledger_.get_required_round(), entry_id, tunnel.ownership.get_acquired_epoch()});
+  }
 }
 
 void TunnelTable::delete_ledger_entries() {

@@ -38,6 +38,7 @@ class TunnelTable {
 
   // Exists for every index, held or not. The result is valid until the next non-const call.
   [[nodiscard]] Ownership& get_ownership(TunnelIndex index);
+  [[nodiscard]] RollbackGuard& get_rollback_guard(TunnelIndex index) { return guards_[index]; }
 
   // Requires that index is not held. The result has no SA and no route.
   HostedTunnel& create_tunnel(TunnelIndex index, const proto::TunnelSpec& spec);
@@ -45,7 +46,8 @@ class TunnelTable {
   void erase_tunnel(HostedTunnel& tunnel);
 
   // Ignores a spec that is not newer than the tunnel's.
-  void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec, const SharedRoutes& routes);
+  void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec, const SharedRoutes& routes,
+                  TimePoint current_time);
   // Returns false, and changes nothing, unless sa_set is newer than the tunnel's. Keeps the
   // counters of the SAs that remain. The caller registers the new ones before their use.
   bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
@@ -53,6 +55,8 @@ class TunnelTable {
   // Moves the tunnel's packet, byte and drop counts to the next result of take_traffic().
   void collect_traffic(HostedTunnel& tunnel, bool is_departure);
   [[nodiscard]] TrafficBatch take_traffic() { return std::exchange(traffic_, {}); }
+  // As take_traffic(), after collecting that of every tunnel.
+  [[nodiscard]] TrafficBatch take_all_traffic();
 
   // Deletes the ledger entries of removed SAs whose last changes have committed.
   void delete_ledger_entries();
@@ -64,8 +68,8 @@ class TunnelTable {
     Epoch epoch = 0;
   };
 
-  // Deletes the ledger entry of an SA that tunnel no longer has.
-  void schedule_deletion(const HostedTunnel& tunnel, SaId sa_id);
+  // Deletes the ledger entries of an SA that tunnel no longer has.
+  void schedule_deletion(const HostedTunnel& tunnel, const InstalledSa& sa);
 
   LedgerReplicator& ledger_;
   FrontendDirectory& frontends_;
@@ -76,6 +80,7 @@ class TunnelTable {
   std::map<TunnelIndex, HugePagePool::Pointer<HostedTunnel>> tunnels_;
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
   absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
+  absl::flat_hash_map<TunnelIndex, RollbackGuard> guards_;
   std::deque<PendingDeletion> pending_deletions_;
   TrafficBatch traffic_;
 };

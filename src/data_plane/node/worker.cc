@@ -184,21 +184,24 @@ TimePoint Worker::run_iteration(TimePoint current_time) {
   enforcer_.finish_iteration(current_time);
   rate_limits_.send_limits(current_time);
   reporter_.scan_tunnels(current_time);
-  const auto [barriers, has_unsent_output] = packets_.flush_output();
+  const PacketOutput::FlushResult output = packets_.flush_output();
+  const std::span barriers = output.completed_barriers;
   for (const OutputBarrier& barrier : barriers) handle_barrier(barrier, current_time);
   load_meter_.scan_tunnels(current_time);
   demand_meter_.scan_tunnels(current_time);
   counters_.tunnel_count.store(tunnels_.get_tunnel_count(), std::memory_order_relaxed);
   counters_.ledger_entry_count.store(ledger_.get_entry_count(), std::memory_order_relaxed);
   if (!barriers.empty()) return current_time;  // What waited for them has yet to be sent.
-  return std::min({has_unsent_output ? current_time + flush_retry_interval : TimePoint::max(),
-                   packets_.get_deadline(), transfers_.get_deadline(), ledger_.get_deadline(),
-                   frontends_.get_deadline(), reporter_.get_deadline(), load_meter_.get_deadline(),
-                   demand_meter_.get_deadline()});
+  return std::min(
+      {output.has_unsent_output ? current_time + flush_retry_interval : TimePoint::max(),
+       packets_.get_deadline(), transfers_.get_deadline(), ledger_.get_deadline(),
+       frontends_.get_deadline(), reporter_.get_deadline(), load_meter_.get_deadline(),
+       demand_meter_.get_deadline()});
 }
 
 LedgerHealth Worker::get_ledger_health() const {
-  return {ledger_.get_ready_generation(), ledger_.get_silent_witnesses(), ledger_.is_sealed()};
+  return {ledger_.get_ready_generation(), ledger_.get_silent_witnesses(), ledger_.is_sealed(),
+          frontends_.get_responsive_groups()};
 }
 
 }  // namespace ipsecgw

@@ -22,11 +22,12 @@ struct WorkerContext {
   EdgeOutput* edge_output = nullptr;  // Null on the relay, where the front ends send.
 };
 
-// What the scheduler must know about a worker's ledger.
+// What the scheduler must know about a worker's ledger and links.
 struct LedgerHealth {
   std::uint64_t ready_witness_generation = 0;
   std::vector<IncarnationId> silent_witnesses;
   bool is_sealed = false;
+  GroupNames responsive_frontend_groups;
 
   bool operator==(const LedgerHealth&) const = default;
 };
@@ -63,6 +64,7 @@ class Worker {
   [[nodiscard]] std::optional<proto::WorkerLoad> take_load() { return load_meter_.take_load(); }
   [[nodiscard]] auto take_demand() { return demand_meter_.take_demand(); }
   [[nodiscard]] TrafficBatch take_traffic() { return tunnels_.take_traffic(); }
+  [[nodiscard]] TrafficBatch take_all_traffic() { return tunnels_.take_all_traffic(); }
   [[nodiscard]] LedgerHealth get_ledger_health() const;
 
  private:

@@ -55,6 +55,10 @@ class WorkerHost {
   void set_shares(proto::WorkerShares shares) { shares_ = std::move(shares); }
   // Wipes the keys of the current owner, and drops its packets and commands.
   void stop_owner();
+  // Returns the counts that no report has had yet.
+  [[nodiscard]] TrafficBatch take_all_traffic() {
+    return worker_ ? worker_->take_all_traffic() : TrafficBatch();
+  }
   // commands is not empty.
   void queue_commands(std::shared_ptr<WorkerCommands> commands);
 

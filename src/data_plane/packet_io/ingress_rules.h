@@ -16,6 +16,7 @@ enum IngressSide { ingress_side_peer, ingress_side_tenant };
 enum FlowKind {
   flow_kind_peer_and_tunnel,  // The source, and the tunnel index in the SPI.
   flow_kind_peer,
+  flow_kind_any_peer,      // Its only flow has the hash zero.
   flow_kind_vtep_and_vni,  // The tenant side starts here.
   flow_kind_vni_and_destination,
   flow_kind_vni,
@@ -108,6 +109,7 @@ inline FlowIds get_flow_ids(const IngressDatagram* datagram, std::uint32_t seed)
   FlowIds flows = {{0}};
   if (datagram->side == ingress_side_peer) {
     const std::uint32_t tunnel_index = read_payload_word(datagram, 0) >> flow_spi_shift;
+    set_flow_id(&flows, flow_kind_any_peer, 0);
     set_flow_id(&flows, flow_kind_peer, source_prefix);
     set_flow_id(&flows, flow_kind_peer_and_tunnel, mix_flow_hash(source, tunnel_index));
     return flows;

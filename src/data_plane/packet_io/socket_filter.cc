@@ -28,6 +28,7 @@ class FilterCompiler {
     if (side == ingress_side_peer) {
       emit_source_hash(flow_kind_peer_and_tunnel, seed, local_endpoint.address);
       emit_payload_mix(flow_kind_peer_and_tunnel, flow_kind_peer_and_tunnel, 0, flow_spi_shift);
+      emit_seed(flow_kind_any_peer, 0);
       return;
     }
     emit_source_hash(flow_kind_vtep, seed, local_endpoint.address);

@@ -93,6 +93,14 @@ TEST_P(SocketFilterTest, TunnelRuleOverridesPeerRuleUntilBothAreRemoved) {
   EXPECT_EQ(drops_.get_total_count(), 0);
 }
 
+TEST_P(SocketFilterTest, PeerRuleOverridesTheRuleForAnyPeer) {
+  side_ = ingress_side_peer;
+  add_rule(flow_kind_any_peer, Bytes(4), 0);
+  expect_dropped(Bytes(4));
+  add_rule(flow_kind_peer, Bytes(4), max_pass_limit);
+  expect_passed(Bytes(4));
+}
+
 TEST_P(SocketFilterTest, PassesTruncatedDatagramsOfOtherFlows) {
   add_rule(flow_kind_vtep_and_vni, make_datagram(100, "10.1.0.1:9"), 0);
   const Bytes datagram = make_datagram(200, "[fd00::2]:9");

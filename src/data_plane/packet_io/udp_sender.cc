@@ -97,10 +97,10 @@ UdpSender::UdpSender(int descriptor, bool uses_gso, DropCounters& drops)
 std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagram> datagrams) {
   const std::size_t total_count = datagrams.size();
   std::size_t single_count = uses_gso_ ? 0 : datagrams.size();
+  const int df_mode = oversize_handler_ ? IP_PMTUDISC_DO : IP_PMTUDISC_WANT;
   while (!datagrams.empty()) {
-    const bool allows_fragmentation = datagrams.front().allows_fragmentation;
-    if (std::exchange(socket.allows_fragmentation, allows_fragmentation) != allows_fragmentation) {
-      const int mode = allows_fragmentation ? IP_PMTUDISC_DONT : IP_PMTUDISC_WANT;
+    const int mode = datagrams.front().allows_fragmentation ? IP_PMTUDISC_DONT : df_mode;
+    if (std::exchange(socket.discovery_mode, mode) != mode) {
       setsockopt(socket.descriptor, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof(mode));
     }
     const unsigned message_count = prepare_messages(datagrams, single_count);
@@ -115,7 +115,11 @@ std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagr
         single_count = handled_count;
         continue;
       }
-      drops_.count_drop(DropReason::send_failed);
+      if (errno == EMSGSIZE && mode == IP_PMTUDISC_DO) {
+        oversize_handler_(datagrams.front());
+      } else {
+        drops_.count_drop(DropReason::send_failed);
+      }
     }
     datagrams = datagrams.subspan(handled_count);
     single_count -= std::min(single_count, handled_count);

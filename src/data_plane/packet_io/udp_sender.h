@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <functional>
 #include <vector>
 
 #include "data_plane/packet_io/socket_address.h"
@@ -29,10 +30,16 @@ class UdpSender {
     return send_batch(socket, datagrams);
   }
 
+  // From now on the kernel fragments no IPv4 datagram with DF. handler gets those above the path
+  // MTU, and may call send_batch().
+  void set_oversize_handler(std::function<void(const OutgoingDatagram&)> handler) {
+    oversize_handler_ = std::move(handler);
+  }
+
  private:
   struct Socket {
     int descriptor = -1;
-    bool allows_fragmentation = false;  // Linux has no control message for DF, only an option.
+    int discovery_mode = IP_PMTUDISC_WANT;  // Linux has no control message for DF, only an option.
   };
 
   // What one element of headers_ points to, and the datagrams that it sends.
@@ -52,6 +59,7 @@ class UdpSender {
   Socket socket_;
   bool uses_gso_;
   DropCounters& drops_;
+  std::function<void(const OutgoingDatagram&)> oversize_handler_;
   std::vector<mmsghdr> headers_;
   std::vector<Message> messages_;
   std::vector<iovec> io_vectors_;

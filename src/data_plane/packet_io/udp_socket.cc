@@ -9,6 +9,7 @@
 #include "data_plane/packet_io/udp_receiver.h"
 #include "data_plane/packet_io/udp_sender.h"
 #include "shared/common/file_descriptor.h"
+#include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_packet.h"
 
 namespace ipsecgw {
@@ -67,6 +68,20 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
   return set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, "IPV6_RECVPKTINFO");
 }
 
+// The caller reads nothing from the result.
+Expected<FileDescriptor> open_temporary_socket(const UdpSocketOptions& options, bool is_raw) {
+  const SocketAddress address = SocketAddress::from_endpoint(options.local_endpoint);
+  FileDescriptor descriptor(socket(address.generic.sa_family,
+                                   (is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,
+                                   is_raw ? ip_protocol_esp : 0));
+  if (!descriptor.is_open()) return make_system_error("open a temporary socket");
+  RETURN_IF_ERROR(configure_socket(descriptor.get_value(), options));
+  if (bind(descriptor.get_value(), &address.generic, address.get_size()) != 0) {
+    return make_system_error(fmt::format("bind to {}", options.local_endpoint.to_string()));
+  }
+  return descriptor;
+}
+
 // Opens a socket that sends as the one at local_endpoint does, given its address with each
 // datagram. A UDP socket on that address would join the port's SO_REUSEPORT group, and take a share
 // of its input.
@@ -75,16 +90,23 @@ Expected<FileDescriptor> open_overflow_socket(const Endpoint& local_endpoint,
   const bool is_raw = local_endpoint.port == raw_esp_port;
   options.local_endpoint = local_endpoint;
   if (!is_raw) options.local_endpoint.address = local_endpoint.address.fill_host_bits(0, false);
-  const SocketAddress address = SocketAddress::from_endpoint(options.local_endpoint);
-  FileDescriptor descriptor(socket(address.generic.sa_family,
-                                   (is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,
-                                   is_raw ? ip_protocol_esp : 0));
-  if (!descriptor.is_open()) return make_system_error("open an overflow socket");
-  RETURN_IF_ERROR(configure_socket(descriptor.get_value(), options));
-  if (bind(descriptor.get_value(), &address.generic, address.get_size()) != 0) {
-    return make_system_error(fmt::format("bind to {}", options.local_endpoint.to_string()));
+  return open_temporary_socket(options, is_raw);
+}
+
+// For IPv4. Only a connected socket reports it.
+Expected<std::uint16_t> query_path_mtu(const Endpoint& destination, UdpSocketOptions options) {
+  options.local_endpoint.port = 0;
+  options.is_port_shared = false;
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor,
+                   open_temporary_socket(options, /*is_raw=*/false));
+  const SocketAddress address = SocketAddress::from_endpoint(destination);
+  int mtu = 0;
+  socklen_t size = sizeof(mtu);
+  if (connect(descriptor.get_value(), &address.generic, address.get_size()) != 0 ||
+      getsockopt(descriptor.get_value(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
+    return make_system_error(fmt::format("query the path MTU to {}", destination.to_string()));
   }
-  return descriptor;
+  return static_cast<std::uint16_t>(std::min(mtu, UINT16_MAX));
 }
 
 class KernelUdpSocket : public UdpSocket {
@@ -105,6 +127,17 @@ class KernelUdpSocket : public UdpSocket {
 
   Expected<void> set_ingress_rules(const IngressRules& rules, IngressSide side) override {
     return receiver_.set_filter(compile_ingress_rules(rules, side, local_endpoint_));
+  }
+
+  void set_oversize_handler(OversizeHandler handler) override {
+    sender_.set_oversize_handler([this,
+                                  handler = std::move(handler)](const OutgoingDatagram& datagram) {
+      const std::uint16_t mtu = query_path_mtu(datagram.destination, options_).value_or(0);
+      if (mtu < min_ipv4_mtu || ipv4_header_size + udp_header_size + datagram.get_size() <= mtu) {
+        return drops_.count_drop(DropReason::send_failed);
+      }
+      handler(datagram, mtu);
+    });
   }
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {

@@ -1,6 +1,7 @@
 // A non-blocking UDP socket that moves a batch of datagrams per system call.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -63,6 +64,11 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
   // "packet too big". It needs CAP_NET_RAW.
   [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_too_big_receiver(
       UdpSocketOptions options, DropCounters& drops);
+
+  // For an IPv4 socket, which then fragments no datagram with DF. send_batch() passes each one
+  // above path_mtu to handler, which may send others in its place.
+  using OversizeHandler = std::function<void(const OutgoingDatagram&, std::uint16_t path_mtu)>;
+  virtual void set_oversize_handler(OversizeHandler handler) = 0;
 
   // Has the port that the kernel selected.
   [[nodiscard]] virtual const Endpoint& get_local_endpoint() const = 0;

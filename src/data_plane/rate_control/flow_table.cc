@@ -1,5 +1,6 @@
 #include "data_plane/rate_control/flow_table.h"
 
+#include <array>
 #include <bit>
 #include <numeric>
 #include <utility>
@@ -13,6 +14,13 @@ namespace {
 
 // Random sampling at exactly the committed rate would often fall short of it.
 constexpr double commitment_margin = 1.25;
+// Large commitments leave a thread no room for that margin and for committed_rate_factor. The last
+// scale removes both.
+constexpr std::array overload_scales{1.0, 0.88, 0.76, 0.64};
+// Below this many messages per second, the noise of sampling needs the whole margin.
+constexpr double min_scaled_message_rate = 2000;
+// Merging leaves room for new floods, so that it is not repeated at every interval.
+constexpr int merged_rule_count = max_ingress_rule_count / 4;
 // Of a flow without a commitment that the front end drops anyway, it reads only enough to notice
 // when that changes.
 constexpr double accepted_rate_margin = 2;
@@ -94,11 +102,31 @@ double FlowTable::Flow::get_excess_demand() const {
   return std::min(rates.offered, useful_rate) - get_reserved_rate();
 }
 
+double FlowTable::Flow::get_pass_rate() const {
+  return rates.offered * (pass_limit + 1) / (UINT16_MAX + 1);
+}
+
+void FlowTable::Flow::merge_member(const Flow& member) {
+  --member_count;
+  network = member.network;
+  rates = {rates.offered + member.rates.offered, rates.accepted + member.rates.accepted,
+           rates.committed + member.rates.committed};
+  committed_rate = std::max(committed_rate, member.committed_rate);
+  measurement = {};
+}
+
+bool FlowTable::Flow::can_add_member(const FlowSample& sample) const {
+  const bool is_spared = sample.is_tunnel_conforming && pass_limit != max_pass_limit;
+  return !is_merged &&
+         member_count < (is_spared ? max_flows_with_conforming : max_flows_per_aggregate);
+}
+
 void FlowTable::add_sample(const FlowSample& sample) {
-  auto position = flows_.find(sample.flow);
+  auto position =
+      sample.aggregate == 0 ? flows_.try_emplace(sample.flow).first : flows_.find(sample.flow);
   if (position == flows_.end()) {
     position = flows_.try_emplace(sample.aggregate).first;
-    if (position->second.member_count < max_flows_per_aggregate) {
+    if (position->second.can_add_member(sample)) {
       ++position->second.member_count;
       position = flows_.emplace(sample.flow, Flow{.aggregate = sample.aggregate}).first;
     }
@@ -108,6 +136,7 @@ void FlowTable::add_sample(const FlowSample& sample) {
   Measurement& measurement = flow.measurement;
   if (sample.committed_rate > 0) {
     flow.committed_rate = sample.committed_rate;
+    flow.tunnel_index = sample.tunnel_index;
     measurement.is_commitment_exceeded |= sample.is_accepted && !sample.is_committed;
   }
   if (measurement.datagram_count == 0) measurement.first_arrival_time = sample.arrival_time;
@@ -128,10 +157,35 @@ void FlowTable::finish_interval(Duration interval, TimePoint current_time) {
     if (is_idle && flow.aggregate != 0) --flows_.at(flow.aggregate).member_count;
     return is_idle;
   });
-  for (auto& [id, flow] : flows_) flow.update_rates(interval);
+  for (auto& [id, flow] : flows_) {
+    flow.update_rates(interval);
+    if (current_time >= flow.expiry_time) flow.is_merged = false;
+  }
+  divide_commitments();
 }
 
-void FlowTable::set_pass_limits(double spare_rate) {
+// The head of a filling queue has only the first few datagrams of each slow flow, which their
+// tunnel's burst covers. Reserving their rates would pass such floods in full until the queue
+// overflows, so many flows of one tunnel get no more than its commitment together.
+void FlowTable::divide_commitments() {
+  absl::flat_hash_map<std::pair<FlowId, TunnelIndex>, std::vector<Flow*>> tunnel_flows;
+  for (auto& [id, flow] : flows_) {
+    if (flow.aggregate != 0 && flow.measurement.is_provisional && flow.rates.committed > 0 &&
+        flows_.at(flow.aggregate).member_count >= max_flows_per_aggregate) {
+      tunnel_flows[{flow.aggregate, flow.tunnel_index}].push_back(&flow);
+    }
+  }
+  for (const auto& [key, flows] : tunnel_flows) {
+    if (flows.size() < max_flows_per_aggregate / 2) continue;
+    double total_rate = 0;
+    for (const Flow* flow : flows) total_rate += flow->rates.committed;
+    for (Flow* flow : flows) {
+      flow->rates.committed *= std::min(1.0, flow->committed_rate / total_rate);
+    }
+  }
+}
+
+void FlowTable::set_pass_limits(double spare_rate, double max_rate) {
   absl::flat_hash_map<Vni, std::vector<double>> flow_demands;
   for (const auto& [id, flow] : flows_) {
     const double demand = flow.get_excess_demand();
@@ -146,25 +200,80 @@ void FlowTable::set_pass_limits(double spare_rate) {
   for (auto& [network, demands] : flow_demands) {
     flow_shares[network] = compute_max_min_share(std::move(demands), network_share);
   }
-  for (auto& [id, flow] : flows_) {
-    const double demand = flow.get_excess_demand();
-    const double rate =
-        flow.get_reserved_rate() + (demand > 0 ? std::min(demand, flow_shares[flow.network]) : 0);
-    flow.pass_limit = to_pass_limit(rate < flow.rates.offered ? rate / flow.rates.offered : 1);
+  // Returns the rate that passes in all.
+  const auto apply_scale = [&](double scale) {
+    double total_rate = 0;
+    for (auto& [id, flow] : flows_) {
+      const double demand = flow.get_excess_demand();
+      double rate =
+          flow.get_reserved_rate() + (demand > 0 ? std::min(demand, flow_shares[flow.network]) : 0);
+      if (scale < 1 && flow.rates.offered > flow.rates.committed) {
+        const double scaled_rate = scale * std::max(rate, commitment_margin * flow.rates.committed);
+        rate = std::min(rate,
+                        std::max(scaled_rate, min_scaled_message_rate * flow.mean_segment_count));
+      }
+      flow.pass_limit = to_pass_limit(rate < flow.rates.offered ? rate / flow.rates.offered : 1);
+      total_rate += flow.get_pass_rate();
+    }
+    return total_rate;
+  };
+  for (const double scale : overload_scales) {
+    if (apply_scale(scale) <= max_rate) return;
   }
 }
 
-std::vector<std::uint64_t> FlowTable::make_rules(double spare_rate, TimePoint current_time) {
-  set_pass_limits(spare_rate);
+// In a filtered aggregate, even a flow that passes in full needs a rule.
+bool FlowTable::needs_rule(const Flow& flow) const {
+  return flow.pass_limit != max_pass_limit ||
+         (flow.aggregate != 0 && flows_.at(flow.aggregate).pass_limit != max_pass_limit);
+}
+
+bool FlowTable::merge_flows() {
+  auto rule_count =
+      std::ranges::count_if(flows_, [this](const auto& entry) { return needs_rule(entry.second); });
+  if (rule_count <= max_ingress_rule_count) return false;
+  absl::flat_hash_map<FlowId, int> filtered_counts;
+  for (const auto& [id, flow] : flows_) {
+    if (flow.aggregate != 0 && flow.pass_limit != max_pass_limit) ++filtered_counts[flow.aggregate];
+  }
+  std::vector<std::pair<int, FlowId>> candidates;
+  for (const auto& [id, count] : filtered_counts) {
+    if (count > 1) candidates.emplace_back(count, id);
+  }
+  std::ranges::sort(candidates, std::greater());
+  for (const auto& [filtered_count, id] : candidates) {
+    if (rule_count <= merged_rule_count) break;
+    rule_count -= filtered_count - 1;
+    flows_.at(id).is_merged = true;
+  }
+  const std::size_t flow_count = flows_.size();
+  absl::erase_if(flows_, [this](const auto& entry) {
+    const Flow& flow = entry.second;
+    if (flow.aggregate == 0 || !flows_.at(flow.aggregate).is_merged) return false;
+    flows_.at(flow.aggregate).merge_member(flow);
+    return true;
+  });
+  return flows_.size() < flow_count;
+}
+
+std::vector<std::uint64_t> FlowTable::make_rules(double spare_rate, TimePoint current_time,
+                                                 double max_rate,
+                                                 const absl::flat_hash_set<FlowId>& known_peers) {
+  set_pass_limits(spare_rate, max_rate);
+  if (merge_flows()) set_pass_limits(spare_rate, max_rate);
   std::vector<std::pair<double, std::uint64_t>> ranked_rules;
   for (auto& [id, flow] : flows_) {
-    const Flow& aggregate = flow.aggregate == 0 ? flow : flows_.at(flow.aggregate);
-    // In a filtered aggregate, even a flow that passes in full needs a rule.
-    if (std::min(flow.pass_limit, aggregate.pass_limit) == max_pass_limit) continue;
+    if (!needs_rule(flow)) continue;
     if (flow.pass_limit != max_pass_limit || flow.rates.committed > 0) {
       flow.expiry_time = current_time + overload_timeout;
     }
     ranked_rules.emplace_back(flow.rates.offered, id | flow.pass_limit);
+    if (get_flow_kind(id) != flow_kind_any_peer) continue;
+    for (const FlowId peer : known_peers) {
+      const auto position = flows_.find(peer);
+      if (position != flows_.end() && needs_rule(position->second)) continue;
+      ranked_rules.emplace_back(HUGE_VAL, peer | max_pass_limit);
+    }
   }
   std::ranges::sort(ranked_rules, std::greater());
   std::vector<std::uint64_t> rules(

@@ -31,6 +31,7 @@ bool RateEnforcer::charge_share(TunnelMeters& meters, MeteredPacket inner_packet
   meters.get_excess(traffic_class).offered.add_packet(inner_size);
   ShareMeters& share = meters.tenant->get_share(traffic_class);
   share.peak.charge_packet(arrival_time, inner_size);
+  share.has_demand = true;
   if (!share.committed.has_credit(arrival_time, is_expedited)) return false;
   share.committed.charge_packet(arrival_time, inner_size);
   return true;
@@ -66,6 +67,7 @@ Expected<void, DropReason> RateEnforcer::admit_under_overload(TunnelMeters& mete
     ExcessCount& excess = meters.get_excess(traffic_class);
     excess.offered.add_packet(size);
     excess.is_shed = true;
+    tenant.get_share(traffic_class).has_demand = true;
   }
   direction.offered.add_packet(size);
   class_meters.shed.add_packet(size);

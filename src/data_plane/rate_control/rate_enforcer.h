@@ -56,6 +56,7 @@ class RateEnforcer {
         return {};
       }
       meters.get_excess(traffic_class).capped.add_packet(size);
+      meters.tenant->get_share(traffic_class).has_demand = true;
     }
     return make_unexpected(DropReason::above_peak_rate);
   }

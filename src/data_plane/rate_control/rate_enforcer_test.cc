@@ -1,5 +1,6 @@
 #include "data_plane/rate_control/rate_enforcer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -34,7 +35,7 @@ class RateEnforcerTest : public testing::Test {
     meters.tenant = tenants_.get_tenant(tenant_name);
     const TrafficRate committed_rate{committed_packet_rate * bits_per_packet,
                                      committed_packet_rate};
-    meters.set_rates({committed_rate, committed_rate}, peak_packet_rate * bits_per_packet);
+    meters.set_rates({committed_rate, committed_rate}, peak_packet_rate * bits_per_packet, time_);
     return meters;
   }
 
@@ -48,8 +49,12 @@ class RateEnforcerTest : public testing::Test {
     share.set_tenant(tenant_name);
     *share.mutable_committed() = make_rate(committed_packet_rate);
     if (peak_packet_rate) *share.mutable_peak() = make_rate(*peak_packet_rate);
+    if (has_arrival_) share.add_arriving_tunnel_indexes(1);
+    if (totals_) *share.mutable_totals() = *totals_;
     tenants_.set_shares(shares, time_);
   }
+
+  void remove_shares() { tenants_.set_shares({}, time_); }
 
   Source& add_source(const Source& source) { return sources_.emplace_back(source); }
   Source& add_flood() { return add_source({add_tunnel("flood", 100), 3 * worker_packet_rate}); }
@@ -91,8 +96,12 @@ class RateEnforcerTest : public testing::Test {
   }
 
   RateEnforcer enforcer_;
+  // Both for set_share().
+  std::optional<proto::TenantTotals> totals_;
+  bool has_arrival_ = false;
   Duration forwarding_cost_ = 10us;
   Duration max_queue_delay_{};
+  TimePoint time_{1h};
 
  private:
   // Returns the time that the batch takes.
@@ -132,7 +141,6 @@ class RateEnforcerTest : public testing::Test {
     return forwarding_cost_;
   }
 
-  TimePoint time_{1h};
   std::mt19937_64 engine_;
   TenantTable tenants_;
   std::deque<TunnelMeters> tunnels_;
@@ -339,9 +347,197 @@ TEST_F(RateEnforcerTest, TenantsPeakRateLimitsOnlyTheExcessOfItsTunnels) {
   EXPECT_EQ(first.meters.inbound_excess.capped.packet_count, first.dropped_count);
 }
 
+TEST_F(RateEnforcerTest, RenewedShareKeepsTheOverdraftOfExpeditedPackets) {
+  const Source& marked_flood =
+      add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
+  for (int count = 0; count < 20; ++count) {
+    set_share("a", 0, /*peak_packet_rate=*/1000);
+    run_for(200ms);
+  }
+  EXPECT_NEAR(marked_flood.forwarded_count, 4500, 20);
+}
+
+TEST_F(RateEnforcerTest, RaisedRateRepaysTheDebtOfTheOldOneAtOnce) {
+  TunnelMeters& tunnel = add_tunnel("a", 0.1, /*peak_packet_rate=*/0.1);
+  const Source& source = add_source({tunnel, 100});
+  run_for(1s);
+  const TrafficRate rate{1000 * bits_per_packet, 1000};
+  tunnel.set_rates({rate, rate}, rate.bits_per_second, time_);
+  run_for(2ms);  // The debt is one packet, which takes 1 ms at the new rate.
+  const double dropped_count = source.dropped_count;
+  run_for(1s);
+  EXPECT_EQ(source.dropped_count, dropped_count);
+}
+
+TEST_F(RateEnforcerTest, AlternatingPeakRatesPassNoMoreThanTheHigherOne) {
+  TunnelMeters& tunnel = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
+  const Source& plain = add_source({tunnel, 5000});
+  const Source& marked = add_source({.meters = tunnel,
+                                     .packets_per_second = 5000,
+                                     .traffic_class = proto::TRAFFIC_CLASS_OUTBOUND,
+                                     .is_expedited = true});
+  for (int count = 0; count < 80; ++count) {
+    tunnel.set_rates(tunnel.commitment, (count % 2 == 0 ? 1000 : 25) * bits_per_packet, time_);
+    run_for(25ms);
+  }
+  EXPECT_LE(plain.forwarded_count, 2250);
+  EXPECT_LE(marked.forwarded_count, 2500);
+}
+
+TEST_F(RateEnforcerTest, LowShareDoesNotCancelAnOverdraft) {
+  const Source& marked_flood =
+      add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
+  for (int count = 0; count < 20; ++count) {
+    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
+    run_for(200ms);
+  }
+  EXPECT_LE(marked_flood.forwarded_count, 2020 + 500 + 20);
+}
+
+TEST_F(RateEnforcerTest, OverdraftOfAHigherPeakRateExpires) {
+  TunnelMeters& tunnel = add_tunnel("a", 0.01);
+  Source& source = add_source({.meters = tunnel, .packets_per_second = 1500, .is_expedited = true});
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  run_for(2s);
+  source.packets_per_second = 5;
+  source.is_expedited = false;
+  const auto count_drops = [&](Duration duration) {
+    const double initial_count = source.dropped_count;
+    for (Duration time{}; time < duration; time += 200ms) {
+      set_share("a", 0, /*peak_packet_rate=*/10);
+      run_for(200ms);
+    }
+    return source.dropped_count - initial_count;
+  };
+
+  EXPECT_LE(count_drops(2400ms), 12);
+  EXPECT_EQ(count_drops(1s), 0);
+}
+
+TEST_F(RateEnforcerTest, OverdraftOfAnIdleWorkerExpiresOnlyAfterTrafficResumes) {
+  Source& source = add_source({.meters = add_tunnel("a", 0.01), .is_expedited = true});
+  const auto count_forwarded_packets = [&](double packet_rate, double share, Duration duration) {
+    const double initial_count = source.forwarded_count;
+    source.packets_per_second = packet_rate;
+    for (Duration time{}; time < duration; time += 200ms) {
+      set_share("a", 0, /*peak_packet_rate=*/share);
+      run_for(200ms);
+    }
+    return source.forwarded_count - initial_count;
+  };
+  count_forwarded_packets(5000, 1000, 400ms);
+  count_forwarded_packets(0, 10, 2400ms);
+
+  // The share yields 400 packets, and the overdraft of 250 allows no second one.
+  EXPECT_LE(count_forwarded_packets(5000, 1000, 400ms), 450);
+
+  count_forwarded_packets(0, 10, 2400ms);
+  count_forwarded_packets(5, 10, 1s);
+  EXPECT_GE(count_forwarded_packets(5, 10, 1s), 5);
+}
+
+TEST_F(RateEnforcerTest, LoweredPeakRateDropsNothingAfterAQuarterSecond) {
+  const Source& source = add_source({add_tunnel("a", 0.01), 5});
+  Source& marked_source =
+      add_source({.meters = source.meters, .packets_per_second = 1500, .is_expedited = true});
+  totals_.emplace().set_peak_bits_per_second(1000 * bits_per_packet);
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  run_for(2s);
+  marked_source.packets_per_second = 1;
+  totals_->set_peak_bits_per_second(10 * bits_per_packet);
+  set_share("a", 0, /*peak_packet_rate=*/10);
+  run_for(400ms);
+  const double dropped_count = source.dropped_count;
+  set_share("a", 0, /*peak_packet_rate=*/10);
+  run_for(1s);
+  EXPECT_EQ(source.dropped_count, dropped_count);
+}
+
+TEST_F(RateEnforcerTest, OverdraftOfASharedCommitmentFallsOnlyWithItsTotal) {
+  const Source& source = add_source(
+      {.meters = add_tunnel("a", 0.01), .packets_per_second = 1500, .is_expedited = true});
+  const auto set_rates = [&](double total_packet_rate, double share_packet_rate) {
+    *totals_.emplace().mutable_committed() =
+        to_proto(TwoWayRate{.inbound = {total_packet_rate * bits_per_packet, total_packet_rate}});
+    set_share("a", share_packet_rate);
+  };
+  const RateMeter& meter = source.meters.tenant->inbound.committed;
+  set_rates(1000, 1000);
+  run_for(2s);
+  set_rates(1000, 10);
+  EXPECT_FALSE(meter.has_credit(time_ + 20s));
+  set_rates(10, 10);
+  EXPECT_FALSE(meter.has_credit(time_ + 240ms));
+  EXPECT_TRUE(meter.has_credit(time_ + 260ms));
+}
+
+TEST_F(RateEnforcerTest, RisingShareBringsNoBurstThatTheTenantHasExhausted) {
+  has_arrival_ = true;
+  const Source& flood = add_source({add_tunnel("a", 1), 5000});
+  for (int count = 0; count < 20; ++count) {
+    totals_.emplace().set_is_inbound_burst_exhausted(count > 0);
+    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
+    run_for(200ms);
+  }
+  EXPECT_NEAR(flood.forwarded_count, 2020 + 250, 20);
+}
+
+TEST_F(RateEnforcerTest, FirstShareBringsNoBurstThatTheTenantHasExhausted) {
+  has_arrival_ = true;
+  const Source& flood = add_source({add_tunnel("a", 1), 5000});
+  totals_.emplace().set_is_inbound_burst_exhausted(true);
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  run_for(200ms);
+  EXPECT_NEAR(flood.forwarded_count, 200, 5);
+}
+
+TEST_F(RateEnforcerTest, ShareThatFollowsAShiftAlwaysBringsItsBurst) {
+  const Source& flood = add_source({add_tunnel("a", 1), 5000});
+  totals_.emplace().set_is_inbound_burst_exhausted(true);
+  for (const double packet_rate : {1, 1000}) {
+    set_share("a", 0, packet_rate);
+    run_for(250ms);
+  }
+  EXPECT_NEAR(flood.forwarded_count, 500, 5);
+}
+
+TEST_F(RateEnforcerTest, WorkerWithoutAShareGainsNoCredit) {
+  has_arrival_ = true;
+  Source& flood = add_source({add_tunnel("a", 1)});
+  totals_.emplace().set_is_inbound_burst_exhausted(true);
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  remove_shares();
+  run_for(300ms);
+  flood.packets_per_second = 5000;
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  run_for(200ms);
+  EXPECT_NEAR(flood.forwarded_count, 200, 5);
+}
+
+TEST_F(RateEnforcerTest, ShiftOfDemandBringsNoBurstWhileTheTenantHasADebt) {
+  const Source& flood = add_source({add_tunnel("a", 1), 5000});
+  for (int count = 0; count < 20; ++count) {
+    totals_.emplace().set_is_inbound_burst_exhausted(count > 0);
+    totals_->set_has_inbound_debt(count > 0);
+    set_share("a", 0, /*peak_packet_rate=*/count % 2 == 0 ? 1000 : 10);
+    run_for(200ms);
+  }
+  EXPECT_LE(flood.forwarded_count, 2020 + 250 + 20);
+}
+
+TEST_F(RateEnforcerTest, KnownIssueExpeditedPacketsOverdrawEachNewWorkersShare) {
+  has_arrival_ = true;
+  const Source& flood =
+      add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
+  totals_.emplace().set_is_inbound_burst_exhausted(true);
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  run_for(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(flood.forwarded_count, 200, 5), "forwarded_count");
+}
+
 TEST_F(RateEnforcerTest, EachDirectionHasItsOwnCommitment) {
   TunnelMeters& tunnel = add_tunnel("a", 1);
-  tunnel.set_rates({{1e9, 100}, {1e9, 70'000}}, /*peak_bits_per_second=*/0);
+  tunnel.set_rates({{1e9, 100}, {1e9, 70'000}}, /*peak_bits_per_second=*/0, time_);
   const Source& outbound = add_source({tunnel, 70'000, proto::TRAFFIC_CLASS_OUTBOUND});
   const Source& inbound = add_source({tunnel, 70'000});
   run_for(2s);

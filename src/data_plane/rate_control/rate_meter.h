@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+#include <array>
 
 #include "shared/capacity/traffic_rate.h"
 
@@ -10,9 +13,7 @@ namespace ipsecgw {
 // charged afterwards, so the caller can authenticate it in between, and no size is too large.
 class RateMeter {
  public:
-  // The depth of both buckets. It exceeds TCP's minimum retransmission timeout of 200 ms on Linux,
-  // so a policed connection forfeits no credit while it waits for one.
-  static constexpr Duration burst_duration = 250ms;
+  static constexpr Duration burst_duration = rate_burst_duration;  // The depth of both buckets.
 
   // A dimension of zero is unlimited, as both are initially.
   void set_rate(const TrafficRate& rate) {
@@ -40,25 +41,84 @@ class RateMeter {
   }
 
   // Like set_rate(), but keeps the amount that each bucket lacks, up to its new depth. So a burst
-  // allowance passes from one meter to another with the rate.
+  // allowance passes from one meter to another with the rate. An overdraft is owed in full at any
+  // rate, and also reduces that allowance.
   void change_rate(const TrafficRate& rate, TimePoint time) {
-    const RateMeter previous = *this;
-    set_rate(rate);
-    const auto rescale_charge = [full_time = time - burst_duration](TimePoint& charged_until,
-                                                                    float previous_nanoseconds,
-                                                                    float nanoseconds) {
-      if (charged_until <= full_time || previous_nanoseconds == 0) return;
-      const double lacking_seconds =
-          to_seconds(charged_until - full_time) * nanoseconds / previous_nanoseconds;
-      charged_until = full_time + std::chrono::round<Duration>(
-                                      1s * std::min(lacking_seconds, to_seconds(burst_duration)));
+    const TimePoint full_time = time - burst_duration;
+    rescale_charges(rate, [full_time](TimePoint charged_until, double scale) {
+      if (charged_until <= full_time) return charged_until;
+      const double depth = to_seconds(burst_duration);
+      const double lack = to_seconds(charged_until - full_time);
+      const double overdraft = std::max(lack - depth, 0.0);
+      const double new_lack = std::min(lack * scale, depth) + overdraft * scale;
+      return full_time + std::chrono::round<Duration>(1s * std::min(new_lack, max_lack));
+    });
+  }
+
+  // Like change_rate(), but keeps the credit, up to the new depth, so a higher rate adds no burst
+  // allowance. A bucket that was unlimited starts empty. bits_per_second must be positive.
+  void change_bit_rate_without_burst(double bits_per_second, TimePoint time) {
+    if (nanoseconds_per_byte_ == 0) bytes_charged_until_ = time;
+    rescale_charges({bits_per_second}, [time](TimePoint charged_until, double scale) {
+      const double debt = to_seconds(std::max(charged_until, time - burst_duration) - time);
+      return time + std::chrono::round<Duration>(
+                        1s * std::clamp(debt * scale, -to_seconds(burst_duration), max_lack));
+    });
+  }
+
+  // For a meter that has a part of a total rate. If that total falls, an overdraft falls with it.
+  void scale_overdraft(const TrafficRate& previous_total, const TrafficRate& total,
+                       TimePoint time) {
+    const auto scale_bucket = [&](TimePoint& charged_until, double TrafficRate::*dimension) {
+      if (charged_until <= time || total.*dimension >= previous_total.*dimension) return;
+      const double scale = total.*dimension / previous_total.*dimension;
+      charged_until = time + std::chrono::round<Duration>((charged_until - time) * scale);
     };
-    rescale_charge(bytes_charged_until_, previous.nanoseconds_per_byte_, nanoseconds_per_byte_);
-    rescale_charge(packets_charged_until_, previous.nanoseconds_per_packet_,
-                   nanoseconds_per_packet_);
+    scale_bucket(bytes_charged_until_, &TrafficRate::bits_per_second);
+    scale_bucket(packets_charged_until_, &TrafficRate::packets_per_second);
+  }
+
+  // Like set_rate(), but a higher rate repays a debt sooner. An overdraft that may be older than
+  // the previous change keeps its time, or alternating rates would cancel it.
+  void reconfigure_rate(const TrafficRate& rate, TimePoint time, TimePoint previous_change_time) {
+    rescale_charges(rate, [=](TimePoint charged_until, double scale) {
+      if (charged_until <= time || scale >= 1) return charged_until;
+      return std::max(time + std::chrono::round<Duration>((charged_until - time) * scale),
+                      std::min(charged_until, previous_change_time + burst_duration));
+    });
+  }
+
+  // Returns the time that the bucket of bytes and that of packets need to fill.
+  [[nodiscard]] std::array<Duration, 2> get_fill_times(TimePoint time) const {
+    const TimePoint full_time = time - burst_duration;
+    return {std::max(bytes_charged_until_, full_time) - full_time,
+            std::max(packets_charged_until_, full_time) - full_time};
+  }
+  void set_fill_times(const std::array<Duration, 2>& fill_times, TimePoint time) {
+    bytes_charged_until_ = time - burst_duration + std::min(fill_times[0], burst_duration);
+    packets_charged_until_ = time - burst_duration + std::min(fill_times[1], burst_duration);
   }
 
  private:
+  // In seconds. It keeps a rate near zero within a Duration.
+  static constexpr double max_lack = 1e9;
+
+  // Sets the rate. rescale_charge gets each limited bucket's time, and the old rate over the new.
+  void rescale_charges(const TrafficRate& rate,
+                       absl::FunctionRef<TimePoint(TimePoint, double)> rescale_charge) {
+    const RateMeter previous = *this;
+    set_rate(rate);
+    if (previous.nanoseconds_per_byte_ != 0) {
+      bytes_charged_until_ = rescale_charge(
+          bytes_charged_until_, double{nanoseconds_per_byte_} / previous.nanoseconds_per_byte_);
+    }
+    if (previous.nanoseconds_per_packet_ != 0) {
+      packets_charged_until_ =
+          rescale_charge(packets_charged_until_,
+                         double{nanoseconds_per_packet_} / previous.nanoseconds_per_packet_);
+    }
+  }
+
   TimePoint bytes_charged_until_ = TimePoint::min();
   TimePoint packets_charged_until_ = TimePoint::min();
   float nanoseconds_per_byte_ = 0;

@@ -24,16 +24,44 @@ TrafficRate get_esp_rate(const TrafficRate& inner_rate) {
       inner_rate.packets_per_second};
 }
 
-void TunnelMeters::set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second) {
+void TunnelMeters::set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second,
+                             TimePoint current_time) {
   commitment = committed_rate;
-  inbound.committed.set_rate(commitment.inbound);
-  outbound.committed.set_rate(commitment.outbound);
+  const auto set_rate = [&](RateMeter& meter, const TrafficRate& rate) {
+    meter.reconfigure_rate(rate, current_time, rate_change_time);
+  };
+  set_rate(inbound.committed, commitment.inbound);
+  set_rate(outbound.committed, commitment.outbound);
   for (DirectionMeters* direction : {&inbound, &outbound}) {
-    direction->peak.set_rate({.bits_per_second = peak_bits_per_second});
+    set_rate(direction->peak, {.bits_per_second = peak_bits_per_second});
   }
   for (const proto::TrafficClass traffic_class : inbound_classes) {
-    classes[traffic_class].failure_budget.set_rate(get_failure_budget(traffic_class));
+    set_rate(classes[traffic_class].failure_budget, get_failure_budget(traffic_class));
   }
+  rate_change_time = current_time;
+}
+
+std::optional<proto::ReleasedShare> TunnelMeters::export_share(TimePoint current_time) const {
+  const TwoWayRate peak = tenant->peak_share.get_tunnel_part(index, reported_excess);
+  if ((peak + reported_excess).get_mean().bits_per_second == 0) return std::nullopt;
+  proto::ReleasedShare share;
+  *share.mutable_peak() = to_proto(peak);
+  for (const DirectionMeters* direction : {&inbound, &outbound}) {
+    for (const Duration fill_time : direction->committed.get_fill_times(current_time)) {
+      share.add_fill_microseconds(
+          static_cast<std::uint32_t>(std::min(fill_time, RateMeter::burst_duration) / 1us));
+    }
+  }
+  return share;
+}
+
+void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint current_time) {
+  const auto& fill_times = share.fill_microseconds();
+  if (fill_times.size() != TwoWayRate::dimension_count) return;
+  inbound.committed.set_fill_times({fill_times[0] * 1us, fill_times[1] * 1us}, current_time);
+  outbound.committed.set_fill_times({fill_times[2] * 1us, fill_times[3] * 1us}, current_time);
+  tenant->peak_share.add_arrival(index, to_two_way_rate(share.peak()), current_time);
+  tenant->update_peak_meters(current_time);
 }
 
 TrafficRate TunnelMeters::get_failure_budget(proto::TrafficClass traffic_class) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data_plane/rate_control/tenant_table.h"
+#include "proto/release.pb.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
@@ -33,10 +34,16 @@ struct ExcessCount {
 // Returns an upper bound on the ESP that carries inner_rate.
 [[nodiscard]] TrafficRate get_esp_rate(const TrafficRate& inner_rate);
 
-// It is not transferred in a move, so a tunnel starts on its new worker with full buckets.
+// A tunnel starts on a new worker with full buckets, except for what import_share() sets.
 struct TunnelMeters {
   // peak_bits_per_second is zero if the tunnel has no peak rate.
-  void set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second);
+  void set_rates(const TwoWayRate& committed_rate, double peak_bits_per_second,
+                 TimePoint current_time);
+
+  // For a move. Full buckets would hide the excess from the scheduler, which would then take the
+  // share away just before it is needed. The result is nullopt if the tunnel has no excess.
+  [[nodiscard]] std::optional<proto::ReleasedShare> export_share(TimePoint current_time) const;
+  void import_share(const proto::ReleasedShare& share, TimePoint current_time);
 
   // Returns the rate of ESP of traffic_class that may fail authentication under overload.
   [[nodiscard]] TrafficRate get_failure_budget(proto::TrafficClass traffic_class) const;
@@ -58,7 +65,10 @@ struct TunnelMeters {
   ExcessCount inbound_excess;
   ExcessCount outbound_excess;
   TwoWayRate commitment;
+  TwoWayRate reported_excess;  // At the last demand report, without what was capped.
+  TimePoint rate_change_time;
   TunnelIndex index = 0;
+  std::uint32_t reported_generation = 0;  // TenantMeters::share_generation at the last report.
 };
 
 }  // namespace ipsecgw

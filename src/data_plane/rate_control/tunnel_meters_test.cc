@@ -9,7 +9,7 @@ namespace {
 int count_admitted_forgeries(std::size_t size) {
   TunnelMeters meters;
   meters.set_rates({.inbound = {.bits_per_second = 1000 * 100 * 8, .packets_per_second = 1000}},
-                   /*peak_bits_per_second=*/0);
+                   /*peak_bits_per_second=*/0, TimePoint{});
   RateMeter& budget = meters.classes[proto::TRAFFIC_CLASS_FROM_PEER].failure_budget;
   int count = 0;
   for (TimePoint time{1h}; time < TimePoint{1h + 10s}; time += 100us) {

@@ -18,6 +18,7 @@ bool is_mapped_ipv4(const SteeringAddress& address) {
 void DropAccounts::count_verdict(const SteeringPacket& packet, SteeringVerdict verdict,
                                  std::uint64_t packet_count) {
   if (verdict == verdict_unknown_vtep || verdict == verdict_no_route) {
+    if (table_.find_network(packet.vni) == nullptr) return;  // The kernel counted it earlier.
     NetworkDrops& drops = network_drops_[{packet.vni, to_drop_reason(verdict)}];
     drops = {drops.packet_count + packet_count, current_time_, packet.source};
   } else if (verdict >= verdict_no_worker) {
@@ -39,9 +40,11 @@ void DropAccounts::send_reports(TimePoint current_time) {
   std::erase_if(unreported_drops_, [this](const auto& entry) {
     return send_report(entry.first.first, entry.first.second, entry.second);
   });
-  std::erase_if(network_drops_, [this](const auto& entry) {
-    return table_.find_network(entry.first.first) == nullptr;
-  });
+}
+
+void DropAccounts::remove_network(Vni vni) {
+  network_drops_.erase(network_drops_.lower_bound({vni, DropReason{}}),
+                       network_drops_.lower_bound({vni + 1, DropReason{}}));
 }
 
 bool DropAccounts::send_report(TunnelIndex index, DropReason reason, const TunnelDrops& drops) {

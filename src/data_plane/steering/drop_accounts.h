@@ -22,6 +22,7 @@ class DropAccounts {
 
   // Writes the reports that are due to the port. Call it in every iteration.
   void send_reports(TimePoint current_time);
+  void remove_network(Vni vni);
   void add_network_drops(Vni vni, proto::PathCheckResponse& response) const;
 
  private:

@@ -18,6 +18,8 @@ constexpr Duration max_iteration_time = 2ms;
 // A burst above a committed rate is tolerated less as the queue fills, and least at this occupancy.
 constexpr double critical_occupancy = 0.6;
 constexpr Duration min_burst_duration = 20ms;
+// A flood would fill the rest of the queue while the thread reads 20 ms of a large commitment.
+constexpr int max_critical_burst_count = 256;
 
 // Below the delay at which workers start to shed.
 constexpr Duration target_delay = 2ms;
@@ -33,8 +35,15 @@ constexpr double max_sampling_rate = 64'000;
 constexpr int max_overload_factor = 16;
 // Until the backlog has drained, the rules pass this part of the spare rate.
 constexpr double draining_factor = 1.0 / max_overload_factor;
+// They then pass at most this part of max_read_rate, which still covers what admission accepts.
+constexpr double draining_load = 0.85;
 // An episode lasts while the kernel drops this many datagrams for each one that is read.
 constexpr double min_filtered_ratio = 1.0 / 32;
+
+// Each known peer takes one rule.
+constexpr std::size_t max_named_tunnel_count = max_ingress_rule_count * 3 / 4;
+// Rules for single sources spare new devices, so they are used while there may be enough of them.
+constexpr std::size_t max_measured_unknown_peer_count = max_ingress_rule_count;
 
 // Longer than the delay of a full queue.
 constexpr Duration rule_history_duration = 1s;
@@ -66,7 +75,13 @@ void FloodLimiter::measure_datagram(IngressSide side, const ReceivedDatagram& da
 
 std::optional<TunnelIndex> FloodLimiter::classify_peer_datagram(const ReceivedDatagram& datagram,
                                                                 const FlowIds& flows,
-                                                                FlowSample& sample) const {
+                                                                FlowSample& sample) {
+  if (!admit_source(flows.ids[flow_kind_peer])) {
+    sample.flow = flows.ids[flow_kind_any_peer];
+    sample.committed_rate =
+        1;  // It includes new devices, so it gets spare capacity as a tunnel does.
+    return std::nullopt;
+  }
   sample.flow = flows.ids[flow_kind_peer_and_tunnel];
   sample.aggregate = flows.ids[flow_kind_peer];
   if (datagram.payload.size() < sizeof(Spi)) return std::nullopt;
@@ -101,17 +116,53 @@ void FloodLimiter::charge_commitment(TunnelIndex tunnel_index, IngressSide side,
   if (!commitment) return;
   const std::uint64_t own_rate =
       side == ingress_side_peer ? commitment->inbound_rate : commitment->outbound_rate;
-  const double rate =
+  sample.tunnel_index = tunnel_index;
+  sample.committed_rate =
       committed_rate_factor * static_cast<double>(own_rate + commitment->shared_rate);
-  sample.committed_rate = rate;
-  if (rate == 0 || !sample.is_accepted) return;
+  if (!sample.is_accepted) return;
   const Duration burst_duration = std::chrono::duration_cast<Duration>(
       RateMeter::burst_duration * (1 - backlog_.occupancy / critical_occupancy));
-  TimePoint& charged_until = episode_->charged_until[{tunnel_index, side}];
-  if (charged_until > arrival_time + std::max(min_burst_duration, burst_duration)) return;
-  sample.is_committed = true;
-  charged_until =
-      std::max(charged_until, arrival_time) + std::chrono::duration_cast<Duration>(1s / rate);
+  const auto charge_bucket = [&](auto& buckets, auto key, std::uint64_t packet_rate) {
+    if (packet_rate == 0) return false;
+    TimePoint& charged_until = buckets[{key, side}];
+    const double rate = committed_rate_factor * static_cast<double>(packet_rate);
+    const auto interval = std::chrono::duration_cast<Duration>(1s / rate);
+    const Duration min_duration = std::min(min_burst_duration, max_critical_burst_count * interval);
+    if (charged_until > arrival_time + std::max(min_duration, burst_duration)) return false;
+    charged_until = std::max(charged_until, arrival_time) + interval;
+    return true;
+  };
+  sample.is_committed =
+      charge_bucket(episode_->charged_until, tunnel_index, own_rate) ||
+      charge_bucket(episode_->shared_charged_until, commitment->vni, commitment->shared_rate);
+  if (!sample.is_committed) episode_->exceeded_commitments.emplace(tunnel_index, side);
+  sample.is_tunnel_conforming =
+      sample.is_committed && !episode_->exceeded_commitments.contains({tunnel_index, side});
+}
+
+void FloodLimiter::update_peers() {
+  Episode& episode = *episode_;
+  absl::erase_if(episode.measured_unknown_peers,
+                 [this](const auto& entry) { return entry.second < time_ - overload_timeout; });
+  episode.known_peers.clear();
+  episode.can_name_peers = table_.get_tunnel_count() <= max_named_tunnel_count;
+  if (!episode.can_name_peers) return;
+  for (const IpAddress& address : table_.list_peer_addresses()) {
+    const ByteSpan source = address.get_bytes();
+    const IngressDatagram fields{ingress_side_peer, source.data(),
+                                 static_cast<std::uint32_t>(source.size()), source.data(),
+                                 source.data()};
+    episode.known_peers.insert(
+        get_flow_ids(&fields, rule_history_.back().rules.seed).ids[flow_kind_peer]);
+  }
+}
+
+bool FloodLimiter::admit_source(FlowId source) {
+  if (!episode_->can_name_peers || episode_->known_peers.contains(source)) return true;
+  auto& sources = episode_->measured_unknown_peers;
+  if (sources.size() >= max_measured_unknown_peer_count && !sources.contains(source)) return false;
+  sources[source] = time_;
+  return true;
 }
 
 std::uint32_t FloodLimiter::find_max_pass_limit(const FlowIds& flows, TimePoint min_arrival_time,
@@ -151,6 +202,7 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
     episode_ = Episode{.interval = {.start_time = time_, .start_delay = backlog_.delay},
                        .reference_backlog = backlog,
                        .reference_time = time_};
+    update_peers();
   }
   Interval& interval = episode_->interval;
   interval.standing_delay = std::min(interval.standing_delay, backlog.delay);
@@ -162,8 +214,10 @@ const IngressRules* FloodLimiter::finish_iteration(const Backlog& backlog, TimeP
   if (!has_backlog && time_ >= episode_->end_time) episode_.reset();
   if (!episode_ || !episode_->spare_rate) return replace_rules({});
   const double spare_rate = *episode_->spare_rate * (episode_->is_draining ? draining_factor : 1);
-  return replace_rules(
-      episode_->flows.make_rules(std::max(spare_rate, episode_->sampling_rate), time_));
+  const double max_rate =
+      episode_->is_draining ? draining_load * episode_->max_read_rate : HUGE_VAL;
+  return replace_rules(episode_->flows.make_rules(std::max(spare_rate, episode_->sampling_rate),
+                                                  time_, max_rate, episode_->known_peers));
 }
 
 // A socket's occupancy falls only in large steps, so the delay must not shrink either.
@@ -185,8 +239,10 @@ void FloodLimiter::finish_interval(bool is_queue_filling) {
   // Datagrams are read faster than they arrived while a backlog shrinks, and slower while it grows.
   const Duration arrival_duration = duration + interval.start_delay - backlog_.delay;
   episode.flows.finish_interval(std::max(arrival_duration, duration / max_overload_factor), time_);
-  absl::erase_if(episode.charged_until,
-                 [this](const auto& entry) { return entry.second < time_ - backlog_.delay; });
+  update_peers();
+  const auto is_full = [this](const auto& entry) { return entry.second < time_ - backlog_.delay; };
+  absl::erase_if(episode.charged_until, is_full);
+  absl::erase_if(episode.shared_charged_until, is_full);
 
   if (is_queue_filling || episode.filtered_count > min_filtered_ratio * interval.read_count) {
     episode.end_time = time_ + overload_timeout;

@@ -70,6 +70,14 @@ class FloodLimiter {
     FlowTable flows;
     // The times until which packets have used up each commitment.
     absl::flat_hash_map<std::pair<TunnelIndex, IngressSide>, TimePoint> charged_until;
+    absl::flat_hash_map<std::pair<Vni, IngressSide>, TimePoint> shared_charged_until;
+    absl::flat_hash_set<std::pair<TunnelIndex, IngressSide>> exceeded_commitments;
+    // Both are of flow_kind_peer. If rules can name every tunnel's peer, other sources beyond the
+    // measured ones share one flow.
+    bool can_name_peers = false;
+    absl::flat_hash_set<FlowId> known_peers;
+    absl::flat_hash_map<FlowId, TimePoint>
+        measured_unknown_peers;  // With the time of its last datagram.
   };
 
   struct AppliedRules {
@@ -83,7 +91,7 @@ class FloodLimiter {
   // Each sets the flows and the network of sample, and returns the tunnel whose commitment covers
   // the datagram, if any.
   std::optional<TunnelIndex> classify_peer_datagram(const ReceivedDatagram& datagram,
-                                                    const FlowIds& flows, FlowSample& sample) const;
+                                                    const FlowIds& flows, FlowSample& sample);
   std::optional<TunnelIndex> classify_tenant_datagram(const ReceivedDatagram& datagram,
                                                       const FlowIds& flows,
                                                       FlowSample& sample) const;
@@ -94,6 +102,10 @@ class FloodLimiter {
   [[nodiscard]] std::uint32_t find_max_pass_limit(const FlowIds& flows, TimePoint min_arrival_time,
                                                   TimePoint max_arrival_time) const;
   void add_pending_samples(TimePoint current_time);
+
+  void update_peers();
+  // Returns whether source gets flows of its own.
+  bool admit_source(FlowId source);
 
   bool detect_filling_queue();
   void finish_interval(bool is_queue_filling);

@@ -1,5 +1,7 @@
 #include "data_plane/steering/flood_limiter.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "data_plane/steering/testing/forwarder_fixture.h"
@@ -50,6 +52,44 @@ class FloodLimiterTest : public ForwarderFixture {
 
   Sender& add_vtep(Vni vni, const std::string& destination, double rate) {
     return senders_.emplace_back(Sender{ingress_side_tenant, {make_vxlan(vni, destination)}, rate});
+  }
+
+  Sender& add_peer(std::string_view address, double rate) {
+    return senders_.emplace_back(
+        Sender{ingress_side_peer, {{make_address(address), make_esp_packet(3)}}, rate});
+  }
+
+  Sender& add_spoofed_flood(int source_count = 10'000) {
+    Sender& flood = senders_.emplace_back(Sender{.side = ingress_side_peer, .rate = 2 * read_rate});
+    for (int host = 0; host < source_count; ++host) {
+      flood.datagrams.emplace_back(
+          make_address(fmt::format("100.64.{}.{}", host / 256, host % 256)), make_esp_packet(1));
+    }
+    return flood;
+  }
+
+  Sender& start_quiet_tunnel_beside_wide_flood() {
+    Sender& flood = add_vtep(100, "10.1.0.0", 4 * read_rate);
+    for (int host = 1; host < 100; ++host) {
+      flood.datagrams.push_back(make_vxlan(100, fmt::format("10.1.0.{}", host)));
+    }
+    run_traffic(50ms);
+    return add_vtep(100, "10.1.2.1", small_rate);
+  }
+
+  // Each network has one small tunnel, and floods one destination more than it can have rules.
+  void add_network_floods(Vni network_count) {
+    proto::SteeringUpdate update = make_next_update();
+    for (Vni vni = 1000; vni < 1000 + network_count; ++vni) {
+      *update.add_networks() = make_network_record(vni, "198.51.100.3:4789");
+      add_tunnel(update, make_tunnel_target(vni, initial_epoch, workers_[0].id), vni, "10.1.0.0/16")
+          .set_committed_packets_per_second(static_cast<std::uint64_t>(small_rate));
+      Sender& flood = add_vtep(vni, "10.1.0.0", 4 * read_rate / network_count);
+      for (int host = 1; host <= FlowTable::max_flows_per_aggregate; ++host) {
+        flood.datagrams.push_back(make_vxlan(vni, fmt::format("10.1.0.{}", host)));
+      }
+    }
+    apply_update(update);
   }
 
   void run_traffic(Duration duration) {
@@ -189,6 +229,148 @@ TEST_F(FloodLimiterTest, SparesPeerWhoseSpiManyAddressesForge) {
       Sender{ingress_side_peer, {{make_address(victim_peer), make_esp_packet(3)}}, victim_rate});
   run_traffic(1s);
   EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, TunnelsOfANetworkShareOneSharedCommitment) {
+  proto::SteeringUpdate update = make_initial_update();
+  for (proto::SteeringTunnel& tunnel : *update.mutable_tunnels()) {
+    const bool is_victim = tunnel.target().tunnel_index() == 3;
+    tunnel.set_committed_packets_per_second(is_victim ? 100'000 : 250);
+    if (!is_victim) tunnel.set_shared_packets_per_second(50'000);
+  }
+  apply_update(update);
+  const Sender& first_flood = add_vtep(100, "10.1.0.1", 2 * read_rate);
+  const Sender& second_flood = add_vtep(100, "10.1.2.1", 2 * read_rate);
+  const Sender& victim = add_vtep(200, "10.1.0.1", 100'000);
+  run_traffic(1s);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_GE(first_flood.sent_count + second_flood.sent_count - first_flood.lost_count -
+                second_flood.lost_count,
+            50'000);
+}
+
+TEST_F(FloodLimiterTest, FloodOfTunnelThatCommitsMostOfTheThreadSparesOthers) {
+  const Sender& victim = add_vtep(100, "10.1.2.1", small_rate);
+  add_vtep(100, "10.1.0.1", 4 * read_rate);
+  add_vtep(100, "10.1.0.2", 4 * read_rate);
+  const Sender& flood = add_vtep(200, "10.1.0.1", 10 * read_rate);
+  run_traffic(1s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_GE(flood.sent_count - flood.lost_count, victim_rate);
+}
+
+TEST_F(FloodLimiterTest, FloodOfTunnelThatCommitsAllThatIsAdmittedSparesOthers) {
+  proto::SteeringUpdate update = make_initial_update();
+  for (proto::SteeringTunnel& tunnel : *update.mutable_tunnels()) {
+    tunnel.set_committed_packets_per_second(tunnel.target().tunnel_index() == 3 ? 150'000 : 10'000);
+  }
+  apply_update(update);
+  const Sender& victim = add_vtep(100, "10.1.2.1", 10'000);
+  const Sender& flood = add_vtep(200, "10.1.0.1", 3 * read_rate);
+  run_traffic(1s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_GE(flood.sent_count - flood.lost_count, 150'000);
+}
+
+TEST_F(FloodLimiterTest, LimitsMoreFlowsOfKnownNetworksThanItHasRules) {
+  add_network_floods(100);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(1s);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, LimitsManySlowFloodsBeforeTheQueueOverflows) {
+  add_network_floods(40);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  Sender& wide_victim = add_vtep(100, "10.1.2.0", small_rate);
+  for (int host = 1; host < 100; ++host) {
+    wide_victim.datagrams.push_back(make_vxlan(100, fmt::format("10.1.2.{}", host)));
+  }
+  run_traffic(100ms);
+  wide_victim.credit = 40;  // A burst within its commitment.
+  run_traffic(100ms);
+  EXPECT_EQ(overflow_count_, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_EQ(wide_victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, FloodFromSpoofedSourcesTakesNoCommittedPackets) {
+  Sender& flood = add_spoofed_flood();
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(200ms);
+  const Sender& idle_peer = add_peer(victim_peer, small_rate);
+  const Sender& new_peer = add_peer("203.0.113.99", 1000);
+  run_traffic(500ms);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_EQ(idle_peer.lost_count, 0);
+  EXPECT_LT(new_peer.lost_count, new_peer.sent_count * 9 / 10);
+
+  flood.rate = 0;
+  run_traffic(1200ms);
+  EXPECT_EQ(rules_.rule_count, 0);
+}
+
+TEST_F(FloodLimiterTest, KnownIssueFloodFromSpoofedSourcesTakesCommittedPacketsOfALargeGroup) {
+  proto::SteeringUpdate update = make_next_update();
+  for (TunnelIndex index = 1000; index < 2000; ++index) {
+    add_tunnel(update, make_tunnel_target(index, initial_epoch, workers_[0].id), 100,
+               fmt::format("10.9.{}.{}/32", index / 256, index % 256));
+  }
+  apply_update(update);
+  add_spoofed_flood();
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victim.lost_count, 0), "lost_count");
+}
+
+TEST_F(FloodLimiterTest, KnownIssueFloodJustAboveTheSourceLimitBlocksNewPeers) {
+  add_spoofed_flood(max_ingress_rule_count + 16);
+  add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(200ms);
+  const Sender& new_peer = add_peer("203.0.113.99", 1000);
+  run_traffic(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(new_peer.lost_count, new_peer.sent_count * 9 / 10),
+                          "lost_count");
+}
+
+TEST_F(FloodLimiterTest, QuietTunnelLeavesTheLimitOfItsNetworksFlood) {
+  Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
+  run_traffic(200ms);
+  quiet_sender.lost_count = 0;
+  run_traffic(1500ms);
+  EXPECT_EQ(quiet_sender.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, KnownIssueQuietTunnelSharesTheLimitOfItsNetworksFlood) {
+  const Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
+  run_traffic(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quiet_sender.lost_count, 0), "lost_count");
+}
+
+TEST_F(FloodLimiterTest, KnownIssueIdleTunnelReturnsToTheLimitOfItsNetworksFlood) {
+  Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
+  run_traffic(200ms);
+  quiet_sender.lost_count = 0;
+  run_traffic(100ms);
+  ASSERT_EQ(quiet_sender.lost_count, 0);
+
+  quiet_sender.rate = 0;
+  run_traffic(overload_timeout + 200ms);
+  quiet_sender.rate = small_rate;
+  run_traffic(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quiet_sender.lost_count, 0), "lost_count");
+}
+
+TEST_F(FloodLimiterTest, KnownIssueRuleOutlastsItsFlood) {
+  Sender& sender = add_vtep(200, "10.1.0.1", 4 * read_rate);
+  run_traffic(100ms);
+  sender.rate = small_rate;
+  sender.lost_count = 0;
+  run_traffic(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender.lost_count, 0), "lost_count");
 }
 
 TEST_F(FloodLimiterTest, LimitsPulsedFlood) {

@@ -55,7 +55,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     reported_silent_owners_ = node_links_.get_unreachable_owners();
     events_.silent_owners = reported_silent_owners_;
     events_.edge_inputs = edge_inputs_.take_inputs();
-    events_.node_count = node_links_.get_node_count();
+    events_.node_count = node_links_.count_expected_nodes(table_);
     events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;
   }
   const TimePoint relay_time = ike_queue_.get_relay_time();
@@ -71,7 +71,9 @@ ForwarderEvents Forwarder::take_events() {
 
 void Forwarder::apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks,
                              TimePoint current_time) {
-  table_.apply_update(update, std::move(networks));
+  for (const Vni vni : table_.apply_update(update, std::move(networks))) {
+    packet_router_.remove_network(vni);
+  }
   is_member_ = update.is_member();
   has_been_member_ |= is_member_;
   std::erase_if(deferred_targets_, [&](const auto& entry) {

@@ -45,6 +45,27 @@ TEST_F(ForwarderTest, SendsOneEndMarkerBehindTheLastPacketOfTheOldPath) {
   EXPECT_EQ(take_acknowledgement_count(), 4);
 }
 
+TEST_F(ForwarderTest, PathCheckOmitsTheDropsOfTheVnisPreviousNetwork) {
+  const auto count_network_drops = [this] {
+    proto::ControlMessage message;
+    message.mutable_path_check_request()->set_vni(100);
+    forwarder_.handle_message(controller_id, ForwarderMessage(message), time_);
+    return forwarder_.take_events().path_checks.at(0).second.network_drops_size();
+  };
+  start_forwarding();
+  receive_vxlan("198.51.100.9", make_vxlan_datagram({.vni = 100}, make_ip_packet({}, {})));
+  ASSERT_EQ(count_network_drops(), 1);
+
+  proto::SteeringUpdate removal = make_next_update();
+  removal.add_removed_vnis(100);
+  apply_update(removal);
+  proto::SteeringUpdate creation = make_next_update();
+  *creation.add_networks() = make_network_record(100, "198.51.100.4:4789");
+  apply_update(creation);
+
+  EXPECT_EQ(count_network_drops(), 0);
+}
+
 TEST_F(ForwarderTest, AcknowledgesOnlyOnceRoutesNetworkAndNodeAreKnown) {
   start_forwarding();
   const proto::TunnelTarget target = make_tunnel_target(5, 11, {{0, 3}, 0});
@@ -144,6 +165,26 @@ TEST_F(ForwarderTest, GivesANodeTimeToAcceptANewFrontEnd) {
   run_for(2ms);
   EXPECT_TRUE(forwarder_.is_ready());
   EXPECT_THAT(take_silent_owners(), ElementsAre(workers_[2].id.owner));
+}
+
+TEST_F(ForwarderTest, ExpectsNoAnswerFromAJoiningOrDrainingNodeWithoutTunnels) {
+  start_forwarding();
+  proto::SteeringUpdate update = make_next_update();
+  proto::SteeringNode& node = *update.add_nodes();
+  Worker& worker = workers_.emplace_back(WorkerId{{0, 99}, 0}, 1003);
+  worker.answers_probes = false;
+  *node.mutable_owner() = to_proto(worker.id.owner);
+  *node.add_link_endpoints() = to_proto(worker.endpoint);
+  const auto count_nodes = [&](bool is_joining_or_draining) {
+    node.set_is_joining_or_draining(is_joining_or_draining);
+    apply_update(update);
+    run_for(1s);
+    const ForwarderEvents events = forwarder_.take_events();
+    return std::pair<int, int>(events.responsive_node_count, events.node_count);
+  };
+
+  EXPECT_EQ(count_nodes(true), std::pair(2, 2));
+  EXPECT_EQ(count_nodes(false), std::pair(2, 3));
 }
 
 TEST_F(ForwarderTest, ReportsANodeWhileOneOfItsWorkersIsSilent) {

@@ -62,6 +62,13 @@ void FrontendControl::handle_events(ForwarderEvents events) {
   relay_ike_datagrams(std::move(events.ike_datagrams));
 }
 
+// A sibling reads the answer to its probe within one interval, so the second status reports it.
+void FrontendControl::set_ready(bool is_ready) {
+  unready_end_time_ =
+      is_ready ? std::min(unready_end_time_, loop_.get_time() + timings_.heartbeat_interval * 3 / 2)
+               : TimePoint::max();
+}
+
 void FrontendControl::handle_update(const IncarnationId& controller,
                                     const proto::ControlMessage& message) {
   const proto::SteeringUpdate& update = message.steering_update();
@@ -129,6 +136,7 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
   *status.mutable_frontend() = frontend_;
   status.mutable_frontend()->set_feature_level(program_feature_level);
   status.set_sequence_number(++status_count_);
+  status.set_is_unready(loop_.get_time() < unready_end_time_);
   status.set_steered_packet_count(received_count.packet_count);
   status.set_steered_byte_count(received_count.byte_count);
   for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);

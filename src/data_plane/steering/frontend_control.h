@@ -24,6 +24,8 @@ class FrontendControl {
 
   void handle_message(const Member& sender, const proto::ControlMessage& message);
   void handle_events(ForwarderEvents events);
+  // Sets whether the front end could take over another's traffic, which its statuses report.
+  void set_ready(bool is_ready);
 
   [[nodiscard]] bool has_responsive_controller() const {
     return !controllers_.get_responsive_controllers().empty();
@@ -58,6 +60,7 @@ class FrontendControl {
   Revision required_revision_ = 0;
   bool is_table_complete_ = false;
   std::uint64_t status_count_ = 0;
+  TimePoint unready_end_time_ = TimePoint::min();
   TimePoint publisher_update_time_;
   Timer heartbeat_timer_;
 };

@@ -137,6 +137,24 @@ class FrontendControlTest : public testing::Test {
   std::map<TunnelIndex, WorkerIndex> expected_workers_;
 };
 
+TEST_F(FrontendControlTest, ExtraRateCountsUntilItEnds) {
+  proto::TenantRecord tenant;
+  tenant.set_name("acme");
+  tenant.mutable_extra_rate()->set_bits_per_second(4'000'000);
+  tenant.mutable_extra_rate()->set_end_unix_milliseconds(
+      (loop_.get_wall_time().time_since_epoch() + 5s) / 1ms);
+  put_record(tables_.tenants, tenant.name(), tenant);
+  proto::TunnelRecord tunnel;
+  tunnel.set_tenant("acme");
+  tunnel.set_index(1);
+  tunnel.set_vni(100);
+  put_record(tables_.tunnels, TunnelIndex{1}, tunnel);
+  loop_.run_for(4s);
+  EXPECT_EQ(forwarder_.get_table().find_commitment(1).value().shared_rate, 1000);
+  loop_.run_for(SteeringPublisher::stream_timeout);
+  EXPECT_EQ(forwarder_.get_table().find_commitment(1).value().shared_rate, 0);
+}
+
 TEST_F(FrontendControlTest, LearnsCommitmentAndEachAddressOfThePeer) {
   proto::TunnelRecord tunnel;
   tunnel.set_index(1);

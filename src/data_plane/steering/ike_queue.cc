@@ -39,6 +39,7 @@ Expected<void, DropReason> IkeQueue::add_datagram(const ReceivedDatagram& datagr
 // A cookie is the first payload of its request (RFC 7296, section 2.6).
 SourceRateLimiter& IkeQueue::select_limiter(ByteSpan message) {
   if (read_big_endian<std::uint64_t>(&message[responder_spi_offset]) != 0) return other_limiter_;
+  if (message.size() > unit_size) return large_sa_init_limiter_;
   return message[first_payload_type_offset] == notify_payload_type ? cookie_limiter_
                                                                    : sa_init_limiter_;
 }

@@ -17,11 +17,13 @@ inline constexpr std::array<std::uint8_t, 4> non_esp_marker{};
 // The IKE messages that wait for a front end's control thread. Its size and rates are limited, so a
 // flood neither exhausts memory nor delays the other control messages much. IKE_SA_INIT requests
 // have a rate of their own, so a flood of them leaves established SAs alone. Those with a cookie
-// have another, so a handshake competes with a flood of first requests only once.
+// have another, so a handshake competes with a flood of first requests only once. So do
+// those of several units, a flood of which reaches a rate with fewer requests.
 class IkeQueue {
  public:
-  // A message counts as one unit for each unit_size bytes or part of them.
-  static constexpr std::size_t unit_size = 1024;
+  // A message counts as one unit for each unit_size bytes or part of them. Any that fits an
+  // Ethernet frame is one unit.
+  static constexpr std::size_t unit_size = 1500;
   static constexpr std::int64_t max_unit_count = 16'384;
   static constexpr std::int64_t burst_unit_count = 4096;
   static constexpr std::int64_t sa_init_units_per_second = 10'000;
@@ -48,6 +50,7 @@ class IkeQueue {
 
   SourceRateLimiter sa_init_limiter_{sa_init_units_per_second, burst_unit_count};
   SourceRateLimiter cookie_limiter_{sa_init_units_per_second, burst_unit_count};
+  SourceRateLimiter large_sa_init_limiter_{sa_init_units_per_second, burst_unit_count};
   SourceRateLimiter other_limiter_{other_units_per_second, burst_unit_count};
   RateLimiter batch_limiter_{batch_interval, burst_batch_count};
   TimePoint relay_time_;

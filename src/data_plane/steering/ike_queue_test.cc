@@ -51,6 +51,28 @@ TEST(IkeQueueTest, AcceptsFiftyPeersBehindOneAddressDuringAFloodFromAnotherSite)
   }
 }
 
+TEST(IkeQueueTest, NewDeviceLosesNoRequestInASpoofedFloodOfAnySize) {
+  for (const std::size_t flood_size : {1400, 8000}) {
+    IkeQueue queue;
+    Bytes request = make_ike_header(1, 0);
+    request.resize(1400);
+    Bytes flood_request = request;
+    flood_request.resize(flood_size);
+    int lost_count = 0;
+    for (int index = 0; index < 28'000; ++index) {
+      const bool is_device = index % 101 == 0;
+      const Endpoint source =
+          make_endpoint(fmt::format("100.64.{}.{}:1", index / 256, index % 256));
+      const auto status =
+          queue.add_datagram({.source = source, .payload = is_device ? request : flood_request},
+                             /*is_nat_t_port=*/false, TimePoint(1h + index * 70us));
+      if (is_device && !status) ++lost_count;
+      std::ignore = queue.take_datagrams();
+    }
+    EXPECT_EQ(lost_count, 0) << "flood_size=" << flood_size;
+  }
+}
+
 TEST(IkeQueueTest, BoundsItsBytesWhileNothingIsTaken) {
   IkeQueue queue;
   Bytes message(16 * IkeQueue::unit_size, 1);

@@ -11,6 +11,14 @@ constexpr int loss_score = 5;
 constexpr int suspicion_score = 20;
 constexpr int lossy_score = 60;
 constexpr int max_score = 2 * lossy_score;
+// The same for the second sum, which has_heavy_loss() tests.
+constexpr int heavy_loss_score = 4;
+constexpr int max_heavy_score = 80;
+constexpr std::size_t recent_probe_count = 64;
+// has_excess_loss() needs excess_loss_factor times the expected losses, plus excess_loss_margin.
+// That is over four standard deviations. See journal/background-loss-delayed-eviction.md.
+constexpr double excess_loss_factor = 1.5;
+constexpr double excess_loss_margin = 19;
 // Also the most losses that one echo can reveal, so that a single interruption is no lasting loss.
 constexpr std::uint64_t max_large_probe_count = 3;
 // Loss behind a queue is overload, which an eviction would pass on to the other members.
@@ -25,19 +33,18 @@ std::optional<LossDetector::Probe> LossDetector::parse_probe(ByteSpan payload) {
       TimePoint(Duration(read_big_endian<std::uint64_t>(&payload[sizeof(Probe::number)])))};
 }
 
-void LossDetector::write_probes(LinkPort& port, LinkMemberId worker, std::size_t max_payload_size,
-                                TimePoint current_time) {
-  const auto write_probe = [&](std::size_t size) {
-    const MutableByteSpan payload =
-        port.reserve_record(worker, {.type = LinkRecordType::loss_probe}, size);
-    std::ranges::fill(payload, 0);
-    write_big_endian(payload.data(), sent_count_++);
-    write_big_endian(&payload[sizeof(Probe::number)],
-                     static_cast<std::uint64_t>(current_time.time_since_epoch().count()));
-  };
-  for (auto count = is_measuring() ? max_large_probe_count : 1; count > 0; --count)
-    write_probe(max_payload_size);
-  write_probe(Probe::encoded_size);
+std::size_t LossDetector::select_probe_size(std::size_t max_payload_size) const {
+  return sent_count_ % (max_large_probe_count + 1) == 0 ? Probe::encoded_size : max_payload_size;
+}
+
+void LossDetector::write_probe(LinkPort& port, LinkMemberId worker, std::size_t payload_size,
+                               TimePoint current_time) {
+  const MutableByteSpan payload =
+      port.reserve_record(worker, {.type = LinkRecordType::loss_probe}, payload_size);
+  std::ranges::fill(payload, 0);
+  write_big_endian(payload.data(), sent_count_++);
+  write_big_endian(&payload[sizeof(Probe::number)],
+                   static_cast<std::uint64_t>(current_time.time_since_epoch().count()));
 }
 
 void LossDetector::handle_echo(const Probe& probe, TimePoint current_time) {
@@ -51,8 +58,42 @@ void LossDetector::handle_echo(const Probe& probe, TimePoint current_time) {
   next_echo_number_ = std::max(next_echo_number_, probe.number + 1);
   if (loss_count > 0 && round_trip_time > min_round_trip_time_ + max_queue_delay) return;
   if (loss_count > 0 && !is_measuring()) suspect_loss();
+  for (int count = 0; count < loss_count; ++count) record_outcome(/*is_lost=*/true);
+  record_outcome(/*is_lost=*/false);
   score_ = std::clamp(score_ + loss_score * loss_count - 1, 0, max_score);
+  heavy_score_ = std::clamp(heavy_score_ + heavy_loss_score * loss_count - 1, 0, max_heavy_score);
   is_lossy_ = score_ >= lossy_score || (is_lossy_ && score_ > 0);
+  if (!is_measuring()) sample_size_ = 0;
+}
+
+void LossDetector::record_outcome(bool is_lost) {
+  loss_history_ <<= 1U;
+  loss_history_[0] = is_lost;
+  sample_size_ = std::min(sample_size_ + 1, history_size);
+}
+
+std::size_t LossDetector::count_latest_losses(std::size_t probe_count) const {
+  return (loss_history_ << (history_size - probe_count)).count();
+}
+
+bool LossDetector::has_repeated_loss() const { return score_ > suspicion_score + loss_score; }
+
+bool LossDetector::has_recent_loss() const {
+  return is_measuring() && count_latest_losses(recent_probe_count) > 1;
+}
+
+bool LossDetector::has_heavy_loss() const { return heavy_score_ == max_heavy_score; }
+
+LossDetector::Sample LossDetector::get_sample() const {
+  return {sample_size_, count_latest_losses(sample_size_)};
+}
+
+bool LossDetector::has_excess_loss(const Sample& reference) const {
+  if (reference.probe_count < history_size) return false;
+  const double expected_count = static_cast<double>(sample_size_ * reference.loss_count) /
+                                static_cast<double>(reference.probe_count);
+  return static_cast<double>(count_latest_losses(sample_size_)) >=
+         excess_loss_factor * expected_count + excess_loss_margin;
 }
 
 void LossDetector::suspect_loss() { score_ = std::max(score_, suspicion_score); }

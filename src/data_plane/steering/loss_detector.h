@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "data_plane/packet_io/link/link_port.h"
@@ -13,7 +14,8 @@ namespace ipsecgw {
 // stall of either end counts for nothing. The verdict is a cumulative sum (CUSUM) test.
 class LossDetector {
  public:
-  // The payload of a loss_probe: number (8) | send_time (8) | padding.
+  // The payload of a loss_probe: number (8) | send_time (8) | padding. A worker sends one without
+  // a payload when it has missed a probe response.
   struct Probe {
     static constexpr std::size_t encoded_size = 16;
 
@@ -21,24 +23,48 @@ class LossDetector {
     TimePoint send_time;
   };
 
+  // The latest probes of the running measurements of one or more links.
+  struct Sample {
+    std::size_t probe_count = 0;
+    std::size_t loss_count = 0;
+  };
+
   [[nodiscard]] static std::optional<Probe> parse_probe(ByteSpan payload);
 
-  // Writes probes of max_payload_size, and then a small one whose echo reveals their loss.
-  void write_probes(LinkPort& port, LinkMemberId worker, std::size_t max_payload_size,
-                    TimePoint current_time);
+  // During a measurement, each few large probes precede a small one whose echo reveals their loss.
+  [[nodiscard]] std::size_t select_probe_size(std::size_t max_payload_size) const;
+  void write_probe(LinkPort& port, LinkMemberId worker, std::size_t payload_size,
+                   TimePoint current_time);
   void handle_echo(const Probe& probe, TimePoint current_time);
   // Starts a measurement, on other evidence of loss.
   void suspect_loss();
 
   // While true, probes should be frequent.
   [[nodiscard]] bool is_measuring() const { return score_ > 0; }
+  // It precedes is_lossy(), and needs more than one lost probe.
+  [[nodiscard]] bool has_repeated_loss() const;
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
+  // Whether a running measurement has lost several of its last 64 probes, whatever the verdict.
+  [[nodiscard]] bool has_recent_loss() const;
+  // A slower and stricter verdict than is_lossy(): over a fifth of the round trips are lost.
+  [[nodiscard]] bool has_heavy_loss() const;
+  [[nodiscard]] Sample get_sample() const;
+  // Whether chance cannot explain this link's losses at the loss ratio of reference.
+  [[nodiscard]] bool has_excess_loss(const Sample& reference) const;
 
  private:
+  static constexpr std::size_t history_size = 128;
+
+  void record_outcome(bool is_lost);
+  [[nodiscard]] std::size_t count_latest_losses(std::size_t probe_count) const;
+
   std::uint64_t sent_count_ = 0;
   std::uint64_t next_echo_number_ = 0;
   Duration min_round_trip_time_ = Duration::max();
+  std::bitset<history_size> loss_history_;  // Set for each lost probe. The latest is bit 0.
+  std::size_t sample_size_ = 0;  // How many of those bits belong to the running measurement.
   int score_ = 0;
+  int heavy_score_ = 0;
   bool is_lossy_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "data_plane/steering/loss_detector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -33,6 +34,19 @@ TEST_F(LossDetectorTest, ReportsHeavyLossUntilItHasEnded) {
 }
 
 TEST_F(LossDetectorTest, ToleratesLightLoss) { EXPECT_FALSE(exchange_probes(200'000, 6)); }
+
+// The tenants of this link lose as much for as long as the fault lasts.
+TEST_F(LossDetectorTest, KnownIssueReportsLastingLossOfEightPercent) {
+  const bool was_lossy = exchange_probes(2000, 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_lossy), "was_lossy");
+}
+
+TEST_F(LossDetectorTest, ComparesItsLossWithThatOfOtherLinks) {
+  exchange_probes(128, 30);
+  EXPECT_TRUE(detector_.has_excess_loss({.probe_count = 400, .loss_count = 24}));
+  EXPECT_FALSE(detector_.has_excess_loss({.probe_count = 400, .loss_count = 80}));
+  EXPECT_FALSE(detector_.has_excess_loss({.probe_count = 20, .loss_count = 0}));
+}
 
 TEST_F(LossDetectorTest, ToleratesOneInterruption) {
   exchange_probes(1000, 100);

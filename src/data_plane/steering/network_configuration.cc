@@ -1,6 +1,5 @@
 #include "data_plane/steering/network_configuration.h"
 
-#include "shared/common/nested_prefixes.h"
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 
@@ -29,7 +28,12 @@ NetworkConfiguration::NetworkConfiguration(const proto::NetworkRecord& record)
   sort_and_deduplicate(vteps_);
   sort_and_deduplicate(router_macs_);
   sort_and_deduplicate(first_hosts_);
-  outermost_prefixes_ = list_outermost_prefixes(std::move(prefixes));
+  sort_and_deduplicate(prefixes);
+  routes_.reserve(prefixes.size());
+  for (const IpPrefix& prefix : prefixes) {
+    routes_.push_back(
+        {prefix, find_ancestor(static_cast<int>(routes_.size()) - 1, prefix.address)});
+  }
 }
 
 const Endpoint* NetworkConfiguration::find_vtep(const IpAddress& address) const {
@@ -39,7 +43,7 @@ const Endpoint* NetworkConfiguration::find_vtep(const IpAddress& address) const 
 }
 
 bool NetworkConfiguration::is_next_hop(const MacAddress& requester, const IpAddress& target,
-                                       bool has_tunnel_to_target) const {
+                                       int remote_prefix_length) const {
   static const std::array link_local_prefixes = {IpPrefix::parse("169.254.0.0/16").value(),
                                                  IpPrefix::parse("fe80::/64").value()};
   static const std::array link_local_next_hops = {IpAddress::parse("169.254.0.1").value(),
@@ -47,14 +51,21 @@ bool NetworkConfiguration::is_next_hop(const MacAddress& requester, const IpAddr
   return std::ranges::binary_search(router_macs_, requester) &&
          (std::ranges::binary_search(first_hosts_, target) ||
           std::ranges::count(link_local_next_hops, target) != 0 ||
-          (has_tunnel_to_target && !has_route_to(target) &&
+          (remote_prefix_length > get_route_length(target) &&
            !contains_address(link_local_prefixes, target)));
 }
 
-bool NetworkConfiguration::has_route_to(const IpAddress& address) const {
-  const auto successor =
-      std::ranges::upper_bound(outermost_prefixes_, address, {}, &IpPrefix::address);
-  return successor != outermost_prefixes_.begin() && std::prev(successor)->contains(address);
+int NetworkConfiguration::find_ancestor(int index, const IpAddress& address) const {
+  while (index >= 0 && !routes_[index].prefix.contains(address))
+    index = routes_[index].parent_index;
+  return index;
+}
+
+int NetworkConfiguration::get_route_length(const IpAddress& address) const {
+  const auto successor = std::ranges::upper_bound(
+      routes_, address, {}, [](const Route& route) { return route.prefix.address; });
+  const int index = find_ancestor(static_cast<int>(successor - routes_.begin()) - 1, address);
+  return index >= 0 ? routes_[index].prefix.length : -1;
 }
 
 }  // namespace ipsecgw

@@ -26,17 +26,27 @@ class NetworkConfiguration {
   // Whether the gateway answers the ARP request or neighbor solicitation of requester for target.
   // It answers only the network's routers, and only for addresses that no tenant host should have:
   // those behind a tunnel, 169.254.0.1, fe80::1, and address 1 of each of the network's prefixes.
+  // remote_prefix_length is that of the longest remote prefix that contains target, or -1.
   [[nodiscard]] bool is_next_hop(const MacAddress& requester, const IpAddress& target,
-                                 bool has_tunnel_to_target) const;
+                                 int remote_prefix_length) const;
 
  private:
-  [[nodiscard]] bool has_route_to(const IpAddress& address) const;
+  struct Route {
+    IpPrefix prefix;
+    int parent_index = -1;  // Of the longest other route that contains it.
+  };
+
+  // Returns the index of the longest route that contains address among the one at index and its
+  // ancestors, or -1.
+  [[nodiscard]] int find_ancestor(int index, const IpAddress& address) const;
+  // Returns the length of the longest route that contains address, or -1.
+  [[nodiscard]] int get_route_length(const IpAddress& address) const;
 
   absl::InlinedVector<Endpoint, 1> vteps_;
   MacAddress gateway_mac_;
   std::vector<MacAddress> router_macs_;
   std::vector<IpAddress> first_hosts_;
-  std::vector<IpPrefix> outermost_prefixes_;
+  std::vector<Route> routes_;
 };
 
 }  // namespace ipsecgw

@@ -11,6 +11,9 @@ constexpr int hosting_nodes_per_passive_round = 24;
 // Each probe is a datagram of its own, so hundreds at once would delay packets by milliseconds.
 constexpr int max_burst_size = 16;
 constexpr Duration burst_interval = 1ms;
+constexpr int measurement_probes_per_round = 4;
+// How many further links are measured together with one that loses probes.
+constexpr std::size_t reference_link_count = 4;
 constexpr Duration fence_poll_interval = 250us;
 
 }  // namespace
@@ -23,7 +26,11 @@ void NodeLinks::handle_node_added(const OwnerId& owner, std::span<const Endpoint
   IPSECGW_CHECK(!workers.empty(), "owner {} has no workers", owner.to_string());
   Node& node = nodes_[owner];
   node.endpoint = workers.front();
-  if (const auto link = lossy_links_.extract(node.endpoint)) node.loss = link.mapped();
+  if (const auto link = lossy_links_.extract(node.endpoint)) {
+    node.loss = link.mapped();
+    node.is_loss_confirmed = true;
+    node.loss_report_time = Duration::zero();  // The previous owner's report has settled.
+  }
   update_reachability(owner, node);
   for (WorkerIndex index = 0; index < workers.size(); ++index) {
     const LinkMemberId worker = make_link_member_id(WorkerId{owner, index});
@@ -44,7 +51,9 @@ void NodeLinks::handle_node_removed(const OwnerId& owner) {
   hosting_node_count_ -= static_cast<int>(node.has_tunnels);
   nodes_.erase(owner);
   unreachable_owners_.erase(owner);
-  std::erase_if(schedule_, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
+  for (auto* schedule : {&schedule_, &measurement_schedule_}) {
+    std::erase_if(*schedule, [&](const ScheduledProbe& probe) { return probe.owner == owner; });
+  }
 }
 
 void NodeLinks::handle_tunnel_switched(TunnelIndex tunnel_index, Epoch epoch,
@@ -80,8 +89,18 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
       update_reachability(owner, node->second);
     }
   }
+  // Reports that depend on each other must end together, or the last one would evict its node.
+  if (!echoes_.empty()) {
+    for (const OwnerId& owner : std::set(unreachable_owners_)) {
+      update_reachability(owner, nodes_.at(owner));
+    }
+  }
   echoes_.clear();
   if (schedule_.empty()) return TimePoint::max();
+  const auto get_measurement_time = [this] {
+    return measurement_schedule_.empty() ? TimePoint::max()
+                                         : measurement_schedule_.front().due_time;
+  };
   if (current_time >= next_burst_time_) {
     for (int count = 0; count < max_burst_size && schedule_.front().due_time <= current_time;
          ++count) {
@@ -89,11 +108,17 @@ TimePoint NodeLinks::probe_nodes(const SteeringTable& table, TimePoint current_t
       schedule_.pop_front();
       schedule_.push_back({owner, current_time + liveness_.get_timings().heartbeat_interval});
       probe_node(owner, table.has_tunnels(owner));
-      probe_for_loss(nodes_.at(owner), current_time);
+      probe_for_loss(owner, current_time);
+      next_burst_time_ = current_time + burst_interval;
+    }
+    for (int count = 0; count < max_burst_size && get_measurement_time() <= current_time; ++count) {
+      const OwnerId owner = measurement_schedule_.front().owner;
+      measurement_schedule_.pop_front();
+      continue_measurement(owner, current_time);
       next_burst_time_ = current_time + burst_interval;
     }
   }
-  return std::max(schedule_.front().due_time, next_burst_time_);
+  return std::max(std::min(schedule_.front().due_time, get_measurement_time()), next_burst_time_);
 }
 
 void NodeLinks::probe_node(const OwnerId& owner, bool has_tunnels) {
@@ -144,36 +169,145 @@ void NodeLinks::handle_probe_response(const ReceivedRecord& record) {
   if (std::exchange(probe.is_silent, false)) update_reachability(owner, node);
 }
 
-void NodeLinks::probe_for_loss(Node& node, TimePoint current_time) {
+void NodeLinks::probe_for_loss(const OwnerId& owner, TimePoint current_time) {
   const LivenessTimings& timings = liveness_.get_timings();
+  Node& node = nodes_.at(owner);
   const bool is_due =
       ++node.loss_round_count % (timings.loss_probe_interval / timings.heartbeat_interval) == 1;
-  if (!node.kind || node.probe.is_silent || !(is_due || node.loss.is_measuring())) return;
-  const std::size_t payload_size =
-      get_udp_payload_capacity(node.endpoint.address.get_family(), mtu_) - segment_header_size -
-      get_record_header_size({.type = LinkRecordType::loss_probe});
-  node.loss.write_probes(port_, node.workers.front(), std::min(payload_size, max_link_payload_size),
-                         current_time);
-}
-
-void NodeLinks::handle_loss_probe(const ReceivedRecord& record) {
-  if (const auto probe = LossDetector::parse_probe(record.payload)) {
-    echoes_.emplace_back(owners_by_worker_.at(record.sender), *probe);
+  if (!node.kind || node.probe.is_silent) return;
+  if (needs_reference_links(node)) {
+    for (std::size_t index = 0; index < std::min(reference_link_count, schedule_.size()); ++index) {
+      // A lossy link is measured anyway, and its sum must be able to reach zero.
+      LossDetector& reference = nodes_.at(schedule_[index].owner).loss;
+      if (!reference.is_lossy()) reference.suspect_loss();
+    }
+  }
+  if (node.is_measurement_scheduled) return;
+  if (node.loss.is_measuring()) {
+    continue_measurement(owner, current_time);
+  } else if (is_due) {
+    for (const std::size_t size : {get_large_probe_size(node), LossDetector::Probe::encoded_size}) {
+      node.loss.write_probe(port_, node.workers.front(), size, current_time);
+    }
   }
 }
 
-void NodeLinks::update_reachability(const OwnerId& owner, const Node& node) {
-  if (node.probe.is_silent || node.loss.is_lossy()) {
+// If the fault is the front end's own, it must report a second link before the first settles.
+bool NodeLinks::needs_reference_links(const Node& node) const {
+  return node.loss.has_repeated_loss() &&
+         (!node.is_loss_confirmed ||
+          liveness_.get_silence(*node.lossy_start_time) < 3 * liveness_.get_timings().settle_time);
+}
+
+// Probes that are sent together tend to be lost together, and would then count as one interruption.
+void NodeLinks::continue_measurement(const OwnerId& owner, TimePoint current_time) {
+  Node& node = nodes_.at(owner);
+  node.is_measurement_scheduled = node.loss.is_measuring() && node.kind && !node.probe.is_silent;
+  if (!node.is_measurement_scheduled) return;
+  node.loss.write_probe(port_, node.workers.front(),
+                        node.loss.select_probe_size(get_large_probe_size(node)), current_time);
+  const Duration interval =
+      liveness_.get_timings().heartbeat_interval / measurement_probes_per_round;
+  measurement_schedule_.push_back({owner, current_time + interval});
+}
+
+std::size_t NodeLinks::get_large_probe_size(const Node& node) const {
+  const std::size_t payload_size =
+      get_udp_payload_capacity(node.endpoint.address.get_family(), mtu_) - segment_header_size -
+      get_record_header_size({.type = LinkRecordType::loss_probe});
+  return std::min(payload_size, max_link_payload_size);
+}
+
+void NodeLinks::handle_loss_probe(const ReceivedRecord& record) {
+  const OwnerId& owner = owners_by_worker_.at(record.sender);
+  if (const auto probe = LossDetector::parse_probe(record.payload)) {
+    echoes_.emplace_back(owner, *probe);
+  } else {
+    nodes_.at(owner).loss.suspect_loss();  // The worker has missed a probe response.
+  }
+}
+
+// The report of a sole link evicts its node, and that of two evicts the front end. So a link is
+// reported alone only after the verdict on other links that lose probes. If those lose a few, the
+// front end may have slight loss, which makes any link lossy by chance. Loss then counts
+// only if it is heavy, or far above theirs.
+void NodeLinks::update_loss_report(Node& node) {
+  if (!node.loss.is_lossy()) {
+    node.is_loss_confirmed = false;
+    node.loss_report_time.reset();
+    node.lossy_start_time.reset();
+    return;
+  }
+  if (!node.lossy_start_time) node.lossy_start_time = liveness_.get_observed_time();
+  if (node.is_loss_confirmed) return;
+  if (!node.loss.has_repeated_loss()) return node.loss_report_time.reset();
+
+  bool has_lossy_link = false;
+  bool has_repeated_loss = false;
+  bool has_recent_loss = false;
+  LossDetector::Sample reference;
+  for (const auto& [owner, other] : nodes_) {
+    if (&other == &node || other.probe.is_silent) continue;
+    has_lossy_link |= other.loss.is_lossy() && other.loss.has_repeated_loss();
+    has_repeated_loss |= other.loss.has_repeated_loss();
+    has_recent_loss |= other.loss.has_recent_loss();
+    const LossDetector::Sample sample = other.loss.get_sample();
+    reference.probe_count += sample.probe_count;
+    reference.loss_count += sample.loss_count;
+  }
+  const bool is_wait_over =
+      liveness_.get_silence(*node.lossy_start_time) >= 2 * liveness_.get_timings().settle_time;
+  const bool is_confirmed =
+      (!has_repeated_loss || is_wait_over) &&
+      (!has_recent_loss || node.loss.has_heavy_loss() || node.loss.has_excess_loss(reference));
+  if (!is_confirmed && !has_lossy_link) return node.loss_report_time.reset();
+  if (!node.loss_report_time) {
+    if (must_defer_loss_report()) return;
+    node.loss_report_time = liveness_.get_observed_time();
+  }
+  node.is_loss_confirmed = is_confirmed;
+}
+
+// Unless most measured links lose probes, the fault is at the nodes, but other front ends may find
+// it seconds later. So the first report stays alone until it has evicted its node. The scheduler
+// then attributes further reports of that failure domain to the domain, and not to this front end.
+bool NodeLinks::must_defer_loss_report() const {
+  const LivenessTimings& timings = liveness_.get_timings();
+  bool has_report = false;
+  int measured_link_count = 0;
+  int impaired_link_count = 0;
+  for (const auto& [owner, node] : nodes_) {
+    if (node.probe.is_silent) continue;
+    measured_link_count += static_cast<int>(node.loss.is_measuring());
+    impaired_link_count += static_cast<int>(node.loss.has_recent_loss());
+    if (!node.loss_report_time) continue;
+    if (liveness_.get_silence(*node.loss_report_time) >=
+        timings.settle_time + timings.failure_timeout) {
+      return false;
+    }
+    has_report = true;
+  }
+  return has_report && 2 * impaired_link_count <= measured_link_count;
+}
+
+void NodeLinks::update_reachability(const OwnerId& owner, Node& node) {
+  update_loss_report(node);
+  if (node.probe.is_silent || node.loss_report_time) {
     unreachable_owners_.insert(owner);
   } else {
     unreachable_owners_.erase(owner);
   }
 }
 
-std::size_t NodeLinks::count_responsive_nodes() const {
-  return std::ranges::count_if(nodes_, [](const auto& entry) {
-    return entry.second.probe.has_responded && !entry.second.probe.is_silent;
+std::size_t NodeLinks::count_expected_nodes(const SteeringTable& table) const {
+  return std::ranges::count_if(nodes_, [&](const auto& entry) {
+    return entry.second.probe.is_responsive() || !table.is_node_optional(entry.first);
   });
+}
+
+std::size_t NodeLinks::count_responsive_nodes() const {
+  return std::ranges::count_if(
+      nodes_, [](const auto& entry) { return entry.second.probe.is_responsive(); });
 }
 
 bool NodeLinks::is_every_node_responsive_or_silent() const {

@@ -48,15 +48,15 @@ class NodeLinks final : public SteeringTable::Listener {
   [[nodiscard]] bool is_responsive(LinkMemberId worker) const {
     const auto owner = owners_by_worker_.find(worker);
     if (owner == owners_by_worker_.end()) return false;
-    const ProbeState& probe = nodes_.at(owner->second).probe;
-    return probe.has_responded && !probe.is_silent;
+    return nodes_.at(owner->second).probe.is_responsive();
   }
   // Requires is_responsive(worker).
   [[nodiscard]] bool accepts_drop_reports(LinkMemberId worker) const {
     return nodes_.at(owners_by_worker_.at(worker)).kind.has_value();
   }
   [[nodiscard]] bool is_every_node_responsive_or_silent() const;
-  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  // Counts the nodes that are responsive or should be.
+  [[nodiscard]] std::size_t count_expected_nodes(const SteeringTable& table) const;
   // Counts the nodes that have answered a probe and are not silent.
   [[nodiscard]] std::size_t count_responsive_nodes() const;
 
@@ -69,6 +69,8 @@ class NodeLinks final : public SteeringTable::Listener {
     int passive_round_count = 0;  // How many more rounds wait for an unrequested response.
     std::optional<Duration> first_unanswered_time;  // On liveness_.
     unsigned round_count = 0;
+
+    [[nodiscard]] bool is_responsive() const { return has_responded && !is_silent; }
   };
   struct Node {
     std::vector<LinkMemberId> workers;
@@ -78,6 +80,10 @@ class NodeLinks final : public SteeringTable::Listener {
     Endpoint endpoint;  // Of the first worker, which gets the loss probes.
     LossDetector loss;
     unsigned loss_round_count = 0;
+    bool is_measurement_scheduled = false;
+    bool is_loss_confirmed = false;            // The report no longer depends on other links.
+    std::optional<Duration> lossy_start_time;  // On liveness_.
+    std::optional<Duration> loss_report_time;  // Likewise. Set while the loss is reported.
   };
   struct ScheduledProbe {
     OwnerId owner;
@@ -90,8 +96,13 @@ class NodeLinks final : public SteeringTable::Listener {
 
   void write_end_marker(const EndMarker& marker);
   void probe_node(const OwnerId& owner, bool has_tunnels);
-  void probe_for_loss(Node& node, TimePoint current_time);
-  void update_reachability(const OwnerId& owner, const Node& node);
+  void probe_for_loss(const OwnerId& owner, TimePoint current_time);
+  void continue_measurement(const OwnerId& owner, TimePoint current_time);
+  [[nodiscard]] std::size_t get_large_probe_size(const Node& node) const;
+  void update_reachability(const OwnerId& owner, Node& node);
+  [[nodiscard]] bool needs_reference_links(const Node& node) const;
+  [[nodiscard]] bool must_defer_loss_report() const;
+  void update_loss_report(Node& node);
 
   LinkPort& port_;
   SteeringMirror* mirror_;
@@ -101,7 +112,8 @@ class NodeLinks final : public SteeringTable::Listener {
   LivenessMonitor liveness_;
   absl::flat_hash_map<OwnerId, Node> nodes_;
   absl::flat_hash_map<LinkMemberId, OwnerId> owners_by_worker_;
-  std::deque<ScheduledProbe> schedule_;  // One per node, earliest first.
+  std::deque<ScheduledProbe> schedule_;              // One per node, earliest first.
+  std::deque<ScheduledProbe> measurement_schedule_;  // Likewise, for the links that are measured.
   TimePoint next_burst_time_;
   int hosting_node_count_ = 0;  // Nodes with has_tunnels.
   std::set<OwnerId> unreachable_owners_;

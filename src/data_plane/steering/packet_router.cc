@@ -4,6 +4,7 @@
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/ip_forwarding.h"
 #include "shared/packet/offload.h"
+#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -106,6 +107,33 @@ void PacketRouter::handle_icmp_messages(std::span<const ReceivedDatagram> messag
   }
 }
 
+void PacketRouter::handle_vtep_icmp_messages(std::span<const ReceivedDatagram> messages,
+                                             TimePoint current_time) {
+  for (const ReceivedDatagram& message : messages) {
+    const AddressFamily family = message.source.address.get_family();
+    if (const auto report = parse_vtep_too_big_message(message.payload, family)) {
+      path_mtus_.add_report(*report, current_time);
+    }
+  }
+}
+
+void PacketRouter::handle_oversized_vxlan(const OutgoingDatagram& datagram, std::uint16_t path_mtu,
+                                          TimePoint current_time) {
+  path_mtus_.add_report({datagram.destination.address, vtep_report_spi, path_mtu}, current_time);
+  const std::vector<Bytes> fragments = fragment_inner_packet(datagram.payload, path_mtu);
+  for (const Bytes& payload : fragments) {
+    OutgoingDatagram fragment = datagram;
+    fragment.payload = payload;
+    edge_->vxlan.send_batch({&fragment, 1});
+  }
+  if (!fragments.empty()) return;
+  counters_.drops.count_drop(DropReason::above_tunnel_mtu);
+  Bytes error = build_too_big_datagram(datagram.payload, path_mtu);
+  if (error.empty()) return;
+  const Verdict verdict = handle_vxlan_datagram({.source = datagram.destination, .payload = error});
+  if (!verdict) counters_.drops.count_drop(verdict.error());
+}
+
 void PacketRouter::handle_link_segments(std::span<const ReceivedDatagram> datagrams) {
   const std::span<const ReceivedRecord> records = port_.read_segments(datagrams);
   congestion_.record_batch(datagrams);
@@ -157,6 +185,11 @@ std::optional<proto::PathCheckResponse> PacketRouter::check_path(
   drop_accounts_.add_network_drops(request.vni(), response);
   vtep_prober_.add_replies(request.vni(), response);
   return response;
+}
+
+void PacketRouter::remove_network(Vni vni) {
+  drop_accounts_.remove_network(vni);
+  vtep_prober_.remove_network(vni);
 }
 
 void PacketRouter::finish_iteration(TimePoint current_time) {
@@ -350,7 +383,7 @@ std::optional<PacketRouter::Verdict> PacketRouter::answer_neighbor_request(
   const Endpoint* vtep = network.find_vtep(datagram.source.address);
   if (vtep == nullptr) return make_unexpected(DropReason::unknown_vtep);
   if (!network.is_next_hop(request->requester_mac, request->target,
-                           has_tunnel_to(table_, request->vni, request->target))) {
+                           get_remote_prefix_length(table_, request->vni, request->target))) {
     return make_unexpected(DropReason::no_route);
   }
   edge_->vxlan.send_datagram(*vtep, build_neighbor_reply(*request, network.get_gateway_mac()));

@@ -61,6 +61,13 @@ class PacketRouter {
   void handle_vxlan_datagrams(std::span<const ReceivedDatagram> datagrams);
   // Each payload starts at the ICMP or ICMPv6 header.
   void handle_icmp_messages(std::span<const ReceivedDatagram> messages, TimePoint current_time);
+  // The same for messages to the VXLAN address.
+  void handle_vtep_icmp_messages(std::span<const ReceivedDatagram> messages,
+                                 TimePoint current_time);
+  // Sends inner fragments or an ICMP error in place of a datagram to an IPv4 VTEP, and reports
+  // path_mtu, so that workers do the same for later ones.
+  void handle_oversized_vxlan(const OutgoingDatagram& datagram, std::uint16_t path_mtu,
+                              TimePoint current_time);
   void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
 
   void send_ike_datagram(const proto::IkeDatagram& message);
@@ -69,6 +76,8 @@ class PacketRouter {
   // Returns nullopt for a request that only starts probes.
   [[nodiscard]] std::optional<proto::PathCheckResponse> check_path(
       const proto::PathCheckRequest& request);
+  // Erases what path checks would show of the network, because its VNI may pass to another tenant.
+  void remove_network(Vni vni);
   [[nodiscard]] DropAccounts& get_drop_accounts() { return drop_accounts_; }
 
   void finish_iteration(TimePoint current_time);

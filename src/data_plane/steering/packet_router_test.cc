@@ -147,6 +147,12 @@ TEST_F(PacketRouterTest, SegmentsATcpAggregate) {
               testing::AllOf(SizeIs(40), testing::Each(Pair(testing::_, SizeIs(1400)))));
 }
 
+Bytes make_arp_request(Vni vni, const MacAddress& requester_mac, std::string_view target) {
+  Bytes request = decode_hex("0001080006040001 020000000002 0a020002 000000000000 00000000");
+  std::ranges::copy(make_address(target).get_bytes(), &request[24]);
+  return make_vxlan_datagram({vni, {}, requester_mac, EtherType::arp}, request);
+}
+
 TEST_F(PacketRouterTest, AnswersArpOnlyForNextHopsOfRouters) {
   const MacAddress host_mac{{2, 0, 0, 0, 0, 9}};
   const std::vector<std::tuple<MacAddress, std::string_view, bool>> cases = {
@@ -155,10 +161,7 @@ TEST_F(PacketRouterTest, AnswersArpOnlyForNextHopsOfRouters) {
       {test_router_mac, "169.254.0.7", false}, {host_mac, "10.2.0.1", false}};
   start_forwarding();
   for (const auto& [requester_mac, target, is_answered] : cases) {
-    Bytes request = decode_hex("0001080006040001 020000000002 0a020002 000000000000 00000000");
-    std::ranges::copy(make_address(target).get_bytes(), &request[24]);
-    receive_vxlan("198.51.100.3",
-                  make_vxlan_datagram({200, {}, requester_mac, EtherType::arp}, request));
+    receive_vxlan("198.51.100.3", make_arp_request(200, requester_mac, target));
 
     const auto replies = vxlan_output_.take_datagrams();
     ASSERT_EQ(replies.size(), is_answered ? 1U : 0U) << target;
@@ -167,6 +170,31 @@ TEST_F(PacketRouterTest, AnswersArpOnlyForNextHopsOfRouters) {
       EXPECT_EQ(parse_vxlan_headers(reply.payload),
                 (VxlanHeaders{200, test_router_mac, test_gateway_mac, EtherType::arp}));
     }
+  }
+}
+
+TEST_F(PacketRouterTest, AnswersArpIfARemotePrefixIsLongerThanEveryRoute) {
+  start_forwarding();
+  proto::SteeringUpdate update = make_next_update();
+  proto::NetworkRecord& network = *update.add_networks();
+  network = make_network_record(100, "198.51.100.2:4789");
+  for (const char* prefix : {"10.0.0.0/8", "10.1.1.0/24", "10.1.1.128/25", "10.1.2.64/26"}) {
+    *network.add_routes() = network.routes(0);
+    *network.mutable_routes()->rbegin()->mutable_prefix() = to_proto(make_prefix(prefix));
+  }
+  for (const TunnelIndex index : {5, 6}) {
+    add_tunnel(update, make_tunnel_target(index, 11, workers_[0].id), 100, "10.7.0.0/16")
+        .set_route_priority(1);
+  }
+  apply_update(update);
+  const std::map<std::string_view, bool> cases = {
+      {"10.1.0.5", true}, {"10.1.1.5", false},  {"10.1.1.200", false},
+      {"10.1.2.5", true}, {"10.1.2.70", false}, {"10.1.2.200", true},
+      {"10.1.3.5", true}, {"10.7.0.5", true},   {"10.8.0.5", false}};
+  for (const auto& [target, is_answered] : cases) {
+    receive_vxlan("198.51.100.2", make_arp_request(100, test_router_mac, target));
+
+    EXPECT_EQ(vxlan_output_.take_datagrams().size(), is_answered ? 1U : 0U) << target;
   }
 }
 

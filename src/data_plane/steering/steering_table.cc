@@ -30,19 +30,22 @@ TunnelCommitment read_commitment(const proto::SteeringTunnel& message) {
 
 }  // namespace
 
-void SteeringTable::apply_update(const proto::SteeringUpdate& update,
-                                 NetworkConfigurations networks) {
+std::vector<Vni> SteeringTable::apply_update(const proto::SteeringUpdate& update,
+                                             NetworkConfigurations networks) {
   if (update.sequence_number() == 1 && !update.is_resumed()) ++stream_number_;
   for (const proto::Id128& owner : update.removed_owners()) remove_node(to_owner_id(owner));
-  for (const Vni vni : update.removed_vnis()) remove_network(vni);
+  std::vector<Vni> removed_vnis(update.removed_vnis().begin(), update.removed_vnis().end());
+  for (const Vni vni : removed_vnis) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
   for (auto& network : networks) set_network(network.first, std::move(network.second));
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
   if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
+    std::ranges::copy(find_stale_keys(networks_, stream_number_), std::back_inserter(removed_vnis));
     remove_entries_of_earlier_streams();
   }
+  return removed_vnis;
 }
 
 bool SteeringTable::apply_target(const proto::TunnelTarget& target) {
@@ -64,10 +67,24 @@ const TenantNetwork* SteeringTable::find_network(Vni vni) const {
   return &iterator->second.network;
 }
 
+std::vector<IpAddress> SteeringTable::list_peer_addresses() const {
+  std::vector<IpAddress> addresses;
+  for (const auto& [index, tunnel] : tunnels_) {
+    if (tunnel.commitment.peer_address) addresses.push_back(*tunnel.commitment.peer_address);
+  }
+  return addresses;
+}
+
 std::optional<TunnelCommitment> SteeringTable::find_commitment(TunnelIndex tunnel_index) const {
   const auto iterator = tunnels_.find(tunnel_index);
   if (iterator == tunnels_.end()) return std::nullopt;
   return iterator->second.commitment;
+}
+
+std::span<const IpPrefix> SteeringTable::get_remote_prefixes(TunnelIndex tunnel_index) const {
+  const auto iterator = tunnels_.find(tunnel_index);
+  if (iterator == tunnels_.end()) return {};
+  return iterator->second.remote_prefixes;
 }
 
 SteeringTable::Network& SteeringTable::get_or_add_network(Vni vni) {
@@ -78,6 +95,7 @@ void SteeringTable::set_node(const proto::SteeringNode& node) {
   const OwnerId owner = to_owner_id(node.owner());
   const auto [entry, is_new] = nodes_.try_emplace(owner);
   entry->second.stream_number = stream_number_;
+  entry->second.is_joining_or_draining = node.is_joining_or_draining();
   if (!is_new) return;
   std::vector<Endpoint> endpoints;
   std::ranges::transform(node.link_endpoints(), std::back_inserter(endpoints), to_endpoint);

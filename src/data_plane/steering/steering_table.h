@@ -35,7 +35,9 @@ class SteeringTable {
 
   // update is the first of a stream, or follows the last one applied. The entries of an earlier
   // stream stay in use until the new one is complete. networks replaces update.networks().
-  void apply_update(const proto::SteeringUpdate& update, NetworkConfigurations networks);
+  // Returns the VNIs of the networks that it removes.
+  std::vector<Vni> apply_update(const proto::SteeringUpdate& update,
+                                NetworkConfigurations networks);
 
   // Applies the target of a SteerCommand. Returns true if both directions of the tunnel are now
   // steered at its epoch or a later one, and false, with no change, if the table lacks the tunnel,
@@ -51,6 +53,10 @@ class SteeringTable {
   [[nodiscard]] bool has_tunnels(const OwnerId& owner) const {
     return tunnel_counts_.contains(owner);
   }
+  // Whether a node of the table may be unreachable without a fault, because it starts or stops.
+  [[nodiscard]] bool is_node_optional(const OwnerId& owner) const {
+    return nodes_.at(owner).is_joining_or_draining && !has_tunnels(owner);
+  }
 
   // Returns null if vni is unknown. The result is valid until the next change.
   [[nodiscard]] const TenantNetwork* find_network(Vni vni) const;
@@ -64,6 +70,9 @@ class SteeringTable {
 
   // Returns nullopt if the tunnel is unknown.
   [[nodiscard]] std::optional<TunnelCommitment> find_commitment(TunnelIndex tunnel_index) const;
+  [[nodiscard]] std::vector<IpAddress> list_peer_addresses() const;
+  // It is empty if the tunnel is unknown.
+  [[nodiscard]] std::span<const IpPrefix> get_remote_prefixes(TunnelIndex tunnel_index) const;
 
   // Starts loading what find_network() reads.
   void prefetch_network(Vni vni) const { prefetch_table_entry(networks_, vni); }
@@ -73,6 +82,7 @@ class SteeringTable {
   struct Node {
     WorkerIndex worker_count = 0;
     std::uint64_t stream_number = 0;
+    bool is_joining_or_draining = false;
   };
   struct Network {
     Network(Vni vni, SteeringMirror* mirror) : network(vni, mirror) {}

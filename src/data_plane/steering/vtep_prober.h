@@ -18,6 +18,7 @@ class VtepProber {
   // datagram has VXLAN headers, and is from a VTEP of its network. Returns whether it is a reply.
   bool record_reply(const ReceivedDatagram& datagram);
   void add_replies(Vni vni, proto::PathCheckResponse& response) const;
+  void remove_network(Vni vni) { replies_.erase(vni); }
   void expire_replies(TimePoint current_time);
 
  private:

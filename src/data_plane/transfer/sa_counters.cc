@@ -14,6 +14,7 @@ void merge_counters(SaCounters& counters, const SaCounters& other) {
              other.observed_peer.port == 0) {
     counters.observed_peer = {};  // As in LedgerRecord::merge_counters().
   }
+  counters.is_known = true;
   counters.window.merge_window(other.window);
   counters.inbound_byte_count = std::max(counters.inbound_byte_count, other.inbound_byte_count);
   counters.outbound_byte_count = std::max(counters.outbound_byte_count, other.outbound_byte_count);
@@ -52,6 +53,13 @@ void SaCounters::merge_sealed_entry(const proto::LedgerEntry& entry) {
                          .observed_peer = to_endpoint(entry.peer()),
                          .window = ReplayWindow(entry.inbound_mark()),
                          .are_byte_counts_exact = false});
+}
+
+void SaCounters::exhaust_numbers() {
+  // Above what any peer reaches, and far enough from 2^64 that reservations do not overflow.
+  constexpr esp::SequenceNumber unreachable_number = esp::SequenceNumber{1} << 63U;
+  merge_counters(*this, {.next_outbound_number = unreachable_number,
+                         .window = ReplayWindow(unreachable_number)});
 }
 
 }  // namespace ipsecgw

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "data_plane/packet_io/link/link_member_id.h"
+#include "data_plane/transfer/rollback_guard.h"
 #include "shared/common/time.h"
 #include "shared/ledger/node_channel.h"
 
@@ -26,6 +27,7 @@ inline constexpr Duration barrier_timeout = 4ms;
 struct ReleaseTarget {
   Epoch epoch = 0;
   NodeAddress address;
+  Successor successor = 0;
 };
 
 enum class DrainAction : std::uint8_t {

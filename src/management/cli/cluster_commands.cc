@@ -1,7 +1,10 @@
 // The commands for a local cluster.
 #include <absl/strings/str_replace.h>
 
+#include <thread>
+
 #include "management/cli/connection.h"
+#include "management/cli/progress_reporter.h"
 #include "management/cli/text_output.h"
 #include "management/deployment/deployment_files.h"
 #include "management/local_cluster/local_cluster.h"
@@ -65,18 +68,42 @@ Expected<Output> get_cluster_status(FieldReader& arguments) {
 }
 
 Expected<Output> show_cluster(FieldReader& arguments) {
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json cluster, client->get_resource("/v1/cluster"));
   return Output{cluster, format_fields(cluster, {"is_ready", "unready_reasons"})};
 }
 
+Expected<bool> is_listed_member(ApiClient& client, const std::string& name) {
+  for (const char* path : {"/v1/frontends", "/v1/nodes"}) {
+    ASSIGN_OR_RETURN(const Json members, client.get_resource(path));
+    for (const Json& member : members.at("items")) {
+      if (member.at("name") == name) return true;
+    }
+  }
+  return false;
+}
+
+// A member that has just stopped is lost only after its eviction.
 Expected<Output> forget_member(FieldReader& arguments) {
+  constexpr Duration eviction_timeout = 4min;  // Exceeds three times the longest failure_timeout.
+  constexpr Duration poll_interval = 250ms;
   const std::string name = arguments.read_required("name", parse_string);
   ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
-  ASSIGN_OR_RETURN(const Json result,
-                   client->post_resource("/v1/cluster/forget", {{"name", name}}));
-  if (result.at("was_lost") == true) return Output{result};
-  return make_field_error(ErrorCode::not_found, "name", "no lost node or front end is named {}",
+  ProgressReporter progress;
+  for (const TimePoint deadline = Clock::now() + eviction_timeout; Clock::now() < deadline;
+       std::this_thread::sleep_for(poll_interval)) {
+    ASSIGN_OR_RETURN(const Json result,
+                     client->post_resource("/v1/cluster/forget", {{"name", name}}));
+    if (result.at("was_lost") == true) return Output{result};
+    ASSIGN_OR_RETURN(const bool is_member, is_listed_member(*client, name));
+    if (!is_member) {
+      return make_field_error(ErrorCode::not_found, "name", "no lost node or front end is named {}",
+                              quote_text(name));
+    }
+    progress.report_progress(
+        fmt::format("Waiting until {} has stopped and is evicted", quote_text(name)));
+  }
+  return make_field_error(ErrorCode::failed_precondition, "name", "{} still runs; stop it first",
                           quote_text(name));
 }
 

@@ -12,6 +12,9 @@
 namespace ipsecgw::cli {
 namespace {
 
+constexpr std::string_view stale_data_message =
+    "no controller that answered reaches the store, so the data may be out of date";
+
 std::string get_environment_variable(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
@@ -42,6 +45,9 @@ Expected<ApiClientConfig> read_client_config(FieldReader& arguments) {
     return make_error(ErrorCode::invalid_argument,
                       "--endpoint needs --token-file or IPSECGW_TOKEN");
   }
+  config.check_stale_response = []() -> Expected<void> {
+    return make_error(ErrorCode::unavailable, "{}", stale_data_message);
+  };
   return config;
 }
 
@@ -79,6 +85,15 @@ Expected<std::filesystem::path> read_state_directory(FieldReader& arguments) {
 
 Expected<std::unique_ptr<ApiClient>> create_api_client(FieldReader& arguments) {
   return read_client_config(arguments).and_then(ApiClient::create);
+}
+
+Expected<std::unique_ptr<ApiClient>> create_status_client(FieldReader& arguments) {
+  ASSIGN_OR_RETURN(ApiClientConfig config, read_client_config(arguments));
+  config.check_stale_response = [has_warned = false]() mutable {
+    if (!std::exchange(has_warned, true)) fmt::print(stderr, "warning: {}\n", stale_data_message);
+    return Expected<void>();
+  };
+  return ApiClient::create(config);
 }
 
 }  // namespace ipsecgw::cli

@@ -11,8 +11,11 @@ namespace ipsecgw::cli {
 
 [[nodiscard]] Expected<std::filesystem::path> read_state_directory(FieldReader& arguments);
 
-// Each also fails if an earlier read from arguments failed.
+// Each also fails if an earlier read from arguments failed. The client refuses stale data.
 [[nodiscard]] Expected<ApiClientConfig> read_client_config(FieldReader& arguments);
 [[nodiscard]] Expected<std::unique_ptr<ApiClient>> create_api_client(FieldReader& arguments);
+// For a command that shows status, which an operator needs during an outage of the store. The
+// client accepts stale data, and warns of it once on standard error.
+[[nodiscard]] Expected<std::unique_ptr<ApiClient>> create_status_client(FieldReader& arguments);
 
 }  // namespace ipsecgw::cli

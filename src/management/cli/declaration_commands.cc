@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <mutex>
+#include <set>
 #include <span>
 #include <thread>
 
@@ -10,6 +11,8 @@
 #include "management/cli/declaration_file.h"
 #include "management/cli/field_options.h"
 #include "management/cli/progress_reporter.h"
+#include "shared/common/address.h"
+#include "shared/common/units.h"
 
 namespace ipsecgw::cli {
 namespace {
@@ -215,6 +218,189 @@ Expected<void> check_plan(Resources resources, const std::vector<Json>& results,
                     failures.size(), declared_count, trim_whitespace(join_first_lines(failures)));
 }
 
+// Returns the address in the given field of object, without a port.
+std::optional<IpAddress> find_address(const Json& object, const char* field) {
+  const auto value = object.find(field);
+  if (value == object.end() || !value->is_string()) return std::nullopt;
+  const auto& text = value->get_ref<const std::string&>();
+  if (const auto address = IpAddress::parse(text)) return *address;
+  if (const auto endpoint = Endpoint::parse(text)) return endpoint->address;
+  return std::nullopt;
+}
+
+void collect_vteps(const Json& network, std::set<IpAddress>& vteps) {
+  const Json routes = network.value("routes", Json());
+  for (const Json& route : routes.is_array() ? routes : Json::array({routes})) {
+    if (const auto vtep = find_address(route, "vtep")) vteps.insert(*vtep);
+  }
+}
+
+std::string get_tenant_name(const DeclaredResource& resource) {
+  const std::string name = resource.label.substr(resource.label.find(' ') + 1);
+  return name.substr(0, name.find('/'));
+}
+
+bool changes_field(const Json& result, const char* field) {
+  const Json fields = result.value("changed_fields", Json::array());
+  return std::find(fields.begin(), fields.end(), field) != fields.end();
+}
+
+// The API checks a peer_address against the stored VTEPs, but a file's networks are applied before
+// its tunnels.
+struct VtepChanges {
+  std::set<IpAddress> declared_addresses;
+  std::set<IpAddress> removed_addresses;  // Only those that the API refused as a peer_address.
+  // Those, and the refused ones that are declared. Neither kind is an invalid field by itself.
+  std::set<IpAddress> deferred_addresses;
+};
+
+Expected<VtepChanges> find_vtep_changes(ApiClient& client, Resources resources,
+                                        const std::vector<Json>& plan) {
+  VtepChanges changes;
+  std::set<IpAddress> refused_addresses;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    const Json& body = resources[index].body;
+    collect_vteps(body, changes.declared_addresses);
+    if (plan[index].value("error", Json::object()).value("field", Json()) != "peer_address")
+      continue;
+    if (const auto address = find_address(body, "peer_address")) refused_addresses.insert(*address);
+  }
+  if (refused_addresses.empty()) return changes;
+  std::set<IpAddress> stored_addresses;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    // A network's label is "network TENANT/NAME". An endpoint has routes too.
+    const std::string& label = resources[index].label;
+    if (!label.starts_with("network ") || !changes_field(plan[index], "routes")) continue;
+    const std::size_t start = label.find(' ') + 1;
+    const std::size_t slash = label.find('/');
+    ASSIGN_OR_RETURN(const Json network,
+                     client.get_resource(fmt::format("/v1/tenants/{}/networks/{}",
+                                                     label.substr(start, slash - start),
+                                                     label.substr(slash + 1))));
+    collect_vteps(network, stored_addresses);
+  }
+  for (const IpAddress& address : refused_addresses) {
+    if (!changes.declared_addresses.contains(address)) {
+      if (!stored_addresses.contains(address)) continue;
+      changes.removed_addresses.insert(address);
+    }
+    changes.deferred_addresses.insert(address);
+  }
+  return changes;
+}
+
+// Checks resources without each peer_address that is in removed_vteps, and reports that field as
+// changed.
+Expected<std::vector<Json>> check_resources(std::span<const std::unique_ptr<ApiClient>> clients,
+                                            Resources resources, ApplyMode mode,
+                                            const std::set<IpAddress>& removed_vteps) {
+  if (removed_vteps.empty()) return BatchSender(clients, resources, mode).send_resources();
+  std::vector<DeclaredResource> copies(resources.begin(), resources.end());
+  std::vector<std::size_t> deferred_indexes;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    const auto address = find_address(copies[index].body, "peer_address");
+    if (!address || !removed_vteps.contains(*address)) continue;
+    copies[index].body.erase("peer_address");
+    deferred_indexes.push_back(index);
+  }
+  ASSIGN_OR_RETURN(auto results, BatchSender(clients, copies, mode).send_resources());
+  for (const std::size_t index : deferred_indexes) {
+    Json& result = results[index];
+    if (result.at("action") == "none") result["action"] = "update";
+    if (result.at("action") == "update") result["changed_fields"].push_back("peer_address");
+  }
+  return results;
+}
+
+// Another tenant's VTEP is a conflict, which fails only the tunnel. An export can have one.
+void refuse_declared_vteps(Resources resources, std::vector<Json>& plan) {
+  std::map<std::string, std::set<IpAddress>> vteps_by_tenant;
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    std::set<IpAddress>& vteps = vteps_by_tenant[get_tenant_name(resources[index])];
+    collect_vteps(resources[index].body, vteps);
+    const auto address = find_address(resources[index].body, "peer_address");
+    if (!address || !vteps.contains(*address) || plan[index].at("action") == "none") continue;
+    plan[index].emplace("error",
+                        Json{{"field", "peer_address"},
+                             {"detail", address->to_string() + " is also a VTEP in the file"}});
+  }
+}
+
+// Returns nullopt unless plan creates resource or changes its peak_rate. Unlimited is the maximum.
+std::optional<std::uint64_t> find_new_peak_rate(const DeclaredResource& resource,
+                                                const Json& plan) {
+  if (resource.type->noun != "tunnel" && resource.type->noun != "endpoint") return std::nullopt;
+  if (plan.at("action") != "create" && !changes_field(plan, "peak_rate")) return std::nullopt;
+  return FieldReader(resource.body)
+      .read_optional("peak_rate", parse_bit_rate)
+      .value_or(std::numeric_limits<std::uint64_t>::max());
+}
+
+// Fails each resource of plan whose new peak_rate exceeds its tenant's new max_peak_rate. The API
+// cannot, because stored rates may keep that limit from being applied before it.
+void refuse_rates_above_limits(Resources resources, std::vector<Json>& plan) {
+  std::map<std::string, std::optional<std::uint64_t>> limits;
+  for (std::size_t index = 0; index < plan.size(); ++index) {
+    if (!changes_field(plan[index], "max_peak_rate")) continue;
+    limits[get_tenant_name(resources[index])] =
+        FieldReader(resources[index].body).read_optional("max_peak_rate", parse_bit_rate);
+  }
+  for (std::size_t index = 0; index < plan.size(); ++index) {
+    const auto limit = limits[get_tenant_name(resources[index])];
+    if (!limit || find_new_peak_rate(resources[index], plan[index]) <= limit) continue;
+    plan[index] = {
+        {"action", "fail"},
+        {"error",
+         {{"field", "peak_rate"},
+          {"detail",
+           "must be set, and at most the max_peak_rate that the file gives its tenant"}}}};
+  }
+}
+
+// A lower max_peak_rate fits only after the peak_rates of the tenant's tunnels and endpoints have
+// changed. Moves each such field to a further element of resources, and returns the indexes of the
+// elements that had them.
+Expected<std::vector<std::size_t>> defer_lower_peak_limits(ApiClient& client,
+                                                           std::vector<DeclaredResource>& resources,
+                                                           std::span<const Json* const> plan) {
+  absl::flat_hash_set<std::string> tenant_names;
+  for (std::size_t index = 0; index < plan.size(); ++index) {
+    if (find_new_peak_rate(resources[index], *plan[index])) {
+      tenant_names.insert(get_tenant_name(resources[index]));
+    }
+  }
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < plan.size(); ++index) {
+    DeclaredResource& tenant = resources[index];
+    const std::string name = get_tenant_name(tenant);
+    if (!tenant_names.contains(name) || !changes_field(*plan[index], "max_peak_rate")) {
+      continue;
+    }
+    const Json body{{"name", name}, {"max_peak_rate", tenant.body.at("max_peak_rate")}};
+    const auto limit = FieldReader(body).read_optional("max_peak_rate", parse_bit_rate);
+    if (!limit) continue;
+    ASSIGN_OR_RETURN(const Json stored, client.get_resource("/v1/tenants/" + name));
+    const Json stored_limit = stored.value("max_peak_rate", Json());
+    if (stored_limit.is_number() && stored_limit.get<std::uint64_t>() < *limit) continue;
+    tenant.body.erase("max_peak_rate");
+    resources.push_back({tenant.type, tenant.index, tenant.label, body});
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+// Merges the last elements of results into those at indexes.
+void merge_deferred_results(const std::vector<std::size_t>& indexes,
+                            std::span<const Json* const> plan, std::vector<Json>& results) {
+  for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
+    Json& result = results[indexes[offset]];
+    const Json& deferred_result = results[plan.size() + offset];
+    if (result.contains("error")) continue;
+    result = deferred_result.contains("error") ? deferred_result : *plan[indexes[offset]];
+  }
+  results.resize(plan.size());
+}
+
 Expected<Output> apply_file(FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
   std::vector<std::unique_ptr<ApiClient>> clients(connection_count);
@@ -226,19 +412,43 @@ Expected<Output> apply_file(FieldReader& arguments) {
   ASSIGN_OR_RETURN(auto resources, read_declaration_file(path == "-" ? "/dev/stdin" : path));
   const std::size_t declared_count = resources.size();
 
-  ASSIGN_OR_RETURN(const auto plan,
+  ASSIGN_OR_RETURN(auto plan,
                    BatchSender(clients, resources, ApplyMode::field_check).send_resources());
+  ASSIGN_OR_RETURN(const VtepChanges vteps, find_vtep_changes(*clients.front(), resources, plan));
+  if (!vteps.deferred_addresses.empty()) {
+    ASSIGN_OR_RETURN(plan, check_resources(clients, resources, ApplyMode::field_check,
+                                           vteps.deferred_addresses));
+  }
+  refuse_declared_vteps(resources, plan);
   RETURN_IF_ERROR(check_plan(resources, plan, declared_count));
+  refuse_rates_above_limits(resources, plan);
 
   std::vector<DeclaredResource> changed_resources;
+  std::vector<const Json*> planned_results;
   for (std::size_t index = 0; index < declared_count; ++index) {
-    if (plan[index].at("action") != "none")
-      changed_resources.push_back(std::move(resources[index]));
+    if (plan[index].at("action") == "none" || plan[index].contains("error")) continue;
+    changed_resources.push_back(std::move(resources[index]));
+    planned_results.push_back(&plan[index]);
   }
+  ASSIGN_OR_RETURN(const auto deferred_indexes,
+                   defer_lower_peak_limits(*clients.front(), changed_resources, planned_results));
   const bool is_dry_run = arguments.has_field("dry_run");
-  const ApplyMode mode = is_dry_run ? ApplyMode::dry_run : ApplyMode::change;
-  ASSIGN_OR_RETURN(const auto results,
-                   BatchSender(clients, changed_resources, mode).send_resources());
+  ASSIGN_OR_RETURN(
+      auto results,
+      is_dry_run
+          ? check_resources(clients, changed_resources, ApplyMode::dry_run, vteps.removed_addresses)
+          : BatchSender(clients, changed_resources, ApplyMode::change).send_resources());
+  merge_deferred_results(deferred_indexes, planned_results, results);
+  changed_resources.resize(results.size());
+  // The response to the attempt that made such a change was lost.
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (results[index].value("was_applied", false)) results[index] = *planned_results[index];
+  }
+  for (std::size_t index = 0; index < declared_count; ++index) {
+    if (!plan[index].contains("error")) continue;
+    changed_resources.push_back(resources[index]);
+    results.push_back(plan[index]);
+  }
   if (is_dry_run) RETURN_IF_ERROR(check_plan(changed_resources, results, declared_count));
   print_missing_secrets(changed_resources, results);
   if (const auto failures = list_failures(changed_resources, results); !failures.empty()) {
@@ -247,6 +457,19 @@ Expected<Output> apply_file(FieldReader& arguments) {
                       failures.size(), results.size(), trim_whitespace(join_first_lines(failures)));
   }
   return describe_changes(changed_resources, results, declared_count, is_dry_run);
+}
+
+// apply refuses a gateway_certificate whose key is neither in the file nor in the cluster.
+void omit_certificates_without_keys(Json& tenants) {
+  std::vector<std::string> lines;
+  for (Json& tenant : tenants) {
+    if (tenant.contains("gateway_key") || tenant.erase("gateway_certificate") == 0) continue;
+    lines.push_back(fmt::format(
+        "warning: the export omits the gateway_certificate of tenant {}; `--secrets` includes it "
+        "with its gateway_key",
+        tenant.at("name").get<std::string>()));
+  }
+  fmt::print(stderr, "{}", join_first_lines(lines));
 }
 
 Expected<Output> export_configuration(FieldReader& arguments) {
@@ -262,6 +485,7 @@ Expected<Output> export_configuration(FieldReader& arguments) {
     ASSIGN_OR_RETURN(output.json[name],
                      client->list_resources(fmt::format("/v1/export/{}{}", name, query)));
   }
+  omit_certificates_without_keys(output.json["tenants"]);
   if (read_output_format(arguments) == OutputFormat::text) {
     ASSIGN_OR_RETURN(output.text, format_declarations(output.json));
   }

@@ -5,7 +5,7 @@ namespace ipsecgw::cli {
 namespace {
 
 Expected<Output> list_frontends(FieldReader& arguments) {
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json frontends, client->list_resources("/v1/frontends"));
   return Output{
       {{"frontends", frontends}},

@@ -21,13 +21,13 @@ Output make_list_output(const Json& nodes) {
 }
 
 Expected<Output> list_nodes(FieldReader& arguments) {
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   return client->list_resources("/v1/nodes").map(make_list_output);
 }
 
 Expected<Output> show_node(FieldReader& arguments) {
   const std::string name = arguments.read_required("name", parse_utf8);
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json node,
                    client->get_resource("/v1/nodes/" + encode_url_component(name)));
   return Output{node, format_fields(node, node_columns)};
@@ -37,6 +37,10 @@ Expected<Output> show_node(FieldReader& arguments) {
 Expected<Json> post_node_action(ApiClient& client, std::string_view action, const Json& names) {
   ASSIGN_OR_RETURN(const Json response,
                    client.post_resource(fmt::format("/v1/nodes/{}", action), {{"nodes", names}}));
+  if (response.is_null()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the {} was stored, but one of the nodes has since left the cluster", action);
+  }
   return response.at("items");
 }
 
@@ -55,7 +59,15 @@ Expected<Json> wait_until_drained(ApiClient& client, const Json& initial_nodes, 
   const TimePoint deadline = Clock::now() + timeout;
   ProgressReporter reporter;
   while (true) {
-    ASSIGN_OR_RETURN(Json nodes, refresh_nodes(client, initial_nodes));
+    Expected<Json> current_nodes = refresh_nodes(client, initial_nodes);
+    // The drain outlasts an outage of the store or the controllers.
+    if (!current_nodes && current_nodes.error().code == ErrorCode::unavailable &&
+        Clock::now() < deadline) {
+      reporter.report_progress(current_nodes.error().message);
+      std::this_thread::sleep_for(poll_interval);
+      continue;
+    }
+    ASSIGN_OR_RETURN(Json nodes, std::move(current_nodes));
     std::size_t drained_count = 0;
     std::size_t tunnel_count = 0;
     for (const Json& node : nodes) {

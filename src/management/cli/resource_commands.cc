@@ -51,6 +51,11 @@ std::vector<std::string> get_columns(const ResourceType& type) {
 }
 
 Output make_item_output(const ResourceType& type, const Json& item) {
+  if (item.is_null()) {
+    return {Json::object(), fmt::format("The change was applied, and the {} has since changed or "
+                                        "been deleted.\n",
+                                        type.noun)};
+  }
   return {item, format_fields(item, get_columns(type))};
 }
 
@@ -72,7 +77,7 @@ Expected<Output> list_resources(const ResourceType& type, FieldReader& arguments
   if (!is_json) {
     query += fmt::format("{}fields={}", query.empty() ? '?' : '&', fmt::join(columns, ","));
   }
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(Json items, client->list_resources(path + query));
   Output output{.text = is_json ? "" : format_table(items, columns)};
   output.json[type.get_collection_name()] = std::move(items);
@@ -81,7 +86,7 @@ Expected<Output> list_resources(const ResourceType& type, FieldReader& arguments
 
 Expected<Output> show_resource(const ResourceType& type, FieldReader& arguments) {
   const std::string path = read_path(type, arguments);
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json item, client->get_resource(path));
   return make_item_output(type, item);
 }
@@ -113,7 +118,9 @@ Expected<Output> run_action(const ResourceType& type, const ResourceAction& acti
   const bool is_read = action.method == "GET";
   if (is_read) path += read_query_arguments(arguments, action.parameters);
   const Json body = is_read ? Json() : read_field_arguments(arguments, action.parameters);
-  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  const bool prints_file = std::ranges::count(action.result, "content", &FieldSpec::name) != 0;
+  ASSIGN_OR_RETURN(const auto client,
+                   prints_file ? create_api_client(arguments) : create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json result,
                    is_read ? client->get_resource(path) : client->post_resource(path, body));
   if (result.contains("content")) return Output{result, result.at("content")};

@@ -17,7 +17,9 @@ namespace {
 
 Expected<void> serve_controller(FieldReader& file) {
   ASSIGN_OR_RETURN(const ControllerConfig config, read_controller_config(file));
-  const ApiConfig api_config = file.read_required("api", read_api_config);
+  ApiConfig api_config = file.read_required("api", read_api_config);
+  api_config.store_endpoints = config.store_endpoints;
+  api_config.store_tls = config.store_tls;
   RETURN_IF_ERROR(file.finish_reading());
   const auto start_api = [&](AsioEventLoop& /*loop*/, ControllerContext& context,
                              AdminClient& admin_client) -> Expected<std::shared_ptr<void>> {

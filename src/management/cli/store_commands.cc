@@ -5,6 +5,7 @@
 #include "control_plane/store_admin/backup_file.h"
 #include "control_plane/store_admin/key_rotation.h"
 #include "control_plane/store_admin/maintenance.h"
+#include "control_plane/store_admin/member_comparison.h"
 #include "control_plane/store_admin/record_rewrite.h"
 #include "management/cli/connection.h"
 #include "management/cli/text_output.h"
@@ -51,8 +52,8 @@ Json describe_member(const StoreMemberReport& report) {
 Expected<Output> show_store(StoreAccess& store, FieldReader& /*arguments*/) {
   Json members = Json::array();
   bool has_quorum = false;
-  for (const Endpoint& endpoint : store.config.store_endpoints) {
-    const StoreMemberReport report = inspect_store_member(store.client, endpoint);
+  for (const StoreMemberReport& report :
+       inspect_store(store.client, store.config.store_endpoints)) {
     has_quorum |= report.is_in_quorum();
     members.push_back(describe_member(report));
   }
@@ -73,7 +74,7 @@ Output describe_backup(const std::string& path, const proto::Backup& backup) {
 Expected<Output> back_up_store(StoreAccess& store, FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
   ASSIGN_OR_RETURN(const auto member,
-                   store.client.find_quorum_member(store.config.store_endpoints));
+                   find_intact_member(store.client, store.config.store_endpoints));
   ASSIGN_OR_RETURN(const proto::Backup backup, create_backup(store.client, member));
   RETURN_IF_ERROR(write_backup_file(path, backup));
   return describe_backup(path, backup);
@@ -81,20 +82,17 @@ Expected<Output> back_up_store(StoreAccess& store, FieldReader& arguments) {
 
 Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
   const std::string path = arguments.read_required("file", parse_string);
-  const auto revived =
-      arguments.read_optional("revive", EnumParser<RevivedCredentials>{{"none", "tunnels", "all"}});
+  const auto revived = arguments.read_optional(
+      "revive", EnumParser<RevivedCredentials>{
+                    {revived_credential_names.begin(), revived_credential_names.end()}});
   RETURN_IF_ERROR(arguments.get_status());
   ASSIGN_OR_RETURN(const proto::Backup backup, read_backup_file(path));
-  MasterKey master_key(store.config.master_key);
-  RETURN_IF_ERROR(open_master_key(backup.cluster(), master_key));
+  RETURN_IF_ERROR(find_key_version(backup.cluster(), MasterKey(store.config.master_key)));
   ASSIGN_OR_RETURN(const auto member,
-                   store.client.find_quorum_member(store.config.store_endpoints));
-  const auto filter_backup = [&](const proto::Backup& whole_backup,
-                                 const StoredCredentials& stored) {
-    return apply_revocations(whole_backup, stored, revived.value_or(RevivedCredentials::none),
-                             master_key);
-  };
-  RETURN_IF_ERROR(restore_backup(store.client, member, backup, filter_backup));
+                   find_intact_member(store.client, store.config.store_endpoints));
+  const RestoreOptions options{revived.value_or(RevivedCredentials::none), store.config.master_key,
+                               std::chrono::system_clock::now()};
+  RETURN_IF_ERROR(restore_backup(store.client, member, backup, options));
   fmt::print(stderr, "Restored. Every SA is discarded, so the devices must connect again.\n");
   return describe_backup(path, backup);
 }
@@ -141,7 +139,7 @@ Expected<Output> remove_member(StoreAccess& store, FieldReader& arguments) {
 
 Expected<Output> rotate_key(StoreAccess& store, FieldReader& /*arguments*/) {
   ASSIGN_OR_RETURN(const auto member,
-                   store.client.find_quorum_member(store.config.store_endpoints));
+                   find_intact_member(store.client, store.config.store_endpoints));
   fmt::print(stderr, "Encrypting every stored secret under the last key of master_key_file\n");
   ASSIGN_OR_RETURN(const std::size_t count,
                    rotate_master_key(store.client, member, store.config.master_key));
@@ -150,7 +148,7 @@ Expected<Output> rotate_key(StoreAccess& store, FieldReader& /*arguments*/) {
 
 Expected<Output> discard_damaged(StoreAccess& store, FieldReader& /*arguments*/) {
   ASSIGN_OR_RETURN(const auto member,
-                   store.client.find_quorum_member(store.config.store_endpoints));
+                   find_intact_member(store.client, store.config.store_endpoints));
   ASSIGN_OR_RETURN(const auto keys, discard_damaged_records(store.client, member));
   std::string text = keys.empty() ? "No record is damaged.\n" : "";
   for (const std::string& key : keys) text += fmt::format("Discarded {}.\n", quote_text(key));
@@ -160,6 +158,7 @@ Expected<Output> discard_damaged(StoreAccess& store, FieldReader& /*arguments*/)
 Handler bind_store(Expected<Output> (*handler)(StoreAccess&, FieldReader&)) {
   return [handler](FieldReader& arguments) -> Expected<Output> {
     ASSIGN_OR_RETURN(StoreAccess store, open_store(arguments));
+    store.client.exclude_former_clusters(store.config.store_endpoints);
     return handler(store, arguments);
   };
 }

@@ -154,6 +154,15 @@ Expected<void> change_master_keys(CredentialFiles& files, const fs::path& direct
   ASSIGN_OR_RETURN(SecretBytes versions, read_master_key_file(directory / "master-key"));
   const MasterKey master_key(std::move(versions));
   const bool is_addition = change == CredentialChange::add_master_key;
+  const auto old_keys = files.find("old-master-keys");
+  const ByteSpan last_key = master_key.get_version(master_key.get_version_count() - 1);
+  if (!is_addition && old_keys != files.end() &&
+      old_keys->second.find(format_secret_line(last_key)) != std::string::npos) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the last key of {} is also in old-master-keys; remove that line, or make "
+                      "it the first",
+                      (directory / "master-key").string());
+  }
   files["master-key"].clear();
   for (std::size_t index = 0; index < master_key.get_version_count(); ++index) {
     const bool is_kept = is_addition || index + 1 == master_key.get_version_count();

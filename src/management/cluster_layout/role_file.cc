@@ -1,6 +1,9 @@
 #include "management/cluster_layout/role_file.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
+
+#include "control_plane/placement/scaling_policy.h"
 
 namespace ipsecgw {
 namespace {
@@ -86,6 +89,27 @@ void set_edge_endpoints(const EdgeEndpoints& edge, Json& frontend_file) {
   frontend_file["ike_endpoint"] = edge.ike.to_string();
   frontend_file["nat_t_endpoint"] = edge.nat_t.to_string();
   frontend_file["vxlan_endpoint"] = edge.vxlan.to_string();
+}
+
+void set_failure_domain_size(const ClusterLayout& cluster, Json& controller_file) {
+  if (!controller_file.contains("provisioner") || !controller_file.contains("pool") ||
+      !controller_file["pool"].is_object()) {
+    return;
+  }
+  // The file is validated later, so the field may have any type.
+  const Json max_nodes = controller_file["pool"].value("max_nodes", Json());
+  std::map<std::string, int> node_counts;
+  int max_count = 0;
+  for (const ProcessLayout& process : cluster) {
+    if (process.role != ProcessRole::node) continue;
+    if (max_nodes.is_number() && parse_managed_name(process.name) > max_nodes.get<double>())
+      continue;
+    max_count = std::max(max_count, ++node_counts[process.failure_domain]);
+  }
+  // A single failure domain has no reserve.
+  if (max_count > 1 && node_counts.size() > 1) {
+    controller_file["pool"].emplace("failure_domain_size", max_count);
+  }
 }
 
 std::filesystem::path get_credentials_directory(const std::filesystem::path& directory) {

@@ -42,6 +42,8 @@ struct EdgeEndpoints {
 [[nodiscard]] nlohmann::ordered_json make_role_file(const ClusterLayout& cluster,
                                                     const ProcessLayout& process);
 void set_edge_endpoints(const EdgeEndpoints& edge, nlohmann::ordered_json& frontend_file);
+// Tells an autoscaler, if controller_file enables one, about the domains of the stopped nodes.
+void set_failure_domain_size(const ClusterLayout& cluster, nlohmann::ordered_json& controller_file);
 
 // A role file at get_config_path() refers to the credentials of the same directory.
 [[nodiscard]] std::filesystem::path get_credentials_directory(

@@ -64,4 +64,8 @@ std::string make_bird_config(const InventoryMachine& machine) {
          format_side("tenant", group.vxlan_address, group.bgp.tenant_routers, group.bgp);
 }
 
+bool is_generated_bird_config(std::string_view text) {
+  return text.starts_with(common_format.substr(0, common_format.find('\n')));
+}
+
 }  // namespace ipsecgw

@@ -46,6 +46,12 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
   if (!is_translated && group.addressing != EdgeAddressing::bgp) return;
   file["advertised_gateway_address"] = group.gateway_address.to_string();
   file["advertised_vxlan_address"] = group.vxlan_address.to_string();
+  for (const IpAddress& router : group.bgp.peer_routers) {
+    file["peer_routers"].push_back(router.to_string());
+  }
+  for (const IpAddress& router : group.bgp.tenant_routers) {
+    file["tenant_routers"].push_back(router.to_string());
+  }
 }
 
 // Checks what only the inventory knows that a valid front-end file needs.
@@ -74,6 +80,10 @@ std::map<path, std::string> make_system_files(const InventoryMachine& machine, P
   return files;
 }
 
+path resolve_path(const path& config_path, const Json& relative_path) {
+  return (config_path.parent_path() / relative_path.get<std::string>()).lexically_normal();
+}
+
 Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMachine& machine,
                                 ProcessRole role, const RoleValidator& validator,
                                 const path& output_directory) {
@@ -86,6 +96,7 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
     set_edge_fields(machine.frontend_group.value(), machine.address, file);
   }
   for (const Json& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
+  if (role == ProcessRole::controller) set_failure_domain_size(cluster, file);
   ASSIGN_OR_RETURN(plan.text, format_yaml_document(file).map(prepend_checksum));
 
   for (const auto& field : generated_fields.items()) {
@@ -93,8 +104,7 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
     if (!field.key().ends_with("_file") || !file.contains(pointer)) continue;
     Json& value = file[pointer];
     if (value == field.value()) {
-      plan.credential_paths.push_back(
-          (plan.config_path.parent_path() / value.get<std::string>()).lexically_normal());
+      plan.credential_paths.push_back(resolve_path(plan.config_path, value));
     }
     if (value.is_string()) value = field.value();  // An operator's own file is only on the machine.
   }
@@ -108,6 +118,83 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
   }
   plan.system_files = make_system_files(machine, role, file, machine_directory);
   return plan;
+}
+
+std::vector<path> list_credential_paths(const ClusterLayout& cluster,
+                                        const InventoryMachine& machine, ProcessRole role,
+                                        const path& config_path) {
+  std::vector<path> paths;
+  const Json fields = make_role_file(cluster, make_process_layout(machine, role)).flatten();
+  for (const auto& field : fields.items()) {
+    if (field.key().ends_with("_file")) paths.push_back(resolve_path(config_path, field.value()));
+  }
+  return paths;
+}
+
+// Returns the files that an earlier run wrote for role. Its role file is last, so that an
+// interrupted removal is repeated.
+std::vector<path> list_role_paths(const ClusterLayout& cluster, InventoryMachine machine,
+                                  ProcessRole role, const path& machine_directory) {
+  const path config_path = get_config_path(machine_directory, get_process_role_name(role));
+  std::vector<path> paths = list_credential_paths(cluster, machine, role, config_path);
+  machine.frontend_group.emplace();
+  for (const auto& [drop_in_path, text] : make_unit_drop_ins(machine, role, Json::object())) {
+    paths.push_back(machine_directory / "systemd" / drop_in_path);
+  }
+  if (role == ProcessRole::frontend) paths.push_back(machine_directory / "bird.conf");
+  paths.push_back(config_path);
+  return paths;
+}
+
+// Returns the credentials of a role that has no role file. An api-token without any other one is an
+// operator's, for the command on that machine.
+std::vector<path> list_remaining_credentials(std::vector<path> paths,
+                                             const std::set<path>& needed_paths) {
+  std::erase_if(paths, [&](const path& credential_path) {
+    std::error_code error;
+    return needed_paths.contains(credential_path) ||
+           !std::filesystem::exists(credential_path, error);
+  });
+  if (paths.size() == 1 && paths.front().filename() == "api-token") paths.clear();
+  return paths;
+}
+
+// Returns the files of the roles and addressing that machines have lost, unless files needs them.
+Expected<std::vector<path>> list_obsolete_paths(const ClusterLayout& cluster,
+                                                const Inventory& inventory,
+                                                const std::vector<PlannedFile>& files,
+                                                const path& output_directory,
+                                                bool overwrites_manual_edits) {
+  std::set<path> needed_paths;
+  for (const PlannedFile& file : files) {
+    needed_paths.insert(file.credential_paths.begin(), file.credential_paths.end());
+    for (const auto& [system_path, text] : file.system_files) needed_paths.insert(system_path);
+  }
+  std::vector<path> paths;
+  for (const InventoryMachine& machine : inventory) {
+    const path machine_directory = output_directory / "machines" / machine.name;
+    const path bird_path = machine_directory / "bird.conf";
+    if (!needed_paths.contains(bird_path) &&
+        is_generated_bird_config(read_text_file(bird_path).value_or(""))) {
+      paths.push_back(bird_path);
+    }
+    for (const ProcessRole role : process_roles) {
+      const path config_path = get_config_path(machine_directory, get_process_role_name(role));
+      if (machine.overrides_by_role.contains(role)) continue;
+      std::error_code error;
+      const bool has_role_file = std::filesystem::exists(config_path, error);
+      if (has_role_file && !overwrites_manual_edits) RETURN_IF_ERROR(check_removable(config_path));
+      // Without the role file, a file such as bird.conf may be the operator's own.
+      for (path& role_path :
+           has_role_file
+               ? list_role_paths(cluster, machine, role, machine_directory)
+               : list_remaining_credentials(
+                     list_credential_paths(cluster, machine, role, config_path), needed_paths)) {
+        if (!needed_paths.contains(role_path)) paths.push_back(std::move(role_path));
+      }
+    }
+  }
+  return paths;
 }
 
 Expected<void> prepare_credentials(const ClusterLayout& cluster, const path& output_directory) {
@@ -151,7 +238,16 @@ Expected<std::vector<std::string>> write_deployment_files(const Inventory& inven
       RETURN_IF_ERROR(check_manual_edits(role, file.config_path, file.text));
     }
   }
+  ASSIGN_OR_RETURN(
+      const auto obsolete_paths,
+      list_obsolete_paths(cluster, inventory, files, output_directory, overwrites_manual_edits));
 
+  for (const path& obsolete_path : obsolete_paths) {
+    if (std::error_code error; !std::filesystem::remove(obsolete_path, error) && error) {
+      return make_error(ErrorCode::internal, "cannot remove {}: {}", obsolete_path.string(),
+                        error.message());
+    }
+  }
   RETURN_IF_ERROR(prepare_credentials(cluster, output_directory));
   for (const char* name : {"api-token", "api-ca.pem"}) {
     RETURN_IF_ERROR(copy_credential(output_directory, output_directory / "client" / name));

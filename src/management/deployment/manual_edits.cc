@@ -42,6 +42,10 @@ ValuesByPath normalize_fields(ProcessRole role, const Json& file) {
   return values;
 }
 
+bool has_valid_checksum(const std::string& text) {
+  return text == prepend_checksum(text.substr(text.find('\n') + 1));
+}
+
 }  // namespace
 
 std::string prepend_checksum(const std::string& text) {
@@ -50,18 +54,29 @@ std::string prepend_checksum(const std::string& text) {
                      read_big_endian<std::uint64_t>(digest.data()), text);
 }
 
+Expected<void> check_removable(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_document_size));
+  if (has_valid_checksum(text)) return {};
+  return make_error(ErrorCode::failed_precondition,
+                    "{} may have manual edits, and its machine no longer has that role; discard "
+                    "the file with --overwrite",
+                    path.string());
+}
+
 Expected<void> check_manual_edits(ProcessRole role, const std::filesystem::path& path,
                                   const std::string& new_text) {
   if (std::error_code error; !std::filesystem::exists(path, error)) return {};
   ASSIGN_OR_RETURN(const std::string text, read_binary_file(path, max_document_size));
-  if (text == prepend_checksum(text.substr(text.find('\n') + 1))) return {};
+  if (has_valid_checksum(text)) return {};
 
   ASSIGN_OR_RETURN(const Json file, load_yaml_document(path));
   ASSIGN_OR_RETURN(const Json new_file, parse_yaml_document(new_text));
   ValuesByPath new_values = normalize_fields(role, new_file);
   const std::set<std::string> machine_lists{"controllers", "store_endpoints", "members"};
+  ValuesByPath values = normalize_fields(role, file);
+  for (const auto& [field, value] : new_values) values.try_emplace(field);  // It may be deleted.
   std::vector<std::string> changed_fields;
-  for (const auto& [field, value] : normalize_fields(role, file)) {
+  for (const auto& [field, value] : values) {
     if (value != new_values[field] && !machine_lists.contains(field)) {
       changed_fields.push_back(field);
     }

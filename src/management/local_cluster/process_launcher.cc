@@ -18,6 +18,7 @@ void add_provisioner(const std::filesystem::path& directory, const Manifest& man
     file["provisioner"][action + "_command"] = std::vector<std::string>{
         manifest.executable, "cluster", action + "-node", "--state-dir", directory};
   }
+  set_failure_domain_size(manifest.get_cluster_layout(), file);
 }
 
 Json make_role_config(const std::filesystem::path& directory, const Manifest& manifest,

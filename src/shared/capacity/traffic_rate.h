@@ -6,6 +6,10 @@
 
 namespace ipsecgw {
 
+// The burst that every rate allows. It exceeds TCP's minimum retransmission timeout of 200 ms on
+// Linux, so a policed connection forfeits no credit while it waits for one.
+inline constexpr Duration rate_burst_duration = 250ms;
+
 // In one direction.
 struct TrafficRate {
   double bits_per_second = 0;

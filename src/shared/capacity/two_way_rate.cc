@@ -25,6 +25,14 @@ TrafficRate TwoWayRate::get_mean() const {
           (inbound.packets_per_second + outbound.packets_per_second) / 2};
 }
 
+TwoWayRate scale_by_ratio(TwoWayRate rate, const TwoWayRate& part, const TwoWayRate& total) {
+  for (std::size_t dimension = 0; dimension < TwoWayRate::dimension_count; ++dimension) {
+    rate[dimension] *=
+        part[dimension] > 0 ? part[dimension] / std::max(part[dimension], total[dimension]) : 0;
+  }
+  return rate;
+}
+
 TwoWayRate to_two_way_rate(const proto::TwoWayRate& rate) {
   return {{rate.inbound_bits_per_second(), rate.inbound_packets_per_second()},
           {rate.outbound_bits_per_second(), rate.outbound_packets_per_second()}};

@@ -25,6 +25,10 @@ struct TwoWayRate {
   [[nodiscard]] TrafficRate get_mean() const;
 };
 
+// Returns rate times part / total in each dimension, but at most rate. It is zero where part is.
+[[nodiscard]] TwoWayRate scale_by_ratio(TwoWayRate rate, const TwoWayRate& part,
+                                        const TwoWayRate& total);
+
 [[nodiscard]] TwoWayRate to_two_way_rate(const proto::TwoWayRate& rate);
 [[nodiscard]] proto::TwoWayRate to_proto(const TwoWayRate& rate);
 

@@ -103,8 +103,11 @@ Expected<void> FieldReader::finish_reading() {
   return get_status();
 }
 
-Expected<std::string> FieldReader::get_scalar_text(const Field& field, bool requires_string) {
+Expected<std::string> FieldReader::get_scalar_text(const Field& field, bool requires_string,
+                                                   bool is_text) {
   if (field.value->is_string()) return field.value->get<std::string>();
+  // The document has lost the spelling of such a number, so 1.10 would become "1.1".
+  requires_string |= is_text && field.value->is_number_float();
   if (!requires_string && (field.value->is_number() || field.value->is_boolean())) {
     return field.value->dump();
   }

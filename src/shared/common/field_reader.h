@@ -64,6 +64,7 @@ struct EnumParser {
 // first error is kept, so callers read every field, check once, and only then use the values.
 // A null field counts as absent. A parser is a callable of one of these forms:
 //   Expected<T>(std::string_view)  Parses a scalar. A JSON number or boolean is passed as its text.
+//                                  If T is text or has to_string(), a number must be an integer.
 //   T(FieldReader&)                Reads a nested object, whose unread fields are then refused.
 //   Expected<T>(FieldReader&)      The same. The field of its error is relative to that object.
 class FieldReader {
@@ -161,13 +162,18 @@ class FieldReader {
       if (result) nested_reader.reject_unread_fields();
       return result;
     } else {
+      constexpr bool is_text =
+          std::same_as<Parsed<Parser>, std::string> || requires(Parsed<Parser> value) {
+        value.to_string();
+      };
       ASSIGN_OR_RETURN(const std::string text,
-                       get_scalar_text(field, std::same_as<Parser, StringParser>));
+                       get_scalar_text(field, std::same_as<Parser, StringParser>, is_text));
       return parser(text);
     }
   }
 
-  static Expected<std::string> get_scalar_text(const Field& field, bool requires_string);
+  static Expected<std::string> get_scalar_text(const Field& field, bool requires_string,
+                                               bool is_text);
   std::optional<Field> consume_field(std::string_view name);
   std::vector<Field> consume_elements(std::string_view name);
   void require_object();

@@ -23,4 +23,13 @@ namespace ipsecgw {
   return outermost_prefixes;
 }
 
+// outermost_prefixes is a result of list_outermost_prefixes(). Returns the one that prefix is
+// within, or null.
+[[nodiscard]] inline const IpPrefix* find_covering_prefix(
+    const std::vector<IpPrefix>& outermost_prefixes, const IpPrefix& prefix) {
+  const auto successor = std::ranges::upper_bound(outermost_prefixes, prefix);
+  if (successor == outermost_prefixes.begin()) return nullptr;
+  return is_prefix_within(prefix, successor[-1]) ? &successor[-1] : nullptr;
+}
+
 }  // namespace ipsecgw

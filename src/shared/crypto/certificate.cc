@@ -22,13 +22,6 @@ std::optional<CertificateTime> get_next_update_time(const X509_CRL* list) {
   return time != nullptr ? std::optional(decode_time(time)) : std::nullopt;
 }
 
-std::string format_name(const X509_NAME* name) {
-  constexpr std::size_t max_size = 255;
-  return format_distinguished_name(encode_der<i2d_X509_NAME>(name))
-      .value_or("")
-      .substr(0, max_size);
-}
-
 // X509_NAME_hash_ex() ignores string types, letter case and spacing, as name comparison does.
 using NameHash = std::array<std::uint8_t, sizeof(std::uint64_t)>;
 NameHash compute_name_hash(const X509_NAME* name) {

@@ -3,8 +3,10 @@
 
 #include <openssl/asn1.h>
 #include <openssl/err.h>
+#include <openssl/x509.h>
 
 #include "shared/common/bytes.h"
+#include "shared/crypto/distinguished_name.h"
 #include "shared/crypto/openssl_support.h"
 
 namespace ipsecgw::crypto {
@@ -31,6 +33,14 @@ template <auto decode_object>
 [[nodiscard]] auto* decode_der(ByteSpan der) {
   const std::uint8_t* cursor = der.data();
   return decode_object(nullptr, &cursor, std::ssize(der));
+}
+
+// Returns at most 255 bytes of format_distinguished_name().
+[[nodiscard]] inline std::string format_name(const X509_NAME* name) {
+  constexpr std::size_t max_size = 255;
+  return format_distinguished_name(encode_der<i2d_X509_NAME>(name))
+      .value_or("")
+      .substr(0, max_size);
 }
 
 // The result aliases string.

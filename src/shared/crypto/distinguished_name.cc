@@ -14,6 +14,8 @@ namespace {
 
 using NamePointer = OpenSslPointer<X509_NAME, X509_NAME_free>;
 
+constexpr std::size_t max_abbreviation_size = 3;
+
 // Splits at each separator that is neither quoted nor escaped.
 std::vector<std::string> split_attributes(std::string_view text, char separator) {
   std::vector<std::string> attributes(1);
@@ -71,11 +73,19 @@ std::string normalize_attribute_type(std::string type) {
                                                           {"EMAILADDRESS", "emailAddress"},
                                                           {"SERIALNUMBER", "serialNumber"},
                                                           {"STREET", "street"}};
-  constexpr std::size_t max_abbreviation_size = 3;
   absl::StripAsciiWhitespace(&type);
   std::string upper_case = absl::AsciiStrToUpper(type);
   if (const auto alias = aliases.find(upper_case); alias != aliases.end()) return alias->second;
-  return type.size() <= max_abbreviation_size ? upper_case : type;
+  const bool is_abbreviation =
+      type.size() <= max_abbreviation_size && OBJ_sn2nid(upper_case.c_str()) != NID_undef;
+  return is_abbreviation ? upper_case : type;
+}
+
+// Returns the dotted form, or an empty string if type has none or OpenSSL finds it too long.
+std::string format_oid(const ASN1_OBJECT* type) {
+  std::string digits(std::max(OBJ_obj2txt(nullptr, 0, type, /*no_name=*/1), 0), '\0');
+  OBJ_obj2txt(digits.data(), static_cast<int>(digits.size()) + 1, type, /*no_name=*/1);
+  return digits;
 }
 
 Expected<void> add_attribute(const std::string& attribute, X509_NAME* name) {
@@ -87,8 +97,9 @@ Expected<void> add_attribute(const std::string& attribute, X509_NAME* name) {
   }
   const std::string type = normalize_attribute_type(attribute.substr(0, equals_index));
   const std::string value = unescape_value(attribute.substr(equals_index + 1));
-  if (value.empty() ||
-      X509_NAME_add_entry_by_txt(name, type.c_str(), MBSTRING_UTF8, as_byte_span(value).data(),
+  const OpenSslPointer<ASN1_OBJECT, ASN1_OBJECT_free> oid(OBJ_txt2obj(type.c_str(), /*no_name=*/0));
+  if (value.empty() || !oid || format_oid(oid.get()).empty() ||
+      X509_NAME_add_entry_by_OBJ(name, oid.get(), MBSTRING_UTF8, as_byte_span(value).data(),
                                  static_cast<int>(value.size()), -1, 0) != 1) {
     return make_error(ErrorCode::invalid_argument,
                       "'{}={}' is not a valid attribute of a distinguished name; the usual types "
@@ -98,11 +109,37 @@ Expected<void> add_attribute(const std::string& attribute, X509_NAME* name) {
   return {};
 }
 
-std::string format_attribute_type(const ASN1_OBJECT* type) {
-  if (const int id = OBJ_obj2nid(type); id != NID_undef) return OBJ_nid2sn(id);
-  std::array<char, 80> digits{};
-  OBJ_obj2txt(digits.data(), digits.size(), type, /*no_name=*/1);
-  return digits.data();
+std::string format_short_type(const ASN1_OBJECT* type) {
+  const int id = OBJ_obj2nid(type);
+  return id == NID_undef ? format_oid(type) : OBJ_nid2sn(id);
+}
+
+// Abbreviations ignore case, so the short name "uid" of uniqueIdentifier would be read as UID.
+// Release 0.3.0 reads no abbreviation that has a lower-case letter.
+std::string format_unambiguous_type(const ASN1_OBJECT* type) {
+  const int id = OBJ_obj2nid(type);
+  std::string name = format_short_type(type);
+  const bool is_ambiguous = id != NID_undef && name.size() <= max_abbreviation_size &&
+                            name != absl::AsciiStrToUpper(name);
+  return is_ambiguous ? OBJ_nid2ln(id) : name;
+}
+
+std::optional<std::vector<std::string>> format_attributes(
+    ByteSpan der, std::string (*format_type)(const ASN1_OBJECT*)) {
+  const OpenSslErrorScope error_scope;
+  const NamePointer name(decode_der<d2i_X509_NAME>(der));
+  if (!name) return std::nullopt;
+  std::vector<std::string> attributes;
+  for (int index = 0; index < X509_NAME_entry_count(name.get()); ++index) {
+    const X509_NAME_ENTRY* entry = X509_NAME_get_entry(name.get(), index);
+    std::uint8_t* value = nullptr;
+    const int size = ASN1_STRING_to_UTF8(&value, X509_NAME_ENTRY_get_data(entry));
+    if (size < 0) return std::nullopt;
+    attributes.push_back(format_type(X509_NAME_ENTRY_get_object(entry)) + "=" +
+                         escape_value(ByteSpan(value, size)));
+    OPENSSL_free(value);
+  }
+  return attributes;
 }
 
 }  // namespace
@@ -118,24 +155,11 @@ Expected<Bytes> encode_distinguished_name(std::string_view text) {
 }
 
 std::optional<std::vector<std::string>> list_name_attributes(ByteSpan der) {
-  const OpenSslErrorScope error_scope;
-  const NamePointer name(decode_der<d2i_X509_NAME>(der));
-  if (!name) return std::nullopt;
-  std::vector<std::string> attributes;
-  for (int index = 0; index < X509_NAME_entry_count(name.get()); ++index) {
-    const X509_NAME_ENTRY* entry = X509_NAME_get_entry(name.get(), index);
-    std::uint8_t* value = nullptr;
-    const int size = ASN1_STRING_to_UTF8(&value, X509_NAME_ENTRY_get_data(entry));
-    if (size < 0) return std::nullopt;
-    attributes.push_back(format_attribute_type(X509_NAME_ENTRY_get_object(entry)) + "=" +
-                         escape_value(ByteSpan(value, size)));
-    OPENSSL_free(value);
-  }
-  return attributes;
+  return format_attributes(der, format_short_type);
 }
 
 std::optional<std::string> format_distinguished_name(ByteSpan der) {
-  const auto attributes = list_name_attributes(der);
+  const auto attributes = format_attributes(der, format_unambiguous_type);
   return attributes ? std::optional(absl::StrJoin(*attributes, ", ")) : std::nullopt;
 }
 

@@ -16,9 +16,11 @@ namespace ipsecgw::crypto {
 
 // Returns "TYPE=value" for each attribute, or nullopt if der is not a name. Each byte of a value
 // that is not a letter, a digit, an inner space or one of ".-_@*()&':" is escaped, as in "\2c".
+// TYPE is OpenSSL's short name. Stored lookup keys contain the result, so it never changes.
 [[nodiscard]] std::optional<std::vector<std::string>> list_name_attributes(ByteSpan der);
 
-// Joins the attributes with ", ". encode_distinguished_name() reads the result.
+// Joins the attributes with ", ", and gives a type its long name if the short one is ambiguous.
+// encode_distinguished_name() reads the result.
 [[nodiscard]] std::optional<std::string> format_distinguished_name(ByteSpan der);
 
 }  // namespace ipsecgw::crypto

@@ -10,7 +10,7 @@ namespace {
 
 struct SignedList {
   OpenSslPointer<X509_CRL, X509_CRL_free> list;
-  const Certificate* authority = nullptr;
+  const Certificate* authority = nullptr;  // Null if none of the authorities signed it.
   Bytes distribution_point;  // An authority may divide its certificates among several lists.
   std::vector<CertificateId> revoked_ids;
 };
@@ -22,11 +22,11 @@ Bytes get_distribution_point(const X509_CRL* list) {
   return {bytes.begin(), bytes.end()};
 }
 
-// Omits each list that none of authorities signed.
-std::vector<SignedList> decode_signed_lists(const std::vector<ByteSpan>& encoded_lists,
-                                            const std::vector<Certificate>& authorities) {
+Expected<std::vector<SignedList>> decode_signed_lists(const std::vector<ByteSpan>& encoded_lists,
+                                                      const std::vector<Certificate>& authorities) {
   std::vector<SignedList> lists;
   for (const ByteSpan der : encoded_lists) {
+    ASSIGN_OR_RETURN(RevocationList content, parse_revocation_list(der));
     SignedList entry;
     entry.list.reset(check_openssl_object(decode_der<d2i_X509_CRL>(der), "d2i_X509_CRL"));
     X509_CRL* list = entry.list.get();
@@ -35,10 +35,9 @@ std::vector<SignedList> decode_signed_lists(const std::vector<ByteSpan>& encoded
       return X509_NAME_cmp(X509_CRL_get_issuer(list), X509_get_subject_name(certificate)) == 0 &&
              X509_CRL_verify(list, X509_get0_pubkey(certificate)) == 1;
     });
-    if (signer == authorities.end()) continue;
-    entry.authority = &*signer;
+    if (signer != authorities.end()) entry.authority = &*signer;
     entry.distribution_point = get_distribution_point(list);
-    entry.revoked_ids = parse_revocation_list(der).value().revoked_ids;
+    entry.revoked_ids = std::move(content.revoked_ids);
     lists.push_back(std::move(entry));
   }
   return lists;
@@ -65,15 +64,16 @@ Expected<void> check_revocation_update(const std::vector<ByteSpan>& old_lists,
                                        const std::vector<ByteSpan>& new_lists,
                                        const std::vector<Certificate>& authorities) {
   const OpenSslErrorScope error_scope;
-  const std::vector<SignedList> replacements = decode_signed_lists(new_lists, authorities);
+  ASSIGN_OR_RETURN(const auto replacements, decode_signed_lists(new_lists, authorities));
+  ASSIGN_OR_RETURN(const auto old_entries, decode_signed_lists(old_lists, authorities));
   absl::flat_hash_set<CertificateId> revoked_ids;
   for (const SignedList& entry : replacements) {
     revoked_ids.insert(entry.revoked_ids.begin(), entry.revoked_ids.end());
   }
-  for (const SignedList& old_entry : decode_signed_lists(old_lists, authorities)) {
+  for (const SignedList& old_entry : old_entries) {
     std::optional<int> max_order;
     for (const SignedList& entry : replacements) {
-      if (entry.authority != old_entry.authority ||
+      if (entry.authority == nullptr || entry.authority != old_entry.authority ||
           entry.distribution_point != old_entry.distribution_point) {
         continue;
       }
@@ -84,7 +84,7 @@ Expected<void> check_revocation_update(const std::vector<ByteSpan>& old_lists,
     if (max_order.value_or(0) < 0) {
       return make_error(ErrorCode::invalid_argument,
                         "the CRL of '{}' is older than the stored one, by its number or thisUpdate",
-                        old_entry.authority->format_subject());
+                        format_name(X509_CRL_get_issuer(old_entry.list.get())));
     }
     const auto omitted_count = std::ranges::count_if(
         old_entry.revoked_ids, [&](CertificateId id) { return !revoked_ids.contains(id); });
@@ -92,7 +92,7 @@ Expected<void> check_revocation_update(const std::vector<ByteSpan>& old_lists,
     return make_error(
         ErrorCode::invalid_argument,
         "lacks {} revocations of the stored CRL of '{}'; include that CRL or a newer one",
-        omitted_count, old_entry.authority->format_subject());
+        omitted_count, format_name(X509_CRL_get_issuer(old_entry.list.get())));
   }
   return {};
 }

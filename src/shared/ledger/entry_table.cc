@@ -1,9 +1,12 @@
 #include "shared/ledger/entry_table.h"
 
+#include "shared/ledger/reserved_entries.h"
+
 namespace ipsecgw {
 
 LedgerHandle EntryTable::open_entry(SaId sa_id, Epoch epoch) {
   IPSECGW_CHECK(sa_id != 0, "sa_id is zero");
+  has_watermark_ |= sa_id == deletion_watermark_id;
   const auto [iterator, is_new] = handles_.try_emplace(sa_id);
   if (is_new && free_handles_.empty()) {
     iterator->second = static_cast<LedgerHandle>(entries_.size());
@@ -20,7 +23,7 @@ LedgerHandle EntryTable::open_entry(SaId sa_id, Epoch epoch) {
 
 bool EntryTable::delete_entry(SaId sa_id, Epoch epoch) {
   const auto iterator = handles_.find(sa_id);
-  if (iterator == handles_.end()) return false;
+  if (iterator == handles_.end() || sa_id == deletion_watermark_id) return false;
   Entry& entry = get_entry(iterator->second);
   if (entry.epoch > epoch) return false;
   // The handle may remain in changed_ or unsent_, where it at worst sends its next entry early.

@@ -39,7 +39,10 @@ class EntryTable {
     mark_changed(handle);
   }
 
-  [[nodiscard]] std::size_t get_entry_count() const { return handles_.size(); }
+  // The deletion watermark does not count.
+  [[nodiscard]] std::size_t get_entry_count() const {
+    return handles_.size() - (has_watermark_ ? 1 : 0);
+  }
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
   void mark_all_changed();
 
@@ -68,6 +71,7 @@ class EntryTable {
   std::vector<LedgerHandle> free_handles_;
   std::vector<LedgerHandle> changed_;
   std::vector<LedgerHandle> unsent_;
+  bool has_watermark_ = false;
 };
 
 }  // namespace ipsecgw

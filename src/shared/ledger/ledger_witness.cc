@@ -1,6 +1,7 @@
 #include "shared/ledger/ledger_witness.h"
 
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/reserved_entries.h"
 #include "shared/ledger/sealed_ledger.h"
 #include "shared/packet/prefetch.h"
 
@@ -141,7 +142,9 @@ std::vector<OwnerId> LedgerWitness::get_witnessed_owners() const {
 std::size_t LedgerWitness::get_entry_count() const {
   std::size_t entry_count = 0;
   for (const auto& [owner, ledger] : ledgers_) {
-    for (const auto& [worker_index, worker] : ledger.workers) entry_count += worker.entries.size();
+    for (const auto& [worker_index, worker] : ledger.workers) {
+      entry_count += worker.entries.size() - worker.entries.count(deletion_watermark_id);
+    }
   }
   return entry_count;
 }

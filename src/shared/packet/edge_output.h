@@ -1,8 +1,11 @@
 // The interface through which a worker on the direct path sends to peers and VTEPs.
 #pragma once
 
+#include <vector>
+
 #include "shared/common/address.h"
 #include "shared/common/bytes.h"
+#include "shared/packet/path_mtu_report.h"
 
 namespace ipsecgw {
 
@@ -13,8 +16,16 @@ struct EdgeHeader {
   std::uint8_t ds_field = 0;          // DSCP and ECN.
   bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
   std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
+  TunnelIndex vxlan_tunnel = 0;  // The tunnel that a VXLAN payload is from. Zero for any other.
 
   bool operator==(const EdgeHeader&) const = default;
+};
+
+// VXLAN over IPv4 with DF that has exceeded an MTU.
+struct OversizedDatagram {
+  PathMtuReport report;
+  TunnelIndex tunnel_index = 0;
+  Bytes error;  // From build_too_big_datagram(), if it was dropped.
 };
 
 // Datagrams with the same source address and destination leave in the order of these calls.
@@ -38,6 +49,8 @@ class EdgeOutput {
   // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
   // interface has left some queued, for which the caller must call it again soon.
   virtual bool flush_datagrams() = 0;
+  // Returns those that flush_datagrams() has found since the last call.
+  [[nodiscard]] virtual std::vector<OversizedDatagram> take_oversized_datagrams() { return {}; }
   // Returns false while the machine has no outward link.
   [[nodiscard]] virtual bool is_operational() const { return true; }
 };

@@ -2,6 +2,7 @@
 
 #include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
+#include "shared/packet/ip_forwarding.h"
 
 namespace ipsecgw {
 namespace {
@@ -80,6 +81,20 @@ std::optional<IpPacketInfo> parse_reversed_quote(ByteSpan packet, const IpPacket
   std::swap(reply->source, reply->destination);
   std::swap(reply->source_port, reply->destination_port);
   return *reply;
+}
+
+void set_icmp_source(MutableByteSpan packet, IpPacketInfo& info, const IpAddress& source) {
+  constexpr std::size_t ipv4_source_offset = 12;
+  constexpr std::size_t ipv6_source_offset = 8;
+  // Of the two headers' checksums, IPv4's and ICMPv6's cover the address.
+  const std::size_t checksum_offset =
+      source.is_ipv4() ? ipv4_checksum_offset : info.header_size + icmp_checksum_offset;
+  update_checksum(&packet[checksum_offset], sum_words(info.source.get_bytes()),
+                  sum_words(source.get_bytes()));
+  copy_bytes(source.get_bytes(),
+             packet.subspan(source.is_ipv4() ? ipv4_source_offset : ipv6_source_offset,
+                            source.get_bytes().size()));
+  info.source = source;
 }
 
 }  // namespace ipsecgw

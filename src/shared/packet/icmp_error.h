@@ -41,4 +41,7 @@ using IcmpErrorBuffer = std::array<std::uint8_t, min_ipv6_mtu>;
 [[nodiscard]] std::optional<IpPacketInfo> parse_reversed_quote(ByteSpan packet,
                                                                const IpPacketInfo& info);
 
+// Changes the source address of an ICMP error in packet and in info, and updates the checksums.
+void set_icmp_source(MutableByteSpan packet, IpPacketInfo& info, const IpAddress& source);
+
 }  // namespace ipsecgw

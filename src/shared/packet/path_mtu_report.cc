@@ -2,6 +2,7 @@
 
 #include "shared/packet/checksum.h"
 #include "shared/packet/icmp_error.h"
+#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -10,9 +11,13 @@ constexpr std::size_t mtu_offset = 4;
 constexpr std::size_t address_size_offset = 6;
 constexpr std::size_t report_header_size = 7;
 
-}  // namespace
+struct TooBigMessage {
+  PathMtuReport report;                     // Without its SPI.
+  std::uint16_t source_port = 0;            // Zero for raw ESP.
+  std::optional<std::uint32_t> first_word;  // Of the quoted payload.
+};
 
-std::optional<PathMtuReport> parse_too_big_message(ByteSpan message, AddressFamily family) {
+std::optional<TooBigMessage> parse_message(ByteSpan message, AddressFamily family) {
   // The gateway sends no options or extension headers, apart from those of fragments.
   const std::size_t header_size = get_ip_header_size(family);
   if (message.size() < icmp_header_size + header_size ||
@@ -30,14 +35,38 @@ std::optional<PathMtuReport> parse_too_big_message(ByteSpan message, AddressFami
   const ByteSpan quote = message.subspan(icmp_header_size);
   const std::uint8_t protocol = quote[is_ipv4 ? 9 : 6];
   if (protocol != ip_protocol_esp && protocol != ip_protocol_udp) return std::nullopt;
-  const std::size_t spi_offset = header_size + (protocol == ip_protocol_udp ? udp_header_size : 0);
-  if (quote.size() < spi_offset + sizeof(Spi)) return std::nullopt;
-  const auto spi = read_big_endian<Spi>(&quote[spi_offset]);
-  if (spi == 0) return std::nullopt;  // The non-ESP marker of an IKE message.
-  return PathMtuReport{
-      .peer = is_ipv4 ? IpAddress::read_ipv4(&quote[16]) : IpAddress::read_ipv6(&quote[24]),
-      .outbound_spi = spi,
-      .mtu = static_cast<std::uint16_t>(mtu)};
+  const bool is_udp = protocol == ip_protocol_udp;
+  const std::size_t payload_offset = header_size + (is_udp ? udp_header_size : 0);
+  if (quote.size() < payload_offset) return std::nullopt;
+  TooBigMessage result{
+      {.peer = is_ipv4 ? IpAddress::read_ipv4(&quote[16]) : IpAddress::read_ipv6(&quote[24]),
+       .mtu = static_cast<std::uint16_t>(mtu)}};
+  if (is_udp) result.source_port = read_big_endian<std::uint16_t>(&quote[header_size]);
+  if (quote.size() >= payload_offset + sizeof(std::uint32_t)) {
+    result.first_word = read_big_endian<std::uint32_t>(&quote[payload_offset]);
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<PathMtuReport> parse_too_big_message(ByteSpan message, AddressFamily family) {
+  const std::optional<TooBigMessage> parsed = parse_message(message, family);
+  if (!parsed) return std::nullopt;
+  const Spi spi = parsed->first_word.value_or(0);
+  if (spi == 0) return std::nullopt;  // It is also the non-ESP marker of an IKE message.
+  return PathMtuReport{parsed->report.peer, spi, parsed->report.mtu};
+}
+
+std::optional<PathMtuReport> parse_vtep_too_big_message(ByteSpan message, AddressFamily family) {
+  constexpr std::uint32_t vxlan_flags = 0x0800'0000;
+  const std::optional<TooBigMessage> parsed = parse_message(message, family);
+  if (!parsed) return std::nullopt;
+  // A quote may end with the UDP header (RFC 792). The kernel handles that for the relay's port.
+  const bool is_vxlan = parsed->first_word ? parsed->first_word == vxlan_flags
+                                           : parsed->source_port >= vxlan_source_port_prefix;
+  if (!is_vxlan) return std::nullopt;
+  return PathMtuReport{parsed->report.peer, vtep_report_spi, parsed->report.mtu};
 }
 
 void append_path_mtu_report(const PathMtuReport& report, Bytes& output) {

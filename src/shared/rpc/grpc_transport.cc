@@ -224,7 +224,7 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
       std::erase(route->second.streams, &stream);
       if (route->second.streams.empty()) {
         routes_.erase(route);
-        if (connection.peer->role == Role::node) {
+        if (local_member_.role == Role::controller) {
           proto::ControlMessage message;
           message.mutable_connection_closed();
           handler_(*connection.peer, message);

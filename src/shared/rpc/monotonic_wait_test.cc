@@ -21,6 +21,15 @@ TEST(MonotonicWaitTest, TimesOutWithoutALaterSignal) {
   EXPECT_TRUE(condition.WaitWithDeadline(&mutex, absl::InfinitePast()));
 }
 
+// The deadline is that of a short wait after the system clock has stepped back by 20 s.
+TEST(MonotonicWaitTest, LongWaitLetsTheCallerConvertItsDeadlineAgain) {
+  absl::Mutex mutex;
+  absl::CondVar condition;
+  const absl::MutexLock lock(&mutex);
+
+  EXPECT_FALSE(condition.WaitWithDeadline(&mutex, absl::Now() + absl::Seconds(20)));
+}
+
 // There are more condition variables than wait queues. A lost or misdirected signal deadlocks.
 TEST(MonotonicWaitTest, SignalWakesAWaiterOfItsOwnConditionVariable) {
   constexpr std::size_t thread_count = 70;

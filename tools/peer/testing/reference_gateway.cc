@@ -97,7 +97,7 @@ void ReferenceGateway::handle_vxlan_packet(ByteSpan packet) {
 }
 
 void ReferenceGateway::send_ike_messages() {
-  for (auto& [path, payload] : std::exchange(host_.output_queue, {})) {
+  for (auto& [path, payload, transmission_index] : std::exchange(host_.output_queue, {})) {
     if (path.is_nat_t_port) payload.insert(payload.begin(), marker_size, 0);
     tunnels_.handle_peer_datagram(time_, time_, {path.local, path.remote, payload});
   }

@@ -28,6 +28,8 @@ struct FieldInput {
   // In a creation, 32 unpredictable bytes that every repeat of the request has. A secret that the
   // response shows is derived from them, so that the response to a repeat has the stored one.
   ByteSpan request_secret;
+  // The body is a declaration of apply. It may be an export, which repeats stored values.
+  bool is_declaration = false;
   // Merged into the response to a creation. See FieldTable::add_creation_result().
   nlohmann::json creation_results = nlohmann::json::object();
   // A setter that relies on current_record sets it. The update then fails if that has changed.
@@ -118,10 +120,9 @@ class FieldTable {
     fields_.back().get_default = bind_getter(getter);
   }
 
-  // Sets ResourceField::is_locked of the last field, and adds a status with that value.
-  void add_lock(const FieldSpec& spec, bool (*is_locked)(const Record&)) {
+  // Sets ResourceField::is_locked of the last field.
+  void set_lock(bool (*is_locked)(const Record&)) {
     fields_.back().is_locked = bind_getter(is_locked);
-    add_status(spec, is_locked);
   }
 
   // Adds a field that only the response to a creation has, such as a generated secret.

@@ -1,5 +1,6 @@
 #include "control_plane/api/fields/peak_rate_field.h"
 
+#include "control_plane/catalog/peak_rate_lock.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -8,11 +9,6 @@ namespace {
 using Tunnel = proto::TunnelRecord;
 
 constexpr std::uint64_t unlimited_rate = std::numeric_limits<std::uint64_t>::max();
-
-bool is_peak_rate_locked(const Tunnel& tunnel) {
-  const std::uint64_t rate = tunnel.peak_bits_per_second();
-  return rate != 0 && rate != tunnel.tenant_peak_bits_per_second();
-}
 
 // Returns the tunnel that input updates, or the template of the endpoint that it updates.
 const Tunnel& get_current_tunnel(const FieldInput& input) {
@@ -63,11 +59,30 @@ void set_peak_rate(Tunnel& tunnel, std::optional<std::uint64_t> rate, FieldInput
           fmt::format("exceeds the tenant's limit of {}, which only an operator can raise",
                       format_bit_rate(limit)));
     }
+  } else if (input.is_declaration && input.current_record != nullptr &&
+             get_peak_rate(tunnel) == get_peak_rate(current)) {
+    // An operator who declares the tenant's own rate has not set it.
+    tunnel.set_tenant_peak_bits_per_second(current.tenant_peak_bits_per_second());
+    input.depends_on_current_record |= !is_peak_rate_locked(current) && rate.has_value();
   }
-  // A scheduler of release 0.2.0 refuses an update with this path.
-  if (tunnel.tenant_peak_bits_per_second() != current.tenant_peak_bits_per_second()) {
-    input.further_paths.emplace_back("tenant_peak_bits_per_second");
+  input.further_paths.emplace_back("tenant_peak_bits_per_second");
+}
+
+// If the body has peak_rate, its lock refuses a tenant's token that removes it.
+void set_peak_rate_lock(Tunnel& tunnel, bool is_locked, FieldInput& input) {
+  const Tunnel& current = get_current_tunnel(input);
+  const bool keeps_rate = input.current_record != nullptr && !input.body.has_field("peak_rate");
+  const std::uint64_t rate = (keeps_rate ? current : tunnel).peak_bits_per_second();
+  input.depends_on_current_record |= keeps_rate;
+  if (is_locked && rate == 0) {
+    return input.body.reject_field("is_peak_rate_locked",
+                                   "must be false if peak_rate is unlimited");
   }
+  if (!input.principal.is_operator() && is_locked != is_peak_rate_locked(current) &&
+      (is_locked || keeps_rate)) {
+    return input.body.reject_field("is_peak_rate_locked", "only an operator can change it");
+  }
+  tunnel.set_tenant_peak_bits_per_second(is_locked ? 0 : rate);
 }
 
 }  // namespace
@@ -84,9 +99,14 @@ void add_peak_rate_field(FieldTable<Tunnel>& fields) {
     const std::uint64_t limit = find_implied_limit(input);
     if (limit != unlimited_rate) set_peak_rate(tunnel, limit, input);
   });
-  fields.add_lock(
-      {"is_peak_rate_locked", FieldType::boolean, "Whether an operator has set peak_rate"},
-      is_peak_rate_locked);
+  fields.set_lock(is_peak_rate_locked);
+  fields.add_setting(
+      {"is_peak_rate_locked", FieldType::boolean, "Whether only an operator can change peak_rate"},
+      "tenant_peak_bits_per_second", parse_boolean, set_peak_rate_lock, is_peak_rate_locked);
+  // set_peak_rate() has applied the default. An export omits the value that an operator gets by it.
+  fields.set_derived_default(
+      [](Tunnel& /*tunnel*/, bool /*is_locked*/) {},
+      [](const Tunnel& tunnel) { return tunnel.peak_bits_per_second() != 0; });
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 #include "control_plane/api/fields/tunnel_status_fields.h"
 
 #include "control_plane/api/fields/tunnel_traffic_fields.h"
+#include "control_plane/membership/node_records.h"
 #include "control_plane/store/activated_worker.h"
 #include "control_plane/store/target_worker.h"
 #include "shared/common/proto_conversion.h"
@@ -79,9 +80,11 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
     });
   };
   constexpr FieldFlag placement = nullable | operator_read;
-  add_field({"state", FieldType::text, "pending, down, up or recovering", filter,
-             "pending|down|up|recovering"},
-            get_tunnel_state);
+  fields.add_status({"state", FieldType::text, "pending, down, up or recovering", filter,
+                     "pending|down|up|recovering"},
+                    [](const Tunnel& tunnel, const ControllerContext& context) {
+                      return get_tunnel_state(context, tunnel.index());
+                    });
   add_field({"node", FieldType::text, "The node that holds it", placement | filter, "NODE"},
             get_node);
   add_field({"worker", FieldType::integer, "The worker's index in that node", placement},
@@ -98,10 +101,15 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
   add_tunnel_traffic_fields(fields);
 }
 
-const char* get_tunnel_state(const ClusterState& state, TunnelIndex index) {
+const char* get_tunnel_state(const ControllerContext& context, TunnelIndex index) {
+  const ClusterState& state = context.state;
   const std::optional<WorkerId> worker = find_worker(state, index);
   if (!worker) return "pending";
-  if (!state.is_owner_active(worker->owner)) return "recovering";
+  // A dead node stays active while no other member is left to report it.
+  if (!state.is_owner_active(worker->owner) ||
+      context.is_member_silent(get_incarnation(*state.nodes.find_record(worker->owner)))) {
+    return "recovering";
+  }
   const proto::SessionRecord* session = state.sessions.find_record(index);
   if (session == nullptr || session->is_liveness_unconfirmed()) return "down";
   return session->child_sa_count() > 0 ? "up" : "down";

@@ -9,6 +9,6 @@ namespace ipsecgw {
 void add_tunnel_status_fields(FieldTable<proto::TunnelRecord>& fields);
 
 // Returns "pending", "down", "up" or "recovering".
-[[nodiscard]] const char* get_tunnel_state(const ClusterState& state, TunnelIndex index);
+[[nodiscard]] const char* get_tunnel_state(const ControllerContext& context, TunnelIndex index);
 
 }  // namespace ipsecgw

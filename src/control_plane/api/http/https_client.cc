@@ -62,6 +62,18 @@ class BeastClient final : public HttpsClient {
                             "expected a PEM certificate: {}", error.message());
   }
 
+  Expected<void> load_identity(std::string_view certificate, ByteSpan private_key) {
+    beast::error_code error;
+    tls_context_.use_certificate_chain(asio::buffer(certificate), error);
+    if (!error) {
+      tls_context_.use_private_key(asio::buffer(private_key.data(), private_key.size()),
+                                   asio::ssl::context::pem, error);
+    }
+    if (!error) return {};
+    return make_field_error(ErrorCode::invalid_argument, "certificate",
+                            "expected a PEM certificate and its key: {}", error.message());
+  }
+
   Expected<HttpResponse, TransportError> send_request(const HttpsOrigin& origin,
                                                       const HttpRequest& request, Duration timeout,
                                                       Duration connect_timeout) override {
@@ -157,9 +169,12 @@ std::string HttpsOrigin::to_string() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
-Expected<std::unique_ptr<HttpsClient>> HttpsClient::create(std::string_view ca_certificate) {
+Expected<std::unique_ptr<HttpsClient>> HttpsClient::create(std::string_view ca_certificate,
+                                                           std::string_view certificate,
+                                                           ByteSpan private_key) {
   auto client = std::make_unique<BeastClient>();
   RETURN_IF_ERROR(client->load_trust_store(ca_certificate));
+  if (!certificate.empty()) RETURN_IF_ERROR(client->load_identity(certificate, private_key));
   return client;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "control_plane/api/http/http_message.h"
+#include "shared/common/bytes.h"
 #include "shared/common/time.h"
 
 namespace ipsecgw {
@@ -27,8 +28,10 @@ struct TransportError {
 class HttpsClient {
  public:
   // ca_certificate is PEM text. If it is empty, the system's trust store applies.
+  // certificate and private_key are PEM text too, and identify the client unless they are empty.
   [[nodiscard]] static Expected<std::unique_ptr<HttpsClient>> create(
-      std::string_view ca_certificate);
+      std::string_view ca_certificate, std::string_view certificate = {},
+      ByteSpan private_key = {});
   virtual ~HttpsClient() = default;
 
   // request must be idempotent: it is sent again if the server had closed the open connection.

@@ -11,6 +11,7 @@ namespace ipsecgw {
 
 inline const std::string networks_path = "/v1/tenants/acme/networks";
 inline const std::string tunnels_path = "/v1/tenants/acme/tunnels";
+inline const std::string endpoints_path = "/v1/tenants/acme/endpoints";
 inline const std::string office_path = tunnels_path + "/office";
 
 inline nlohmann::json patch_document(const char* document, const char* patch) {
@@ -29,6 +30,11 @@ inline nlohmann::json make_tunnel(const char* patch = "{}") {
   return patch_document(R"({"name": "office", "network": "lan", "peer_id": "office.acme.example",
       "remote_prefixes": ["10.1.0.0/24"], "committed_rate": "20mbit"})",
                         patch);
+}
+
+inline nlohmann::json make_endpoint(const char* patch = "{}") {
+  return patch_document(
+      R"({"name": "lan", "address_pools": ["10.9.0.0/24"], "committed_rate": "1mbit"})", patch);
 }
 
 class ApiServiceTest : public testing::Test, public AdminHarness {

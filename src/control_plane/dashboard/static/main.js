@@ -11,6 +11,7 @@ const THEME_KEY = "ipsecgw-theme";
 const UNAUTHENTICATED_STATUS = 401;
 const NOT_FOUND_STATUS = 404;
 const RESPONSE_TIMEOUT_MS = 5000;
+const SIGN_IN_RETRY_DELAY_MS = 2000;
 const STALE_MESSAGE = "This controller cannot reach the store, so the data may be out of date.";
 const UNREACHABLE_MESSAGE =
   "This controller does not answer. Every other controller serves the same dashboard.";
@@ -25,6 +26,7 @@ let identity = null;
 let view = null;
 let refreshController = new AbortController();
 let refreshTimer = 0;
+let signInTimer = 0;
 let lastRefreshTimeMs = 0;  // Zero until the view has data.
 
 /** @param {string} text Empty if there is no problem. */
@@ -132,12 +134,20 @@ function signOut() {
   setIdentity(null);
 }
 
+// The token stays unless a controller has refused it.
+function scheduleSignIn() {
+  clearTimeout(signInTimer);
+  if (hasToken()) signInTimer = setTimeout(signIn, SIGN_IN_RETRY_DELAY_MS);
+}
+
 async function signIn() {
+  clearTimeout(signInTimer);
   try {
     setIdentity(hasToken() ? await fetchJson("identity") : null);
   } catch (error) {
-    setIdentity(null);
+    if (getElement("sign-in").hidden) setIdentity(null);
     handleError(error);
+    scheduleSignIn();
   }
 }
 

@@ -50,14 +50,24 @@ function describeNodes({nodes, active_node_count: activeCount}) {
  * @param {ClusterStatus} cluster
  * @param {Pool} pool
  */
-function listStatistics(cluster, pool) {
+function describeReadiness(cluster, pool) {
   const members = `${formatQuantity(cluster.controllers.length, "controller")}, ` +
     formatQuantity(cluster.frontends.length, "front end");
-  const readiness = cluster.is_ready ?
-    {value: "Ready", className: "good", detail: members} :
-    {value: "Degraded", className: "warning", detail: cluster.unready_reasons.join("; ")};
+  if (cluster.is_ready) return {value: "Ready", className: "good", detail: members};
+  const detail = cluster.unready_reasons.join("; ");
+  const canForward = cluster.frontends.length > 0 &&
+    pool.nodes.some((node) => ["active", "draining"].includes(node.state));
+  return canForward ?
+    {value: "Degraded", className: "warning", detail} : {value: "Down", className: "error", detail};
+}
+
+/**
+ * @param {ClusterStatus} cluster
+ * @param {Pool} pool
+ */
+function listStatistics(cluster, pool) {
   return [
-    {label: "Cluster", ...readiness},
+    {label: "Cluster", ...describeReadiness(cluster, pool)},
     {label: "Active nodes", ...describeNodes(pool)},
     {label: "Tunnels", value: formatCount(cluster.tunnel_count),
       detail: `of ${formatQuantity(cluster.tenant_count, "tenant")}`},
@@ -153,7 +163,7 @@ export function createPoolView({requestRefresh}) {
       fetchJson("frontends", signal),
     ]);
     updateChildren(groupList, describeGroups(frontends.items), ([name, detail]) => createElement(
-      "li", {}, createElement("strong", {}, name), createElement("span", {}, detail)));
+      "li", {}, createElement("strong", {}, name), createElement("p", {}, detail)));
     figures = listStatistics(cluster, pool);
     updateChildren(statistics, figures, createStatistic);
     chart.setPoints([...samples, pool].map((sample) => ({

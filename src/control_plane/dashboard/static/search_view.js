@@ -97,6 +97,7 @@ export function createSearchView(context) {
       createElement("table", {},
         createElement("thead", {}, createElement("tr", {}, ...headings)), rows),
       createElement("footer", {}, summary, previousLink, nextLink)));
+  let shownQueryText = "";
 
   /** @param {Record<string, string>} parameters */
   const extendQuery =
@@ -123,11 +124,19 @@ export function createSearchView(context) {
     /** @type {TunnelPage} */
     const page = await fetchJson(`tunnels?${parameters}`, signal);
     updateChildren(rows, page.items, createRow);
+    shownQueryText = String(query);
     const text = describePage(page);
     if (summary.textContent !== text) summary.textContent = text;
     setPageLink(previousLink, page.previous_page_token);
     setPageLink(nextLink, page.next_page_token);
   }
 
-  return {title: "Tunnels", element, refreshIntervalMs: 5000, refreshData};
+  function markOutdated() {
+    if (shownQueryText === String(query)) return;
+    rows.replaceChildren();
+    summary.textContent = "";
+    for (const link of [previousLink, nextLink]) setPageLink(link, null);
+  }
+
+  return {title: "Tunnels", element, refreshIntervalMs: 5000, refreshData, markOutdated};
 }

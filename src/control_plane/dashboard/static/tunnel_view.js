@@ -59,6 +59,11 @@ class RateHistory {
     this.points = this.points.slice(-MAX_POINT_COUNT);
   }
 
+  // Totals that are out of date do not show that the tunnel is idle.
+  restartIdleTimeout() {
+    if (this.lastTotals) this.lastTotals.localTimeMs = performance.now();
+  }
+
   /** @param {boolean} isUp */
   getPoints(isUp) {
     if (!this.lastTotals) return [];
@@ -183,7 +188,11 @@ export function createTunnelView(tenant, name) {
     chart.setPoints(rates.getPoints(tunnel.state === "up"));
   }
 
-  const markOutdated = () => updateChildren(state, ["unknown"], createBadge);
+  function markOutdated() {
+    updateChildren(state, ["unknown"], createBadge);
+    rates.restartIdleTimeout();
+    chart.setPoints(rates.points);
+  }
 
   return {title, element, refreshIntervalMs: 1000, refreshData, markOutdated};
 }

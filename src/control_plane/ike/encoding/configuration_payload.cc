@@ -52,6 +52,20 @@ void write_route(WireWriter& writer, const IpPrefix& route) {
   }
 }
 
+// Whether the routes, as both traffic selectors and attributes, leave room for the other payloads
+// in the 10,000 bytes that strongSwan accepts.
+bool has_room_for_routes(const ClientConfiguration& configuration) {
+  constexpr std::size_t max_size = 7200;
+  constexpr std::size_t ipv4_route_size = 16 + 12;
+  constexpr std::size_t ipv6_route_size = 40 + 21;
+  std::size_t size = 0;
+  for (const IpPrefix& route : configuration.routes) {
+    if (!has_family(configuration.addresses, route.address)) continue;
+    size += route.address.is_ipv4() ? ipv4_route_size : ipv6_route_size;
+  }
+  return size <= max_size;
+}
+
 }  // namespace
 
 Expected<std::vector<IpAddress>> parse_requested_addresses(ByteSpan body) {
@@ -93,6 +107,7 @@ Bytes encode_configuration_reply(const ClientConfiguration& configuration) {
   for (const std::string& domain : configuration.dns_domains) {
     if (has_dns_server) write_attribute(writer, AttributeType::dns_domain, as_byte_span(domain));
   }
+  if (!has_room_for_routes(configuration)) return writer.take_output();
   for (const IpPrefix& route : configuration.routes) {
     if (has_family(configuration.addresses, route.address)) write_route(writer, route);
   }

@@ -20,7 +20,7 @@ struct ClientConfiguration {
 };
 
 // Returns the body of a CFG_REPLY. It omits the servers and routes of a family in which the client
-// has no address.
+// has no address, and all routes if they are too many to repeat beside the traffic selectors.
 [[nodiscard]] Bytes encode_configuration_reply(const ClientConfiguration& configuration);
 
 }  // namespace ipsecgw::ike

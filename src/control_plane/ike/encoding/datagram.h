@@ -21,6 +21,7 @@ struct Path {
 struct Datagram {
   Path path;
   Bytes payload;  // Begins with the IKE header. The caller strips and adds the non-ESP marker.
+  unsigned transmission_index = 0;  // Of a request of the local end.
 };
 
 enum class ExchangeType : std::uint8_t {

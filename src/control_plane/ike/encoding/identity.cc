@@ -152,9 +152,7 @@ std::string Identity::get_lookup_key() const {
 
 std::string Identity::to_string() const {
   if (const auto address = get_address(*this)) return address->to_string();
-  if (const auto attributes = list_attributes(*this); !attributes.empty()) {
-    return fmt::format("{}", fmt::join(attributes, ", "));
-  }
+  if (!list_attributes(*this).empty()) return crypto::format_distinguished_name(data).value_or("");
   const ByteSpan bounded_data = ByteSpan(data).first(std::min(data.size(), max_size));
   std::string text = copy_to_string(bounded_data);
   if (parse(text) == *this) return text;

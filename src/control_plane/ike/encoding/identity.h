@@ -36,7 +36,8 @@ struct Identity {
   [[nodiscard]] std::string get_lookup_key() const;
 
   // Returns text without quotes or control characters, whatever data holds. If the identity
-  // came from parse(), both parse() and strongSwan read the text back. It may contain '#'.
+  // came from parse(), parse() reads the text back, and so does strongSwan unless it is a
+  // distinguished name. It may contain '#'.
   // Only a distinguished name contains spaces, commas and backslashes.
   [[nodiscard]] std::string to_string() const;
 

@@ -1,6 +1,7 @@
 #include "control_plane/ike/encoding/identity.h"
 
 #include <gtest/gtest.h>
+#include <openssl/objects.h>
 
 namespace ipsecgw::ike {
 namespace {
@@ -11,6 +12,12 @@ Identity make_identity(IdentityType type, std::string_view data) {
 
 std::string get_key(std::string_view text) {
   return Identity::parse(text).value().get_lookup_key();
+}
+
+std::string repeat_text(const std::string& text, int count) {
+  std::string result;
+  for (int index = 0; index < count; ++index) result += text;
+  return result;
 }
 
 TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
@@ -34,6 +41,36 @@ TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
     EXPECT_EQ(identity->to_typed_string(), expected);
     EXPECT_EQ(Identity::parse(identity->to_string()).value(), *identity) << text;
   }
+}
+
+// OpenSSL's table also has names without an OID, which are not valid types.
+TEST(IdentityTest, EveryAttributeTypeIsRefusedOrReadBack) {
+  std::vector<std::string> types{"2.5" + repeat_text(".1", 37) + ".123",
+                                 "2.5" + repeat_text(".1", 100), "2.5" + repeat_text(".1", 700)};
+  for (int id = 0; id < 1300; ++id) {
+    for (const char* name : {OBJ_nid2sn(id), OBJ_nid2ln(id)}) {
+      if (name != nullptr) types.emplace_back(name);
+    }
+  }
+  int accepted_count = 0;
+  for (const std::string& type : types) {
+    for (const char* value : {"=KE", "=KEN", "=404"}) {
+      const auto identity = Identity::parse(type + value);
+      if (!identity) continue;
+      ++accepted_count;
+      const auto reparsed = Identity::parse(identity->to_string());
+      EXPECT_TRUE(reparsed && *reparsed == *identity) << type << value;
+    }
+  }
+  EXPECT_GT(accepted_count, 3000);
+}
+
+// Stores have these texts and keys.
+TEST(IdentityTest, ShortAttributeTypesKeepTheirLookupKeys) {
+  EXPECT_EQ(get_key("c3=KEN, n3=404"), "DNc3=ken,n3=404");
+  EXPECT_EQ(get_key("countryCode3c=KEN, countryCode3n=404"), "DNc3=ken,n3=404");
+  EXPECT_EQ(get_key("uniqueIdentifier=7"), "DNuid=7");
+  EXPECT_EQ(Identity::parse("uid=7").value().to_string(), "UID=7");
 }
 
 TEST(IdentityTest, RejectsInvalidText) {

@@ -1,5 +1,9 @@
 #include "control_plane/ike/encoding/proposal.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "control_plane/ike/encoding/wire.h"
 
 namespace ipsecgw::ike {
@@ -41,7 +45,9 @@ void add_transform(ByteSpan transform, Proposal& proposal) {
     list.push_back(T{code});
     is_known_type = true;
   });
-  if (!is_known_type) proposal.has_unknown_transform_type = true;
+  if (!is_known_type && std::ranges::count(proposal.unknown_transform_types, transform[4]) == 0) {
+    proposal.unknown_transform_types.push_back(transform[4]);
+  }
 }
 
 Expected<Proposal> parse_proposal(ByteSpan structure) {
@@ -135,6 +141,10 @@ std::string format_proposals(std::span<const Proposal> proposals) {
       }
       if (!list.empty()) separator = "-";
     });
+    for (const std::uint8_t type : proposal.unknown_transform_types) {
+      text.append(separator).append(fmt::format("unsupported_transform_type_{}", type));
+      separator = "-";
+    }
     if (text.size() > max_length) return text.substr(0, max_length) + "...";
     separator = ", ";
   }

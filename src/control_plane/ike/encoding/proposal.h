@@ -19,7 +19,7 @@ struct Proposal {
   std::vector<Prf> prfs;
   std::vector<DhGroup> groups;
   std::vector<Esn> esn_modes;
-  bool has_unknown_transform_type = false;
+  std::vector<std::uint8_t> unknown_transform_types;  // Distinct. They are never encoded.
 
   bool operator==(const Proposal&) const = default;
 };

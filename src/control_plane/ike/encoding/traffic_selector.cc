@@ -49,6 +49,27 @@ bool is_subset(const SelectorList& inner, const SelectorList& outer) {
                              [&](const auto& element) { return is_within_any(element, outer); });
 }
 
+void append_address_difference(const TrafficSelector& selector, const SelectorList& others,
+                               SelectorList& difference) {
+  bool has_overlap = false;
+  for (const TrafficSelector& other : others) {
+    if (other.first_address <= selector.first_address &&
+        selector.last_address <= other.last_address)
+      return;
+    has_overlap = has_overlap || (other.first_address <= selector.last_address &&
+                                  selector.first_address <= other.last_address);
+  }
+  if (!has_overlap) return difference.push_back(selector);
+  unsigned length = 1;  // Of the longest prefixes that together have the whole range.
+  while (selector.first_address.fill_host_bits(length, true) >= selector.last_address) ++length;
+  TrafficSelector lower_half = selector;
+  TrafficSelector upper_half = selector;
+  lower_half.last_address = selector.first_address.fill_host_bits(length, true);
+  upper_half.first_address = selector.last_address.fill_host_bits(length, false);
+  append_address_difference(lower_half, others, difference);
+  append_address_difference(upper_half, others, difference);
+}
+
 // A selector's addresses as integers, without their family. They rule out most of the pairs of two
 // long lists faster than a comparison of the selectors.
 struct NumericRange {
@@ -126,6 +147,13 @@ std::string format_list(const SelectorList& selectors) {
 
 bool is_within_any(const TrafficSelector& selector, const SelectorList& others) {
   return std::ranges::any_of(others, [&](const auto& other) { return is_subset(selector, other); });
+}
+
+SelectorList subtract_addresses(const SelectorList& selectors, const SelectorList& others) {
+  SelectorList difference;
+  for (const TrafficSelector& selector : selectors)
+    append_address_difference(selector, others, difference);
+  return difference;
 }
 
 bool overlaps_any(const TrafficSelector& selector, const SelectorList& others) {

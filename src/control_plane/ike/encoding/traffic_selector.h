@@ -25,6 +25,9 @@ using SelectorList = std::vector<TrafficSelector>;
 
 [[nodiscard]] bool is_within_any(const TrafficSelector& selector, const SelectorList& others);
 [[nodiscard]] bool overlaps_any(const TrafficSelector& selector, const SelectorList& others);
+// Returns the addresses of selectors that no element of others has. A prefix yields prefixes.
+[[nodiscard]] SelectorList subtract_addresses(const SelectorList& selectors,
+                                              const SelectorList& others);
 
 // The traffic of one child: every packet between an element of local and an element of remote.
 struct ChildSelectors {

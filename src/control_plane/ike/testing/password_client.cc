@@ -36,10 +36,11 @@ PasswordClient::PasswordClient(std::uint64_t seed, std::string user_name, std::s
   keys_.initiator_spi = random_.generate_integer<IkeSpi>();
 }
 
-Bytes PasswordClient::make_sa_init_request(const Path& path) {
+Bytes PasswordClient::make_sa_init_request(const Path& path, const Bytes& cookie) {
   const Header header = make_header(keys_, ExchangeType::ike_sa_init, 0, /*is_response=*/false);
   Payloads request{.proposals = make_proposals(IkePolicy(), 0, key_share_.group),
                    .notifies = make_nat_notifies(header, path, /*forces_encapsulation=*/true)};
+  if (!cookie.empty()) request.notifies.push_back({NotifyType::cookie, cookie});
   key_share_.add_to_payloads(request);
   return transcript_.request = encode_plain_message(header, request);
 }

@@ -11,7 +11,7 @@ class PasswordClient {
  public:
   PasswordClient(std::uint64_t seed, std::string user_name, std::string password);
 
-  [[nodiscard]] Bytes make_sa_init_request(const Path& path);
+  [[nodiscard]] Bytes make_sa_init_request(const Path& path, const Bytes& cookie = {});
   // Returns the next request, or nullopt if the sign-in has ended.
   [[nodiscard]] std::optional<Bytes> handle_response(ByteSpan message);
 

@@ -51,6 +51,7 @@ Duration ShareHarness::run_demand(Duration duration) {
       proto::NodeDemand report;
       *report.mutable_owner() = to_proto(worker.owner);
       *report.add_workers() = forward_traffic(worker, indexes);
+      if (report.workers(0).tenants().empty()) continue;  // The worker has no share.
       if ((step_count_ + worker.owner.low) % (share_interval / step) != 0) continue;
       // A real report is the mean of an interval, which this delay overstates.
       loop.post_delayed_task(share_interval, [this, report] {
@@ -109,7 +110,12 @@ proto::WorkerDemand ShareHarness::forward_traffic(const WorkerId& worker,
   proto::WorkerDemand report;
   report.set_worker_index(worker.index);
   if (!has_share) return report;
+  totals = share.totals();
   proto::TenantDemand& tenant = *report.add_tenants();
+  tenant.set_tenant(share.tenant());
+  double committed = 0;
+  for (const TunnelIndex index : indexes) committed += committed_traffic[index];
+  *tenant.mutable_committed() = to_proto(TwoWayRate{{committed}, {committed}});
   constexpr double tolerance = 0.9999;  // A bucket absorbs the rounding of rates.
   for (const TunnelIndex index : indexes) {
     if (!demands.contains(index)) continue;

@@ -20,6 +20,8 @@ struct ShareHarness : LoadHarness {
   Duration run_demand(Duration duration);
 
   std::map<TunnelIndex, double> demands;
+  std::map<TunnelIndex, double> committed_traffic;  // Within the tunnels' own commitments.
+  proto::TenantTotals totals;                       // Of the share that a worker has enforced last.
   // Other tenants then take all but the shares on every worker, and front ends pass only twice
   // what a worker forwards.
   bool is_flooded = true;

@@ -27,6 +27,10 @@ class SimulatedFleet final : public Provisioner {
 
   void start_node(const std::string& name, Callback callback) override;
   void stop_node(const std::string& name, Callback callback) override;
+  // Its operations begin at once, and all controllers share it.
+  void permit_operations_until(TimePoint deadline) override { permit_deadline_ = deadline; }
+  void cancel_operations() override { permit_deadline_ = TimePoint::min(); }
+  [[nodiscard]] bool is_permitted() const { return loop_.get_time() <= permit_deadline_; }
 
   // Sends each active node's summary to every scheduler, and returns what they summarize.
   WorkerTunnels report_load(absl::FunctionRef<double(TunnelIndex)> get_utilization);
@@ -50,6 +54,7 @@ class SimulatedFleet final : public Provisioner {
     return StartBehavior{};
   };
   std::map<std::string, Machine> machines_;
+  TimePoint permit_deadline_ = TimePoint::min();
   std::size_t start_count_ = 0;
   std::uint64_t report_count_ = 0;
 };

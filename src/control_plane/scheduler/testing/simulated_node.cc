@@ -25,6 +25,7 @@ SimulatedNode::SimulatedNode(EventLoop& loop, MemoryNetwork& control_network,
 
 void SimulatedNode::start_owner() {
   ++owner_.low;
+  has_former_owner_ |= directive_.has_record();
   directive_.Clear();
   ledger_.start_replicator({owner_, 0});
 }
@@ -74,6 +75,10 @@ void SimulatedNode::send_status_if_due() {
   for (const IncarnationId& witness : ledger_.get_replicator().get_silent_witnesses()) {
     *status.add_silent_witnesses() = to_proto(witness);
   }
+  for (const std::string& group : responsive_frontend_groups) {
+    status.add_responsive_frontend_groups(group);
+  }
+  status.set_has_former_owner(has_former_owner_);
   std::string serialized = status.SerializeAsString();
   if (serialized == last_status_ && loop_.get_time() < next_status_time_) return;
   last_status_ = std::move(serialized);

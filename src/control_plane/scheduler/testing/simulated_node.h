@@ -17,6 +17,8 @@ class SimulatedNode {
   [[nodiscard]] LedgerProcess& get_ledger() { return ledger_; }
   [[nodiscard]] const proto::NodeDirective& get_directive() const { return directive_; }
 
+  std::vector<std::string> responsive_frontend_groups;  // For its statuses.
+
  private:
   void start_owner();
   void handle_message(const Member& sender, const proto::ControlMessage& message);
@@ -28,6 +30,7 @@ class SimulatedNode {
   proto::NodeDescriptor descriptor_;
   std::unique_ptr<Transport> transport_;
   OwnerId owner_;
+  bool has_former_owner_ = false;
   proto::NodeDirective directive_;
   std::string last_status_;
   std::uint64_t status_count_ = 0;

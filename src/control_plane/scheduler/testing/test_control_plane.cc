@@ -17,7 +17,9 @@ TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_st
 
 TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
                                    Provisioner* provisioner)
-    : observer_(loop, store_, network_, /*seed=*/controller_count), shard_timer_(loop) {
+    : observer_(loop, store_, network_, /*seed=*/controller_count),
+      shard_timer_(loop),
+      status_timer_(loop) {
   for (std::size_t index = 0; index < controller_count; ++index) {
     Controller& controller = controllers_.emplace_back(loop, store_, network_, index);
     const auto start_service = [=, this, &controller](std::uint32_t key, const auto* /*previous*/,
@@ -28,11 +30,15 @@ TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
         return;
       }
       const Lease lease{current->record.epoch(), controller.state.leases.get_condition(key)};
-      controller.context.loop.post_task(scope_.bind_callback([=, &controller] {
+      controller.context.loop.post_task(scope_.bind_callback([=, this, &controller] {
         controller.service.emplace(controller.context, lease, options, provisioner);
+        status_timer_.start_once(75ms, [this] { send_frontend_statuses(); });
       }));
     };
     subscriptions_.push_back(controller.state.leases.add_listener(start_service));
+    subscriptions_.push_back(controller.state.frontends.add_listener([this, &loop](const auto&...) {
+      loop.post_task(scope_.bind_callback([this] { send_frontend_statuses(); }));
+    }));
   }
   const auto mark_changed = [this](TunnelIndex index, const auto*... /*entries*/) {
     changed_tunnels_.insert(index);
@@ -48,6 +54,7 @@ void TestControlPlane::elect_scheduler(std::size_t controller_index) {
   proto::LeaseRecord lease;
   *lease.mutable_holder() = to_proto(member.incarnation);
   lease.set_epoch(++lease_epoch_);
+  lease.set_feature_level(program_feature_level);
   put_record(&ClusterState::leases, scheduler_lease_index, lease);
 }
 
@@ -58,6 +65,7 @@ OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
   proto::NodeDescriptor& node = *record.mutable_node();
   *node.mutable_incarnation() = to_proto(IncarnationId::generate(observer_.random));
   node.set_name(options.name);
+  node.set_feature_level(options.feature_level);
   node.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
   node.mutable_capacity()->set_bits_per_second(options.capacity.bits_per_second);
   node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
@@ -90,6 +98,7 @@ void TestControlPlane::add_frontend(const std::string& group, const Rate& capaci
   proto::FrontendRecord record;
   *record.mutable_incarnation() = to_proto(incarnation);
   record.set_name(incarnation.to_string());
+  record.set_feature_level(program_feature_level);
   record.set_failure_domain(record.name());
   if (node != nullptr) {
     record.set_name("frontend" + node->name().substr(node->name().find('-')));
@@ -99,6 +108,22 @@ void TestControlPlane::add_frontend(const std::string& group, const Rate& capaci
   record.mutable_capacity()->set_bits_per_second(capacity.bits_per_second);
   record.mutable_capacity()->set_packets_per_second(capacity.packets_per_second);
   put_record(&ClusterState::frontends, incarnation, record);
+}
+
+void TestControlPlane::set_withdrawn_frontends(std::set<IncarnationId> frontends) {
+  withdrawn_frontends_ = std::move(frontends);
+  send_frontend_statuses();
+}
+
+void TestControlPlane::send_frontend_statuses() {
+  for (const auto& [incarnation, entry] : get_state().frontends.get_entries()) {
+    proto::FrontendStatus status;
+    *status.mutable_frontend() = entry.record;
+    status.set_is_unready(withdrawn_frontends_.contains(incarnation));
+    for (Controller& controller : controllers_) {
+      if (controller.service) controller.service->handle_frontend_status(status);
+    }
+  }
 }
 
 void TestControlPlane::set_shards_paused(bool is_paused) {

@@ -8,6 +8,7 @@
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/store/testing/test_controller.h"
+#include "shared/common/version.h"
 
 namespace ipsecgw {
 
@@ -17,6 +18,7 @@ struct TestNodeOptions {
   Rate capacity{1'000'000'000, 1'000'000};
   int worker_count = 1;
   std::optional<Rate> frontend_capacity;  // Adds a front end to the machine of "node-N".
+  std::uint32_t feature_level = program_feature_level;
 };
 
 class TestControlPlane {
@@ -46,6 +48,8 @@ class TestControlPlane {
   // The front end is a failure domain of its own, or on the machine of node.
   void add_frontend(const std::string& group, const Rate& capacity,
                     const proto::NodeDescriptor* node = nullptr);
+  // Sends a status of every front end, now and after each takeover or change of the members.
+  void set_withdrawn_frontends(std::set<IncarnationId> frontends);
 
   // While shards are paused, no placement follows its assignment and no tunnel is removed.
   void set_shards_paused(bool is_paused);
@@ -70,6 +74,7 @@ class TestControlPlane {
   [[nodiscard]] MemoryNetwork& get_network() { return network_; }
 
  private:
+  void send_frontend_statuses();
   void schedule_reconciliation();
   void reconcile_tunnel(TunnelIndex index);
 
@@ -83,6 +88,8 @@ class TestControlPlane {
   std::set<TunnelIndex> changed_tunnels_;
   std::vector<Subscription> subscriptions_;
   Timer shard_timer_;
+  std::set<IncarnationId> withdrawn_frontends_;
+  Timer status_timer_;
   CallbackScope scope_;
 };
 

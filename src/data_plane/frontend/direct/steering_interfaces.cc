@@ -6,9 +6,7 @@
 #include "data_plane/packet_io/routing/route_netlink.h"
 
 namespace ipsecgw {
-namespace {
 
-// A virtual address that another machine holds is on the link to which its route leads.
 Expected<std::string> find_default_interface(const IpAddress& address) {
   if (auto name = find_interface_name(address)) return name;
   ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open());
@@ -17,8 +15,6 @@ Expected<std::string> find_default_interface(const IpAddress& address) {
   if (route && if_indextoname(route->interface_index, name.data()) != nullptr) return name.data();
   return std::string(loopback_interface_name);
 }
-
-}  // namespace
 
 Expected<std::map<std::string, unsigned>> list_steering_interfaces(const EdgeConfig& config,
                                                                    std::size_t side_index) {

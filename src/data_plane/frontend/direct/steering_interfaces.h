@@ -8,6 +8,10 @@ namespace ipsecgw {
 
 inline constexpr std::string_view loopback_interface_name = "lo";
 
+// Returns the interface that has address. A virtual address that another machine holds is on the
+// link to which its route leads.
+[[nodiscard]] Expected<std::string> find_default_interface(const IpAddress& address);
+
 // Returns the name and index of each interface on which the steering program accepts the packets of
 // one side. The loopback interface is always among them, because local senders use it.
 [[nodiscard]] Expected<std::map<std::string, unsigned>> list_steering_interfaces(

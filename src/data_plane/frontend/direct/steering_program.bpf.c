@@ -269,7 +269,9 @@ int ipsecgw_steer(struct __sk_buff* buffer) {
   }
   const enum Outcome outcome = steer_frame(&context, &frame);
   if (outcome != outcome_encapsulated) return outcome == outcome_dropped ? TC_ACT_SHOT : TC_ACT_UNSPEC;
-  if (frame.path == worker_path_ethernet) return bpf_redirect(frame.output_index, 0);
+  if (frame.path == worker_path_ethernet || frame.path == worker_path_ethernet_without_xdp) {
+    return bpf_redirect(frame.output_index, 0);
+  }
   // The IP stack accepts a local source address only on a packet that has an output route.
   if (frame.path == worker_path_local_socket) return bpf_redirect_neigh(loopback_index, 0, 0, 0);
   return frame.interface_index == loopback_index ? TC_ACT_UNSPEC

@@ -30,9 +30,10 @@ struct SteeringProgramConfig {
 };
 
 enum WorkerPath {
-  worker_path_absent,      // The worker is not live.
-  worker_path_agent,       // The agent relays its packets.
-  worker_path_ethernet,    // It is on another machine.
+  worker_path_absent,                // The worker is not live.
+  worker_path_agent,                 // The agent relays its packets.
+  worker_path_ethernet,              // It is on another machine.
+  worker_path_ethernet_without_xdp,  // The same, but its interface drops frames that XDP redirects.
   worker_path_local_ring,  // It is on this machine, whose receive program takes its packets.
   worker_path_local_socket,
 };

@@ -63,7 +63,7 @@ void WorkerPaths::update_path(const Worker& worker) {
       std::memcpy(entry.mac_addresses, mac_addresses.data(), sizeof(entry.mac_addresses));
       entry.interface_index = route.next_hop->key.first;
       entry.mtu = static_cast<std::uint16_t>(std::min({mtu_, link.mtu, std::uint32_t{route.mtu}}));
-      path = worker_path_ethernet;
+      path = link.transmits_xdp_frames ? worker_path_ethernet : worker_path_ethernet_without_xdp;
     }
   }
   std::atomic_ref(entry.path).store(worker.kind ? path : worker_path_agent);

@@ -2,11 +2,10 @@
 
 #include <utility>
 
+#include "shared/packet/vxlan_mtu.h"
+
 namespace ipsecgw {
 namespace {
-
-// RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
-constexpr std::uint16_t dynamic_port_prefix = 0xc000;
 
 bool can_send(const OutputHeader& header) {
   return header.destination.port != raw_esp_port || header.egress.group->accepts_raw_esp;
@@ -20,8 +19,9 @@ EdgeHeader make_edge_header(const OutputHeader& header) {
                     .destination = header.destination,
                     .ds_field = header.ds_field,
                     .allows_fragmentation = header.allows_fragmentation,
-                    .path_mtu = header.path_mtu};
-  if (is_vxlan) result.source.port = dynamic_port_prefix | header.flow_hash;
+                    .path_mtu = header.path_mtu,
+                    .vxlan_tunnel = header.vxlan_tunnel};
+  if (is_vxlan) result.source.port = vxlan_source_port_prefix | header.flow_hash;
   if (header.destination.port == raw_esp_port) result.source.port = raw_esp_port;
   return result;
 }
@@ -51,7 +51,8 @@ bool DirectAdapter::write_barrier(const Egress& egress, const OutputBarrier& bar
 }
 
 PacketOutput::FlushResult DirectAdapter::flush_output() {
-  FlushResult result{.has_unsent_output = !edge_.flush_datagrams()};
+  FlushResult result{.has_unsent_output = !edge_.flush_datagrams(),
+                     .oversized_datagrams = edge_.take_oversized_datagrams()};
   if (!result.has_unsent_output) {
     for (const auto& [egress, barrier] : std::exchange(barriers_, {})) {
       if (barrier.follows_transit && relay_.write_barrier(egress, barrier)) continue;

@@ -1,9 +1,11 @@
 // What only the direct path does. The other tests of the worker run on both data paths.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "data_plane/node/testing/node_cluster.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/checksum.h"
+#include "shared/packet/offload.h"
 #include "shared/packet/path_mtu_report.h"
 #include "shared/packet/testing/test_packets.h"
 
@@ -114,6 +116,71 @@ TEST_F(DirectPathTest, AcceptsOnlyTheVtepsOfTheNetwork) {
   }
   EXPECT_THAT(collect_sent_packets(), SizeIs(2));
   EXPECT_EQ(get_drop_count(worker, DropReason::unknown_vtep), 2);
+}
+
+TEST_F(DirectPathTest, VerifiesACompleteVxlanChecksum) {
+  place_tunnel(worker);
+  // The checksum is that of a datagram with the VNI checksum_vni.
+  const auto receive_vxlan = [&](ByteSpan packet, Vni checksum_vni, bool is_complete) {
+    const SteeredFields fields = make_fields(steered_kind_tenant, test_vtep);
+    const Bytes payload = make_vxlan_datagram({.vni = checksum_vni}, packet);
+    Bytes datagram = make_steered_datagram(fields, payload);
+    const MutableByteSpan message = std::span(datagram).last(udp_header_size + payload.size());
+    const std::uint16_t pseudo_header_sum = sum_pseudo_header(
+        make_endpoint(test_vtep).address, make_endpoint(test_vxlan_endpoint).address,
+        ip_protocol_udp, message.size());
+    write_big_endian(&message[udp_checksum_offset], pseudo_header_sum);
+    if (is_complete) {
+      // Linux computes the outer checksum as if the inner one were complete.
+      const MutableByteSpan inner = message.last(packet.size());
+      complete_checksum(inner, parse_ip_packet(inner).value());
+      write_udp_checksum(message, pseudo_header_sum);
+    }
+    std::ranges::copy(encapsulate_packet(packet), &message[udp_header_size]);
+    nodes[0].receive_link_datagram(
+        {.source = to_endpoint(frontends[0].get_record().link_endpoint()), .payload = datagram});
+  };
+
+  const Bytes offloaded_packet = make_offloaded_tcp_packet(101);
+  Bytes complete_packet = offloaded_packet;
+  complete_checksum(complete_packet, parse_ip_packet(complete_packet).value());
+  for (const Bytes& packet : {complete_packet, offloaded_packet}) {
+    receive_vxlan(packet, test_vni + 1, /*is_complete=*/true);
+    receive_vxlan(packet, test_vni, /*is_complete=*/true);
+    receive_vxlan(packet, test_vni, /*is_complete=*/false);
+  }
+  EXPECT_THAT(decrypt_sent_packets(), SizeIs(4));
+  EXPECT_EQ(get_drop_count(worker, DropReason::invalid_checksum), 2);
+}
+
+// A source releases the tunnel once its interface has taken its last packet.
+TEST_F(DirectPathTest, KnownIssueMoveFromANodeWithASlowerWayOutLosesUnderOnePerMille) {
+  constexpr Duration packet_interval = 20us;
+  constexpr esp::SequenceNumber peer_window_size = 32;
+  const auto send_datagrams = edge_interfaces[0]->send_datagrams;
+  edge_interfaces[0]->send_datagrams = [&](const std::vector<SentEdgeDatagram>& datagrams) {
+    loop.post_delayed_task(5ms, [&send_datagrams, datagrams] { send_datagrams(datagrams); });
+  };
+  place_tunnel(worker);
+  PacketId packet_count = 0;
+  Timer traffic_timer(loop);
+  traffic_timer.start_periodic(packet_interval, [&] { send_outbound(++packet_count); });
+  loop.run_for(6ms);
+
+  move_tunnel(get_worker(1));
+
+  loop.run_for(6ms);
+  traffic_timer.cancel();
+  const std::vector<DecryptedPacket> packets = collect_sent_packets();
+  ASSERT_THAT(packets, SizeIs(packet_count));
+  esp::SequenceNumber highest_number = 0;
+  int late_count = 0;
+  for (const DecryptedPacket& packet : packets) {
+    highest_number = std::max(highest_number, packet.number);
+    late_count += packet.number + peer_window_size <= highest_number;
+  }
+  // The loss of a move is judged from 1 s before it to 1 s after it.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late_count, 2s / packet_interval / 1000), "late_count");
 }
 
 TEST_F(DirectPathTest, SendsDuplicateOnceEvenIfItsFrontendRejoins) {
@@ -233,6 +300,16 @@ TEST_F(DirectPathTest, PassesAReportedPathMtuToTheOutput) {
   send_outbound(1);
   ASSERT_THAT(collect_sent_packets(), SizeIs(1));
   EXPECT_EQ(edge.direct_headers[0].path_mtu, 1300);
+}
+
+TEST_F(DirectPathTest, VxlanHasNoDfIfSelectorsAllowNoIcmpError) {
+  sa.mutable_parameters()->mutable_local_selectors(0)->set_ip_protocol(ip_protocol_udp);
+  place_tunnel(worker);
+  frontends[0].steer_packet(
+      make_esp_record(), make_esp_packet(sa, 1, make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1472)));
+  loop.run_for(settle_time);
+  ASSERT_THAT(edge.direct_headers, SizeIs(1));
+  EXPECT_TRUE(edge.direct_headers[0].allows_fragmentation);
 }
 
 TEST_F(DirectPathTest, ReleaseWaitsForABusyInterface) {

@@ -4,6 +4,7 @@
 #include <netinet/ip6.h>
 
 #include "data_plane/packet_io/direct/aggregate.h"
+#include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_forwarding.h"
@@ -46,6 +47,36 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   return {};
 }
 
+// Nothing else protects the VNI. ip_packet has passed remove_outer_headers(), which returned vxlan.
+// A checksum cannot be verified in a segment that was cut from an aggregate, or if its sender, on a
+// virtual link, has left it to a network card.
+bool has_invalid_checksum(ByteSpan ip_packet, ByteSpan vxlan) {
+  const auto payload_offset = static_cast<std::size_t>(vxlan.data() - ip_packet.data());
+  const ByteSpan message =
+      ip_packet.subspan(payload_offset - udp_header_size, udp_header_size + vxlan.size());
+  const auto checksum = read_big_endian<std::uint16_t>(&message[udp_checksum_offset]);
+  if (checksum == 0) return false;
+  const auto outer = parse_ip_packet(ip_packet);
+  if (!outer) return false;
+  const std::uint16_t pseudo_header_sum =
+      sum_pseudo_header(outer->source, outer->destination, ip_protocol_udp, message.size());
+  if (checksum == pseudo_header_sum || sum_words(message, pseudo_header_sum) == 0xffff) {
+    return false;
+  }
+  const ByteSpan frame_payload = vxlan.subspan(std::min(vxlan.size(), vxlan_headers_size));
+  const auto inner = parse_ip_packet(frame_payload);
+  if (!inner ||
+      detect_offload(frame_payload.first(inner->total_size), *inner) == PendingOffload::none) {
+    return true;
+  }
+  // Linux computes the outer checksum as if the inner one were complete. The inner message would
+  // then add up to the complement of its pseudo-header's sum.
+  const auto inner_message_sum = static_cast<std::uint16_t>(~sum_pseudo_header(
+      inner->source, inner->destination, inner->protocol, inner->total_size - inner->header_size));
+  const ByteSpan headers = message.first(udp_header_size + vxlan_headers_size + inner->header_size);
+  return sum_words(headers, std::uint64_t{pseudo_header_sum} + inner_message_sum) != 0xffff;
+}
+
 // The lower bound keeps a sender's tiny MSS from turning one aggregate into thousands of packets.
 std::size_t get_tcp_packet_size(ByteSpan packet, const IpPacketInfo& info, std::size_t tcp_mss) {
   if (tcp_mss == 0) return segmented_packet_size;
@@ -68,7 +99,11 @@ std::span<Packet> SteeredInput::read_datagrams(std::span<const ReceivedDatagram>
       drop_last_packet(verdict.error());
     } else if (steered->segment_size != 0) {
       split_last_packet(steered->segment_size);
-    } else if (!steered->is_esp) {
+    } else if (steered->is_esp) {
+      continue;
+    } else if (has_invalid_checksum(steered->ip_packet, packets_.back().bytes)) {
+      drop_last_packet(DropReason::invalid_checksum);
+    } else {
       decapsulate_last_packet(/*tcp_mss=*/0);
     }
   }

@@ -5,6 +5,44 @@
 #include "shared/packet/tcp_header.h"
 
 namespace ipsecgw {
+namespace {
+
+// Replaces the source of a "packet too big" with the destination that it quotes, because path MTU
+// discovery must work even if a router's own address may not be used. Fails for any other packet.
+Expected<void, DropReason> replace_router_address(esp::InnerPacket& packet) {
+  auto& [bytes, info] = packet;
+  const std::optional<IpPacketInfo> reply = parse_reversed_quote(bytes, info);
+  if (!reply || read_big_endian<std::uint16_t>(&bytes[info.header_size]) !=
+                    get_icmp_type_and_code(IcmpErrorKind::too_big, info.source.get_family())) {
+    return make_unexpected(DropReason::selector_mismatch);
+  }
+  set_icmp_source(bytes, info, reply->source);
+  return {};
+}
+
+// A router in the office may have any address, so no selector has checked the source of its error.
+Expected<void, DropReason> check_router_error(const HostedTunnelSettings& settings,
+                                              esp::InnerPacket& error) {
+  if (!settings.may_be_assigned(error.info.source)) return {};
+  const std::optional<IpPacketInfo> reply = parse_reversed_quote(error.bytes, error.info);
+  if (reply && reply->source == error.info.source) return {};
+  return replace_router_address(error);
+}
+
+// The result is empty unless an SA can carry it.
+ByteSpan write_error_for_peer(HostedTunnel& tunnel, const IcmpError& error,
+                              const esp::InnerPacket& cause, IcmpErrorBuffer& buffer) {
+  const ByteSpan reply = write_icmp_error(error, cause.bytes, cause.info, buffer);
+  if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) return {};
+  return reply;
+}
+
+bool can_send_too_big(HostedTunnel& tunnel, const esp::InnerPacket& cause) {
+  IcmpErrorBuffer buffer;
+  return !write_error_for_peer(tunnel, {IcmpErrorKind::too_big}, cause, buffer).empty();
+}
+
+}  // namespace
 
 PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, Packet& packet) {
   const esp::Header header = *esp::parse_header(packet.bytes);
@@ -36,32 +74,47 @@ void DecryptionStage::finish_deferred_packets(ResultHandler handle_result) {
 
 PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                           const esp::ExpectedIcv* icv) {
-  ASSIGN_OR_RETURN(const esp::InnerPacket& inner_packet,
+  ASSIGN_OR_RETURN(esp::InnerPacket inner_packet,
                    sa.decrypt_packet(*esp::parse_header(packet.bytes), packet.bytes, packet.source,
                                      delivery_.reserve_packet(tunnel, packet.bytes.size()), icv,
                                      context_.ledger));
-  tunnel.peer.record_received_packet();
   const auto& [bytes, info] = inner_packet;
   packet.is_expedited = is_expedited_forwarding(get_ds_field(bytes));
   RETURN_IF_ERROR(context_.enforcer.check_peak_rates(
       tunnel.meters, {proto::TRAFFIC_CLASS_FROM_PEER, packet.is_expedited, bytes.size()}));
+  if (sa.is_admitted_by_quote(info)) [[unlikely]] {
+    RETURN_IF_ERROR(check_router_error(tunnel.settings, inner_packet));
+  }
   if (tunnel.settings.has_inside_addresses) [[unlikely]] {
     if (const auto result = handle_inside_packet(tunnel, inner_packet)) return *result;
+    if (tunnel.leaves_inside_subnet(info.source, info.destination)) {
+      RETURN_IF_ERROR(replace_router_address(inner_packet));
+      // No selector has checked the new source.
+      if (sa.is_admitted_by_quote(info) ||
+          tunnel.leaves_inside_subnet(info.source, info.destination)) {
+        return make_unexpected(DropReason::selector_mismatch);
+      }
+    }
   }
-  if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index)) {
+  if (!tunnel.settings.routes.is_source_allowed(info.source, tunnel.index) ||
+      (tunnel.settings.has_selectors && tunnel.settings.is_excluded(info.destination))) {
     return make_unexpected(DropReason::selector_mismatch);
   }
   RETURN_IF_ERROR(decapsulate_ecn(bytes, packet.outer_ds_field));
   if (is_tcp_syn(bytes, info)) [[unlikely]] {
-    clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa));
+    clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.destination));
   }
-  if (get_hop_limit(bytes) <= 1 || bytes.size() > tunnel.settings.mtu) [[unlikely]] {
+  if (get_hop_limit(bytes) <= 1 ||
+      bytes.size() > context_.path_mtus.get_inbound_mtu(tunnel, info.destination)) [[unlikely]] {
     if (const auto result = enforce_limits(tunnel, inner_packet)) return *result;
   }
   // The other tunnel's encryption decrements the hop limit of a transit packet.
   const bool is_transit = tunnel.settings.is_transit(info.destination);
   if (!is_transit) decrement_hop_limit(bytes);
-  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit));
+  const bool is_refusable = bytes.size() <= get_vxlan_inner_mtu(min_ipv4_mtu) ||
+                            sa.allows_icmp(info) || can_fragment_packet(bytes, info) ||
+                            can_send_too_big(tunnel, inner_packet);
+  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit, is_refusable));
   count_packet(tunnel, bytes.size());
   return bytes.size();
 }
@@ -70,18 +123,12 @@ std::optional<PacketResult> DecryptionStage::handle_inside_packet(HostedTunnel& 
                                                                   const esp::InnerPacket& packet) {
   const auto& [bytes, info] = packet;
   for (const auto& [address, subnet] : tunnel.inside_addresses) {
-    const bool is_from_subnet = subnet.contains(info.source);
-    if (info.destination == address) {
-      const Bytes reply = is_from_subnet ? build_echo_reply(bytes, info) : Bytes();
-      if (reply.empty()) return make_unexpected(DropReason::no_route);
-      count_packet(tunnel, bytes.size());
-      queue_reply(tunnel, reply);
-      return bytes.size();
-    }
-    // The selectors admit the subnet, but its addresses may belong to another tunnel or to a VM.
-    if (is_from_subnet && !tunnel.settings.routes.is_behind_tunnel(info.source, tunnel.index)) {
-      return make_unexpected(DropReason::selector_mismatch);
-    }
+    if (info.destination != address) continue;
+    const Bytes reply = subnet.contains(info.source) ? build_echo_reply(bytes, info) : Bytes();
+    if (reply.empty()) return make_unexpected(DropReason::no_route);
+    count_packet(tunnel, bytes.size());
+    queue_reply(tunnel, reply);
+    return bytes.size();
   }
   return std::nullopt;
 }
@@ -92,7 +139,8 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
     send_error_to_peer(tunnel, {IcmpErrorKind::hop_limit_exceeded}, packet);
     return make_unexpected(DropReason::hop_limit_exceeded);
   }
-  const std::size_t mtu = get_effective_mtu(packet.info, tunnel.settings.mtu);
+  const std::size_t mtu = get_effective_mtu(
+      packet.info, context_.path_mtus.get_inbound_mtu(tunnel, packet.info.destination));
   if (packet.bytes.size() <= mtu) return std::nullopt;
   if (!can_fragment_packet(packet.bytes, packet.info)) {
     // A packet whose sender cannot be told is delivered rather than lost silently.
@@ -115,10 +163,8 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
 bool DecryptionStage::send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                                          const esp::InnerPacket& cause) {
   IcmpErrorBuffer buffer;
-  const ByteSpan reply = write_icmp_error(error, cause.bytes, cause.info, buffer);
-  if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) {
-    return false;
-  }
+  const ByteSpan reply = write_error_for_peer(tunnel, error, cause, buffer);
+  if (reply.empty()) return false;
   queue_reply(tunnel, reply);
   return true;
 }

@@ -47,7 +47,7 @@ class DecryptionStage {
 
   [[nodiscard]] PacketResult open_packet(HostedTunnel& tunnel, InstalledSa& sa, Packet& packet,
                                          const esp::ExpectedIcv* icv);
-  // Answers or drops a packet to an inside address or from its subnet. Otherwise returns nullopt.
+  // Answers or drops a packet to an inside address. Otherwise returns nullopt.
   [[nodiscard]] std::optional<PacketResult> handle_inside_packet(HostedTunnel& tunnel,
                                                                  const esp::InnerPacket& packet);
   // Returns nullopt if packet is to be delivered whole, and otherwise disposes of it.

@@ -19,6 +19,15 @@ PacketResult EncryptionStage::encrypt_packet(HostedTunnel& tunnel, const Packet&
     return make_unexpected(tunnel.sas.is_empty() ? DropReason::tunnel_down
                                                  : DropReason::selector_mismatch);
   }
+  if (tunnel.leaves_inside_subnet(info.destination, info.source)) [[unlikely]] {
+    return make_unexpected(DropReason::selector_mismatch);
+  }
+  if (tunnel.settings.has_selectors) [[unlikely]] {
+    const auto reply = parse_reversed_quote(packet.bytes, info);
+    if (tunnel.settings.is_excluded(reply ? reply->source : info.source)) {
+      return make_unexpected(DropReason::selector_mismatch);
+    }
+  }
   const ByteSpan bytes = packet.bytes.first(info.total_size);
   if (get_hop_limit(bytes) <= 1 || bytes.size() > context_.path_mtus.get_outbound_mtu(tunnel, *sa))
       [[unlikely]] {
@@ -49,7 +58,7 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
   copy_bytes(packet, plaintext);
   decrement_hop_limit(plaintext);
   if (is_tcp_syn(packet, info)) [[unlikely]] {
-    clamp_tcp_mss(plaintext, info, context_.path_mtus.get_tcp_mtu(tunnel, sa));
+    clamp_tcp_mss(plaintext, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.source));
   }
   sa.encrypt_packet(plaintext, output, context_.cbc_jobs);
   tunnel.peer.record_sent_packet();

@@ -46,7 +46,7 @@ class PacketPath {
   // further packet is processed, or that packet could overtake them.
   void handle_commit();
   // Sends all output but the plaintext whose marks have yet to commit.
-  [[nodiscard]] PacketOutput::FlushResult flush_output() { return delivery_.flush_output(); }
+  [[nodiscard]] PacketOutput::FlushResult flush_output();
   // A barrier with egress_switch_epoch has completed.
   void finish_egress_switch(TunnelIndex index);
   // Call it in each iteration, and by get_deadline(), which may be in the past.

@@ -1,9 +1,14 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "data_plane/node/testing/node_cluster.h"
+#include "shared/common/proto_conversion.h"
+#include "shared/packet/checksum.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ipv4_fragmentation.h"
+#include "shared/packet/path_mtu_report.h"
 #include "shared/packet/testing/test_packets.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
 namespace {
@@ -184,11 +189,125 @@ TEST_P(PacketPathLimitsTest, IcmpErrorFromOutsideTheSelectorsPassesIfItsQuoteMat
   EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
 }
 
+TEST_P(PacketPathLimitsTest, NoIcmpErrorHasTheSourceAddressOfAnotherTunnel) {
+  *command.mutable_spec()->add_tunnel_prefixes() = to_proto(make_prefix("172.16.0.0/24"));
+  place_tunnel(worker);
+  const Bytes too_big = make_router_error("10.2.0.1", "10.2.0.1:53", "10.1.0.7:9");
+  Bytes host_unreachable = too_big;
+  host_unreachable[ipv4_header_size + 1] = 1;
+  send_from_peer(host_unreachable);
+  send_from_peer(too_big);
+  loop.run_for(settle_time);
+
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 1);
+  ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
+  const ByteSpan packet = ByteSpan(edge.vtep_datagrams[0].payload).subspan(vxlan_headers_size);
+  EXPECT_EQ(parse_ip_packet(packet).value().source, make_address("10.1.0.7"));
+}
+
+TEST_P(PacketPathLimitsTest, InsideSubnetWithinARemotePrefixReachesOnlyTheInsideAddress) {
+  proto::InsideAddress& inside = *command.mutable_spec()->add_inside_addresses();
+  inside.set_address(to_proto(make_address("10.1.0.9")));
+  inside.set_prefix_length(30);
+  place_tunnel(worker);
+
+  send_from_peer(make_udp_packet("10.1.0.10:9", "10.2.0.1:53"));
+  send_from_tenant(make_udp_packet("10.2.0.1:53", "10.1.0.10:9"));
+  Bytes too_big = make_router_error("10.2.0.1", "10.2.0.1:53", "10.1.0.77:9");
+  IpPacketInfo info = parse_ip_packet(too_big).value();
+  set_icmp_source(too_big, info, make_address("10.1.0.10"));
+  send_from_peer(too_big);
+  loop.run_for(settle_time);
+
+  EXPECT_EQ(get_drop_count(worker, DropReason::selector_mismatch), 2);
+  EXPECT_THAT(edge.peer_datagrams, IsEmpty());
+  ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
+  const ByteSpan packet = ByteSpan(edge.vtep_datagrams[0].payload).subspan(vxlan_headers_size);
+  EXPECT_EQ(parse_ip_packet(packet).value().source, make_address("10.1.0.77"));
+}
+
+TEST(IcmpQuoteTest, NewSourceKeepsTheChecksumsValid) {
+  for (const bool is_ipv4 : {true, false}) {
+    Bytes error = is_ipv4 ? make_router_error("10.2.0.1", "10.2.0.1:9", "10.1.0.1:53")
+                          : make_router_error("fd01::1", "[fd01::1]:9", "[fd02::1]:53");
+    IpPacketInfo info = parse_ip_packet(error).value();
+    const auto sum_covered_words = [&] {
+      if (is_ipv4) return sum_words(ByteSpan(error).first(info.header_size));
+      const ByteSpan message = ByteSpan(error).subspan(info.header_size);
+      return sum_words(
+          message, sum_pseudo_header(info.source, info.destination, info.protocol, message.size()));
+    };
+    const std::uint16_t expected_sum = sum_covered_words();
+    const IpAddress source = parse_reversed_quote(error, info).value().source;
+
+    set_icmp_source(error, info, source);
+
+    EXPECT_EQ(parse_ip_packet(error).value().source, source);
+    EXPECT_EQ(sum_covered_words(), expected_sum);
+  }
+}
+
 TEST(IcmpQuoteTest, ReversesATruncatedIpv6Packet) {
   const Bytes error = make_router_error("fd01::1", "[fd01::1]:9", "[fd02::1]:53");
   const IpPacketInfo reply = parse_reversed_quote(error, parse_ip_packet(error).value()).value();
   EXPECT_EQ(reply.source, make_address("fd02::1"));
   EXPECT_EQ(reply.source_port, 53);
+}
+
+class VtepMtuTest : public PacketPathLimitsTest {
+ public:
+  void start_tunnel(std::uint16_t vtep_mtu) {
+    command.mutable_spec()->clear_mtu();
+    place_tunnel(worker);
+    Bytes reports;
+    append_path_mtu_report({make_endpoint(test_vtep).address, vtep_report_spi, vtep_mtu}, reports);
+    frontends[0].send_record(worker, {.type = LinkRecordType::probe_response}, reports);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DataPaths, VtepMtuTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct));
+
+TEST_P(VtepMtuTest, FragmentsOrRefusesTheInnerPacket) {
+  start_tunnel(1400);
+  const Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1351 - 28);
+  send_from_peer(make_fragmentable(packet, 1));
+  send_from_peer(packet);
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(2));
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
+  EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
+}
+
+TEST_P(VtepMtuTest, LowersTheMss) {
+  start_tunnel(1400);
+  send_from_peer(make_ip_packet(
+      {make_address("10.1.0.1"), make_address("10.2.0.1"), ip_protocol_tcp, /*hop_limit=*/64},
+      decode_hex("0001 0002 00000001 00000000 6002 ffff 0000 0000 0204 05b4")));
+  loop.run_for(settle_time);
+  ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
+  EXPECT_EQ(read_big_endian<std::uint16_t>(ByteSpan(edge.vtep_datagrams[0].payload).last(2).data()),
+            1310);
+}
+
+TEST_P(VtepMtuTest, DropsALaterFragmentThatForbidsFragmentation) {
+  start_tunnel(1400);
+  Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1400);
+  write_big_endian<std::uint16_t>(&packet[ipv4_fragment_field_offset],
+                                  ipv4_dont_fragment_flag | 200U);
+  send_from_peer(packet);
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, IsEmpty());
+  EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
+}
+
+TEST_P(VtepMtuTest, KnownIssuePacketThatCannotBeRefusedNeedsOuterFragments) {
+  restrict_selectors_to_dns();
+  start_tunnel(1400);
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 1400));
+  loop.run_for(settle_time);
+  ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(edge.vtep_datagrams[0].payload.size(), 1400 - 28), "payload");
 }
 
 }  // namespace

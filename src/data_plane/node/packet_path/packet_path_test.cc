@@ -31,6 +31,11 @@ class PacketPathTest : public testing::TestWithParam<DataPaths>, public NodeClus
     steer_tunnel();
   }
 
+  // For the first epoch of an SA.
+  [[nodiscard]] std::uint64_t get_iv(esp::SequenceNumber number) const {
+    return esp::make_iv(get_worker_tag(worker), number);
+  }
+
   void send_esp(esp::SequenceNumber number, ByteSpan inner_packet,
                 std::string_view source = test_peer) {
     frontends[0].steer_packet(make_esp_record(source),
@@ -68,13 +73,15 @@ TEST_P(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
               ElementsAre(RecordedDatagram{make_endpoint(test_vtep), expected_payload}));
 }
 
-TEST_P(PacketPathTest, IvHoldsEpochOffsetAndSequenceNumber) {
+TEST_P(PacketPathTest, IvHoldsEpochOffsetWorkerTagAndSequenceNumber) {
   command.set_epoch(test_first_epoch + 3);
   place_tunnel(worker);
   send_outbound(41);
   send_outbound(42);
-  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 1, 0x000003'0000000001, 41),
-                                                  FieldsAre(1, 2, 0x000003'0000000002, 42)));
+  const std::uint64_t tag_bits = std::uint64_t{get_worker_tag(worker)} << 40U;
+  EXPECT_THAT(collect_sent_packets(),
+              ElementsAre(FieldsAre(1, 1, 0x000003'0000000001 ^ tag_bits, 41),
+                          FieldsAre(1, 2, 0x000003'0000000002 ^ tag_bits, 42)));
   EXPECT_EQ(edge.peer_datagrams[0].destination, make_endpoint(test_peer));
 }
 
@@ -197,15 +204,16 @@ TEST_P(PacketPathTest, SendsOnlyBelowTheCommittedLimit) {
   heal_network();
   loop.run_for(50ms);
   constexpr std::uint64_t number = min_outbound_block_size + 1;
-  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, number, number, 1),
-                                                  FieldsAre(1, number + 1, number + 1, 2)));
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, number, get_iv(number), 1),
+                                                  FieldsAre(1, number + 1, get_iv(number + 1), 2)));
 }
 
 TEST_P(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
   place_with_counters(/*inbound_mark=*/0, /*outbound_limit=*/0xffff'ffff);
   send_outbound(1);
   send_outbound(2);
-  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 0xffff'ffff, 0xffff'ffff, 1)));
+  EXPECT_THAT(collect_sent_packets(),
+              ElementsAre(FieldsAre(1, 0xffff'ffff, get_iv(0xffff'ffff), 1)));
   EXPECT_EQ(get_drop_count(worker, DropReason::sequence_range_exhausted), 1);
   tunnel_statuses.clear();
   loop.run_for(status_scan_interval);
@@ -257,7 +265,8 @@ TEST_P(PacketPathTest, ExtendedSequenceNumbersCrossTheLowWord) {
   send_outbound(1);
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(0x1'0000'0001, 0xffff'ffff));
   ASSERT_THAT(edge.peer_datagrams, SizeIs(1));
-  EXPECT_EQ(decrypt_esp_packet(edge.peer_datagrams[0].payload, /*high_bits=*/1).iv, 0x1'0000'0000);
+  EXPECT_EQ(decrypt_esp_packet(edge.peer_datagrams[0].payload, /*high_bits=*/1).iv,
+            get_iv(0x1'0000'0000));
   EXPECT_THAT(get_status().expiring_sa_ids(), IsEmpty());
 }
 
@@ -385,7 +394,8 @@ TEST_P(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
 
   heal_network();
   wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
-  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(1, 1, 1, 1), FieldsAre(2, 1, 1, 2)));
+  EXPECT_THAT(collect_sent_packets(),
+              ElementsAre(FieldsAre(1, 1, get_iv(1), 1), FieldsAre(2, 1, get_iv(1), 2)));
 }
 
 TEST_P(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
@@ -407,7 +417,8 @@ TEST_P(PacketPathTest, LaterSaSetKeepsCountersAndEarlierOneIsIgnored) {
   send_inbound(1);
   send_outbound(2);
   EXPECT_THAT(collect_delivered_ids(), ElementsAre(1));
-  EXPECT_THAT(collect_sent_packets(), ElementsAre(FieldsAre(2, 1, 1, 1), FieldsAre(2, 2, 2, 2)));
+  EXPECT_THAT(collect_sent_packets(),
+              ElementsAre(FieldsAre(2, 1, get_iv(1), 1), FieldsAre(2, 2, get_iv(2), 2)));
   EXPECT_EQ(get_counters(worker).ledger_entry_count, 1);
 }
 
@@ -445,6 +456,29 @@ TEST_P(PacketPathTest, ReportsRedundantPeerSoonerUnderTraffic) {
   EXPECT_FALSE(loop.run_until(is_peer_silent, 4500ms));
   send_outbound(1);
   EXPECT_TRUE(loop.run_until(is_peer_silent, redundant_peer_silence_timeout));
+}
+
+TEST_P(PacketPathTest, OnlyPacketsOfTheDeviceThatIsSentToProveItLive) {
+  command.mutable_spec()->set_has_route_priority(true);
+  proto::SaSet& sa_set = *command.mutable_sa_set();
+  *sa_set.add_child_sas() = make_test_sa(2);
+  sa_set.mutable_child_sas(1)->mutable_parameters()->set_is_outbound_enabled(false);
+  place_tunnel(worker);
+  PacketId number = 0;
+  const auto wait_for_silence_report = [&] {
+    for (int count = 0; count < 8; ++count) {
+      send_outbound(++number);
+      send_inbound(number, /*sa_id=*/2);
+      if (loop.run_until([&] { return get_status().is_peer_silent(); }, 500ms)) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(wait_for_silence_report());  // Both SAs belong to one device.
+
+  *get_first_sa().mutable_peer() = to_proto(make_endpoint("203.0.113.2:4500"));
+  sa_set.set_version(2);
+  send_command();
+  EXPECT_TRUE(wait_for_silence_report());
 }
 
 struct RelayEgressTest : testing::Test, NodeCluster {};

@@ -21,18 +21,24 @@ void PathMtuTable::advance_time(TimePoint current_time) {
 
 void PathMtuTable::add_reports(ByteSpan payload) {
   while (const std::optional<PathMtuReport> report = read_path_mtu_report(payload)) {
-    const Key key{report->peer, report->outbound_spi};
-    Entry& entry = entries_[key];
-    if (report->mtu > entry.mtu) continue;  // Only its expiry raises a path MTU (RFC 1191).
-    entry = {report->mtu, current_time_ + path_mtu_report_lifetime};
-    expiry_queue_.emplace_back(entry.expiry_time, key);
-    ++version_;
-    if (expiry_queue_.size() > max_report_count) remove_oldest_report();
+    add_report(*report);
   }
 }
 
-std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
-  const std::size_t mtu = get_outbound_mtu(tunnel, sa);
+void PathMtuTable::add_report(const PathMtuReport& report) {
+  const Key key{report.peer, report.outbound_spi};
+  Entry& entry = entries_[key];
+  if (report.mtu > entry.mtu) return;  // Only its expiry raises a path MTU (RFC 1191).
+  entry = {report.mtu, current_time_ + path_mtu_report_lifetime};
+  expiry_queue_.emplace_back(entry.expiry_time, key);
+  if (report.outbound_spi == vtep_report_spi) vtep_expiry_time_ = entry.expiry_time;
+  ++version_;
+  if (expiry_queue_.size() > max_report_count) remove_oldest_report();
+}
+
+std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa,
+                                      const IpAddress& host) const {
+  const std::size_t mtu = std::min(get_outbound_mtu(tunnel, sa), get_inbound_mtu(tunnel, host));
   if (tunnel.settings.mtu != HostedTunnelSettings::unlimited_mtu) return mtu;
   return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, ethernet_mtu)});
 }
@@ -42,6 +48,19 @@ std::size_t PathMtuTable::get_inner_mtu(const InstalledSa& sa, std::size_t path_
   const std::size_t max_esp_size = path_mtu - get_ip_header_size(peer.address.get_family()) -
                                    (peer.port == raw_esp_port ? 0 : udp_header_size);
   return sa.get_max_inner_size(max_esp_size);
+}
+
+std::uint16_t PathMtuTable::find_vtep_mtu(const IpAddress& vtep) const {
+  const auto entry = entries_.find(Key{vtep, vtep_report_spi});
+  return entry != entries_.end() ? entry->second.mtu : 0;
+}
+
+std::size_t PathMtuTable::find_inbound_mtu(const HostedTunnelSettings& settings,
+                                           const IpAddress& host) const {
+  const NextHop* next_hop =
+      settings.is_transit(host) ? nullptr : settings.routes.find_next_hop(host);
+  if (next_hop == nullptr) return settings.mtu;
+  return std::min<std::size_t>(settings.mtu, get_vtep_inner_mtu(next_hop->vtep.address));
 }
 
 void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {

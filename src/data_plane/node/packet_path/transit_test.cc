@@ -59,5 +59,29 @@ TEST_P(TransitTest, MoveWaitsForTheFrontEndAndKeepsTheOrder) {
   EXPECT_GT(edge.echo_request_count, 0U);
 }
 
+// The child SA admits 10.2.0.0/24, of which only the lower half has a route.
+TEST(TransitSelectorsTest, RouteOutsideTheNetworksSelectorsCarriesNothing) {
+  NodeCluster cluster;
+  proto::NetworkRecord& network = *cluster.command.mutable_spec()->mutable_network();
+  network.set_allows_transit(true);
+  *network.add_selectors() = to_proto(make_prefix("10.2.0.0/26"));
+  cluster.place_tunnel(cluster.get_worker(0));
+  esp::SequenceNumber sequence_number = 0;
+
+  for (const char* host : {"10.2.0.1:53", "10.2.0.65:53", "10.2.0.129:53"}) {
+    cluster.frontends[0].steer_packet(
+        make_esp_record(), make_esp_packet(cluster.command.sa_set().child_sas(0), ++sequence_number,
+                                           make_udp_packet("10.1.0.1:9", host, 100)));
+    cluster.frontends[0].steer_packet(make_tenant_record(),
+                                      make_udp_packet(host, "10.1.0.1:9", 100));
+  }
+  cluster.loop.run_for(50ms);
+
+  EXPECT_EQ(cluster.get_drop_count(cluster.get_worker(0), DropReason::selector_mismatch), 2U);
+  EXPECT_EQ(cluster.edge.vtep_datagrams.size(), 1U);
+  EXPECT_EQ(cluster.edge.transit_datagrams.size(), 1U);
+  EXPECT_EQ(cluster.edge.peer_datagrams.size(), 2U);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -119,6 +119,8 @@ void FakeLinkFrontend::handle_record(const ReceivedRecord& record) {
     case LinkRecordType::probe_request:
       response.type = LinkRecordType::probe_response;
       return link_.write_record(record.sender, response);
+    case LinkRecordType::loss_probe:
+      return;
     default:
       IPSECGW_CHECK(record.type == LinkRecordType::probe_response, "a worker sent record type={}",
                     static_cast<int>(record.type));

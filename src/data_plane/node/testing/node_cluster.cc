@@ -61,6 +61,9 @@ void NodeCluster::send_to_edge(std::vector<SentEdgeDatagram> datagrams) {
 
 void NodeCluster::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_node_status()) node_statuses[sender.incarnation] = message.node_status();
+  if (message.has_node_demand()) {
+    node_demands[to_owner_id(message.node_demand().owner())] = message.node_demand();
+  }
   if (message.has_seal_response() && !message.seal_response().is_unknown()) {
     seal_responses_[to_owner_id(message.seal_response().owner())][sender.incarnation] =
         message.seal_response();
@@ -172,7 +175,9 @@ IpAddress NodeCluster::get_frontend_address(std::size_t frontend_index) {
 }
 
 void NodeCluster::commit_acquire(const WorkerId& target) {
-  *command.add_predecessors()->mutable_worker() = command.worker();
+  proto::CounterSource& predecessor = *command.add_predecessors();
+  *predecessor.mutable_worker() = command.worker();
+  predecessor.set_epoch(command.epoch());
   *command.mutable_worker() = to_proto(target);
   command.set_epoch(command.epoch() + 1);
 }

@@ -87,6 +87,7 @@ class NodeCluster {
   // The latest of each that the controller has received.
   std::map<IncarnationId, proto::NodeStatus> node_statuses;
   std::map<WorkerId, std::map<TunnelIndex, proto::TunnelStatus>> tunnel_statuses;
+  std::map<OwnerId, proto::NodeDemand> node_demands;
 
  private:
   void send_to_edge(std::vector<SentEdgeDatagram> datagrams);

@@ -27,7 +27,11 @@ Expected<std::unique_ptr<EgressMonitor>> EgressMonitor::start(
   ASSIGN_OR_RETURN(NextHopTable next_hops,
                    NextHopTable::open([&loop, check_routes] { loop.post_task(check_routes); }));
   monitor->next_hops_.emplace(std::move(next_hops));
-  monitor->timer_.start_periodic(lookup_interval, check_routes);
+  monitor->update_alternatives();
+  monitor->timer_.start_periodic(lookup_interval, [self = monitor.get()] {
+    self->update_alternatives();
+    self->check_routes();
+  });
   loop.post_task(check_routes);
   return monitor;
 }
@@ -38,6 +42,24 @@ EgressMonitor::EgressMonitor(EventLoop& loop, std::vector<IpAddress> checked_add
       handle_change_(std::move(handle_change)),
       timer_(loop),
       warning_timer_(loop) {}
+
+// A router that no multipath route names keeps its entry, because a routing daemon removes a failed
+// one. An alternative counts only while it is the gateway of a route.
+void EgressMonitor::update_alternatives() {
+  if (checked_addresses_.empty()) return;
+  const RouteGateways gateways = read_route_gateways();
+  if (gateways.addresses.empty()) return;
+  for (const IpAddress& router : checked_addresses_) {
+    std::set<IpAddress>& others = known_alternatives_[router];
+    if (gateways.alternatives.contains(router)) others = gateways.alternatives.at(router);
+    const bool is_only_default_router =
+        std::ranges::any_of(gateways.default_gateways,
+                            [&](const auto& entry) { return entry.second == std::set{router}; });
+    std::erase_if(alternatives_[router] = others, [&](const IpAddress& other) {
+      return is_only_default_router || !gateways.addresses.contains(other);
+    });
+  }
+}
 
 void EgressMonitor::check_routes() {
   next_hops_->apply_updates(Clock::now());
@@ -59,7 +81,11 @@ std::string EgressMonitor::find_problem() {
       std::ranges::count_if(list_egress_destinations({}), has_working_route) == 0) {
     return "no default route has a reachable next hop, and egress_check_addresses is empty";
   }
-  const auto failed = std::ranges::find_if_not(checked_addresses_, has_working_route);
+  // Each lookup also keeps that next hop resolved, so none is skipped.
+  const auto failed = std::ranges::find_if(checked_addresses_, [&](const IpAddress& address) {
+    const auto working_count = std::ranges::count_if(alternatives_[address], has_working_route);
+    return !has_working_route(address) && working_count == 0;
+  });
   if (failed == checked_addresses_.end()) return "";
   return fmt::format("{} of egress_check_addresses has no reachable next hop", failed->to_string());
 }

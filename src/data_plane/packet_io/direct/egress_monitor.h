@@ -2,6 +2,7 @@
 #pragma once
 
 #include "data_plane/packet_io/direct/next_hop_table.h"
+#include "data_plane/packet_io/routing/route_gateways.h"
 #include "shared/common/event_loop.h"
 
 namespace ipsecgw {
@@ -18,8 +19,9 @@ class EgressMonitor {
   using ChangeHandler = std::function<void(const std::string& problem)>;
 
   // Requires a working route to each of checked_addresses or, if there is none, a working default
-  // route of either family. It sends nothing to them. The loop calls handle_change with the first
-  // result and with each different one.
+  // route of either family. A router among them need not work while another of its multipath
+  // routes' routers does, unless it is the default route's only one. It sends nothing to them. The
+  // loop calls handle_change with the first result and with each different one.
   [[nodiscard]] static Expected<std::unique_ptr<EgressMonitor>> start(
       EventLoop& loop, std::vector<IpAddress> checked_addresses, ChangeHandler handle_change);
 
@@ -27,11 +29,14 @@ class EgressMonitor {
   EgressMonitor(EventLoop& loop, std::vector<IpAddress> checked_addresses,
                 ChangeHandler handle_change);
 
+  void update_alternatives();
   void check_routes();
   [[nodiscard]] std::string find_problem();
 
   const std::vector<IpAddress> checked_addresses_;
   const ChangeHandler handle_change_;
+  GatewayAlternatives known_alternatives_;  // Of checked_addresses_.
+  GatewayAlternatives alternatives_;        // Those of them that count at present.
   std::optional<std::string> problem_;
   Timer timer_;
   Timer warning_timer_;

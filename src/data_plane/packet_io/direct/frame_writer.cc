@@ -196,16 +196,20 @@ void FrameWriter::write_frames(const DatagramRun& run, const EthernetLink& link,
       [[likely]] {
     return handle_frame(write_unfragmented_frame(run, link, packet_id));
   }
-  for (ByteSpan remainder = run.payloads; !remainder.empty();) {
-    const std::size_t size = std::min(run.segment_size, remainder.size());
-    const DatagramRun datagram{run.header, allocate_payload(size), size};
-    copy_bytes(remainder.first(size), datagram.payloads);
-    remainder = remainder.subspan(size);
-    if (get_largest_packet_size(datagram) <= link.mtu) {
-      handle_frame(write_unfragmented_frame(datagram, link, packet_id));
-    } else {
-      write_fragments(datagram, link, ++packet_id, handle_frame);
-    }
+  for (std::size_t index = 0; index < run.datagram_count; ++index) {
+    write_datagram(run.header, run.get_payload(index), link, packet_id, handle_frame);
+  }
+}
+
+void FrameWriter::write_datagram(const EdgeHeader& header, ByteSpan payload,
+                                 const EthernetLink& link, std::uint32_t& packet_id,
+                                 FrameHandler handle_frame) {
+  const DatagramRun datagram{header, allocate_payload(payload.size()), payload.size()};
+  copy_bytes(payload, datagram.payloads);
+  if (get_largest_packet_size(datagram) <= link.mtu) {
+    handle_frame(write_unfragmented_frame(datagram, link, packet_id));
+  } else {
+    write_fragments(datagram, link, ++packet_id, handle_frame);
   }
 }
 

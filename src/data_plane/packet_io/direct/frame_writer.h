@@ -15,6 +15,11 @@ struct DatagramRun {
   static constexpr std::size_t headroom_size = sizeof(OffloadHeader) + 14 + 40 + 8;
   static_assert(headroom_size == EdgeOutput::headroom_size);
 
+  [[nodiscard]] ByteSpan get_payload(std::size_t index) const {
+    const ByteSpan remainder = payloads.subspan(index * segment_size);
+    return remainder.first(std::min(segment_size, remainder.size()));
+  }
+
   EdgeHeader header;
   MutableByteSpan payloads;      // Concatenated, after headroom_size writable bytes.
   std::size_t segment_size = 0;  // Of each payload. The last may be shorter.
@@ -38,6 +43,9 @@ class FrameWriter {
   // payloads have at most max_udp_payload_size bytes. Advances packet_id by the IDs that it uses.
   void write_frames(const DatagramRun& run, const EthernetLink& link, bool uses_gso,
                     std::uint32_t& packet_id, FrameHandler handle_frame);
+  // The same for a copy of one payload.
+  void write_datagram(const EdgeHeader& header, ByteSpan payload, const EthernetLink& link,
+                      std::uint32_t& packet_id, FrameHandler handle_frame);
 
  private:
   // Returns false unless the payload at position can join the last run.

@@ -73,6 +73,7 @@ NeighborResolver::Updates NeighborResolver::collect_updates() {
   }
   if (current_time >= expiry_check_time_) {
     expiry_check_time_ = current_time + expiry_check_interval;
+    interfaces_.clear();  // rtnetlink reports no change of an interface's XDP features.
     std::erase_if(watches_, [&](const auto& entry) {
       const bool has_expired = entry.second.expiry_time <= current_time;
       if (has_expired) updates.links[entry.first] = std::nullopt;
@@ -101,7 +102,8 @@ std::optional<EthernetLink> NeighborResolver::read_link(const NeighborKey& key) 
   if (!interface.is_running) return std::nullopt;
   const std::optional<MacAddress> mac_address = netlink_.find_neighbor(interface_index, address);
   if (!mac_address) return std::nullopt;
-  return EthernetLink{*mac_address, interface.mac_address, interface.mtu};
+  return EthernetLink{*mac_address, interface.mac_address, interface.mtu,
+                      interface.transmits_xdp_frames};
 }
 
 void NeighborResolver::publish_updates(const Updates& updates) {

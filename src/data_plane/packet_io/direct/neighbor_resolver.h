@@ -17,6 +17,7 @@ struct EthernetLink {
   MacAddress destination_mac;
   MacAddress source_mac;
   std::uint32_t mtu = 0;
+  bool transmits_xdp_frames = false;
 
   bool operator==(const EthernetLink&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -9,6 +11,8 @@
 
 #include <memory>
 
+#include "data_plane/packet_io/routing/netlink_dump.h"
+#include "data_plane/packet_io/routing/xdp_features.h"
 #include "data_plane/packet_io/socket_address.h"
 #include "shared/common/file_descriptor.h"
 
@@ -24,6 +28,44 @@ Expected<ifreq> query_interface(const std::string& name, unsigned command, void*
     return make_system_error(fmt::format("query interface '{}'", name));
   }
   return request;
+}
+
+std::optional<std::uint64_t> read_link_speed(const std::string& name) {
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  if (!query_interface(name, SIOCETHTOOL, &settings)) return std::nullopt;
+  const std::uint32_t megabits = ethtool_cmd_speed(&settings);
+  if (megabits == 0 || megabits == static_cast<std::uint32_t>(SPEED_UNKNOWN)) return std::nullopt;
+  return std::uint64_t{megabits} * 1'000'000;
+}
+
+// Returns zero if the attribute is absent.
+template <typename Value>
+Value read_attribute(ByteSpan attributes, std::uint16_t type) {
+  Value value{};
+  const ByteSpan payload = find_attribute(attributes, type);
+  if (payload.size() >= sizeof(value)) std::memcpy(&value, payload.data(), sizeof(value));
+  return value;
+}
+
+// Returns bytes per second, or zero unless the queueing discipline limits all of its traffic.
+std::uint64_t get_qdisc_rate(ByteSpan attributes) {
+  const ByteSpan kind_bytes = find_attribute(attributes, TCA_KIND);
+  const std::string kind(kind_bytes.begin(), std::ranges::find(kind_bytes, 0));
+  const ByteSpan options = find_attribute(attributes, TCA_OPTIONS);
+  if (kind != "tbf") return 0;
+  return std::max<std::uint64_t>(read_attribute<tc_tbf_qopt>(options, TCA_TBF_PARMS).rate.rate,
+                                 read_attribute<std::uint64_t>(options, TCA_TBF_RATE64));
+}
+
+std::optional<std::uint64_t> read_shaper_rate(const std::string& name) {
+  const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+  std::uint64_t bytes_per_second = 0;
+  dump_netlink_table(RTM_GETQDISC, sizeof(tcmsg), [&](const nlmsghdr& qdisc) {
+    const auto& header = *static_cast<const tcmsg*>(mnl_nlmsg_get_payload(&qdisc));
+    if (header.tcm_ifindex == index && header.tcm_parent == TC_H_ROOT)
+      bytes_per_second = get_qdisc_rate(get_attributes(qdisc, sizeof(tcmsg)));
+  });
+  return bytes_per_second == 0 ? std::nullopt : std::optional(bytes_per_second * 8);
 }
 
 }  // namespace
@@ -42,6 +84,7 @@ Expected<NetworkInterface> NetworkInterface::read(const std::string& name) {
   interface.mtu = mtu.ifr_mtu;
   ASSIGN_OR_RETURN(const ifreq flags, query_interface(name, SIOCGIFFLAGS));
   interface.is_running = (flags.ifr_flags & IFF_RUNNING) != 0;
+  interface.transmits_xdp_frames = can_transmit_xdp_frames(interface.index);
   return interface;
 }
 
@@ -60,11 +103,10 @@ Expected<std::string> find_interface_name(const IpAddress& address) {
 }
 
 std::optional<std::uint64_t> read_interface_speed(const std::string& name) {
-  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
-  if (!query_interface(name, SIOCETHTOOL, &settings)) return std::nullopt;
-  const std::uint32_t megabits = ethtool_cmd_speed(&settings);
-  if (megabits == 0 || megabits == static_cast<std::uint32_t>(SPEED_UNKNOWN)) return std::nullopt;
-  return std::uint64_t{megabits} * 1'000'000;
+  const std::optional<std::uint64_t> link_speed = read_link_speed(name);
+  const std::optional<std::uint64_t> shaper_rate = read_shaper_rate(name);
+  if (link_speed && shaper_rate) return std::min(link_speed, shaper_rate);
+  return link_speed ? link_speed : shaper_rate;
 }
 
 unsigned count_receive_queues(const std::string& name) {

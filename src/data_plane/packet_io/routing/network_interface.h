@@ -16,13 +16,15 @@ struct NetworkInterface {
   MacAddress mac_address;
   std::uint32_t mtu = 0;
   bool is_running = false;  // It is up and has a carrier.
+  bool transmits_xdp_frames = false;
 };
 
 // Returns the name of the interface that has address.
 [[nodiscard]] Expected<std::string> find_interface_name(const IpAddress& address);
 
-// Returns bits per second, or nullopt unless the kernel reports a speed. Loopback, most virtual
-// network cards and a card without a carrier have none.
+// Returns the lower of the link's speed and the rate of a root tbf qdisc, in bits per second, or
+// nullopt if there is neither. Loopback, most virtual network cards and a card without a carrier
+// report no speed.
 [[nodiscard]] std::optional<std::uint64_t> read_interface_speed(const std::string& name);
 
 // A driver that does not report its channels has one.

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "data_plane/packet_io/routing/netlink_attributes.h"
 #include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
@@ -33,23 +34,6 @@ class Request {
 
 std::uint8_t get_socket_family(const IpAddress& address) {
   return address.is_ipv4() ? AF_INET : AF_INET6;
-}
-
-ByteSpan get_attributes(const nlmsghdr& message, std::size_t header_size) {
-  return {static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_offset(&message, header_size)),
-          static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_tail(&message))};
-}
-
-// Returns the attribute's payload, which is empty if it is absent.
-ByteSpan find_attribute(ByteSpan attributes, std::uint16_t type) {
-  while (!attributes.empty()) {
-    const auto* attribute = reinterpret_cast<const nlattr*>(attributes.data());
-    if (mnl_attr_get_type(attribute) == type) {
-      return attributes.subspan(sizeof(nlattr), mnl_attr_get_payload_len(attribute));
-    }
-    attributes = attributes.subspan(MNL_ALIGN(mnl_attr_get_len(attribute)));
-  }
-  return {};
 }
 
 std::optional<std::uint32_t> find_integer(ByteSpan attributes, std::uint16_t type) {

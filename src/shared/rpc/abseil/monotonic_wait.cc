@@ -76,8 +76,14 @@ bool absl::CondVar::WaitWithTimeout(Mutex* mu, Duration timeout) {
   return !wait_for_signal(this, *mu, current_time + delay);
 }
 
+// gRPC has just converted deadline from the monotonic clock, and the system clock may have stepped
+// back since. So a long wait ends in a spurious wake-up, after which the caller converts it again.
 bool absl::CondVar::WaitWithDeadline(Mutex* mu, Time deadline) {
-  return WaitWithTimeout(mu, deadline - Now());
+  constexpr Duration max_timeout = Seconds(1);
+  const Duration timeout = deadline - Now();
+  if (timeout <= max_timeout || deadline == InfiniteFuture()) return WaitWithTimeout(mu, timeout);
+  WaitWithTimeout(mu, max_timeout);
+  return false;
 }
 
 void absl::CondVar::Signal() { signal_waiters(this, 1); }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "control_plane/store/usage_records.h"
+#include "shared/common/event_loop.h"
+
+namespace ipsecgw {
+
+// Selects the hour in which usage counts. It is that of the wall clock, unless a step of the clock
+// would reopen a closed hour. See journal/final-hour-after-clock-step.md.
+class UsageClock {
+ public:
+  // Both arguments must outlive this object.
+  UsageClock(const EventLoop& loop, const ClusterState& state);
+
+  [[nodiscard]] UnixHour select_hour();
+  // Adds a write if the store lacks an hour that select_hour() has left for a later one.
+  void add_ended_hour(Transaction& transaction);
+
+ private:
+  [[nodiscard]] bool is_closed(UnixHour hour) const;
+
+  const EventLoop& loop_;
+  const ClusterState& state_;
+  UnixHour clock_hour_ = 0;  // Of the latest call.
+  UnixHour selected_hour_ = 0;
+  TimePoint clock_hour_end_ = TimePoint::min();  // Unless the wall clock steps.
+  // When each left hour ends, which is in the future if a step of the clock has left it.
+  std::map<UnixHour, TimePoint> unstored_hour_ends_;
+};
+
+}  // namespace ipsecgw

@@ -1,0 +1,40 @@
+#include "control_plane/shard/user_directory.h"
+
+#include <gtest/gtest.h>
+
+namespace ipsecgw {
+namespace {
+
+// Stores a user of the tenant "acme", or deletes it if certificate_id is nullopt.
+void write_user(ClusterState& state, const std::string& name,
+                const std::optional<std::string>& certificate_id) {
+  proto::UserRecord user;
+  user.set_tenant("acme");
+  user.set_name(name);
+  user.set_certificate_id(certificate_id.value_or(""));
+  Transaction transaction;
+  state.users.add_put(transaction, {"acme", name}, user);
+  const StoreWrite& write = transaction.writes.front();
+  const Revision revision = state.get_revision() + 1;
+  ASSERT_TRUE(state.apply_update(
+      {revision, {{write.key, certificate_id ? write.value : std::nullopt, revision, revision}}}));
+}
+
+TEST(UserDirectoryTest, UnparsableCertificateIdMatchesNobody) {
+  ClusterState state;
+  write_user(state, "alice", "c3=KEN, CN=alice");
+  write_user(state, "bob", "=x");
+  const UserDirectory directory(state);
+  proto::RemoteEndpointRecord endpoint;
+  endpoint.set_tenant("acme");
+
+  EXPECT_EQ(directory.find_user_by_certificate(endpoint, {ike::IdentityType::fqdn, {'.'}}),
+            nullptr);
+  write_user(state, "bob", std::nullopt);
+  EXPECT_EQ(directory.find_user_by_certificate(
+                endpoint, ike::Identity::parse("countryCode3c=KEN, CN=alice").value()),
+            state.users.find_record({"acme", "alice"}));
+}
+
+}  // namespace
+}  // namespace ipsecgw

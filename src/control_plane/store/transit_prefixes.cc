@@ -1,0 +1,41 @@
+#include "control_plane/store/transit_prefixes.h"
+
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+const absl::btree_multiset<IpPrefix>& get_empty_set() {
+  static const absl::btree_multiset<IpPrefix> prefixes;
+  return prefixes;
+}
+
+}  // namespace
+
+void TransitPrefixes::add_tunnel(const proto::TunnelRecord& tunnel) {
+  if (tunnel.is_deleted() || tunnel.has_remote_session()) return;
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    prefixes_[tunnel.vni()].insert(to_ip_prefix(prefix));
+  }
+}
+
+void TransitPrefixes::remove_tunnel(const proto::TunnelRecord& tunnel) {
+  if (tunnel.is_deleted() || tunnel.has_remote_session()) return;
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    absl::btree_multiset<IpPrefix>& prefixes = prefixes_.at(tunnel.vni());
+    prefixes.erase(prefixes.find(to_ip_prefix(prefix)));
+    if (prefixes.empty()) prefixes_.erase(tunnel.vni());
+  }
+}
+
+const absl::btree_multiset<IpPrefix>& TransitPrefixes::get_office_prefixes(Vni vni) const {
+  const auto entry = prefixes_.find(vni);
+  return entry != prefixes_.end() ? entry->second : get_empty_set();
+}
+
+const absl::btree_multiset<IpPrefix>& TransitPrefixes::get_prefixes(
+    const proto::NetworkRecord& network) const {
+  return network.allows_transit() ? get_office_prefixes(network.vni()) : get_empty_set();
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,67 @@
+#include "control_plane/store_admin/restored_master_key.h"
+
+#include <algorithm>
+
+#include "control_plane/store/certificate_secrets.h"
+#include "control_plane/store/cluster_record.h"
+
+namespace ipsecgw {
+namespace {
+
+// Returns a cluster record for the store's key, or nullopt if master_key lacks that key. Without
+// the store's own record, its gateway authority shows the key.
+std::optional<proto::ClusterRecord> find_stored_keys(const ClusterState& stored,
+                                                     const MasterKey& master_key) {
+  const proto::ClusterRecord* stored_cluster = stored.cluster.find_record("");
+  if (stored_cluster != nullptr && !stored_cluster->master_key_check().empty()) {
+    if (!find_key_version(*stored_cluster, master_key)) return std::nullopt;
+    return *stored_cluster;
+  }
+  const proto::GatewayAuthorityRecord* authority = stored.gateway_authority.find_record("");
+  for (std::size_t index = master_key.get_version_count(); index-- > 0;) {
+    const MasterKey version(copy_to_secret(master_key.get_version(index)));
+    if (authority != nullptr && !decrypt_gateway_authority(version, *authority)) continue;
+    SecureRandom random;
+    proto::ClusterRecord cluster;
+    set_master_key(cluster, version, random);
+    return cluster;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecord& backup_cluster,
+                                                       const ClusterState& stored,
+                                                       const SecretBytes& versions) {
+  const MasterKey master_key(versions);
+  RETURN_IF_ERROR(find_key_version(backup_cluster, master_key));
+  const std::optional<proto::ClusterRecord> stored_keys = find_stored_keys(stored, master_key);
+  // A store without tenants has no secret to keep, and its key may have been discarded.
+  if (!stored_keys && !stored.tenants.get_entries().empty()) {
+    return make_field_error(ErrorCode::failed_precondition, "master_key_file",
+                            "lacks the store's current key, which a restore keeps; add that key");
+  }
+  const proto::ClusterRecord& keys = stored_keys ? *stored_keys : backup_cluster;
+  ASSIGN_OR_RETURN(const std::size_t index, find_key_version(keys, master_key));
+  const ByteSpan current_key = master_key.get_version(index);
+  RestoredMasterKey result{.cluster = {}, .key = MasterKey(copy_to_secret(current_key))};
+  ASSIGN_OR_RETURN(const auto backup_keys, decrypt_retired_keys(backup_cluster, master_key));
+  for (const SecretBytes& key : backup_keys) {
+    result.key.add_retired_key(key);
+    if (!stored_keys || !std::ranges::equal(key, current_key)) continue;
+    return make_field_error(ErrorCode::failed_precondition, "master_key_file",
+                            "the store's key was retired before the backup; make the backup's key "
+                            "the last line, and run `store rotate-key` first");
+  }
+  ASSIGN_OR_RETURN(const auto retired_keys, decrypt_retired_keys(keys, master_key));
+  for (const SecretBytes& key : retired_keys) result.key.add_retired_key(key);
+  for (std::size_t other = 0; other < master_key.get_version_count(); ++other) {
+    result.key.add_retired_key(master_key.get_version(other));
+  }
+  result.cluster.set_master_key_check(keys.master_key_check());
+  *result.cluster.mutable_encrypted_retired_keys() = keys.encrypted_retired_keys();
+  return result;
+}
+
+}  // namespace ipsecgw

@@ -1,0 +1,160 @@
+// A tunnel uses its tenant's peak rate on real nodes, which get no new shares.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "data_plane/node/testing/node_cluster.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+class PeakShareTest : public testing::Test, public NodeCluster {
+ public:
+  static constexpr double packet_rate = 500;
+
+  void start_tunnel(double committed_packet_rate) {
+    command.mutable_spec()->mutable_network()->set_tenant("acme");
+    *command.mutable_spec()->mutable_committed_rate() =
+        to_proto(TrafficRate{committed_packet_rate * bits_per_packet, committed_packet_rate});
+    place_tunnel(get_worker(0));
+    for (std::size_t index = 0; index < node_count; ++index) {
+      send_share(index, index == 0 ? 1.2 * packet_rate : 10);
+    }
+  }
+
+  [[nodiscard]] proto::ControlMessage make_empty_shares(std::size_t node_index) const {
+    proto::ControlMessage message;
+    proto::NodeShares& shares = *message.mutable_node_shares();
+    *shares.mutable_owner() = to_proto(get_worker(node_index).owner);
+    shares.add_workers();
+    shares.add_workers();
+    return message;
+  }
+
+  void send_share(std::size_t node_index, double peak_packet_rate, bool includes_tunnel = false) {
+    proto::ControlMessage message = make_empty_shares(node_index);
+    proto::TenantShare& share = *message.mutable_node_shares()->mutable_workers(0)->add_tenants();
+    share.set_tenant("acme");
+    const TrafficRate peak{peak_packet_rate * bits_per_packet};
+    *share.mutable_peak() = to_proto(TwoWayRate{peak, peak});
+    if (has_shared_commitment) share.mutable_committed();
+    if (shared_packet_rate) {
+      const TrafficRate total{*shared_packet_rate * bits_per_packet, *shared_packet_rate};
+      *share.mutable_totals()->mutable_committed() = to_proto(TwoWayRate{total, total});
+    }
+    if (includes_tunnel) share.add_arriving_tunnel_indexes(test_tunnel_index);
+    send_message(get_worker(node_index).owner, message);
+  }
+
+  // Returns the fraction of the packets that leave.
+  double run_traffic(Duration duration, double rate = packet_rate) {
+    edge = {};
+    const auto packet_count = static_cast<int>(rate * to_seconds(duration));
+    for (int count = 0; count < packet_count; ++count) {
+      send_outbound(count);
+      loop.run_for(duration / packet_count);
+    }
+    loop.run_for(settle_time);
+    return static_cast<double>(edge.peer_datagrams.size()) / packet_count;
+  }
+
+  // Returns the fraction that leaves long after the last share, which allows a fifth.
+  double run_traffic_without_scheduler() {
+    start_tunnel(/*committed_packet_rate=*/1);
+    send_share(0, packet_rate / 5);
+    loop.run_for(4s);
+    run_traffic(100ms);
+    return run_traffic(400ms);
+  }
+
+  bool has_shared_commitment = false;
+  std::optional<double> shared_packet_rate;  // Without it, shares have no totals.
+  const double bits_per_packet = 8.0 * static_cast<double>(make_outbound_packet(0).size());
+};
+
+TEST_F(PeakShareTest, TunnelTakesItsPartThroughMovesInQuickSuccession) {
+  start_tunnel(/*committed_packet_rate=*/10);
+  ASSERT_EQ(run_traffic(600ms), 1);
+  move_tunnel(get_worker(1));
+  EXPECT_EQ(run_traffic(100ms), 1);
+  send_share(1, 10);  // It was computed before the move.
+  EXPECT_EQ(run_traffic(200ms), 1);
+  move_tunnel(get_worker(2));
+  EXPECT_EQ(run_traffic(400ms), 1);
+}
+
+TEST_F(PeakShareTest, PartCountsOnlyUntilAShareIncludesTheTunnel) {
+  start_tunnel(/*committed_packet_rate=*/10);
+  run_traffic(600ms);
+  move_tunnel(get_worker(1));
+  run_traffic(100ms, 4 * packet_rate);
+  send_share(1, packet_rate, /*includes_tunnel=*/true);
+  run_traffic(100ms, 4 * packet_rate);
+  EXPECT_NEAR(run_traffic(200ms, 4 * packet_rate), 0.25, 0.03);
+}
+
+TEST_F(PeakShareTest, MoveDoesNotRefillTheTunnelsOwnBuckets) {
+  start_tunnel(/*committed_packet_rate=*/packet_rate / 2);
+  run_traffic(1s);
+  move_tunnel(get_worker(1));
+  send_share(1, 1, /*includes_tunnel=*/true);
+  EXPECT_NEAR(run_traffic(200ms), 0.5, 0.1);
+}
+
+TEST_F(PeakShareTest, NodeIgnoresTheSharesOfADeposedScheduler) {
+  start_tunnel(/*committed_packet_rate=*/10);
+  loop.run_for(settle_time);
+  const auto successor = control_network.create_transport(
+      loop, {IncarnationId::generate(random), Role::controller, "successor"});
+  loop.run_for(settle_time);
+  proto::ControlMessage message;
+  *message.mutable_node_directive() = make_directive(0);
+  successor->send_message(nodes[0].get_incarnation(), message);
+  loop.run_for(settle_time);
+
+  send_share(0, 10);
+
+  EXPECT_EQ(run_traffic(600ms), 1);
+}
+
+TEST_F(PeakShareTest, ReportOmitsTrafficFromTheTimeWithoutAShare) {
+  start_tunnel(/*committed_packet_rate=*/packet_rate);
+  run_traffic(600ms);
+  send_message(get_worker(0).owner, make_empty_shares(0));
+  run_traffic(2s);
+  send_share(0, 2 * packet_rate);
+  double reported_rate = 0;
+  for (int count = 0; count < 8; ++count) {
+    run_traffic(100ms);
+    for (const auto& tenant : node_demands.at(get_worker(0).owner).workers(0).tenants()) {
+      reported_rate = tenant.committed().outbound_packets_per_second();
+      EXPECT_LE(reported_rate, 1.05 * packet_rate);
+    }
+  }
+  EXPECT_GE(reported_rate, 0.9 * packet_rate);
+}
+
+TEST_F(PeakShareTest, PeakRateRemainsWithoutAScheduler) {
+  EXPECT_NEAR(run_traffic_without_scheduler(), 0.2, 0.03);
+}
+
+TEST_F(PeakShareTest, PeakRateBesideASharedCommitmentRemainsWithoutAScheduler) {
+  has_shared_commitment = true;
+  shared_packet_rate = packet_rate / 10;
+  EXPECT_NEAR(run_traffic_without_scheduler(), 0.2, 0.03);
+}
+
+TEST_F(PeakShareTest, WorkerPassesTheWholeSharedCommitmentWithoutAScheduler) {
+  has_shared_commitment = true;
+  shared_packet_rate = packet_rate / 2;
+  run_traffic_without_scheduler();
+  EXPECT_NEAR(run_traffic(1s), 0.5, 0.03);
+}
+
+TEST_F(PeakShareTest, PartWithoutTotalsDropsNoSharedCommitmentWithoutAScheduler) {
+  has_shared_commitment = true;
+  EXPECT_EQ(run_traffic_without_scheduler(), 1);
+}
+
+}  // namespace
+}  // namespace ipsecgw

@@ -1,0 +1,40 @@
+"""`cluster show` and the metrics count only the members that can do their work."""
+
+import signal
+
+import pytest
+
+from harness.cluster import Cluster, scrape_metrics
+from harness.process import wait_until
+from harness.store import kill_processes
+
+
+@pytest.mark.parametrize("role", ["frontend", "controller"])
+def test_process_that_has_exited_is_not_listed(new_cluster: Cluster, role: str) -> None:
+    """With this failure_timeout, silence alone would show the exit only after 15 s."""
+    new_cluster.run_json("cluster up", failure_timeout="5s")
+    name = f"{role}-2"
+
+    def is_missing() -> bool:
+        status = new_cluster.run_json("cluster show")
+        return not status["is_ready"] and all(item["name"] != name for item in status[f"{role}s"])
+
+    new_cluster.signal_process(name, signal.SIGKILL)
+
+    wait_until(is_missing, f"{name} is missing", 10)
+
+
+def test_controller_without_the_store_exports_no_lease(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up")
+    controllers = [process for process in new_cluster.list_processes().values()
+                   if process["role"] == "controller"]
+
+    def sum_leases() -> list[float]:
+        metrics = [scrape_metrics(process) for process in controllers]
+        return [sum(values[f"ipsecgw_controller_{name}"] for values in metrics)
+                for name in ("shards", "is_scheduler")]
+
+    kill_processes(new_cluster, "store-1", "store-2")
+    wait_until(lambda: sum_leases() == [0, 0], "no controller exports a lease")
+    new_cluster.run_json("cluster up")
+    wait_until(lambda: sum_leases() == [256, 1], "the controllers export every lease")

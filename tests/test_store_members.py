@@ -1,0 +1,123 @@
+"""Store members that are killed while they join, and while one is removed."""
+
+import contextlib
+import itertools
+import json
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.loopback_site import LoopbackSite
+from harness.process import run_command
+from harness.served_store import CrashPoint, ServedStore
+from harness.store import list_tenant_names, make_etcdctl_command
+from harness.wire_record import WireRecord
+
+
+# A join forks once, when it has added its learner. Each later step ends with a rename.
+@pytest.mark.parametrize("system_call", ["clone", "renameat"])
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_join_is_killed_at_every_step(new_cluster: Cluster, resources: contextlib.ExitStack,
+                                      member_count: int, system_call: str) -> None:
+    store = ServedStore(new_cluster, resources, member_count)
+    record = WireRecord(new_cluster, resources.enter_context(LoopbackSite(new_cluster)))
+    record.require_traffic()
+    acknowledged_names = set()
+    for call_number in itertools.count(1):
+        store.kill_processes("store-1")
+        if not store.run_until_crash("store-1", CrashPoint(system_call, call_number)):
+            break
+        store.wait_until_writable()
+        acknowledged_names.add(new_cluster.run_json(f"tenant create t{call_number}")["name"])
+        store.restart_processes("store-2")
+        if member_count == 5:
+            store.wait_for_voters("store-2")  # The dead learner must not block it.
+        store.start_processes("store-1")
+        store.wait_for_voters()
+
+    store.wait_until_writable()
+    assert acknowledged_names and acknowledged_names <= list_tenant_names(new_cluster)
+    record.check_promises_after_move()
+    record.require_traffic()
+
+
+def test_member_keeps_its_vote_until_its_copy_is_verified(new_cluster: Cluster,
+                                                          resources: contextlib.ExitStack) -> None:
+    store = ServedStore(new_cluster, resources)
+    new_cluster.run_json("tenant create acknowledged")
+    store.kill_processes("store-1")
+    assert store.run_until_crash("store-1", CrashPoint("clone", 1))
+    store.kill_processes("store-2", "store-3")
+    shutil.rmtree(store.get_data_directory("store-2"))
+
+    store.start_processes(*store.names)
+
+    store.wait_for_voters()
+    store.wait_until_writable()
+    assert "acknowledged" in list_tenant_names(new_cluster)
+
+
+@pytest.mark.parametrize("crashes_again", [False, True])
+def test_member_that_crashed_just_after_its_promotion_votes(
+        new_cluster: Cluster, resources: contextlib.ExitStack, crashes_again: bool) -> None:
+    """etcd then still has the URL of its learner, which is its client endpoint."""
+    store = ServedStore(new_cluster, resources)
+    etcdctl = make_etcdctl_command(new_cluster)
+    members = json.loads(run_command([*etcdctl, "member", "list", "-w", "json"]).stdout)["members"]
+    [member] = [member for member in members if member["name"] == "store-3"]
+    store.kill_processes("store-3")
+    store.wait_for_voters("store-1", "store-2")
+    run_command([*etcdctl, "member", "update", f"{member['ID']:x}",
+                 "--peer-urls", member["clientURLs"][0]])
+    if crashes_again:
+        store.kill_processes("store-1", "store-2")
+        shutil.rmtree(store.get_data_directory("store-2"))
+        store.start_processes("store-1", "store-2")
+
+    store.start_processes("store-3")
+
+    store.wait_for_voters()
+    store.wait_until_writable()
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("member_count", [4, 6])
+def test_crash_during_removal_keeps_quorum(new_cluster: Cluster, resources: contextlib.ExitStack,
+                                           member_count: int, is_removed: bool) -> None:
+    store = ServedStore(new_cluster, resources, member_count)
+    record = WireRecord(new_cluster, resources.enter_context(LoopbackSite(new_cluster)))
+    record.require_traffic()
+    store.distribute_members([name for name in store.names if name != "store-3"])
+    assert "stop it first" in new_cluster.run_expecting_error("store remove-member store-3")
+    store.kill_processes("store-3")
+    store.wait_for_problem("store-3", "counts toward the quorum")
+    if is_removed:
+        store.wait_for_voters()
+        new_cluster.run_json("store remove-member store-3")
+
+    for crashed_names in (store.names[:len(store.names) // 2], store.names):
+        store.restart_processes(*crashed_names)
+        store.wait_for_voters()
+
+    if not is_removed:
+        new_cluster.run_json("store remove-member store-3")
+    assert sorted(store.get_reports()) == store.names
+    record.check_promises_after_move()
+    record.require_traffic()
+
+
+def test_removed_member_rejoins_only_with_empty_disk(new_cluster: Cluster,
+                                                     resources: contextlib.ExitStack) -> None:
+    store = ServedStore(new_cluster, resources, member_count=4)
+    store.kill_processes("store-3")
+    store.wait_for_voters("store-1", "store-2", "store-4")
+    new_cluster.run_json("store remove-member store-3")
+
+    store.start_processes("store-3")
+    store.wait_for_problem("store-3", "it was removed from the store")
+
+    store.kill_processes("store-3")
+    shutil.rmtree(store.get_data_directory("store-3"))
+    store.start_processes("store-3")
+    store.wait_for_voters()

@@ -1,0 +1,122 @@
+"""P1 and P2 on the wire after etcd is started directly on old copies of every member's disk."""
+
+import collections
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import struct
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster
+from harness.loopback_site import LoopbackSite
+from harness.process import run_command, run_in_background, wait_until
+from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
+from harness.store import STORE_MEMBERS, kill_processes, make_etcdctl_command, wait_for_voters
+from harness.traffic_history import NON_ESP_MARKER
+
+PACKET_COUNT = 20
+CHECKPOINT_DELAY_SECONDS = 5  # Witnesses keep the counters of a deleted SA this long.
+
+
+def read_command_line(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/cmdline").read_text().rstrip("\0").split("\0")
+
+
+def copy_store_disks(cluster: Cluster, directory: Path) -> list[list[str]]:
+    """Return the commands that run etcd on the copies."""
+    wait_for_voters(cluster)
+    processes = cluster.list_processes()
+    commands = []
+    for name in STORE_MEMBERS:
+        pid = processes[name]["pid"]
+        command = read_command_line(pid)
+        [option] = [option for option in command if option.startswith("--data-dir=")]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            shutil.copytree(option.removeprefix("--data-dir="), directory / name)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        commands.append([*command, f"--data-dir={directory / name}"])
+    return commands
+
+
+def advance_revision(etcdctl_command: Sequence[object]) -> int:
+    """Return the store's new revision, or zero if it does not answer."""
+    result = run_command([*etcdctl_command, "put", "filler", "x", "--write-out=json"], check=False)
+    return int(json.loads(result.stdout)["header"]["revision"]) if result.returncode == 0 else 0
+
+
+def receive_esp_packets(site: LoopbackSite) -> list[bytes]:
+    """Return what arrives at the device until it is silent for half a second."""
+    datagrams = []
+    while select.select([site.peer.socket], [], [], 0.5)[0]:
+        datagrams.append(site.peer.socket.recv(65535))
+    return [data for data in datagrams if len(data) > 16 and not data.startswith(NON_ESP_MARKER)]
+
+
+def send_outbound_packets(site: LoopbackSite) -> list[bytes]:
+    for _ in range(PACKET_COUNT):
+        site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, os.urandom(8)))
+    return receive_esp_packets(site)
+
+
+@pytest.mark.parametrize("event", ["move", "failover"])
+def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Path, event: str,
+                                             resources: contextlib.ExitStack) -> None:
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=4, controllers=1, frontends=1, failure_timeout="2s")
+    site = resources.enter_context(LoopbackSite(cluster))
+
+    def show_tunnel() -> dict[str, object]:
+        return cluster.run_json(f"tunnel show {site.tunnel_name}")
+
+    site.check_round_trip()
+    first_node = str(show_tunnel()["node"])
+    etcd_commands = copy_store_disks(cluster, tmp_path / "old")
+
+    inner_packets = [build_udp_packet(OFFICE_HOST, CLOUD_HOST, os.urandom(8))
+                     for _ in range(PACKET_COUNT)]
+    inbound_packets = [site.peer.encrypt_packet(packet) for packet in inner_packets]
+    for inner_packet, packet in zip(inner_packets, inbound_packets):
+        site.peer.socket.send(packet)
+        assert site.vtep.receive_packet() == inner_packet
+    outbound_packets = wait_until(lambda: send_outbound_packets(site), "outbound packets arrive")
+    site.peer.ike.delete_ike_sa()
+    time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
+
+    etcdctl_command = make_etcdctl_command(cluster)
+    kill_processes(cluster, "controller-1")
+    last_revision = wait_until(lambda: advance_revision(etcdctl_command), "the store answers")
+    kill_processes(cluster, *STORE_MEMBERS)
+    for name, command in zip(STORE_MEMBERS, etcd_commands):
+        resources.enter_context(run_in_background(command, tmp_path / f"{name}.log"))
+    # Otherwise the controller would discard the SA, and the nodes' own rules would go untested.
+    wait_until(lambda: advance_revision(etcdctl_command) >= last_revision, "the gap is closed", 120)
+    resources.enter_context(run_in_background(
+        [IPSECGW, "serve", "controller", "--config",
+         cluster.state_directory / "config" / "controller-1.yaml"], tmp_path / "controller.log"))
+    wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
+    assert show_tunnel()["state"] == "up", "the store has the deleted SA again"
+    if event == "move":
+        wait_until(lambda: cluster.try_command(f"tunnel move {site.tunnel_name}"), "it has moved")
+    else:
+        kill_processes(cluster, first_node)
+        wait_until(lambda: show_tunnel().get("node") not in (None, first_node), "it fails over")
+
+    for packet in inbound_packets:
+        site.peer.socket.send(packet)
+    outbound_packets += send_outbound_packets(site)
+    use_counts = collections.Counter(struct.unpack_from("!II", data) for data in outbound_packets)
+    assert [number for number, count in use_counts.items() if count > 1] == []
+    # The first packet that the network receives must be that of the new SA, and no replay.
+    site.peer = ScapyPeer(resources.enter_context(open_loopback_socket()), site.tunnel, site.config)
+    request = build_udp_packet(OFFICE_HOST, CLOUD_HOST, os.urandom(8))
+    site.peer.send_packet(request)
+    assert site.vtep.receive_packet() == request

@@ -1,0 +1,76 @@
+#include <gtest/gtest.h>
+
+#include "simulator/eviction_monitor.h"
+#include "simulator/faults.h"
+#include "simulator/simulation.h"
+
+namespace ipsecgw::simulator {
+namespace {
+
+// Front ends hash the initiator's SPI, so some of the tunnels would use each controller.
+TEST(ControllerIsolationTest, RekeysAvoidControllerThatReachesNoLeaseHolder) {
+  constexpr std::size_t tunnel_count = 12;
+  Simulation simulation({});
+  Cluster& cluster = simulation.cluster;
+  for (std::size_t index = 0; index < tunnel_count; ++index) simulation.fleet.create_tunnel({});
+  simulation.wait_for_convergence();
+  Processes others = list_processes(cluster.controllers);
+  const Processes isolated{others.back()};
+  others.pop_back();
+
+  const Task end_fault =
+      add_two_way_fault(cluster.network, {.sources = collect_addresses(isolated),
+                                          .destinations = collect_addresses(others),
+                                          .loss_ratio = 1});
+  simulation.run_for(3s);
+  for (const TunnelId id : simulation.fleet.get_open_tunnels()) {
+    simulation.fleet.apply_command(id, &peer::SimulatedTunnel::rekey_child_sa);
+  }
+  simulation.run_for(1s);
+
+  EXPECT_EQ(simulation.fleet.get_findings().rekey_count, tunnel_count);
+  end_fault();
+  EXPECT_EQ(simulation.finish_run().violation, "");
+}
+
+// As after the addition of a controller, until the nodes and front ends restart.
+TEST(ControllerIsolationTest, ControllerToWhichNoMemberConnectsHearsThemAndEvictsADeadOne) {
+  Simulation simulation({.controller_count = 2, .node_count = 6});
+  Cluster& cluster = simulation.cluster;
+  ControllerProcess& original = cluster.controllers.front();
+  ControllerProcess& added = cluster.controllers.back();
+  added.crash_process();
+  Processes members = list_processes(cluster.nodes);
+  for (Process& frontend : cluster.frontends) members.push_back(&frontend);
+  const Task end_fault =
+      add_two_way_fault(cluster.network, {.sources = {added.get_address()},
+                                          .destinations = collect_addresses(members),
+                                          .loss_ratio = 1});
+  simulation.run_for(3s);
+
+  added.start_process();
+  simulation.run_for(8s);
+  const ClusterState& state = cluster.store.get_state();
+  ASSERT_EQ(state.nodes.get_entries().size(), 6U);
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    EXPECT_TRUE(added.get_program()->get_controller()->get_admin_client().get_liveness().is_live(
+        get_incarnation(entry.record)));
+  }
+
+  Process& node = cluster.nodes.front();
+  const EvictionMonitor evictions(cluster, {{&node}});
+  original.crash_process();
+  simulation.run_for(3s);
+  original.start_process();
+  simulation.run_for(10s);
+  ASSERT_EQ(cluster.find_lease_holder(scheduler_lease_index), &added);
+  node.crash_process();
+  simulation.run_for(1s);
+
+  EXPECT_TRUE(evictions.is_evicted(node));
+  EXPECT_EQ(cluster.trace.get_result().violation, "");
+  end_fault();
+}
+
+}  // namespace
+}  // namespace ipsecgw::simulator
