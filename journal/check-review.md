@@ -70,7 +70,7 @@ failures beside 0.2.0.
 |---|---|
 | A backup could give a deleted tunnel's handshake, and so its keys, to another tunnel with the same credential | Fixed, with a test. See `handshake-backups.md` |
 | A front end that was evicted for lossy links stayed the nodes' egress | Fixed. No simulator fault checks the eviction of a lossy front end |
-| Nodes of 0.2.0 do not check sources under nested prefixes, and the API accepts those during an upgrade | Open. The packets stay within one tenant's network |
+| Nodes of 0.2.0 do not check sources under nested prefixes, and the API accepts those during an upgrade | Fixed later. See `nested-prefixes-during-upgrade.md` |
 
 The later change to the flood filter, which added four tests, was read only before it was committed.
 

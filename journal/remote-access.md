@@ -18,9 +18,8 @@ The lease is the tunnel's `remote_prefixes`, so no second record can disagree wi
 makes it unique. It is held until the shard removes the record, not merely until the record is marked deleted, because
 the old node forwards until it has wiped the keys.
 
-A reauthentication therefore waits for the old session's removal, and for one 100 ms retry of the request: a gap of
-129 ms (126-137, 5 runs). Adding the new IKE SA to the old tunnel would close the gap, but would race with the reaper,
-and would let two laptops of one user share an address. Rekeys, which the profiles use instead, lose nothing.
+A reauthentication that deletes its IKE SA first therefore waits for the old session's removal. At first every reauthentication did, with a gap of
+129 ms (126-137, 5 runs). One with make-before-break now [joins the old tunnel](laptop-reauthentication-lost-packets.md).
 
 ## Where EAP runs
 

@@ -47,14 +47,13 @@ they wait, and `store repair --lost B` is the operator's statement that it is th
 
 | The other members | The member |
 |---|---|
-| Have a quorum | Is removed and added again as a learner, with an empty disk. It gets its vote back once it has caught up. |
-| Have no quorum, and all answer | Compares the ends of the Raft logs. A bare majority with the newest logs starts, and the rest join it as learners. |
+| Have a quorum | Copies the data as a learner with a new ID, which replaces it once [the copy is verified](corrupt-member-spread.md). |
+| Have no quorum, and all answer | Compares the ends of the Raft logs [of one cluster](lost-members-replaced-repaired-store.md). A bare majority of [the voters](member-removal-ended-quorum.md) with the newest logs starts, and the rest join it as learners. |
 | All answer, and every disk is empty | Creates a new store with them. |
 | Have no quorum, and one does not answer | Waits, because only that one may have the latest writes. |
 
-So restart members one at a time, and wait until `store status` shows each as a follower. Until then, its disk
-counts as empty, and no other member can join. If it must form a majority with a disk that is older than that disk's own
-last join, etcd exits with "the member has been permanently removed", and both count as gone.
+So restart members one at a time, and wait until `store status` shows each as a follower. A disk that is older than its own last join
+has a removed member ID, and counts as gone. The costs above and the times below are those of the first design, in which a join deleted the member's data first.
 
 ## Recovery times
 

@@ -9,7 +9,7 @@ tunnels to work without controllers, and a NAT may change a device's address at 
 ## Why no rule gives both
 
 A device that has moved and a key holder that forges its source can send the same bytes. Only a challenge that goes to the new
-address alone tells them apart, and the only one that every device must answer is an IKE request. The options were analyzed, not built.
+address alone tells them apart, and the only one that every device must answer is an IKE request.
 
 | Option | Verdict |
 |---|---|
@@ -34,3 +34,11 @@ address alone tells them apart, and the only one that every device must answer i
 
 `tests/test_address_change.py` checks the last two for an outage of the controllers and one of the store. What remains is that
 a key holder who can forge sources can flood a third party for as long as the controllers or the store are down or stalled.
+
+## Attempts
+
+`test_unverified_address_is_limited_without_controllers` shows the leak, and is expected to fail. Two builds never suspended the limit, with factors of 3 and 100. Each passed that test, and failed both cases of
+`test_unverified_address_is_limited_only_while_it_can_be_verified`: a device that moved and then only received did not get its traffic.
+
+No rule for the node passes both for the right reason. In each test the node has one authentic packet from a new address, silence from both addresses, and no controller.
+One requires 20 packets in a row at that address, and the other fewer than 20 in all. They differ only in whether that packet came before the outage, which a forger can choose too.

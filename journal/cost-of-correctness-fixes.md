@@ -1,0 +1,39 @@
+# What the fixes after 0.3.0 cost
+
+Release 0.3.0 (959b475) and commit 6f65392 ran alternately, three times each, on a 32-vCPU EPYC VM that ran nothing else. Each used its own harness:
+
+```sh
+O=search=none,seconds=6,packet_rate
+sudo scripts/bench.sh mixed,$O=500000 bulk,$O=1000000 relay,$O=250000
+```
+
+The load is fixed, so this compares CPU time and not the highest rate. No run lost a packet, and the host stole at most 0.43 cores.
+
+| Case | CPU µs per packet, 0.3.0 | With the fixes | Medians | p99 delay in ms, 0.3.0 | With the fixes |
+|---|---|---|---|---|---|
+| Direct, mixed | 8.35, 8.23, 9.01 | 8.36, 8.69, 8.69 | +4% | 1.75, 1.73, 2.11 | 1.70, 1.64, 1.77 |
+| Direct, bulk | 3.23, 3.32, 3.48 | 3.38, 3.49, 3.43 | +3% | 1.82, 1.82, 1.82 | 1.85, 1.89, 1.78 |
+| Relay, mixed | 27.96, 28.54, 28.89 | 28.27, 28.46, 28.32 | -1% | 1.44, 1.51, 1.62 | 1.46, 1.52, 1.51 |
+
+Each new median lies within the old range, so these runs show no cost, and cannot exclude one of about 5% on the direct path.
+
+They do not measure:
+
+- The check of VXLAN's UDP checksum. The generator's single datagrams have none, and its runs leave it to an offload.
+- Transit, floods, tenants' peak rates, and the loss of `vxlan_gro`, which these cases never set.
+- Later commits, which changed the rate meter and the detection of lossy links.
+
+## At full scale
+
+One run of `full_scale` on the direct path for each version, on the same VM. The new scenario has a second round of moves before these events.
+
+| Figure | 0.3.0 | With the fixes |
+|---|---|---|
+| Setups per second | 733 | 685 |
+| Reconnect of 48,479 devices | 120 s | 131 s |
+| From then until 50 nodes are drained | 10 s | **40 s** |
+| Outages: three nodes, and the scheduler, in ms | 287, 226, 669, 2,573 | 214, 225, 880, 2,446 |
+| Worst throughput of a move | 95.4% | 93.8% |
+
+The longer drain fits the [wait for stored counts](drain-lost-last-usage.md), which was designed to take up to 33 s at this size. It was not isolated.
+Both versions set up tunnels more slowly here than the 1,000 to 1,200 a second of [earlier runs](full-scale-delays.md#the-direct-path-with-standbys) on another VM.

@@ -1,0 +1,20 @@
+# A stranger could lock a user out of a group of networks
+
+**Found by** a model's reading of this journal against the promises.
+
+**Symptom.** After 20 wrong passwords, a user signs in from a new address only with the two exempt attempts of its group of networks. A stranger in another network of
+the same one of 256 groups used those up. The user's last four addresses and its certificate still worked.
+
+**Cause.** Every failure was charged to the group, also one that the user's limit had allowed. The charge had no bound either: 20 failures took the group's attempts for 76 hours instead of 4.
+
+**Fix.** A group is charged only for attempts beyond the user's limit. Each network has a count of its own, and only its first two failures can be exempt. A network that fills the user's limit
+has spent those, and then regains them no faster than its group does. The bound on guesses is unchanged.
+
+**Cost.** One more bucket for each network with a failure, in the same record format. These are the first to be dropped from a full record, which gives a guesser nothing.
+
+**Open.** A stranger with two networks can fill the user's limit from one, and use the group's attempts from the other. No fix keeps the bound: the gateway cannot tell the user from the stranger before it has checked a password,
+so each network that keeps attempts of its own gives a guesser those attempts too. With a group for each IPv4 /16, a botnet would get 131,072 guesses of one password instead of 512.
+A secret assignment of groups would only stop a stranger from choosing its group.
+
+**Tests.** `PasswordThrottleTest.OneNetworkCannotLockUserOutOfAnotherOfItsGroup`, `NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures`,
+and `KnownIssueTwoNetworksLockUserOutOfAnotherOfTheirGroup` for the open case.

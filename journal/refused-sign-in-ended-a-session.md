@@ -1,0 +1,31 @@
+# A refused sign-in ended the user's oldest session
+
+**Found by** an independent model tester of devices and clients, in release 0.3.0.
+
+## How it showed
+
+A user at `max_sessions` signed in to a second network whose pool was full. The sign-in was refused, and the working session was deleted.
+
+## Cause
+
+The oldest session was ended before the address and the capacity were checked.
+
+## Fix
+
+The new session is created first. Only if something is short, or the laptop asks for its own session's address, does a session of the same endpoint end beforehand.
+
+A first version assumed that this session frees exactly what the new one needs. That is wrong if the endpoint's rate was raised or its pools were replaced meanwhile, or if the pool is beyond its capacity after a failure,
+as an independent model tester of the fix showed. So the address, the quotas and admission are now checked as if the old session were absent, and it ends only if all pass.
+
+| Alternative | Why not |
+|---|---|
+| Never end a session first | A user whose crashed laptop holds the last of a quota could not sign in for seven minutes |
+| Keep the reservation until the address is released | Repairs, drains and a new scheduler know only reservations that have a stored tunnel |
+
+**Open:** a new session that needs the old one's address waits until every node has wiped the old keys. Another request can take that address, or the last of the quota or capacity, in that time,
+or between the deletion and the handshake of a laptop that reauthenticates with break-before-make.
+
+## Tests
+
+In `RemoteAccessTest`: `SignInWithoutAPoolOfItsFamilyEndsNoSession`, `SignInThatARaisedRateRefusesEndsNoSession`, `SignInThatALostNodeRefusesEndsNoSession`,
+`SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool`, and `KnownIssueSignInLosesItsQuotaWhileItWaitsForItsAddress` for the open case.

@@ -1,0 +1,15 @@
+# Admission exceeds a link whose speed is unknown
+
+**Found by** a model's review of the manual's known limits.
+
+**Cause.** Capacity was bounded only by the speed that the kernel reports for the interface that has the address. A shaped or virtual link reports none or too much, a keepalived standby has no such
+interface, and roles on one card do not know of each other.
+
+**Fix.** The rate of a root `tbf` qdisc bounds the speed too. A front end that does not hold an address uses the interface of its route to it, as the direct path's steering already did.
+
+**Cost.** Such machines admit less than before.
+
+**Still open.** The operator must set `capacity` for a limit that the machine cannot read, such as a hypervisor's, for a shaper with classes, and for a card that roles share.
+Measuring a link means filling it, which takes the committed packets of a running cluster. Refusing to start without a speed would stop most VMs at an upgrade.
+
+**Tests.** `test_standby_stays_within_the_link_of_its_virtual_addresses` and `test_capacity_stays_within_a_link_that_is_slower_than_it_reports`. The latter is expected to fail with the shaper at the link's other end.
