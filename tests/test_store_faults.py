@@ -12,7 +12,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from audit.peer import encode_ike_rekey
-from harness.cluster import IPSECGW, Cluster, Resource, manage_cluster, scrape_metrics
+from harness.cluster import IPSECGW, Cluster, manage_cluster, scrape_metrics
 from harness.ike_initiator import PayloadType
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
@@ -149,12 +149,9 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
         cluster.run_json("tenant create later")
 
 
-def start_without_store(cluster: Cluster) -> Resource:
-    """Return the former process of store-1."""
+def start_without_store(cluster: Cluster) -> None:
     cluster.run_json("cluster up", nodes=2, controllers=1, frontends=1)
-    member = cluster.list_processes()["store-1"]
     kill_processes(cluster, *STORE_MEMBERS)
-    return member
 
 
 def put_filler(cluster: Cluster, byte_count: int) -> str:
@@ -163,14 +160,25 @@ def put_filler(cluster: Cluster, byte_count: int) -> str:
                         *make_etcdctl_command(cluster), "put", "filler"], check=False).stderr
 
 
+def fill_store(cluster: Cluster, byte_count: int) -> None:
+    """Add byte_count bytes of history to the store.
+
+    A commit copies the latest values, and etcd counts their old pages as used until a later
+    commit. The values shrink toward the end, so those pages stay a small part of the size.
+    """
+    while byte_count > 0:
+        value_size = max(byte_count // 16, 20_000)
+        assert put_filler(cluster, value_size) == ""
+        byte_count -= value_size
+
+
 def test_api_leaves_the_end_of_the_quota_to_tunnels(new_cluster: Cluster) -> None:
     cluster = new_cluster
-    member = start_without_store(cluster)
-    with serve_members(cluster, *STORE_MEMBERS, quota_bytes="20M"):
+    start_without_store(cluster)
+    with serve_members(cluster, *STORE_MEMBERS, quota_bytes="20M", history_retention="1h"):
         wait_for_voters(cluster)
         with LoopbackSite(cluster) as site:
-            while scrape_metrics(member)["etcd_mvcc_db_total_size_in_use_in_bytes"] < 18.1e6:
-                assert put_filler(cluster, 400_000) == ""
+            fill_store(cluster, 18_000_000)
             names = (f"tenant-{index}" for index in itertools.count())
             wait_until(lambda: not cluster.try_command(f"tenant create {next(names)}"),
                        "the controller has read the store's size")
