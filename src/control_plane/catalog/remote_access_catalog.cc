@@ -13,17 +13,17 @@
 namespace ipsecgw {
 namespace {
 
-std::string get_certificate_key(const proto::UserRecord& user) {
-  return ike::Identity::parse(user.certificate_id())
-      .map(&ike::Identity::get_lookup_key)
-      .value_or("");
-}
-
 tl::unexpected<Error> make_exhaustion_error(ErrorCode code) {
   return make_field_error(code, "address_pools", "no address of a requested family is free");
 }
 
 }  // namespace
+
+std::string get_certificate_key(const proto::UserRecord& user) {
+  return ike::Identity::parse(user.certificate_id())
+      .map(&ike::Identity::get_lookup_key)
+      .value_or("");
+}
 
 RemoteAccessCatalog::RemoteAccessCatalog(const ClusterState& state, const Catalog& catalog,
                                          std::function<void(const QualifiedName&)> close_session)

@@ -6,6 +6,9 @@
 
 namespace ipsecgw {
 
+// Equal identities have equal keys. It is empty if the user has no valid certificate_id.
+[[nodiscard]] std::string get_certificate_key(const proto::UserRecord& user);
+
 // It extends Catalog, and runs ahead of the mirror in the same way.
 class RemoteAccessCatalog {
  public:

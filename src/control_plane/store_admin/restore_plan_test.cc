@@ -291,6 +291,34 @@ TEST_P(ReplacedTenantTest, DoesNotGetTheVniOfItsSuccessor) {
 
 INSTANTIATE_TEST_SUITE_P(Uids, ReplacedTenantTest, testing::Values(0, 1));
 
+TEST_F(RestorePlanTest, DeletedUserLeavesItsCertificateIdToTheCurrentHolder) {
+  const auto put_user = [&](const std::string& name, std::uint64_t uid, const char* identity) {
+    proto::UserRecord user;
+    user.set_tenant("acme");
+    user.set_name(name);
+    user.set_uid(uid);
+    user.add_networks("prod");
+    user.set_certificate_id(identity);
+    put_record("users/acme/" + name, user);
+  };
+  put_tenant("acme", 1);
+  put_network("acme", 100);
+  put_user("alice", 1, "CN=alice");
+  put_user("bob", 2, "CN=bob");
+  put_user("carol", 3, "CN=carol");
+  take_backup();
+  erase_record("users/acme/alice");
+  erase_record("users/acme/carol");
+  put_user("bob", 2, "CN=Alice");
+
+  std::vector<std::string> identities;
+  for (const auto& [name, entry] : restore_store(none).users.get_entries()) {
+    identities.push_back(name.name + ' ' + entry.record.certificate_id());
+  }
+
+  EXPECT_THAT(identities, ElementsAre("alice ", "bob CN=Alice", "carol CN=carol"));
+}
+
 TEST_F(RestorePlanTest, RefusesVniOfAnotherTenant) {
   put_tenant("acme", 1);
   put_tenant("other", 2);

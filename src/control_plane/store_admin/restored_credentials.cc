@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/catalog/remote_access_catalog.h"
 #include "control_plane/store/certificate_secrets.h"
 #include "control_plane/store_admin/restored_history.h"
 
@@ -27,6 +28,17 @@ class CredentialMerger {
         records_.erase(store_key);
       }
     }
+  }
+
+  // A user that the store lacks gives up a certificate_id that another restored user has now.
+  void merge_users(const ClusterState& backup, const ClusterState& stored) {
+    for (const auto& [name, entry] : backup.users.get_entries()) {
+      const proto::UserRecord* current = find_intact_record(stored.users, name);
+      if (current != nullptr && current->uid() == entry.record.uid()) {
+        certificate_keys_.emplace(current->tenant(), get_certificate_key(*current));
+      }
+    }
+    merge_table(backup.users, stored.users);
   }
 
   // Of the tenants, tunnels and endpoints that the store lacks.
@@ -84,6 +96,9 @@ class CredentialMerger {
     if (revives_all_) return true;
     if (current == nullptr || current->uid() != user.uid()) {
       user.set_is_revoked(true);
+      if (certificate_keys_.contains({user.tenant(), get_certificate_key(user)})) {
+        user.clear_certificate_id();
+      }
       return true;
     }
     std::vector<std::string> networks;
@@ -101,6 +116,7 @@ class CredentialMerger {
   bool revives_all_;
   RecordValues& records_;
   std::vector<std::string> missing_names_;
+  std::set<std::pair<std::string, std::string>> certificate_keys_;  // With their tenants.
 };
 
 bool has_common_tenant_uid(const ClusterState& backup, const ClusterState& stored) {
@@ -128,7 +144,7 @@ Expected<void> apply_revocations(const ClusterState& backup, const ClusterState&
   merger.merge_table(backup.tokens, stored.tokens);
   merger.merge_table(backup.tunnels, stored.tunnels);
   merger.merge_table(backup.endpoints, stored.endpoints);
-  merger.merge_table(backup.users, stored.users);
+  merger.merge_users(backup, stored);
   const std::vector<std::string>& names = merger.get_missing_names();
   if (names.empty() || revived != RevivedCredentials::none) return {};
   return make_error(ErrorCode::failed_precondition,
