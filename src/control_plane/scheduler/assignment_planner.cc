@@ -9,6 +9,22 @@ namespace {
 
 constexpr auto accepts_tunnels = [](const PoolNode& node) { return !node.is_draining; };
 
+// The original_domain of a tunnel whose former node has no record. No domain can have this name.
+constexpr std::string_view any_domain = "*";
+
+// Returns the domain that would have the fewest tunnels per node with one more, or zero.
+FailureDomainIndex find_least_used_domain(const NodePool& pool) {
+  FailureDomainIndex best = 0;
+  for (const PoolNode& node : pool.get_nodes()) {
+    if (accepts_tunnels(node) &&
+        (best == 0 || (pool.get_tunnel_count(node.domain) + 1) * pool.get_node_count(best) <
+                          (pool.get_tunnel_count(best) + 1) * pool.get_node_count(node.domain))) {
+      best = node.domain;
+    }
+  }
+  return best;
+}
+
 Expected<void> check_failure_reserve(const NodePool& pool) {
   for (const PoolNode& node : pool.get_nodes()) {
     const Rate& deficit = node.deficit;
@@ -118,7 +134,9 @@ Change AssignmentPlanner::set_fallback(TunnelIndex index, const WorkerId& fallba
 
 std::optional<Change> AssignmentPlanner::fail_back_tunnel(TunnelIndex index) {
   const TunnelReservation& tunnel = *reservations_.find_tunnel(index);
-  const FailureDomainIndex domain = pool_.find_domain(tunnel.original_domain);
+  const FailureDomainIndex domain = tunnel.original_domain == any_domain
+                                        ? find_least_used_domain(pool_)
+                                        : pool_.find_domain(tunnel.original_domain);
   if (!tunnel.sources.empty() ||
       (pool_.get_tunnel_count(domain) + 1) * pool_.get_node_count(tunnel.domain) >=
           pool_.get_tunnel_count(tunnel.domain) * pool_.get_node_count(domain)) {
@@ -129,9 +147,12 @@ std::optional<Change> AssignmentPlanner::fail_back_tunnel(TunnelIndex index) {
     return accepts_tunnels(node) && node.domain == domain;
   };
   auto moved = place_tunnel(original, is_candidate, CapacityCheck::enforce_with_load);
-  if (moved) return reassign_tunnel(index, std::move(*moved));
-  reservations_.insert_tunnel(index, original);
-  return std::nullopt;
+  if (!moved) {
+    reservations_.insert_tunnel(index, original);
+    return std::nullopt;
+  }
+  moved->original_domain.clear();
+  return reassign_tunnel(index, std::move(*moved));
 }
 
 std::vector<OwnerId> AssignmentPlanner::list_owners_to_repair() const {
@@ -322,6 +343,10 @@ void AssignmentPlanner::set_worker(TunnelReservation& tunnel, const WorkerId& wo
     tunnel.sources.insert(tunnel.worker);
   } else if (tunnel.original_domain.empty()) {
     tunnel.original_domain = pool_.get_domain_name(tunnel.domain);
+    if (tunnel.domain == 0 && !tunnel.worker.owner.is_zero() &&
+        pool_.get_nodes().size() < state_.expected_nodes.get_entries().size()) {
+      tunnel.original_domain = any_domain;
+    }
   }
   tunnel.sources.erase(worker);
   tunnel.has_moved_since_summary |= !tunnel.sources.empty();

@@ -37,8 +37,9 @@ class AssignmentPlanner {
   // The caller has checked that fallback has the capacity, and is in another failure domain.
   [[nodiscard]] Change set_fallback(TunnelIndex index, const WorkerId& fallback);
 
-  // Moves a tunnel to its original domain. Returns nullopt if that has no capacity for it, or would
-  // then have as many tunnels per node as the present domain has now.
+  // Moves a tunnel to its original domain or, if that is unknown, to the least used one. Returns
+  // nullopt if that has no capacity for it, or would then have as many tunnels per node as the
+  // present domain has now.
   [[nodiscard]] std::optional<Change> fail_back_tunnel(TunnelIndex index);
 
   // Returns the owners whose tunnels repair_tunnel() may be able to improve.

@@ -56,6 +56,28 @@ TEST_F(FailbackPlannerTest, TunnelsSpreadAgainAfterHoldDownAlsoUnderANewSchedule
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+// As after a restore, no record says in which domain each tunnel was.
+TEST_F(FailbackPlannerTest, TunnelsOfUnknownNodesSpreadOverDomainsThatJoinLater) {
+  for (std::size_t index = 0; index < owners.size(); ++index) {
+    control_plane.put_record(&ClusterState::expected_nodes, fmt::format("n{}", index), {});
+    control_plane.fail_node(owners[index]);
+    control_plane.remove_node(owners[index]);
+  }
+  control_plane.elect_scheduler(1);
+  run_traffic(5s);
+  add_site_nodes("c", 2);
+  run_traffic(5s);
+  ASSERT_THAT(count_tunnels_by_site(), ElementsAre(Pair("c", 1200)));
+  move_count = 0;
+
+  for (const char* site : {"a", "b"}) add_site_nodes(site, 2);
+  run_traffic(1min);
+
+  EXPECT_THAT(count_tunnels_by_site(), ElementsAre(Pair("a", 400), Pair("b", 400), Pair("c", 400)));
+  EXPECT_EQ(move_count, 800);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(FailbackPlannerTest, UnfinishedMovesLimitFurtherOnes) {
   fail_sites_a_and_b();
   for (const char* site : {"a", "b"}) add_site_nodes(site, 2);
