@@ -3,8 +3,18 @@
 #include <grpc/grpc.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
+#include <openssl/crypto.h>
 
 namespace ipsecgw {
+namespace {
+
+// gRPC's threads outlive main(), and may be in a TLS handshake when OpenSSL's exit handler frees
+// its locks. Only the first initialization of OpenSSL can omit that handler.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+}  // namespace
 
 std::shared_ptr<grpc::Channel> create_tls_channel(const Endpoint& endpoint,
                                                   const TlsCredentials& tls,
