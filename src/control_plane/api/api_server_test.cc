@@ -220,6 +220,27 @@ TEST_F(ApiServerTest, ControllerWithoutTheStoreDoesNotRefuseANewToken) {
   EXPECT_EQ(get_error_text(create_client()->get_resource("/v1/tenants")), "");
 }
 
+TEST_F(ApiServerTest, ClientFindsTheControllerThatAcceptsItsTokenDuringARotation) {
+  const std::string renewed_token = token + "-renewed";
+  run_on_loop([&] {
+    TestControlPlane::Controller& controller = control_plane_.get_controller(0);
+    config_.token = copy_to_secret(as_byte_span(renewed_token));
+    servers_.push_back(ApiServer::start(config_, controller.context, controller.client).value());
+  });
+  client_config_.endpoints.push_back(servers_.back()->get_endpoint().to_string());
+
+  client_config_.token = renewed_token;
+  EXPECT_EQ(get_error_text(create_client()->post_resource("/v1/tenants", {{"name", "acme"}})), "");
+  client_config_.token = token + "-wrong";
+  EXPECT_EQ(get_error_text(create_client()->get_resource("/v1/tenants")), "the token is not valid");
+
+  // The controller that might accept the token is down.
+  client_config_.endpoints.back() = "127.0.0.1:1";
+  const auto result = create_client()->get_resource("/v1/tenants");
+  ASSERT_THAT(get_error_text(result), HasSubstr("(the token is not valid); 127.0.0.1:1 ("));
+  EXPECT_EQ(result.error().code, ErrorCode::unauthenticated);
+}
+
 TEST_F(ApiServerTest, StartNamesTheSettingAtFault) {
   TestControlPlane::Controller& controller = control_plane_.get_controller(0);
   run_on_loop([&] {

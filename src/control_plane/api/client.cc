@@ -28,6 +28,8 @@ constexpr Duration rate_limit_timeout = 1min;
 struct FailedRound {
   std::vector<std::string> failures;
   std::optional<HttpResponse> stale_response;
+  std::optional<HttpResponse> unauthorized_response;
+  std::size_t unauthorized_count = 0;
   bool has_timeout = false;
 };
 
@@ -124,12 +126,16 @@ class FailoverClient final : public ApiClient {
       if (response) return std::move(*response);
       const FailedRound& round = response.error();
       // A controller with current data may only have missed first_connect_timeout_.
-      if (round.stale_response && (round_count > 1 || !round.has_timeout)) {
+      const bool is_round_conclusive = round_count > 1 || !round.has_timeout;
+      if (round.stale_response && is_round_conclusive) {
         if (check_stale_response_) RETURN_IF_ERROR(check_stale_response_());
         return *round.stale_response;
       }
-      if (!round.has_timeout || round_count == max_round_count) {
-        return make_error(ErrorCode::unavailable, "no controller completed the request: {}",
+      if (round.unauthorized_count == origins_.size()) return *round.unauthorized_response;
+      const bool is_refused = round.unauthorized_response && is_round_conclusive;
+      if (is_refused || !round.has_timeout || round_count == max_round_count) {
+        return make_error(is_refused ? ErrorCode::unauthenticated : ErrorCode::unavailable,
+                          "no controller completed the request: {}",
                           fmt::join(round.failures, "; "));
       }
     }
@@ -150,6 +156,11 @@ class FailoverClient final : public ApiClient {
         add_failure(response.error().message);
       } else if (response->status == HttpStatus::service_unavailable) {
         add_failure(parse_error_response(*response).message);
+      } else if (response->status == HttpStatus::unauthorized) {
+        // Each controller has its own configured token, and they differ during a rotation.
+        add_failure(parse_error_response(*response).message);
+        round.unauthorized_response = std::move(*response);
+        ++round.unauthorized_count;
       } else if (response->is_stale) {
         round.stale_response = std::move(*response);
       } else {

@@ -28,9 +28,9 @@ struct ApiClientConfig {
 };
 
 // Keeps one connection open, to the controller that answered last. If that one fails, times out,
-// returns 503 or has only stale data, the request goes to the next, for up to three rounds. Every
-// attempt of a change has the same idempotency key, so the change is applied at most once. After
-// 429 it waits for as long as the server asks, up to a minute in total.
+// returns 401 or 503, or has only stale data, the request goes to the next, for up to three rounds.
+// Every attempt of a change has the same idempotency key, so the change is applied at most once.
+// After 429 it waits for as long as the server asks, up to a minute in total.
 //
 // An error has the code, field and detail of the server's problem document, or
 // ErrorCode::unavailable if no controller answered, which is immediate if all refuse connections.
