@@ -18,3 +18,15 @@ a front end in the minority of a partition would pass the check with a stale tab
 ## Tests
 
 `ForwarderTest.ExpectsNoAnswerFromAJoiningOrDrainingNodeWithoutTunnels`.
+
+## Nodes that had just become active
+
+**Found by** a model that compared `is_ready` with lost packets, after that fix.
+
+**How it showed.** Two of four nodes rejoined together. 30 ms after `is_ready`, a front end closed its edge for 80 ms, and 24 packets were lost. Six of eight repetitions lost packets, and none of eight with the fix.
+
+**Cause.** A node answers probes only once it is active, so the table can say so up to one probe interval before the first answer. In between, half of the expected nodes were missing.
+
+**Fix.** A node without tunnels that has never answered counts only after `first_response_timeout`.
+
+**Test.** `ForwarderTest.ExpectsAnAnswerFromANewActiveNodeOnlyAfterItsFirstResponseTimeout`.

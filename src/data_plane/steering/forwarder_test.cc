@@ -187,6 +187,22 @@ TEST_F(ForwarderTest, ExpectsNoAnswerFromAJoiningOrDrainingNodeWithoutTunnels) {
   EXPECT_EQ(count_nodes(false), std::pair(2, 3));
 }
 
+TEST_F(ForwarderTest, ExpectsAnAnswerFromANewActiveNodeOnlyAfterItsFirstResponseTimeout) {
+  start_forwarding();
+  proto::SteeringUpdate update = make_next_update();
+  proto::SteeringNode& node = *update.add_nodes();
+  Worker& worker = workers_.emplace_back(WorkerId{{0, 99}, 0}, 1003);
+  worker.answers_probes = false;
+  *node.mutable_owner() = to_proto(worker.id.owner);
+  *node.add_link_endpoints() = to_proto(worker.endpoint);
+  apply_update(update);
+
+  run_for(failure_timeout);
+  EXPECT_EQ(forwarder_.take_events().node_count, 2U);
+  run_for(LivenessTimings(failure_timeout).first_response_timeout);
+  EXPECT_EQ(forwarder_.take_events().node_count, 3U);
+}
+
 TEST_F(ForwarderTest, ReportsANodeWhileOneOfItsWorkersIsSilent) {
   start_forwarding();
   run_for(1s);

@@ -301,7 +301,11 @@ void NodeLinks::update_reachability(const OwnerId& owner, Node& node) {
 
 std::size_t NodeLinks::count_expected_nodes(const SteeringTable& table) const {
   return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return entry.second.probe.is_responsive() || !table.is_node_optional(entry.first);
+    const auto& [owner, node] = entry;
+    // A node answers only once it is active, so its first response follows the table's update.
+    const bool awaits_first_response =
+        !node.probe.has_responded && !node.probe.is_silent && !table.has_tunnels(owner);
+    return node.probe.is_responsive() || !(awaits_first_response || table.is_node_optional(owner));
   });
 }
 
