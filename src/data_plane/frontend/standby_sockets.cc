@@ -7,23 +7,49 @@ namespace {
 
 constexpr std::size_t kernel_buffer_size = std::size_t{64} << 10U;
 
-// The socket has the source address of the route to virtual_endpoint. Returns null if there is
-// none.
-std::unique_ptr<UdpSocket> open_standby_socket(const Endpoint& virtual_endpoint,
-                                               DropCounters& drops) {
-  SocketAddress address = SocketAddress::from_endpoint(virtual_endpoint);
+// Returns the source address of the route to destination.
+std::optional<IpAddress> find_source_address(const Endpoint& destination) {
+  SocketAddress address = SocketAddress::from_endpoint(destination);
   const FileDescriptor descriptor(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   socklen_t size = address.get_size();
   if (connect(descriptor.get_value(), &address.generic, size) != 0 ||
       getsockname(descriptor.get_value(), &address.generic, &size) != 0) {
-    return nullptr;
+    return std::nullopt;
   }
-  return UdpSocket::open({.local_endpoint = {address.to_endpoint().address, virtual_endpoint.port},
-                          .is_port_shared = true,
-                          .kernel_buffer_size = kernel_buffer_size,
-                          .uses_gro = false},
-                         drops)
-      .value_or(nullptr);
+  return address.to_endpoint().address;
+}
+
+// Requires two different addresses.
+std::uint8_t get_common_prefix_length(const IpAddress& first, const IpAddress& second) {
+  std::uint8_t length = 0;
+  while (first.fill_host_bits(length + 1, false) == second.fill_host_bits(length + 1, false)) {
+    ++length;
+  }
+  return length;
+}
+
+// Gives socket this machine's address on the link of virtual_endpoint. While that link is down, the
+// route leads through another one, so a socket moves only toward the subnet of virtual_endpoint.
+void update_socket(std::unique_ptr<UdpSocket>& socket, const Endpoint& virtual_endpoint,
+                   DropCounters& drops) {
+  const IpAddress& virtual_address = virtual_endpoint.address;
+  const std::optional<IpAddress> source = find_source_address(virtual_endpoint);
+  // keepalived removes the virtual addresses one after the other.
+  if (!source || *source == virtual_address) return;
+  if (socket) {
+    const IpAddress& bound_address = socket->get_local_endpoint().address;
+    if (get_common_prefix_length(*source, virtual_address) <=
+            get_common_prefix_length(bound_address, virtual_address) &&
+        is_local_address(bound_address)) {
+      return;
+    }
+  }
+  auto replacement = UdpSocket::open({.local_endpoint = {*source, virtual_endpoint.port},
+                                      .is_port_shared = true,
+                                      .kernel_buffer_size = kernel_buffer_size,
+                                      .uses_gro = false},
+                                     drops);
+  if (replacement) socket = std::move(*replacement);
 }
 
 }  // namespace
@@ -38,7 +64,7 @@ void StandbySockets::update_observation(FrontendPolicy::Observation& observation
   observation.probe_endpoints = {};
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     std::unique_ptr<UdpSocket>& socket = sockets_[index];
-    if (!socket) socket = open_standby_socket(virtual_endpoints_[index], drops_);
+    update_socket(socket, virtual_endpoints_[index], drops_);
     if (!socket) continue;
     observation.probe_endpoints[index] = socket->get_local_endpoint();
     const ReceivedBatch batch = socket->receive_batch();

@@ -1,0 +1,57 @@
+#include "data_plane/frontend/standby_sockets.h"
+
+#include <gtest/gtest.h>
+
+#include "data_plane/packet_io/testing/private_network.h"
+
+namespace ipsecgw {
+namespace {
+
+class StandbySocketsTest : public testing::Test {
+ protected:
+  StandbySocketsTest() {
+    PrivateNetwork::run_commands(R"(
+        ip link add wan0 type veth peer wan1
+        ip link add vtep0 type veth peer vtep1
+        for link in wan0 wan1 vtep0 vtep1; do ip link set $link up; done
+        ip address add 192.0.2.14/24 dev wan0
+        ip address add 198.51.100.14/24 dev vtep0
+        ip route add default via 192.0.2.254)");
+  }
+
+  // Runs commands, and returns where the tenant side then receives probes.
+  std::string observe_tenant_endpoint(const std::string& commands) {
+    PrivateNetwork::run_commands(commands);
+    FrontendPolicy::Observation observation;
+    sockets_.update_observation(observation);
+    const std::optional<Endpoint>& endpoint = observation.probe_endpoints[tenant_side_index];
+    return endpoint ? endpoint->to_string() : "none";
+  }
+
+  PrivateNetwork network_;
+  StandbySockets sockets_{
+      IncarnationId{},
+      {Endpoint::parse("192.0.2.1:4500").value(), Endpoint::parse("198.51.100.1:4789").value()}};
+};
+
+TEST_F(StandbySocketsTest, SocketMovesToARepairedLinkAndStaysThere) {
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up"), "198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "198.51.100.14:4789");
+}
+
+TEST_F(StandbySocketsTest, SocketAvoidsTheVirtualAddressThatIsRemovedLast) {
+  EXPECT_EQ(observe_tenant_endpoint("ip address add 198.51.100.1/32 dev vtep0"), "none");
+  EXPECT_EQ(observe_tenant_endpoint("ip address delete 198.51.100.1/32 dev vtep0"),
+            "198.51.100.14:4789");
+}
+
+TEST_F(StandbySocketsTest, SocketFollowsAChangeOfTheMachinesAddress) {
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint(
+                "ip address flush dev vtep0; ip address add 198.51.100.200/24 dev vtep0"),
+            "198.51.100.200:4789");
+}
+
+}  // namespace
+}  // namespace ipsecgw
