@@ -12,3 +12,29 @@ It now keeps probing, and none of 16 rollbacks lost a packet.
 **Cost.** Beside an unhealthy sibling, a stop takes 0.6 s longer.
 
 **Tests.** `test_stop_waits_for_a_sibling_that_is_not_yet_healthy` and `SiblingWatchdogTest.ProbesAloneFollowASiblingThatBecomesHealthy`.
+
+## A sibling that had not finished its start
+
+**Found by** an independent model tester of the operator's tools, after that fix.
+
+**How it showed.** A front end that was stopped 0.3 s after its sibling's start lost 0.8 s of packets. Six trials with 0.3 to 1 s between the two lost 0.4 to 1.7 s on a busy machine, and none lost a packet with the fix.
+
+**Cause.** A sibling was visible only once its watchdog was open, which follows the calibration. And the handover lasted 0.6 s, however long the sibling still needed.
+
+**Fix.** A front end holds a second abstract socket from its start until it is first ready. One that is told to stop stays in full service while such a socket exists and no sibling is healthy, and only then hands over.
+Opening the watchdog earlier would let a sibling kill the process during its calibration.
+
+**Cost.** Beside a sibling that cannot finish its start, as without controllers, a stop takes 30 s longer. A second signal ends the wait.
+
+**Test.** `test_stop_keeps_forwarding_until_a_sibling_has_started`.
+
+## A dead sibling counted as healthy
+
+**Found by** that test, which failed in three of ten runs.
+
+**Cause.** If a sibling exited between its answer and the reading of it, the next probe could not connect, and nothing replaced the answer. The survivor then did not wait for a restart,
+and would have closed the machine's last edge if it missed most nodes.
+
+**Fix.** A probe that cannot connect clears the answer.
+
+**Test.** `SiblingWatchdogTest.SiblingThatExitsAfterItsAnswerIsNotHealthy`.

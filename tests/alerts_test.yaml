@@ -6,6 +6,7 @@ tests:
       - {series: ipsecgw_controller_is_scheduler, values: 1+0x10 0+0x10}
       - {series: ipsecgw_controller_shards, values: 256+0x10 200+0x10}
       - {series: 'etcd_server_has_leader{job="ipsecgw"}', values: 1+0x10 0+0x10}
+      - {series: 'ipsecgw_controller_active_frontends{group="a"}', values: 2+0x10 0+0x10}
       - {series: ipsecgw_shard_unconverged_tunnels, values: 0+0x8 5+0x12}
       - {series: 'up{job="ipsecgw"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_frontend_health{check="all_nodes"}', values: 1+0x10 0+0x10}
@@ -21,7 +22,7 @@ tests:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]
   - name: 90% of the store's quota raises the warning without the critical alert
     interval: 1m
     input_series:
@@ -32,3 +33,14 @@ tests:
         expr: count by (alertname, alertstate, severity) (ALERTS{alertname=~"IpsecgwStore(Full|NearQuota)"})
         exp_samples:
           - {labels: '{alertname="IpsecgwStoreNearQuota", alertstate="firing", severity="warning"}', value: 1}
+  - name: only a group in which no controller counts a front end raises the critical alert
+    interval: 1m
+    input_series:
+      - {series: 'ipsecgw_controller_active_frontends{group="a", instance="1"}', values: 0+0x5}
+      - {series: 'ipsecgw_controller_active_frontends{group="a", instance="2"}', values: 0+0x5}
+      - {series: 'ipsecgw_controller_active_frontends{group="b", instance="1"}', values: 0+0x5}
+      - {series: 'ipsecgw_controller_active_frontends{group="b", instance="2"}', values: 1+0x5}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: count by (group, alertstate, severity) (ALERTS{alertname="IpsecgwGroupWithoutFrontend"})
+        exp_samples: [{labels: '{group="a", alertstate="firing", severity="critical"}', value: 1}]

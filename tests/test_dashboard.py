@@ -13,9 +13,9 @@ from selenium.webdriver.common.keys import Keys
 from bench.api_calls import ROUTE, ApiConnection, make_tunnel
 from harness.api import CheckedConnection
 from harness.browser import Browser, open_browser
-from harness.cluster import CLOUD_HOST, Cluster
+from harness.cluster import CLOUD_HOST, IPSECGW, Cluster, scrape_metrics
 from harness.loopback_site import LoopbackSite
-from harness.process import wait_until
+from harness.process import run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
 from harness.store import kill_processes
 
@@ -341,6 +341,24 @@ def test_cluster_is_ready_only_with_current_data_and_every_member(new_cluster: C
     browser.wait_for_text(".statistic", "is lost")
     new_cluster.run_json("cluster forget frontend-2")
     browser.wait_for_text(".statistic", "Ready", "1 front end")
+    browser.find_element("#sign-out").click()
+
+
+def test_cluster_whose_front_end_has_no_router_is_down(new_cluster: Cluster,
+                                                       browser: Browser) -> None:
+    endpoint = new_cluster.run_json("cluster up", controllers=1, nodes=1)["api_endpoints"][0]
+    process = new_cluster.list_processes()["frontend-1"]
+    kill_processes(new_cluster, "frontend-1", "frontend-2")
+    path = new_cluster.state_directory / "config" / "frontend-1.yaml"
+    path.write_text(path.read_text() + "peer_routers: [240.0.0.1]\n")  # It is on no link.
+
+    with run_in_background([IPSECGW, "serve", "frontend", "--config", path],
+                           path.with_suffix(".log")):
+        wait_until(lambda: "accepting IKE" in path.with_suffix(".log").read_text(), "it runs")
+        browser.sign_in(endpoint, CheckedConnection(new_cluster).token)
+
+        browser.wait_for_text(".statistic:first-child", "ClusterDown", "takes no traffic")
+        assert scrape_metrics(process)['ipsecgw_frontend_health{check="routers"}'] == 0
     browser.find_element("#sign-out").click()
 
 

@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store has no leader. Run `ipsecgw store status`.
+      - alert: IpsecgwGroupWithoutFrontend
+        expr: max by (group) (ipsecgw_controller_active_frontends) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No front end of the group can take traffic, or none reaches a controller. Run `ipsecgw cluster show`.
       - alert: IpsecgwTunnelsNotPlaced
         expr: sum(ipsecgw_shard_unconverged_tunnels) > 0
         for: 5m
@@ -74,7 +80,7 @@ groups:
           etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.95 * etcd_server_quota_backend_bytes
         labels: {severity: critical}
         annotations:
-          summary: A full store stops failovers, and each tunnel at its rekey. Run `ipsecgw store repair`.
+          summary: A full store refuses changes and sign-ins, so laptops cannot connect. Run `ipsecgw store repair`.
       - alert: IpsecgwStoreNearQuota
         expr: >
           etcd_mvcc_db_total_size_in_bytes{job="ipsecgw"} > 0.8 * etcd_server_quota_backend_bytes

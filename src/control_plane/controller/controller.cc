@@ -23,6 +23,25 @@ Metric make_frontend_metric(const FrontendUsageTracker& tracker) {
   return metric;
 }
 
+// A group that no network uses has no sample, because the record of a retired group remains.
+Metric make_active_frontend_metric(const ClusterState& state, const AdminClient& admin_client) {
+  std::map<std::string, double> counts;
+  for (const auto& [vni, entry] : state.networks.get_entries()) {
+    counts.try_emplace(entry.record.frontend_group());
+  }
+  for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
+    if (admin_client.get_liveness().is_live(incarnation) &&
+        admin_client.get_frontend_usage().is_ready(incarnation)) {
+      ++counts[entry.record.group().name()];
+    }
+  }
+  Metric metric{"ipsecgw_controller_active_frontends",
+                "Front ends of the group that report to this controller and can take traffic.",
+                MetricType::gauge};
+  for (const auto& [group, count] : counts) metric.samples.push_back({{{"group", group}}, count});
+  return metric;
+}
+
 }  // namespace
 
 Controller::Controller(ControllerContext& context, const LeaseOptions& options,
@@ -60,6 +79,7 @@ std::vector<Metric> Controller::collect_metrics() const {
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
             context_.state.count_damaged_records());
   metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
+  metrics.push_back(make_active_frontend_metric(context_.state, admin_client_));
   add_gauge("ipsecgw_cluster_feature_level", "The lowest feature level among the members.",
             get_feature_level(context_.state));
   return metrics;

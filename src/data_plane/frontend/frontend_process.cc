@@ -7,6 +7,7 @@
 #include "data_plane/frontend/router_monitor.h"
 #include "data_plane/frontend/sibling_watchdog.h"
 #include "data_plane/frontend/standby_sockets.h"
+#include "data_plane/frontend/start_announcement.h"
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/rate_control/interface_cost.h"
 #include "data_plane/steering/frontend_control.h"
@@ -21,6 +22,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration address_handover_time = 3s;
+constexpr Duration sibling_start_timeout = 30s;
 
 proto::Endpoint advertise_endpoint(const Endpoint& endpoint,
                                    const std::optional<IpAddress>& advertised_address) {
@@ -87,7 +89,8 @@ class FrontendProcess {
     ASSIGN_OR_RETURN(const auto monitor,
                      start_process_monitor(loop_, config_.member.metrics_endpoint, make_probes()));
     loop_.run_until_signal();
-    if (edge_result_) hand_over_traffic();
+    start_announcement_.reset();
+    if (edge_result_ && wait_for_starting_sibling()) hand_over_traffic();
     return edge_result_;
   }
 
@@ -99,6 +102,28 @@ class FrontendProcess {
               callback(forwarder_->is_edge_open() ? "" : "the edge is closed");
             },
             {[this](Task task) { next_status_tasks_.push_back(std::move(task)); }}};
+  }
+
+  // Stays in full service while the only sibling that could take the traffic is still starting.
+  // Returns false if a second signal has ended the wait.
+  bool wait_for_starting_sibling() {
+    const TimePoint deadline = loop_.get_time() + sibling_start_timeout;
+    const auto must_wait = [&] {
+      const bool is_sibling_starting = is_start_announced(config_.edge.nat_t_endpoint);
+      watchdog_->probe_siblings();  // Afterwards, so that it finds a start that has just ended.
+      return is_sibling_starting && forwarder_->is_edge_open() &&
+             !watchdog_->has_healthy_sibling() && loop_.get_time() < deadline;
+    };
+    if (!must_wait()) return true;
+    log_info("waiting for a front end that is starting on this machine");
+    bool is_wait_over = false;
+    Timer timer(loop_);
+    timer.start_periodic(LivenessTimings(config_.member.failure_timeout).heartbeat_interval, [&] {
+      is_wait_over = !must_wait();
+      if (is_wait_over) loop_.stop();
+    });
+    loop_.run_until_signal();
+    return is_wait_over;
   }
 
   // Keeps forwarding while nodes select another egress, and while whatever holds the group's
@@ -201,12 +226,13 @@ class FrontendProcess {
     observation.is_stopping = is_stopping_;
     observation.has_healthy_sibling = watchdog_->has_healthy_sibling();
     observation.probe_endpoints = {config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint};
-    observation.has_lost_routers =
-        router_monitor_ && !router_monitor_->check_routers(loop_.get_time());
+    has_lost_routers_ = router_monitor_ && !router_monitor_->check_routers(loop_.get_time());
+    observation.has_lost_routers = has_lost_routers_;
     if (standby_sockets_) standby_sockets_->update_observation(observation);
 
     FrontendPolicy::Decision decision = policy_->handle_observation(observation, loop_.get_time());
     watchdog_->answer_probes(decision.is_ready);
+    if (decision.is_ready) start_announcement_.reset();
     control_->set_ready(decision.is_ready && !decision.is_yielding &&
                         !observation.has_lost_routers);
     forwarder_->set_edge_withdrawn(decision.is_edge_withdrawn);
@@ -238,11 +264,16 @@ class FrontendProcess {
     std::vector<Metric> metrics = forwarder_->collect_metrics();
     metrics.push_back(
         make_drop_metric(std::array{&forwarder_->get_counters().drops, &control_drops_}));
-    metrics.push_back(policy_->get_health_checks().make_metric(Clock::now()));
+    Metric& health = metrics.emplace_back(policy_->get_health_checks().make_metric(Clock::now()));
+    if (router_monitor_) {
+      health.samples.push_back({{{"check", "routers"}}, has_lost_routers_ ? 0.0 : 1.0});
+    }
     return metrics;
   }
 
   const FrontendConfig& config_;
+  // Open until the front end is first ready, or stops.
+  std::optional<FileDescriptor> start_announcement_ = announce_start(config_.edge.nat_t_endpoint);
   const double cpu_share_ = read_thread_cpu_share(/*thread_count=*/1);
   proto::CostModel cost_model_;
   std::optional<proto::CostModel> transit_cost_model_;
@@ -251,6 +282,7 @@ class FrontendProcess {
   Expected<void> edge_result_;
   bool has_opened_edge_ = false;
   bool is_stopping_ = false;
+  std::atomic<bool> has_lost_routers_ = false;
   std::vector<Task> next_status_tasks_;
   std::optional<FrontendPolicy> policy_;
   std::optional<StandbySockets> standby_sockets_;

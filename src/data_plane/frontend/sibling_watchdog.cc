@@ -106,6 +106,8 @@ void SiblingWatchdog::probe_siblings() {
 void SiblingWatchdog::start_probe(int sibling_index) {
   if (auto connection = connect_abstract_socket(make_socket_name(edge_endpoint_, sibling_index))) {
     probes_.emplace(sibling_index, Probe{std::move(*connection), liveness_.get_observed_time()});
+  } else {
+    healthy_indexes_.erase(sibling_index);  // It may have exited after its last answer.
   }
 }
 

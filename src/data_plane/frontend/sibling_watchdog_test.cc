@@ -24,5 +24,20 @@ TEST(SiblingWatchdogTest, ProbesAloneFollowASiblingThatBecomesHealthy) {
   }
 }
 
+TEST(SiblingWatchdogTest, SiblingThatExitsAfterItsAnswerIsNotHealthy) {
+  const PrivateNetwork network;
+  const Endpoint endpoint = Endpoint::parse("192.0.2.1:4500").value();
+  SiblingWatchdog watchdog = SiblingWatchdog::open(endpoint, 300ms, {}).value();
+  {
+    SiblingWatchdog sibling = SiblingWatchdog::open(endpoint, 300ms, {}).value();
+    watchdog.probe_siblings();
+    sibling.answer_probes(/*is_healthy=*/true);
+  }
+
+  watchdog.probe_siblings();
+
+  EXPECT_FALSE(watchdog.has_healthy_sibling());
+}
+
 }  // namespace
 }  // namespace ipsecgw

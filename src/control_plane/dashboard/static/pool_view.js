@@ -49,13 +49,14 @@ function describeNodes({nodes, active_node_count: activeCount}) {
 /**
  * @param {ClusterStatus} cluster
  * @param {Pool} pool
+ * @param {Frontend[]} frontends
  */
-function describeReadiness(cluster, pool) {
+function describeReadiness(cluster, pool, frontends) {
   const members = `${formatQuantity(cluster.controllers.length, "controller")}, ` +
     formatQuantity(cluster.frontends.length, "front end");
   if (cluster.is_ready) return {value: "Ready", className: "good", detail: members};
   const detail = cluster.unready_reasons.join("; ");
-  const canForward = cluster.frontends.length > 0 &&
+  const canForward = frontends.some((frontend) => frontend.state === "active") &&
     pool.nodes.some((node) => ["active", "draining"].includes(node.state));
   return canForward ?
     {value: "Degraded", className: "warning", detail} : {value: "Down", className: "error", detail};
@@ -64,10 +65,11 @@ function describeReadiness(cluster, pool) {
 /**
  * @param {ClusterStatus} cluster
  * @param {Pool} pool
+ * @param {Frontend[]} frontends
  */
-function listStatistics(cluster, pool) {
+function listStatistics(cluster, pool, frontends) {
   return [
-    {label: "Cluster", ...describeReadiness(cluster, pool)},
+    {label: "Cluster", ...describeReadiness(cluster, pool, frontends)},
     {label: "Active nodes", ...describeNodes(pool)},
     {label: "Tunnels", value: formatCount(cluster.tunnel_count),
       detail: `of ${formatQuantity(cluster.tenant_count, "tenant")}`},
@@ -164,7 +166,7 @@ export function createPoolView({requestRefresh}) {
     ]);
     updateChildren(groupList, describeGroups(frontends.items), ([name, detail]) => createElement(
       "li", {}, createElement("strong", {}, name), createElement("p", {}, detail)));
-    figures = listStatistics(cluster, pool);
+    figures = listStatistics(cluster, pool, frontends.items);
     updateChildren(statistics, figures, createStatistic);
     chart.setPoints([...samples, pool].map((sample) => ({
       timeMs: Date.parse(sample.time),
