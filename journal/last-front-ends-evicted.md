@@ -45,3 +45,17 @@ The first tester's script now loses nothing in three trials. If only one front e
 This is the loss of the second attempt's moves: counted from before the repair, three trials lost 46 to 52 packets without the wait, and 64 to 73 with it.
 
 **Tests.** `SilentGroupTest`.
+
+## The slower front end is still evicted if its table may be old (open)
+
+**Found by** an independent model tester, who once lost 0.64 s of packets when relay front ends regained their controllers.
+
+**How it shows.** Ten partitions that ended together lost nothing, nor did one in which the second front end returned 2 s after the first. That case lost 173 packets at 1,000 a second
+if the scheduler had died during the partition, and 167 if a tunnel had moved 0.3 s before it.
+
+**Cause.** In both, the scheduler cannot tell that the silent front end's table is current, so it evicts it at once. Nodes then drop its packets, but it attracts traffic until its probes have timed out.
+
+**Why it is open.** Waiting regardless is the first attempt above, which broke P3. Nodes could instead accept an evicted front end's packets until it has noticed. That was not built:
+its table may be old, and the reuse of a VNI relies on the eviction to keep such packets from another tenant.
+
+**Test.** `SilentGroupTest.KnownIssueNewSchedulerEvictsTheSlowerFrontend`.

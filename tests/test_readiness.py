@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness.cluster import Cluster, scrape_metrics
+from harness.cluster import Cluster, make_network_options, scrape_metrics
 from harness.process import wait_until
 from harness.store import kill_processes
 
@@ -38,3 +38,31 @@ def test_controller_without_the_store_exports_no_lease(new_cluster: Cluster) -> 
     wait_until(lambda: sum_leases() == [0, 0], "no controller exports a lease")
     new_cluster.run_json("cluster up")
     wait_until(lambda: sum_leases() == [256, 1], "the controllers export every lease")
+
+
+@pytest.mark.parametrize("lost_names", [("frontend-1", "frontend-2"), ("node-1",)],
+                         ids=["frontends", "nodes"])
+def test_group_that_carries_no_traffic_exports_zero_active_frontends(
+        new_cluster: Cluster, lost_names: tuple[str, ...]) -> None:
+    new_cluster.run_json("cluster up", controllers=1, nodes=1)
+    new_cluster.run_json("tenant create acme")
+    new_cluster.run_json("network create acme/prod", **make_network_options())
+    controller = new_cluster.list_processes()["controller-1"]
+
+    def get_active_count() -> float:
+        return scrape_metrics(controller)['ipsecgw_controller_active_frontends{group="default"}']
+
+    wait_until(lambda: get_active_count() == 2, "both front ends are active")
+    kill_processes(new_cluster, *lost_names)
+    wait_until(lambda: get_active_count() == 0, "no front end is active")
+
+
+@pytest.mark.xfail(reason="is_ready changes only once a failure has been detected",
+                   raises=AssertionError, strict=False)
+def test_cluster_is_not_ready_just_after_a_member_hangs(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", controllers=1, nodes=2, failure_timeout="3s")
+    wait_until(lambda: bool(new_cluster.run_json("cluster show")["is_ready"]), "it is ready")
+
+    new_cluster.signal_process("node-1", signal.SIGSTOP)
+
+    assert not new_cluster.run_json("cluster show")["is_ready"]

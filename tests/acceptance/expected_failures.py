@@ -41,9 +41,6 @@ EXPECTED_FAILURES = [
                     r"(move_count|rekey_count) is 0,|delivered_gbps is 0\.0|events.* failed: "
                     "(the tunnel cannot move: committed_|its triggering event failed)",
                     {"tunnel_count": 200, "delivered_gbps": 0.015}),
-    # The bound is that of silent_node. See journal/crash-probe-on-direct-path.md.
-    ExpectedFailure("crashed_node", ["direct"], "max_outage_ms is",
-                    maximums={"max_outage_ms": 300}),
 ]
 
 

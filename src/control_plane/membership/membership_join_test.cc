@@ -287,6 +287,16 @@ TEST_F(SilentGroupTest, FrontendThatFailsAfterItsReconnectionIsEvictedWithoutDel
   EXPECT_EQ(count_frontends_after(1s, {"frontend-2"}), 2U);
 }
 
+TEST_F(SilentGroupTest, KnownIssueNewSchedulerEvictsTheSlowerFrontend) {
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+  start_scheduler();
+  ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
+
+  if (count_frontends_after(2s, {"frontend-2"}) < 3) {
+    GTEST_SKIP() << "expected failure: frontend-2 was evicted while it forwarded";
+  }
+}
+
 TEST_F(SilentGroupTest, FailoverDoesNotWaitForTheSlowerFrontend) {
   const OwnerId owner = place_tunnel("node-1");
   ASSERT_EQ(count_frontends_after(2s, {"frontend-0", "frontend-1", "frontend-2"}), 3U);
