@@ -16,15 +16,15 @@ The direct path has a bucket for each tunnel in the kernel, and neither fault.
 
 ## A sparse flow is not spared
 
-**Found by** an independent model tester of the partial fix. This is open. Beside a flood of 500,000 packets a second to 199 destinations, another tunnel of that network sent a packet every 2 s,
+**Found by** an independent model tester of the partial fix. Beside a flood of 500,000 packets a second to 199 destinations, another tunnel of that network sent a packet every 2 s,
 and lost 7 and 6 of 7. With 10 packets a second it lost none of 147.
 
 **Cause.** `FlowTable::finish_interval` erases a spared flow after `overload_timeout` (1 s) without a packet, although its aggregate is still filtered.
 
-**Left to try.** No fix has been attempted. Keep a spared flow while its aggregate is filtered, and evict the least recently used of the 48 for a new one.
-That would not spare a flow's first packets: at 2 packets a second, none passed for 5 and 10 s. Only rules that match a tunnel's prefixes would.
+**Fix.** A conforming flow stays while its aggregate is filtered and has at most 48 flows. The last 16 entries thereby stay free for new flows.
+That does not spare a flow's first packets: at 2 packets a second, none passed for 5 and 10 s. Only rules that match a tunnel's prefixes would, and a network can have more prefixes than a filter has instructions.
 
-**Test.** `KnownIssueIdleTunnelReturnsToTheLimitOfItsNetworksFlood`.
+**Tests.** `IdleTunnelStaysOutsideTheLimitOfItsNetworksFlood` and `IdleFlowsLeaveRulesForNewOnes`.
 
 ## The tests that fail for other seeds
 

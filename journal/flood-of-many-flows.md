@@ -27,7 +27,7 @@ Taking a rate from two or four samples made the overflow worse.
 **Cause.** They had no common aggregate, so each was too slow for a rule, or found none left.
 
 **Fix.** Beyond 1,024 sources that are no tunnel's peer, the others form one flow, whose rule matches any source. Each tunnel's peer gets a rule that exempts it, even while it is idle.
-That flow gets one share of the spare capacity, which can be too little for a new device's handshake (see below). Fewer sources keep their own rules, which cost new devices nothing.
+That flow first got one source's share of the spare capacity, which [blocked new and roaming devices](spoofed-flood-blocks-new-devices.md). Fewer sources keep their own rules, which cost new devices nothing.
 On real processes, one front end got 0.6 to 1.7 million datagrams a second from 100,000 loopback addresses. A device delivered all of 1,000 packets in six runs, and 3 and 8 with release 0.3.0.
 
 **Cost.** While a queue is long, the thread hashes up to 768 addresses for each set of rules, and makes one or two more lookups for each datagram from a peer.
@@ -36,6 +36,6 @@ On real processes, one front end got 0.6 to 1.7 million datagrams a second from 
 
 ## What remains
 
-- Just above 1,024 sources, this fix [blocks new and roaming devices](spoofed-flood-blocks-new-devices.md), which connected before it.
 - With over 768 tunnels, the exemptions may not fit a filter, so the common rule is not used (`KnownIssueFloodFromSpoofedSourcesTakesCommittedPacketsOfALargeGroup`).
+  Classic BPF has 4,096 instructions and no table, so it cannot name 60,000 peers. That needs an eBPF map, and a privilege that the relay does not have.
 - A flood that fills the link or the interrupt cores takes its packets before any program on the machine runs.

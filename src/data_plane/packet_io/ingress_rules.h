@@ -16,7 +16,7 @@ enum IngressSide { ingress_side_peer, ingress_side_tenant };
 enum FlowKind {
   flow_kind_peer_and_tunnel,  // The source, and the tunnel index in the SPI.
   flow_kind_peer,
-  flow_kind_any_peer,      // Its only flow has the hash zero.
+  flow_kind_any_peer,      // Its hash is 1 for IKE, and otherwise 0.
   flow_kind_vtep_and_vni,  // The tenant side starts here.
   flow_kind_vni_and_destination,
   flow_kind_vni,
@@ -37,6 +37,12 @@ enum {
   flow_peer_prefix_size = 8,
   flow_spi_shift = 12,
   flow_vni_shift = 8,
+  // The word of an IKE header with its version (2.0) and exchange type (32 to 47). On the port of
+  // NAT traversal, a marker precedes that header. One in 2,048 ESP packets matches too.
+  flow_ike_word_offset = 16,
+  flow_marked_ike_word_offset = 20,
+  flow_ike_word_mask = 0x00fff000,
+  flow_ike_word_value = 0x00202000,
   // In the UDP payload of VXLAN.
   flow_vni_offset = 4,
   flow_ether_type_word_offset = 18,
@@ -99,6 +105,13 @@ inline std::uint32_t mix_inner_destination(std::uint32_t hash, const IngressData
   return hash;
 }
 
+inline bool has_ike_header(const IngressDatagram* datagram) {
+  const auto has_ike_word = [datagram](std::uint32_t offset) {
+    return (read_payload_word(datagram, offset) & flow_ike_word_mask) == flow_ike_word_value;
+  };
+  return has_ike_word(flow_ike_word_offset) || has_ike_word(flow_marked_ike_word_offset);
+}
+
 inline FlowIds get_flow_ids(const IngressDatagram* datagram, std::uint32_t seed) {
   std::uint32_t source = seed;
   std::uint32_t source_prefix = seed;
@@ -109,7 +122,7 @@ inline FlowIds get_flow_ids(const IngressDatagram* datagram, std::uint32_t seed)
   FlowIds flows = {{0}};
   if (datagram->side == ingress_side_peer) {
     const std::uint32_t tunnel_index = read_payload_word(datagram, 0) >> flow_spi_shift;
-    set_flow_id(&flows, flow_kind_any_peer, 0);
+    set_flow_id(&flows, flow_kind_any_peer, has_ike_header(datagram) ? 1 : 0);
     set_flow_id(&flows, flow_kind_peer, source_prefix);
     set_flow_id(&flows, flow_kind_peer_and_tunnel, mix_flow_hash(source, tunnel_index));
     return flows;

@@ -28,7 +28,7 @@ class FilterCompiler {
     if (side == ingress_side_peer) {
       emit_source_hash(flow_kind_peer_and_tunnel, seed, local_endpoint.address);
       emit_payload_mix(flow_kind_peer_and_tunnel, flow_kind_peer_and_tunnel, 0, flow_spi_shift);
-      emit_seed(flow_kind_any_peer, 0);
+      emit_any_peer_hash();
       return;
     }
     emit_source_hash(flow_kind_vtep, seed, local_endpoint.address);
@@ -141,6 +141,18 @@ class FilterCompiler {
       emit_instruction(BPF_LD | BPF_ABS, SKF_NET_OFF + start + offset);
       emit_mix(slot, slot);
       if (offset < flow_peer_prefix_size) emit_instruction(BPF_ST, flow_kind_peer);
+    }
+  }
+
+  void emit_any_peer_hash() {
+    emit_seed(flow_kind_any_peer, 0);
+    for (const std::uint32_t offset : {flow_ike_word_offset, flow_marked_ike_word_offset}) {
+      emit_payload_word(offset);
+      emit_instruction(BPF_ALU | BPF_AND, flow_ike_word_mask);
+      emit_instruction(BPF_JMP | BPF_JEQ, flow_ike_word_value, /*true_offset=*/1);
+      const std::size_t mismatch_jump = emit_jump();
+      emit_seed(flow_kind_any_peer, 1);
+      resolve_jump(mismatch_jump);
     }
   }
 

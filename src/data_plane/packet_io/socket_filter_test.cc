@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "data_plane/packet_io/udp_socket.h"
+#include "shared/common/testing/hex.h"
 #include "shared/packet/testing/test_packets.h"
 
 namespace ipsecgw {
@@ -99,6 +100,23 @@ TEST_P(SocketFilterTest, PeerRuleOverridesTheRuleForAnyPeer) {
   expect_dropped(Bytes(4));
   add_rule(flow_kind_peer, Bytes(4), max_pass_limit);
   expect_passed(Bytes(4));
+}
+
+TEST_P(SocketFilterTest, IkeAndEspOfAnyPeerHaveSeparateRules) {
+  side_ = ingress_side_peer;
+  const Bytes ike = decode_hex("0102030405060708 0000000000000000 21202208 00000000 0000001c");
+  const Bytes marked_ike =
+      decode_hex("00000000 0102030405060708 0102030405060708 2e202520 00000002 0000001c");
+  const Bytes esp(64, 0x55);
+  add_rule(flow_kind_any_peer, esp, 0);
+  expect_dropped(esp);
+  expect_passed(ike);
+  expect_passed(marked_ike);
+  rules_.rule_count = 0;
+  add_rule(flow_kind_any_peer, ike, 0);
+  expect_passed(esp);
+  expect_dropped(ike);
+  expect_dropped(marked_ike);
 }
 
 TEST_P(SocketFilterTest, PassesTruncatedDatagramsOfOtherFlows) {

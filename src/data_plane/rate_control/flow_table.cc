@@ -21,6 +21,8 @@ constexpr std::array overload_scales{1.0, 0.88, 0.76, 0.64};
 constexpr double min_scaled_message_rate = 2000;
 // Merging leaves room for new floods, so that it is not repeated at every interval.
 constexpr int merged_rule_count = max_ingress_rule_count / 4;
+// Idle flows leave the rest of max_flows_with_conforming to new ones.
+constexpr int max_flows_with_idle = 3 * FlowTable::max_flows_per_aggregate;
 // Of a flow without a commitment that the front end drops anyway, it reads only enough to notice
 // when that changes.
 constexpr double accepted_rate_margin = 2;
@@ -133,6 +135,7 @@ void FlowTable::add_sample(const FlowSample& sample) {
   }
   Flow& flow = position->second;
   flow.network = sample.network;
+  flow.is_tunnel_conforming = sample.is_tunnel_conforming;
   Measurement& measurement = flow.measurement;
   if (sample.committed_rate > 0) {
     flow.committed_rate = sample.committed_rate;
@@ -149,11 +152,18 @@ void FlowTable::add_sample(const FlowSample& sample) {
   measurement.counts.committed += sample.is_committed ? 1 : 0;
 }
 
+// Without its own rule, the next packets of a sparse flow would meet that of its aggregate.
+bool FlowTable::is_kept_while_idle(const Flow& flow) const {
+  if (flow.aggregate == 0 || !flow.is_tunnel_conforming) return false;
+  const Flow& aggregate = flows_.at(flow.aggregate);
+  return aggregate.pass_limit != max_pass_limit && aggregate.member_count <= max_flows_with_idle;
+}
+
 void FlowTable::finish_interval(Duration interval, TimePoint current_time) {
   absl::erase_if(flows_, [&](const auto& entry) {
     const Flow& flow = entry.second;
     const bool is_idle = flow.measurement.datagram_count == 0 && flow.member_count == 0 &&
-                         current_time >= flow.expiry_time;
+                         current_time >= flow.expiry_time && !is_kept_while_idle(flow);
     if (is_idle && flow.aggregate != 0) --flows_.at(flow.aggregate).member_count;
     return is_idle;
   });
@@ -262,13 +272,14 @@ std::vector<std::uint64_t> FlowTable::make_rules(double spare_rate, TimePoint cu
   set_pass_limits(spare_rate, max_rate);
   if (merge_flows()) set_pass_limits(spare_rate, max_rate);
   std::vector<std::pair<double, std::uint64_t>> ranked_rules;
+  bool has_exemptions = false;
   for (auto& [id, flow] : flows_) {
     if (!needs_rule(flow)) continue;
     if (flow.pass_limit != max_pass_limit || flow.rates.committed > 0) {
       flow.expiry_time = current_time + overload_timeout;
     }
     ranked_rules.emplace_back(flow.rates.offered, id | flow.pass_limit);
-    if (get_flow_kind(id) != flow_kind_any_peer) continue;
+    if (get_flow_kind(id) != flow_kind_any_peer || std::exchange(has_exemptions, true)) continue;
     for (const FlowId peer : known_peers) {
       const auto position = flows_.find(peer);
       if (position != flows_.end() && needs_rule(position->second)) continue;

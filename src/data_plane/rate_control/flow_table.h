@@ -88,15 +88,17 @@ class FlowTable {
     int member_count = 0;    // Of an aggregate.
     bool is_merged = false;  // An aggregate that takes no members until expiry_time.
     Vni network = 0;
-    Traffic rates;                 // Per second.
-    double committed_rate = 0;     // Of the last sample that had one.
-    TunnelIndex tunnel_index = 0;  // Likewise.
+    Traffic rates;                      // Per second.
+    double committed_rate = 0;          // Of the last sample that had one.
+    TunnelIndex tunnel_index = 0;       // Likewise.
+    bool is_tunnel_conforming = false;  // At the last sample.
     double mean_segment_count = 1;
     Measurement measurement;  // Since rates was updated.
     TimePoint expiry_time;
     std::uint16_t pass_limit = UINT16_MAX;
   };
 
+  [[nodiscard]] bool is_kept_while_idle(const Flow& flow) const;
   void divide_commitments();
   void set_pass_limits(double spare_rate, double max_rate);
   [[nodiscard]] bool needs_rule(const Flow& flow) const;

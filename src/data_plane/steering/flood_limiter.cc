@@ -43,7 +43,11 @@ constexpr double min_filtered_ratio = 1.0 / 32;
 // Each known peer takes one rule.
 constexpr std::size_t max_named_tunnel_count = max_ingress_rule_count * 3 / 4;
 // Rules for single sources spare new devices, so they are used while there may be enough of them.
-constexpr std::size_t max_measured_unknown_peer_count = max_ingress_rule_count;
+// The known and the measured peers together leave a few for other flows.
+constexpr std::size_t max_named_peer_count = max_ingress_rule_count - 16;
+// No network has this VNI. The sources beyond the measured ones include new devices, so they get
+// the spare capacity of a network, and not that of one source.
+constexpr Vni unmeasured_peer_network = 1U << 24U;
 
 // Longer than the delay of a full queue.
 constexpr Duration rule_history_duration = 1s;
@@ -78,8 +82,11 @@ std::optional<TunnelIndex> FloodLimiter::classify_peer_datagram(const ReceivedDa
                                                                 FlowSample& sample) {
   if (!admit_source(flows.ids[flow_kind_peer])) {
     sample.flow = flows.ids[flow_kind_any_peer];
-    sample.committed_rate =
-        1;  // It includes new devices, so it gets spare capacity as a tunnel does.
+    sample.committed_rate = 1;  // So its demand counts even if the front end rejects most of it.
+    // A measured source whose rule does not fit falls to this limit, which must then be as low.
+    if (rule_history_.back().rules.rule_count < max_ingress_rule_count) {
+      sample.network = unmeasured_peer_network;
+    }
     return std::nullopt;
   }
   sample.flow = flows.ids[flow_kind_peer_and_tunnel];
@@ -160,7 +167,8 @@ void FloodLimiter::update_peers() {
 bool FloodLimiter::admit_source(FlowId source) {
   if (!episode_->can_name_peers || episode_->known_peers.contains(source)) return true;
   auto& sources = episode_->measured_unknown_peers;
-  if (sources.size() >= max_measured_unknown_peer_count && !sources.contains(source)) return false;
+  const bool is_full = episode_->known_peers.size() + sources.size() >= max_named_peer_count;
+  if (is_full && !sources.contains(source)) return false;
   sources[source] = time_;
   return true;
 }

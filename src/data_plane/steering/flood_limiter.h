@@ -73,7 +73,7 @@ class FloodLimiter {
     absl::flat_hash_map<std::pair<Vni, IngressSide>, TimePoint> shared_charged_until;
     absl::flat_hash_set<std::pair<TunnelIndex, IngressSide>> exceeded_commitments;
     // Both are of flow_kind_peer. If rules can name every tunnel's peer, other sources beyond the
-    // measured ones share one flow.
+    // measured ones share one flow for IKE, and one for the rest.
     bool can_name_peers = false;
     absl::flat_hash_set<FlowId> known_peers;
     absl::flat_hash_map<FlowId, TimePoint>

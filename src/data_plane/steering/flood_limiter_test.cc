@@ -5,6 +5,7 @@
 #include <random>
 
 #include "data_plane/steering/testing/forwarder_fixture.h"
+#include "shared/common/testing/hex.h"
 
 namespace ipsecgw {
 namespace {
@@ -59,11 +60,24 @@ class FloodLimiterTest : public ForwarderFixture {
         Sender{ingress_side_peer, {{make_address(address), make_esp_packet(3)}}, rate});
   }
 
-  Sender& add_spoofed_flood(int source_count = 10'000) {
+  // It sends IKE headers with and without the non-ESP marker, from an address that no tunnel has.
+  Sender& add_ike_initiator() {
+    const std::string header = "0102030405060708 0000000000000000 21202208 00000000 0000001c";
+    const IpAddress address = make_address("203.0.113.99");
+    return senders_.emplace_back(
+        Sender{ingress_side_peer,
+               {{address, decode_hex(header)}, {address, decode_hex("00000000" + header)}},
+               /*rate=*/50});
+  }
+
+  Sender& add_spoofed_flood(int source_count = 10'000, int spi_count = 1) {
     Sender& flood = senders_.emplace_back(Sender{.side = ingress_side_peer, .rate = 2 * read_rate});
-    for (int host = 0; host < source_count; ++host) {
-      flood.datagrams.emplace_back(
-          make_address(fmt::format("100.64.{}.{}", host / 256, host % 256)), make_esp_packet(1));
+    for (int index = 1; index <= spi_count; ++index) {
+      for (int host = 0; host < source_count; ++host) {
+        flood.datagrams.emplace_back(
+            make_address(fmt::format("100.64.{}.{}", host / 256, host % 256)),
+            make_esp_packet(index));
+      }
     }
     return flood;
   }
@@ -326,14 +340,52 @@ TEST_F(FloodLimiterTest, KnownIssueFloodFromSpoofedSourcesTakesCommittedPacketsO
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(victim.lost_count, 0), "lost_count");
 }
 
-TEST_F(FloodLimiterTest, KnownIssueFloodJustAboveTheSourceLimitBlocksNewPeers) {
+TEST_F(FloodLimiterTest, FloodJustAboveTheSourceLimitSparesNewPeers) {
   add_spoofed_flood(max_ingress_rule_count + 16);
   add_vtep(200, "10.1.0.1", victim_rate);
   run_traffic(200ms);
   const Sender& new_peer = add_peer("203.0.113.99", 1000);
   run_traffic(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(new_peer.lost_count, new_peer.sent_count * 9 / 10),
-                          "lost_count");
+  EXPECT_EQ(new_peer.lost_count, 0);
+}
+
+// The parameters are the counts of spoofed sources, of SPIs for each, and of further known peers.
+class SpoofedFloodTest : public FloodLimiterTest,
+                         public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(, SpoofedFloodTest,
+                         testing::Values(std::tuple(1040, 1, 0), std::tuple(1600, 1, 0),
+                                         std::tuple(50'000, 1, 0), std::tuple(1100, 40, 0),
+                                         std::tuple(1100, 1, 760)));
+
+TEST_P(SpoofedFloodTest, ForgedEspTakesNoIkeMessageAndNoCommittedPacket) {
+  const auto [source_count, spi_count, peer_count] = GetParam();
+  proto::SteeringUpdate update = make_next_update();
+  for (int host = 0; host < peer_count; ++host) {
+    const std::string suffix = fmt::format("{}.{}", host / 256, host % 256);
+    add_tunnel(update, make_tunnel_target(2000 + host, initial_epoch, workers_[0].id), 100,
+               fmt::format("10.9.{}/32", suffix))
+        .set_peer_address(to_proto(make_address("198.18." + suffix)));
+  }
+  apply_update(update);
+  add_spoofed_flood(source_count, spi_count);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(200ms);
+  const Sender& new_peer = add_ike_initiator();
+  run_traffic(1200ms);
+  EXPECT_EQ(new_peer.lost_count, 0);
+  EXPECT_EQ(victim.lost_count, 0);
+}
+
+TEST_F(FloodLimiterTest, KnownIssueFloodsThatNeedEveryRuleBlockNewPeers) {
+  add_spoofed_flood(/*source_count=*/1100);
+  const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
+  run_traffic(200ms);
+  add_network_floods(20);
+  const Sender& new_peer = add_ike_initiator();
+  run_traffic(500ms);
+  EXPECT_EQ(victim.lost_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_peer.lost_count, 0), "lost_count");
 }
 
 TEST_F(FloodLimiterTest, QuietTunnelLeavesTheLimitOfItsNetworksFlood) {
@@ -350,7 +402,7 @@ TEST_F(FloodLimiterTest, KnownIssueQuietTunnelSharesTheLimitOfItsNetworksFlood) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quiet_sender.lost_count, 0), "lost_count");
 }
 
-TEST_F(FloodLimiterTest, KnownIssueIdleTunnelReturnsToTheLimitOfItsNetworksFlood) {
+TEST_F(FloodLimiterTest, IdleTunnelStaysOutsideTheLimitOfItsNetworksFlood) {
   Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
   run_traffic(200ms);
   quiet_sender.lost_count = 0;
@@ -361,7 +413,24 @@ TEST_F(FloodLimiterTest, KnownIssueIdleTunnelReturnsToTheLimitOfItsNetworksFlood
   run_traffic(overload_timeout + 200ms);
   quiet_sender.rate = small_rate;
   run_traffic(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quiet_sender.lost_count, 0), "lost_count");
+  EXPECT_EQ(quiet_sender.lost_count, 0);
+
+  senders_.front().rate = 0;
+  run_traffic(2s);
+  EXPECT_EQ(rules_.rule_count, 0);
+}
+
+TEST_F(FloodLimiterTest, IdleFlowsLeaveRulesForNewOnes) {
+  Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
+  for (int host = 2; host < FlowTable::max_flows_with_conforming; ++host) {
+    quiet_sender.datagrams.push_back(make_vxlan(100, fmt::format("10.1.2.{}", host)));
+  }
+  run_traffic(3s);
+  quiet_sender.datagrams = {make_vxlan(100, "10.1.2.200")};
+  run_traffic(overload_timeout + 400ms);
+  quiet_sender.lost_count = 0;
+  run_traffic(200ms);
+  EXPECT_EQ(quiet_sender.lost_count, 0);
 }
 
 TEST_F(FloodLimiterTest, KnownIssueRuleOutlastsItsFlood) {
