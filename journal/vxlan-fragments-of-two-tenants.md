@@ -29,10 +29,16 @@ Field case 12 and the round trips of 3,000 bytes likewise expect the inner MTU o
 | Symptom | Fix | Test |
 |---|---|---|
 | The direct path ignored an error that quotes only the UDP header, and lost large packets for good | A source port in VXLAN's range suffices | `ShortQuoteCountsOnlyForAVxlanSourcePort` |
-| Under selectors without ICMP, each worker dropped packets with DF until it knew the MTU | The selectors alone decide on outer fragments, which costs a second match for each packet above 526 bytes | `VxlanHasNoDfIfSelectorsAllowNoIcmpError` |
+| Under selectors without ICMP, each worker dropped packets with DF until it knew the MTU | The selectors alone decide on outer fragments, which costs a second match for each packet above 502 bytes | `VxlanHasNoDfIfSelectorsAllowNoIcmpError` |
 | The MSS ignored the VTEP's MTU | It follows a known one. A connection that opens earlier relies on the ICMP error | `VtepMtuTest.LowersTheMss` |
 
 **What remains.** A packet that may be neither fragmented nor refused still gets outer fragments, because the alternative is to lose it silently: IPv6 of up to 1,280 bytes on an underlay below 1,330,
 and a packet with DF whose selectors allow no ICMP (`VtepMtuTest.KnownIssuePacketThatCannotBeRefusedNeedsOuterFragments`). A wrong join needs two tenants that both send such packets.
 
 Two costs have tests that are expected to fail: `test_packet_without_df_reaches_a_vtep_on_a_path_without_icmp` and `test_first_tcp_connection_has_an_mss_that_fits_the_vtep`.
+
+| Case | Why it stays |
+|---|---|
+| A router has the smaller MTU, and its errors are dropped | The gateway sees the same as on a good path, and a VTEP need not answer a probe. So it must either let routers fragment, which is this bug, or fragment every tenant's packets to a minimal size |
+| The first MSS | Only the gateway's own link and route could be known in advance, and not a router's MTU. That needs a route query for each VTEP on the packet path, and was not built. The sender gets an ICMP error, and the MSS that matters is that of the cloud host, whose own MTU is normally the underlay's less 50 |
+| A packet that can be neither fragmented nor refused | It is either lost or in outer fragments. Those are safe only if no ID repeats toward a VTEP within its reassembly time (RFC 6864), across all nodes and front ends, and the relay's kernel chooses its own IDs |

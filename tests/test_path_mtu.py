@@ -4,15 +4,17 @@ import contextlib
 import json
 import os
 import select
+import socket
 from pathlib import Path
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
+from scapy.layers.vxlan import VXLAN
 
 from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, ROUTER_MAC
 from harness.namespace import NetworkNamespace
 from harness.process import TIMEOUT_SECONDS, run_command, wait_until
-from harness.routed_site import DEVICE_SUBNET, VTEP_SUBNET, RoutedSite
+from harness.routed_site import DEVICE_SUBNET, VTEP_SUBNET, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import ScapyVtep, build_udp_packet, reassemble_packet
 
 pytestmark = pytest.mark.interop
@@ -20,6 +22,7 @@ pytestmark = pytest.mark.interop
 PATH_MTU = 1400
 VXLAN_INNER_MTU = PATH_MTU - 50
 REMOTE_SUBNET = 4
+MIN_IPV4_MTU = 68
 LARGE_PACKET = bytes(IP(src=CLOUD_HOST, dst=OFFICE_HOST, flags="DF") / UDP() / bytes(PATH_MTU - 28))
 RETRANSMISSION_SECONDS, MAX_TRANSMISSION_COUNT = 1, 4
 
@@ -27,6 +30,12 @@ RETRANSMISSION_SECONDS, MAX_TRANSMISSION_COUNT = 1, 4
 def make_inbound_packet(size: int, has_df: bool) -> bytes:
     header = IP(src=OFFICE_HOST, dst=CLOUD_HOST, flags="DF" * has_df)
     return bytes(header / UDP(sport=40000, dport=40001) / os.urandom(size - 28))
+
+
+def read_kernel_counter(namespace: NetworkNamespace, name: str) -> int:
+    command = f"nstat --json --ignore --noupdate --zeros {name}"
+    output = run_command(namespace.command_prefix + command.split()).stdout
+    return int(json.loads(output)["kernel"][name])
 
 
 class SmallMtuSite(RoutedSite):
@@ -68,9 +77,18 @@ class SmallMtuSite(RoutedSite):
         self.wait_for_delivery(TIMEOUT_SECONDS)
 
     def count_outer_fragments(self) -> int:
-        command = "nstat --json --ignore --noupdate --zeros IpReasmReqds"
-        output = run_command(self.outside.command_prefix + command.split()).stdout
-        return int(json.loads(output)["kernel"]["IpReasmReqds"])
+        return read_kernel_counter(self.outside, "IpReasmReqds")
+
+    def forge_vtep_mtu_error(self, gateway_subnet: int, mtu: int) -> None:
+        """Send it from the device's address to the gateway's in gateway_subnet."""
+        quote = (IP(src=self.make_address(VTEP_SUBNET, 1), dst=self.make_address(VTEP_SUBNET, 2))
+                 / UDP(sport=4789, dport=4789) / VXLAN(flags="Instance"))
+        previous_count = read_kernel_counter(self.gateway, "IcmpInDestUnreachs")
+        self.open_socket(self.device_address, 0, socket.IPPROTO_ICMP).sendto(
+            bytes(ICMP(type="dest-unreach", code="fragmentation-needed", nexthopmtu=mtu) / quote),
+            (self.make_address(gateway_subnet, 1), 0))
+        wait_until(lambda: read_kernel_counter(self.gateway, "IcmpInDestUnreachs") > previous_count,
+                   "the gateway receives the error")
 
     def check_inner_fragments(self, packet: bytes) -> None:
         assert reassemble_packet(self.vtep, VXLAN_INNER_MTU) == packet
@@ -190,6 +208,34 @@ def test_vtep_need_not_reassemble_vxlan_over_ipv4(tmp_path: Path, data_path: str
         site.check_vtep_mtu_discovery()
 
         assert site.count_outer_fragments() == 0
+
+
+def test_error_with_a_tiny_mtu_causes_no_silent_loss(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        site = SmallMtuSite(tmp_path, resources, ip_version=4)
+        site.connect_peer()
+
+        site.forge_vtep_mtu_error(WAN_SUBNET, MIN_IPV4_MTU)
+
+        for _ in range(3):
+            packet = make_inbound_packet(1000, has_df=False)
+            site.peer.send_packet(packet)
+            site.check_inner_fragments(packet)
+        assert site.count_outer_fragments() == 0
+
+
+@pytest.mark.xfail(reason="the relay's kernel accepts any ICMP error", raises=AssertionError,
+                   strict=True)
+def test_error_to_the_public_address_keeps_the_mtu_of_a_vtep(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        site = SmallMtuSite(tmp_path, resources, ip_version=4)
+        site.connect_peer()
+        site.forge_vtep_mtu_error(WAN_SUBNET, mtu=576)
+        packet = make_inbound_packet(1000, has_df=False)
+
+        site.peer.send_packet(packet)
+
+        assert site.vtep.receive_packet() == packet
 
 
 @pytest.mark.xfail(reason="VXLAN over IPv4 has DF", raises=AssertionError, strict=True)

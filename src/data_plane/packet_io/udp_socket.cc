@@ -11,6 +11,7 @@
 #include "shared/common/file_descriptor.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_packet.h"
+#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -130,14 +131,15 @@ class KernelUdpSocket : public UdpSocket {
   }
 
   void set_oversize_handler(OversizeHandler handler) override {
-    sender_.set_oversize_handler([this,
-                                  handler = std::move(handler)](const OutgoingDatagram& datagram) {
-      const std::uint16_t mtu = query_path_mtu(datagram.destination, options_).value_or(0);
-      if (mtu < min_ipv4_mtu || ipv4_header_size + udp_header_size + datagram.get_size() <= mtu) {
-        return drops_.count_drop(DropReason::send_failed);
-      }
-      handler(datagram, mtu);
-    });
+    sender_.set_oversize_handler(
+        [this, handler = std::move(handler)](const OutgoingDatagram& datagram) {
+          const std::uint16_t mtu = query_path_mtu(datagram.destination, options_).value_or(0);
+          if (mtu < min_vtep_path_mtu ||
+              ipv4_header_size + udp_header_size + datagram.get_size() <= mtu) {
+            return drops_.count_drop(DropReason::send_failed);
+          }
+          handler(datagram, mtu);
+        });
   }
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {

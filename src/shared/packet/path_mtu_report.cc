@@ -88,7 +88,9 @@ std::optional<PathMtuReport> read_path_mtu_report(ByteSpan& input) {
   const PathMtuReport report{.peer = *peer,
                              .outbound_spi = read_big_endian<Spi>(input.data()),
                              .mtu = read_big_endian<std::uint16_t>(&input[mtu_offset])};
-  if (report.mtu < get_min_mtu(peer->get_family())) return std::nullopt;
+  const bool is_ipv4_vtep = report.outbound_spi == vtep_report_spi && peer->is_ipv4();
+  const std::size_t min_mtu = is_ipv4_vtep ? min_vtep_path_mtu : get_min_mtu(peer->get_family());
+  if (report.mtu < min_mtu) return std::nullopt;
   input = input.subspan(size);
   return report;
 }

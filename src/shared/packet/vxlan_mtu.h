@@ -11,7 +11,10 @@ namespace ipsecgw {
 // RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
 inline constexpr std::uint16_t vxlan_source_port_prefix = 0xc000;
 
-// In each function, path_mtu is that of outer IPv4 packets, and at least min_ipv4_mtu.
+// Any ICMP error can lower a relay's path MTU to this default of net.ipv4.route.min_pmtu.
+inline constexpr std::size_t min_vtep_path_mtu = 552;
+
+// In each function, path_mtu is that of outer IPv4 packets, and at least min_vtep_path_mtu.
 
 [[nodiscard]] constexpr std::size_t get_vxlan_inner_mtu(std::size_t path_mtu) {
   return path_mtu - ipv4_header_size - udp_header_size - vxlan_headers_size;

@@ -111,7 +111,7 @@ PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
   // The other tunnel's encryption decrements the hop limit of a transit packet.
   const bool is_transit = tunnel.settings.is_transit(info.destination);
   if (!is_transit) decrement_hop_limit(bytes);
-  const bool is_refusable = bytes.size() <= get_vxlan_inner_mtu(min_ipv4_mtu) ||
+  const bool is_refusable = bytes.size() <= get_vxlan_inner_mtu(min_vtep_path_mtu) ||
                             sa.allows_icmp(info) || can_fragment_packet(bytes, info) ||
                             can_send_too_big(tunnel, inner_packet);
   RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit, is_refusable));

@@ -279,6 +279,13 @@ TEST_P(VtepMtuTest, FragmentsOrRefusesTheInnerPacket) {
   EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
 }
 
+TEST_P(VtepMtuTest, FollowsTheLowestMtuOfTheKernel) {
+  start_tunnel(552);
+  send_from_peer(make_fragmentable(make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 503 - 28), 1));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(2));
+}
+
 TEST_P(VtepMtuTest, LowersTheMss) {
   start_tunnel(1400);
   send_from_peer(make_ip_packet(

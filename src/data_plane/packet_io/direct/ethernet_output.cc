@@ -101,7 +101,7 @@ const CachedNeighbor* EthernetOutput::route_run(const DatagramRun& run) {
   if (ipv4_header_size + udp_header_size + run.segment_size > link.mtu &&
       header.vxlan_tunnel != 0 && !header.allows_fragmentation && header.source.address.is_ipv4())
       [[unlikely]] {
-    if (link.mtu < min_ipv4_mtu) return drop_run(DropReason::send_failed);
+    if (link.mtu < min_vtep_path_mtu) return drop_run(DropReason::send_failed);
     write_oversized_vxlan(run, link, route.packet_id, queue_frame);
   } else {
     writer_.write_frames(run, link, sender->accepts_gso(), route.packet_id, queue_frame);
