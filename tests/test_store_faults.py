@@ -17,8 +17,8 @@ from harness.ike_initiator import PayloadType
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
-                           make_etcdctl_command, read_log, require_lossless_tunnel,
-                           run_attached_scenario, serve_members, wait_for_voters)
+                           put_filler, read_log, require_lossless_tunnel, run_attached_scenario,
+                           serve_members, wait_for_voters)
 
 CREATE_CHILD_SA = 36
 
@@ -132,7 +132,8 @@ def test_repair_regains_quorum_without_member_that_never_returns(cluster: Cluste
         cluster.run_json("tenant create later")
 
 
-def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> None:
+def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run_json(f"store backup {tmp_path / 'backup'}")
     kill_processes(cluster, *STORE_MEMBERS)
     with serve_members(cluster, *STORE_MEMBERS, quota_bytes="4M"):
         wait_for_voters(cluster)
@@ -144,6 +145,7 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
         assert "the store is full" in cluster.run_expecting_error("tenant create refused")
         assert "the store is full" in cluster.run_text("store status")
         assert "the store is full" in " ".join(cluster.run_json("cluster show")["unready_reasons"])
+        assert "store repair" in cluster.run_expecting_error(f"store restore {tmp_path / 'backup'}")
 
         cluster.run_json("store repair")
         cluster.run_json("tenant create later")
@@ -152,12 +154,6 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster) -> Non
 def start_without_store(cluster: Cluster) -> None:
     cluster.run_json("cluster up", nodes=2, controllers=1, frontends=1)
     kill_processes(cluster, *STORE_MEMBERS)
-
-
-def put_filler(cluster: Cluster, byte_count: int) -> str:
-    """Return etcdctl's standard error."""
-    return run_command(["sh", "-c", f'head -c {byte_count} /dev/zero | "$@"', "sh",
-                        *make_etcdctl_command(cluster), "put", "filler"], check=False).stderr
 
 
 def fill_store(cluster: Cluster, byte_count: int) -> None:

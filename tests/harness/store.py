@@ -12,7 +12,8 @@ import yaml
 
 from harness.cluster import IPSECGW, Cluster, Resource
 from harness.loopback_site import LoopbackSite
-from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, run_in_background, wait_until
+from harness.process import (BINARY_DIRECTORY, IN_NEW_SESSION, run_command, run_in_background,
+                             wait_until)
 from harness.scapy_endpoints import ScapyPeer
 
 STORE_MEMBERS = ("store-1", "store-2", "store-3")
@@ -111,3 +112,24 @@ def run_attached_scenario(cluster: Cluster, scenario: str) -> Iterator[Resource]
         yield report
         process.wait(180)
     report.update(json.loads(report_path.read_text()))
+
+
+def wait_until_sas_are_discarded(cluster: Cluster, tunnel_name: str) -> None:
+    """Wait until a controller has reported a rollback of the store, and the tunnel is down."""
+    def is_loss_logged() -> bool:
+        return any("the store has lost acknowledged writes" in path.read_text()
+                   for path in (cluster.state_directory / "logs").glob("controller-*"))
+
+    def is_tunnel_down() -> bool:
+        with contextlib.suppress(AssertionError):  # The controller restarts.
+            return bool(cluster.run_json(f"tunnel show {tunnel_name}")["state"] != "up")
+        return False
+
+    wait_until(is_loss_logged, "the rollback is detected")
+    wait_until(is_tunnel_down, "the old SA is discarded")
+
+
+def put_filler(cluster: Cluster, byte_count: int) -> str:
+    """Return etcdctl's standard error."""
+    return run_command(["sh", "-c", f'head -c {byte_count} /dev/zero | "$@"', "sh",
+                        *make_etcdctl_command(cluster), "put", "filler"], check=False).stderr

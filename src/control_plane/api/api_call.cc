@@ -22,7 +22,7 @@ bool needs_store_space(const proto::AdminRequest& request) {
   const auto& change = request.has_conditional() ? request.conditional().request() : request;
   return change.has_create_tenant() || change.has_create_network() || change.has_create_tunnel() ||
          change.has_create_endpoint() || change.has_create_user() || change.has_create_token() ||
-         change.has_update_network() || change.has_change_routes();
+         change.has_update_network() || !change.change_routes().added_routes().empty();
 }
 
 }  // namespace

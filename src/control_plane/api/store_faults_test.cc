@@ -64,6 +64,25 @@ TEST_F(StoreFaultTest, DenialIsSentOnlyAfterItsAuditEntryIsStored) {
   EXPECT_EQ(count_audit_entries(), entry_count + 1);
 }
 
+TEST_F(StoreFaultTest, NearlyFullStoreRefusesToAddARouteButRemovesOne) {
+  ApiService service(controller_.context, controller_.client, [] { return true; });
+  const auto change_routes = [&](const char* action, const nlohmann::json& body) {
+    std::optional<HttpStatus> status;
+    service.handle_request(
+        {.method = "POST", .target = networks_path + "/lan/" + action, .body = body.dump()},
+        [&](const HttpResponse& response) { status = response.status; });
+    EXPECT_TRUE(loop.run_until([&] { return status.has_value(); }, 1min));
+    return status;
+  };
+  nlohmann::json addition = {{"routes", make_network()["routes"]}};
+  addition["routes"][0]["prefix"] = "10.3.0.0/24";
+  post_json(networks_path + "/lan/add-route", addition);
+
+  EXPECT_EQ(change_routes("remove-route", {{"prefixes", {"10.3.0.0/24"}}}), HttpStatus::ok);
+  EXPECT_EQ(change_routes("add-route", addition), HttpStatus::service_unavailable);
+  EXPECT_EQ(state.networks.find_record(100)->routes_size(), 1);
+}
+
 TEST_F(StoreFaultTest, FullStoreRefusesOnlyReadsThatNeedAnAuditEntry) {
   controller_.store.set_diagnosis({.is_full = true, .cause = "the store is full"});
 

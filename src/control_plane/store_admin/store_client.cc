@@ -4,6 +4,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
+#include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/record_key.h"
 #include "shared/rpc/grpc_channel.h"
 
@@ -65,7 +66,10 @@ Expected<void> StoreClient::exchange_messages(const Endpoint& endpoint, const st
   queue.Next(&tag, &is_ok);
   if (status.ok()) return {};
   channel.reset();  // No thread polls it between calls, so it would be slow to reconnect.
-  return make_error(ErrorCode::unavailable, "{}: {}", endpoint.to_string(), status.error_message());
+  const std::string message = status.error_message().ends_with("database space exceeded")
+                                  ? fmt::format("{} first", store_full_message)
+                                  : status.error_message();
+  return make_error(ErrorCode::unavailable, "{}: {}", endpoint.to_string(), message);
 }
 
 }  // namespace ipsecgw
