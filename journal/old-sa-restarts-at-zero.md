@@ -39,7 +39,9 @@ tunnels, so an SA that its owner never installed is replaced needlessly if a you
 - SAs that 0.3.0 stored have no revision, and its nodes keep no evidence. The rules cover a tunnel from its first rekey after the upgrade.
 - The old state may be from the middle of a failover, with a sealed ledger and no target yet, or with a target that has since passed the tunnel on and died. It then names no worker
   with evidence, and sequence numbers can repeat (`KnownIssueSealedLedgerWithoutAcquireIsUsedTwice`). Nonces still differ.
-  A front end that steered to the forgotten target has seen a later revision, so [the controller discards every SA](store-rolled-back-by-repair.md) unless new writes have closed that gap.
   The target alone cannot do better: the acquire, the sealed ledger and its own memory are the same as in a first failover, in which P3 requires it to use the counters.
-  A complete fix would ask every front end for the workers that it has steered to, before each activation. That adds a round trip to each failover, and was not tried.
+  So the front ends decide. A target gets packets only through their steering, and each takes none from a controller until that has found the front end's
+  [mark of the store's history](store-rolled-back-by-repair.md). A front end that has seen the forgotten failover therefore ends the generation first. This adds no round trip to a failover.
+  The case stays open if every controller and front end has restarted. With the forgotten target gone too, no process differs from one after a crash in the middle of the first failover.
+  Refusing every ledger that was sealed before the controller started was considered. It would replace SAs after that ordinary crash, and miss an old state from just before the seal.
 - By reading: if the old state awaits the response to the gateway's own request and the device repeats that response, the same keys are stored as a new SA.

@@ -17,5 +17,9 @@ Reserving at every restore was rejected, because one dead node would then stop a
 **Open.** No surviving record names a member that joined after the backup, or the later tenant of a VNI that the backup uses, and the restore has no inventory.
 The manual says to stop such members.
 
+No fix exists within the gateway. Take two histories that share the backup: in one, a front end and a node join, get a later tenant's network and are cut off; in the other, they never exist.
+The restored cluster can have the same disks and receive the same messages in both, and in the second it must serve the backup's VNIs and accept new ones.
+The members that are cut off cannot tell a restore from an outage of the controllers, during which they must keep forwarding without a time limit. Only the operator knows the difference.
+
 **Test.** `RestorePlanTest.ReservesAVniThatALostNodeGotAfterTheBackup` and the two after it, `RetiredVnisTest.UnknownVnisAreReservedUntilEveryMemberHasReturned`
 and `test_restore_into_an_empty_store_reserves_a_vni_that_the_backup_lacks`. `KnownIssueWaitsForAMemberThatJoinedAfterTheBackup` is an expected failure.

@@ -16,7 +16,7 @@ from harness.cluster import IPSECGW, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.served_store import CrashPoint, ServedStore
-from harness.store import list_tenant_names, make_etcdctl_command
+from harness.store import list_tenant_names, make_etcdctl_command, wait_until_sas_are_discarded
 from harness.wire_record import WireRecord
 
 
@@ -330,18 +330,11 @@ def test_front_end_reveals_rollback_to_restarted_controller(
     roll_back_majority(store, site, record, tmp_path / "old", restarts_controller=True,
                        extra_write_count=500)
 
-    def has_no_sa() -> bool:
-        with contextlib.suppress(AssertionError):  # The controller restarts.
-            return bool(new_cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up")
-        return False
-
-    wait_until(has_no_sa, "the old SA is discarded")
+    wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
     record.check_promises_after_move()
     record.reconnect_device()
 
 
-@pytest.mark.xfail(reason="members report only the revision of their last steering update or "
-                          "directive", raises=AssertionError, strict=False)
 def test_rollback_without_a_change_of_steering_is_detected(
         new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
     store = ServedStore(new_cluster, resources)
@@ -350,11 +343,9 @@ def test_rollback_without_a_change_of_steering_is_detected(
     roll_back_majority(store, site, WireRecord(new_cluster, site), tmp_path / "old",
                        restarts_controller=True, extra_write_count=100, deletes_sa=False)
 
-    assert new_cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up"
+    wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
 
 
-@pytest.mark.xfail(reason="new writes close a gap of a few revisions before a member reports it",
-                   raises=AssertionError, strict=False)
 def test_store_that_was_rolled_back_without_controller_has_no_old_sa(
         new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
     store = ServedStore(new_cluster, resources)
@@ -363,7 +354,7 @@ def test_store_that_was_rolled_back_without_controller_has_no_old_sa(
     roll_back_majority(store, site, WireRecord(new_cluster, site), tmp_path / "old",
                        restarts_controller=True)
 
-    assert new_cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up"
+    wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
 
 
 @pytest.mark.xfail(reason="only the repaired store records the repair", raises=AssertionError,

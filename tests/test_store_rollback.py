@@ -18,7 +18,8 @@ from harness.cluster import CLOUD_HOST, IPSECGW, OFFICE_HOST, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
-from harness.store import STORE_MEMBERS, kill_processes, make_etcdctl_command, wait_for_voters
+from harness.store import (STORE_MEMBERS, kill_processes, make_etcdctl_command, put_filler,
+                           wait_for_voters, wait_until_sas_are_discarded)
 from harness.traffic_history import NON_ESP_MARKER
 
 PACKET_COUNT = 20
@@ -51,6 +52,26 @@ def advance_revision(etcdctl_command: Sequence[object]) -> int:
     """Return the store's new revision, or zero if it does not answer."""
     result = run_command([*etcdctl_command, "put", "filler", "x", "--write-out=json"], check=False)
     return int(json.loads(result.stdout)["header"]["revision"]) if result.returncode == 0 else 0
+
+
+def roll_back_store(cluster: Cluster, resources: contextlib.ExitStack,
+                    etcd_commands: Sequence[Sequence[str]]) -> None:
+    """Kill the controller, run etcd_commands, and write until the store has its old revision."""
+    etcdctl_command = make_etcdctl_command(cluster)
+    kill_processes(cluster, "controller-1")
+    last_revision = wait_until(lambda: advance_revision(etcdctl_command), "the store answers")
+    kill_processes(cluster, *STORE_MEMBERS)
+    for name, command in zip(STORE_MEMBERS, etcd_commands):
+        resources.enter_context(
+            run_in_background(command, cluster.state_directory / "logs" / f"{name}.old.log"))
+    wait_until(lambda: advance_revision(etcdctl_command) >= last_revision, "the gap is closed", 120)
+
+
+def start_process(cluster: Cluster, resources: contextlib.ExitStack, name: str) -> None:
+    resources.enter_context(run_in_background(
+        [IPSECGW, "serve", name.split("-")[0], "--config",
+         cluster.state_directory / "config" / f"{name}.yaml"],
+        cluster.state_directory / "logs" / f"{name}.restarted.log"))
 
 
 def receive_esp_packets(site: LoopbackSite) -> list[bytes]:
@@ -91,17 +112,11 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
     site.peer.ike.delete_ike_sa()
     time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
 
-    etcdctl_command = make_etcdctl_command(cluster)
-    kill_processes(cluster, "controller-1")
-    last_revision = wait_until(lambda: advance_revision(etcdctl_command), "the store answers")
-    kill_processes(cluster, *STORE_MEMBERS)
-    for name, command in zip(STORE_MEMBERS, etcd_commands):
-        resources.enter_context(run_in_background(command, tmp_path / f"{name}.log"))
+    roll_back_store(cluster, resources, etcd_commands)
     # Otherwise the controller would discard the SA, and the nodes' own rules would go untested.
-    wait_until(lambda: advance_revision(etcdctl_command) >= last_revision, "the gap is closed", 120)
-    resources.enter_context(run_in_background(
-        [IPSECGW, "serve", "controller", "--config",
-         cluster.state_directory / "config" / "controller-1.yaml"], tmp_path / "controller.log"))
+    kill_processes(cluster, "frontend-1")
+    start_process(cluster, resources, "frontend-1")
+    start_process(cluster, resources, "controller-1")
     wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
     assert show_tunnel()["state"] == "up", "the store has the deleted SA again"
     if event == "move":
@@ -120,3 +135,41 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
     request = build_udp_packet(OFFICE_HOST, CLOUD_HOST, os.urandom(8))
     site.peer.send_packet(request)
     assert site.vtep.receive_packet() == request
+
+
+@pytest.mark.parametrize("is_store_full", [False, True])
+def test_rollback_is_detected_after_new_writes_have_closed_the_gap(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack,
+        is_store_full: bool) -> None:
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=3, controllers=1, frontends=1, failure_timeout="2s")
+    site = resources.enter_context(LoopbackSite(cluster))
+    etcd_commands = copy_store_disks(cluster, tmp_path / "old")
+    cluster.run_json(f"tunnel move {site.tunnel_name}")
+    roll_back_store(cluster, resources,
+                    [[*command, "--quota-backend-bytes=4000000"] for command in etcd_commands])
+    if is_store_full:
+        wait_until(lambda: "space exceeded" in put_filler(cluster, 500_000), "the store is full")
+
+    start_process(cluster, resources, "controller-1")
+
+    wait_until_sas_are_discarded(cluster, site.tunnel_name)
+
+
+@pytest.mark.xfail(reason="only controllers and front ends remember the store's history",
+                   raises=AssertionError, strict=False)
+def test_rollback_is_detected_after_every_frontend_has_restarted(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=3, controllers=1, frontends=1, failure_timeout="2s")
+    site = resources.enter_context(LoopbackSite(cluster))
+    etcd_commands = copy_store_disks(cluster, tmp_path / "old")
+    site.peer.ike.delete_ike_sa()
+    roll_back_store(cluster, resources, etcd_commands)
+    kill_processes(cluster, "frontend-1")
+
+    start_process(cluster, resources, "frontend-1")
+    start_process(cluster, resources, "controller-1")
+
+    wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
+    assert cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up"

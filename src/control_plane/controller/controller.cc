@@ -86,8 +86,9 @@ std::vector<Metric> Controller::collect_metrics() const {
 }
 
 void Controller::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  revision_observer_(std::max(message.steering_subscription().revision(),
-                              message.node_status().directive_revision()));
+  revision_observer_(std::max({message.steering_subscription().revision(),
+                               message.steering_subscription().history_mark().revision(),
+                               message.node_status().directive_revision()}));
   lease_manager_.handle_message(sender, message);
   shard_host_.handle_message(sender, message);
   // Front ends send IKE to each controller that answers them, and this one could not forward it.

@@ -89,6 +89,14 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   return record.remote_prefixes_size();
 }
 
+void set_store_position(const ControllerContext& context, proto::SteeringUpdate& update) {
+  update.set_revision(context.state.get_revision());
+  HistoryMark mark = context.store.get_history_mark();
+  update.mutable_history_mark()->set_revision(mark.revision);
+  update.mutable_history_mark()->set_key(std::move(mark.key));
+  update.mutable_history_mark()->set_value(std::move(mark.value));
+}
+
 template <typename Key, typename Record>
 absl::btree_set<Key> collect_keys(const Table<Key, Record>& table) {
   absl::btree_set<Key> keys;
@@ -155,13 +163,27 @@ void SteeringPublisher::remove_expired_state() {
 }
 
 void SteeringPublisher::handle_message(const Member& sender, const proto::ControlMessage& message) {
-  if (!message.has_steering_subscription()) return;
+  // An answer would replace the front end's mark, and make it accept this controller's steering.
+  if (!message.has_steering_subscription() ||
+      !verify_history_mark(sender.incarnation, message.steering_subscription().history_mark())) {
+    return;
+  }
   if (message.steering_subscription().is_periodic()) {
     proto::ControlMessage heartbeat;
-    heartbeat.mutable_steering_update()->set_revision(context_.state.get_revision());
+    set_store_position(context_, *heartbeat.mutable_steering_update());
     context_.transport.send_message(sender.incarnation, std::move(heartbeat));
   }
   handle_subscription(sender.incarnation, message.steering_subscription());
+}
+
+bool SteeringPublisher::verify_history_mark(const IncarnationId& frontend,
+                                            const proto::HistoryMark& mark) {
+  if (mark.revision() == 0) verified_frontends_.insert(frontend);
+  if (verified_frontends_.contains(frontend)) return true;
+  context_.store.verify_history_mark(
+      {mark.revision(), mark.key(), mark.value()},
+      scope_.bind_callback([this, frontend] { verified_frontends_.insert(frontend); }));
+  return false;
 }
 
 void SteeringPublisher::watch_tables() {
@@ -219,6 +241,7 @@ void SteeringPublisher::watch_tables() {
         }
       }));
   watch_table(state.frontends, [this](const IncarnationId& frontend) {
+    if (!context_.state.frontends.find_record(frontend)) verified_frontends_.erase(frontend);
     if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
       iterator->second.is_membership_pending = true;
       schedule_updates();
@@ -317,7 +340,7 @@ proto::ControlMessage SteeringPublisher::build_update(const IncarnationId& front
   const ClusterState& state = context_.state;
   proto::ControlMessage message;
   proto::SteeringUpdate& update = *message.mutable_steering_update();
-  update.set_revision(state.get_revision());
+  set_store_position(context_, update);
   update.set_subscription_id(stream.subscription_id);
   update.set_stream_id(stream.stream_id);
   update.set_is_resumed(stream.is_resumed);

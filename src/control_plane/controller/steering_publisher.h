@@ -70,6 +70,9 @@ class SteeringPublisher {
   void remove_expired_state();
   void schedule_updates();
 
+  // Returns whether the store is known to have the mark of frontend, and otherwise starts a check.
+  [[nodiscard]] bool verify_history_mark(const IncarnationId& frontend,
+                                         const proto::HistoryMark& mark);
   void handle_subscription(const IncarnationId& frontend,
                            const proto::SteeringSubscription& subscription);
   [[nodiscard]] Stream create_stream(const proto::SteeringSubscription& subscription);
@@ -80,6 +83,7 @@ class SteeringPublisher {
 
   ControllerContext& context_;
   std::map<IncarnationId, Stream> streams_;
+  absl::btree_set<IncarnationId> verified_frontends_;
   std::uint64_t last_stream_id_ = 0;
   ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};
   ChangeHistory<Vni> network_changes_{&Stream::pending_vnis};
@@ -90,6 +94,7 @@ class SteeringPublisher {
   std::vector<Subscription> table_subscriptions_;
   Timer update_timer_;
   Timer expiry_timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace ipsecgw

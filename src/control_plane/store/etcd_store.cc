@@ -97,6 +97,17 @@ class EtcdStore final : public Store {
     schedule_flush();
   }
 
+  [[nodiscard]] HistoryMark get_history_mark() const override {
+    return rollback_fence_.get_history_mark();
+  }
+
+  void verify_history_mark(const HistoryMark& mark, Task on_success) override {
+    // Beyond the watch, not_found may be a future revision. send_read() finds such a loss.
+    probe_watch([=, this](bool /*is_synchronized*/) {
+      if (mark.revision <= watcher_->get_revision()) read_history_mark(mark, on_success);
+    });
+  }
+
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override {
     if (is_full_) return {.is_full = true, .cause = std::string(store_full_message)};
     return {.cause = standby_reason_.empty() ? member_monitor_.describe_faults() : standby_reason_};
@@ -233,8 +244,8 @@ class EtcdStore final : public Store {
                                   reported_revision =
                                       get_reported_revision_()](const auto& response) {
       if (!response) return fail_attempt(read_->attempts, response.error());
-      if (contradicts_watch(*response, known_revision)) {
-        return leave_history(*read_->attempts.member_index, *response, /*is_loss_proven=*/false);
+      if (has_lost_mark_ || contradicts_watch(*response, known_revision)) {
+        return leave_history(*read_->attempts.member_index, *response, has_lost_mark_);
       }
       if (response->header().revision() < reported_revision) {
         return verify_revision(*read_->attempts.member_index, *response, reported_revision);
@@ -277,17 +288,41 @@ class EtcdStore final : public Store {
     });
   }
 
+  // One member's disk may be corrupt, so only a majority proves that mark is lost.
+  void read_history_mark(const HistoryMark& mark, const Task& on_success) {
+    proto::etcd::RangeRequest request;
+    request.set_key(mark.key);
+    request.set_revision(mark.revision);
+    const auto handle_response =
+        [=, this, mismatch_count = std::make_shared<std::size_t>()](const auto& response) {
+          if (!response) {
+            if (response.error().code == ErrorCode::not_found) on_success();
+          } else if (!response->kvs().empty() && response->kvs(0).value() == mark.value) {
+            on_success();
+          } else if (++*mismatch_count > member_count_ / 2) {
+            has_lost_mark_ = true;
+            probe_watch([](bool /*is_synchronized*/) {});
+          }
+        };
+    for (std::size_t index = 0; index < member_count_; ++index) {
+      connection_->call_range(index, request, handle_response);
+    }
+  }
+
   // The restart forgets the lost writes, so etcd must have answered the fence before it.
   void leave_history(std::size_t member_index, const proto::etcd::RangeResponse& response,
                      bool is_loss_proven) {
     const proto::etcd::TxnRequest request = rollback_fence_.plan_new_generation(
         response.kvs().empty() ? "" : response.kvs(0).value(), is_loss_proven, random_);
     if (request.success().empty()) return on_history_lost_();
-    connection_->call_txn(member_index, request, [this](const auto& result) {
+    const auto log_loss = [] {
+      log_error("the store has lost acknowledged writes, so every SA is discarded");
+    };
+    // The watch is then in the store's history, and can restart the process before the response.
+    if (is_loss_proven) log_loss();
+    connection_->call_txn(member_index, request, [=, this](const auto& result) {
       if (!result) return;  // The next read repeats it.
-      if (result->succeeded()) {
-        log_error("the store has lost acknowledged writes, so every SA is discarded");
-      }
+      if (!is_loss_proven && result->succeeded()) log_loss();
       on_history_lost_();
     });
   }
@@ -389,6 +424,7 @@ class EtcdStore final : public Store {
   bool is_verifying_ = false;
   TimePoint next_verification_time_;  // For a retry, and for users of the mirror that do not read.
   RollbackFence rollback_fence_;      // At the revision of the watch.
+  bool has_lost_mark_ = false;
   bool is_full_ = false;
   std::string standby_reason_;
   TimePoint last_read_time_;

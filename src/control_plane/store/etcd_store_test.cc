@@ -175,6 +175,29 @@ TEST_F(EtcdStoreTest, ReportsUnknownOutcomeWithoutQuorumAndRecovers) {
   EXPECT_THAT(commit_transactions({make_creation("key2")}), ElementsAre(CommitOutcome::committed));
 }
 
+TEST_F(EtcdStoreTest, EndsTheGenerationOnlyForAMarkOfAnotherHistory) {
+  bool has_lost_history = false;
+  options_.on_history_lost = [&] { has_lost_history = true; };
+  connect_store();
+  commit_transactions({make_creation("key1")});
+  HistoryMark mark = store_->get_history_mark();
+  ASSERT_EQ(mark.revision, revision_);
+  commit_transactions({make_creation("key2")});
+  const auto is_accepted = [&] {
+    const auto is_verified = std::make_shared<bool>(false);
+    EXPECT_TRUE(run_until(loop_, [&] {
+      store_->verify_history_mark(mark, [=] { *is_verified = true; });
+      return *is_verified || has_lost_history;
+    }));
+    return *is_verified;
+  };
+
+  EXPECT_TRUE(is_accepted());
+  EXPECT_FALSE(has_lost_history);
+  mark.value = "the ID of a lost batch";
+  EXPECT_FALSE(is_accepted());
+}
+
 TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
   TransactionBatch batch("slot", "batch-1");
   ASSERT_TRUE(batch.add_transaction(make_creation("key1")));

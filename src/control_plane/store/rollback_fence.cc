@@ -26,9 +26,9 @@ void RollbackFence::record_update(const StoreUpdate& update) {
       if (event.key == last_client_write_.key) last_client_write_ = {};
     } else if (event.key == cluster_record_key) {
       cluster_record_ = *event.value;
-    } else if (event.mod_revision > last_client_write_.mod_revision &&
+    } else if (event.mod_revision > last_client_write_.revision &&
                event.key.starts_with(client_prefix)) {
-      last_client_write_ = {event.key, event.mod_revision};
+      last_client_write_ = {event.mod_revision, event.key, *event.value};
     }
   }
 }
@@ -37,7 +37,7 @@ void RollbackFence::require_history(etcd::TxnRequest& request) const {
   if (!cluster_record_.empty()) require_cluster_record(request, cluster_record_);
   if (last_client_write_.key.empty()) return;
   add_comparison(request, last_client_write_.key, etcd::Compare::GREATER,
-                 last_client_write_.mod_revision - 1);
+                 last_client_write_.revision - 1);
 }
 
 etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_value,
@@ -53,18 +53,20 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
   require_cluster_record(request, stored_value);
   if (!is_loss_proven) {
     add_comparison(request, last_client_write_.key, etcd::Compare::LESS,
-                   last_client_write_.mod_revision);
+                   last_client_write_.revision);
   }
+  // etcd charges only top-level puts to its quota.
+  etcd::TxnRequest& writes = *request.add_success()->mutable_txn();
   for (const std::string_view table_name : generation_table_names) {
-    etcd::DeleteRangeRequest& deletion = *request.add_success()->mutable_delete_range();
+    etcd::DeleteRangeRequest& deletion = *writes.add_success()->mutable_delete_range();
     deletion.set_key(get_table_prefix(table_name));
     deletion.set_range_end(deletion.key());
     ++deletion.mutable_range_end()->back();
   }
   const auto [reservation_key, reservation] = encode_unknown_vnis_record();
-  add_put(request, reservation_key, reservation);
+  add_put(writes, reservation_key, reservation);
   cluster->set_generation(generate_cluster_generation(random));
-  add_put(request, std::string(cluster_record_key), encode_cluster_record(*cluster));
+  add_put(writes, std::string(cluster_record_key), encode_cluster_record(*cluster));
   return request;
 }
 

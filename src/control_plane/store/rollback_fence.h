@@ -13,6 +13,8 @@ class RollbackFence {
  public:
   void record_update(const StoreUpdate& update);
 
+  [[nodiscard]] const HistoryMark& get_history_mark() const { return last_client_write_; }
+
   // Whether the stored cluster record differs from the recorded one.
   [[nodiscard]] bool has_other_cluster_record(const std::string& value) const {
     return value != cluster_record_;
@@ -23,15 +25,17 @@ class RollbackFence {
 
   // Returns a request that starts a new generation if the store has lost a recorded write of the
   // present one. stored_value is the store's cluster record. The request is empty if it has
-  // another. With is_loss_proven, the lost write need not be a recorded one.
+  // another. With is_loss_proven, the lost write need not be a recorded one. A full store accepts
+  // it.
   [[nodiscard]] proto::etcd::TxnRequest plan_new_generation(const std::string& stored_value,
                                                             bool is_loss_proven,
                                                             RandomSource& random) const;
 
  private:
   std::string cluster_record_;
-  // Every commit of a controller writes a key of the table "clients", and none deletes one.
-  StoreCondition last_client_write_;
+  // Every commit of a controller writes a key of the table "clients", and none deletes one. The
+  // first such key of a revision has the random ID of the batch.
+  HistoryMark last_client_write_;
 };
 
 }  // namespace ipsecgw

@@ -62,6 +62,13 @@ struct StoreUpdate {
   std::vector<StoreEvent> events;
 };
 
+// A write with a random value. Revisions repeat after a rollback of the store, but no mark does.
+struct HistoryMark {
+  Revision revision = 0;  // Zero means no mark.
+  std::string key;
+  std::string value;
+};
+
 // What is known about why requests fail, for error messages. It may be a second old.
 struct StoreDiagnosis {
   bool is_full = false;  // The store answers reads and refuses writes.
@@ -88,6 +95,13 @@ class Store {
   virtual void synchronize_watch(SynchronizeCallback callback) = 0;
   // The same in one round trip less, for a caller that reads nothing: a deletion may be missing.
   virtual void probe_watch(SynchronizeCallback callback) { synchronize_watch(std::move(callback)); }
+
+  // Returns the latest mark that the watch handler has seen.
+  [[nodiscard]] virtual HistoryMark get_history_mark() const { return {}; }
+  // Checks a mark that another process of this cluster generation has seen, and ends the generation
+  // if the store has lost it. Calls on_success, perhaps repeatedly, if the store has it or has
+  // compacted its revision. Without an answer it calls nothing, and the caller must retry.
+  virtual void verify_history_mark(const HistoryMark& mark, std::function<void()> on_success) = 0;
 
   [[nodiscard]] virtual StoreDiagnosis get_diagnosis() const { return {}; }
 };

@@ -155,6 +155,7 @@ TEST_F(StoreRollbackTest, WorkersOfOneEpochShareNoIv) {
 }
 
 // The older state has a sealed ledger and no acquire, so it names no worker that has evidence.
+// These front ends stand for restarted ones, which have no mark of the store's history.
 TEST_F(StoreRollbackTest, KnownIssueSealedLedgerWithoutAcquireIsUsedTwice) {
   fail_over(lost_target);
   exchange_packets(2);

@@ -41,8 +41,11 @@ FrontendControl::FrontendControl(EventLoop& loop, Transport& transport,
 void FrontendControl::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_steering_update()) {
     handle_update(sender.incarnation, message);
-  } else if (message.has_steer_command() || message.has_ike_datagram() ||
-             message.has_path_check_request()) {
+  } else if (message.has_steer_command()) {
+    // Until its first update, the controller may be using a store that was rolled back.
+    if (controllers_.get_lag(sender.incarnation) == Duration::max()) return;
+    send_to_forwarder_(sender.incarnation, message);
+  } else if (message.has_ike_datagram() || message.has_path_check_request()) {
     send_to_forwarder_(sender.incarnation, message);
   }
 }
@@ -86,6 +89,9 @@ void FrontendControl::handle_update(const IncarnationId& controller,
     }
   }
   controllers_.handle_heartbeat(controller, update.revision());
+  if (update.history_mark().revision() > subscription_.history_mark().revision()) {
+    *subscription_.mutable_history_mark() = update.history_mark();
+  }
   if (!subscription_.has_publisher()) select_publisher();
   if (!is_next_update(subscription_, update)) return;
 

@@ -191,6 +191,31 @@ TEST_F(FrontendControlTest, TableIsNotCurrentWhileANewlyReachableControllerIsAhe
   EXPECT_TRUE(control_.has_current_table());
 }
 
+TEST_F(FrontendControlTest, TakesNoSteeringFromAControllerWhoseStoreLacksItsMark) {
+  const HistoryMark mark{1, "key", "lost batch"};
+  for (const auto& [id, controller] : controllers_) controller->store.set_history_mark(mark);
+  put_tunnel(1, 0);
+  loop_.run_for(1s);
+  controllers_.clear();
+  Controller restarted(loop_, store_, network_, 4);
+  restarted.store.set_history_mark({1, "key", "later batch"});
+  put_tunnel(1, 1);
+  proto::ControlMessage command;
+  proto::TunnelTarget& target = *command.mutable_steer_command()->add_targets();
+  target.set_tunnel_index(1);
+  target.set_tunnel_uid(1);
+  target.set_epoch(last_epoch_);
+  *target.mutable_worker() = to_proto(WorkerId{owner_id, 1});
+
+  loop_.run_for(2s);
+  restarted.transport->send_message(frontend_id, command);
+  loop_.run_for(10ms);
+
+  EXPECT_EQ(forwarder_.get_table().find_worker(1), make_link_member_id(WorkerId{owner_id, 0}));
+  restarted.store.set_history_mark(mark);
+  EXPECT_TRUE(wait_for_table(1s));
+}
+
 TEST_F(FrontendControlTest, UpdateThatAPartitionDelayedDoesNotMakeTableCurrent) {
   loop_.run_for(1s);
   const IncarnationId publisher = publisher_;

@@ -84,6 +84,10 @@ void MemoryStoreClient::synchronize_watch(SynchronizeCallback callback) {
   });
 }
 
+void MemoryStoreClient::verify_history_mark(const HistoryMark& mark, Task on_success) {
+  if (mark.value == history_mark_.value) loop_.post_task(scope_.bind_callback(on_success));
+}
+
 void MemoryStoreClient::set_watch_stalled(bool is_stalled) {
   if (std::exchange(is_watch_stalled_, is_stalled)) schedule_delivery(store_.revision_);
 }

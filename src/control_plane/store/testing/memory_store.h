@@ -48,6 +48,8 @@ class MemoryStoreClient final : public Store {
   void set_call_policy(std::function<CallBehavior()> policy) { policy_ = std::move(policy); }
   void set_watch_delay(Duration delay) { watch_delay_ = delay; }
   void set_diagnosis(StoreDiagnosis diagnosis) { diagnosis_ = std::move(diagnosis); }
+  // It becomes the only mark that verify_history_mark() accepts.
+  void set_history_mark(HistoryMark mark) { history_mark_ = std::move(mark); }
   // A stalled watch delivers only the updates that the answer to a call implies.
   void set_watch_stalled(bool is_stalled);
   // Whether updates that are delivered together become one, with only each key's last event.
@@ -60,6 +62,8 @@ class MemoryStoreClient final : public Store {
   void start_watch(WatchHandler handler) override;
   void commit_transaction(Transaction transaction, CommitCallback callback) override;
   void synchronize_watch(SynchronizeCallback callback) override;
+  [[nodiscard]] HistoryMark get_history_mark() const override { return history_mark_; }
+  void verify_history_mark(const HistoryMark& mark, Task on_success) override;
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override { return diagnosis_; }
 
  private:
@@ -78,6 +82,7 @@ class MemoryStoreClient final : public Store {
   bool is_watch_stalled_ = false;
   bool is_watch_coalescing_ = false;
   StoreDiagnosis diagnosis_;
+  HistoryMark history_mark_;
   WatchHandler handler_;
   std::deque<StoreUpdate> pending_updates_;
   CallbackScope scope_;
