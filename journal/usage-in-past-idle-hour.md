@@ -15,6 +15,9 @@ stored: a step into it looks like the correction of a clock.
 **Regression.** An independent model tester of this fix stepped the clock of an idle cluster ahead and back, and the rest of the true hour counted in the next one.
 An idle hour that a step has left now ends only when the monotonic clock says that it would have (`UsageTest.CountsInTheCurrentHourAfterClockWasAhead`).
 
-**Open.** If the hour had traffic, it was listed as final while the clock was ahead, and the rest of it still counts in the next one
-(`KnownIssueCountsInAnHourThatWasFinalWhileClockWasAhead`). From then on, either a final row changes or the hour is wrong. To prevent that state, a controller would have to
-distrust the step, but with one clock a wrong step ahead looks exactly like the correction of a clock that was behind. A vote among the members' clocks was not tried.
+**An hour with traffic** was listed as final while the clock was ahead, and the rest of it still counted in the next one. With one clock, a wrong step ahead looks exactly like the correction
+of a clock that was behind. So each load summary now has its node's time. While most nodes' clocks continue the scheduler's former time, `UsageClock` ignores a step of over a minute.
+A successor does the same if the nodes' clocks are in the open hour. The median of all clocks was rejected, because nodes with wrong clocks would then move usage although the scheduler's is right.
+The tests are `UsageTest.IgnoresAStepOfTheClockThatTheNodesDoNotFollow` and the two after it.
+
+**Open.** If the nodes' clocks step too, nothing tells that from a correction (`KnownIssueCountsInAnHourThatWasFinalWhileEveryClockWasAhead`). Once the hour is final, either a final row changes or the hour is wrong.

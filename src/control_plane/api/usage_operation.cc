@@ -12,8 +12,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t max_step_row_count = 256;
-// Longer than a report takes from its node to the store.
-constexpr Duration settlement_delay = 5min;
 
 enum class UsageGrouping { tunnel, tenant };
 
@@ -102,7 +100,7 @@ class UsagePageBuilder {
     item["outbound_packets"] = row.counters().outbound_packets();
     item["is_final"] =
         !has_open_accounts &&
-        position_.hour < to_unix_hour(context_.loop.get_wall_time() - settlement_delay);
+        position_.hour < to_unix_hour(context_.loop.get_wall_time() - usage_settlement_delay);
     if (item_count_++ > 0) items_ += ',';
     items_ += serialize_json(item);
   }

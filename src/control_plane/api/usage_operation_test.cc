@@ -45,13 +45,17 @@ class UsageTest : public testing::Test {
     replace_scheduler();
   }
 
-  void replace_scheduler(UsageRetention retention = {}) {
+  void start_scheduler(UsageRetention retention = {}) {
     collector_.reset();
     put_record(state_.leases, scheduler_lease_index, proto::LeaseRecord());
     loop_.run_for(10ms);
     const Lease lease{1, state_.leases.get_condition(scheduler_lease_index)};
     collector_.emplace(controller_.context, lease, *deleted_tunnels_);
     trimmer_.emplace(controller_.context, lease, retention);
+  }
+
+  void replace_scheduler(UsageRetention retention = {}) {
+    start_scheduler(retention);
     send_reports();
   }
 
@@ -88,6 +92,7 @@ class UsageTest : public testing::Test {
   // The node has the report, and the scheduler has not received it.
   void count_packets(const std::vector<proto::TunnelRecord>& tunnels, std::uint64_t packet_count) {
     proto::TrafficReport report;
+    report.set_unix_hour(to_unix_hour(loop_.get_wall_time()));
     for (const proto::TunnelRecord& tunnel : tunnels) {
       proto::TunnelTraffic& traffic = *report.add_tunnels();
       traffic.set_tunnel_index(tunnel.index());
@@ -112,6 +117,33 @@ class UsageTest : public testing::Test {
     *response_.mutable_owner() = to_proto(owner_);
     response_.set_first_number(1);
     collector_->handle_response(response_);
+  }
+
+  void stop_scheduler() { collector_.reset(); }
+
+  // Adds a node that has not yet reported.
+  void add_other_node() { put_record(state_.nodes, other_owner_, proto::NodeRecord()); }
+
+  // Sends the reports of the latest calls of count_packets() as those of the other node.
+  void send_as_other_node(int report_count) {
+    proto::TrafficResponse response;
+    *response.mutable_owner() = to_proto(other_owner_);
+    response.set_first_number(1);
+    response.mutable_reports()->Add(response_.reports().end() - report_count,
+                                    response_.reports().end());
+    collector_->handle_response(response);
+  }
+
+  // The node reports its clock every second.
+  void run_with_loads(std::chrono::seconds duration, std::chrono::minutes node_clock_offset = {}) {
+    for (; duration > 0s; duration -= 1s) {
+      proto::NodeLoad load;
+      *load.mutable_owner() = to_proto(owner_);
+      load.set_unix_milliseconds((loop_.get_wall_time() + node_clock_offset).time_since_epoch() /
+                                 1ms);
+      collector_->handle_load({}, load);
+      loop_.run_for(1s);
+    }
   }
 
   Json get_page(const std::string& query) {
@@ -173,6 +205,7 @@ class UsageTest : public testing::Test {
   AdminClient admin_client_{controller_.context};
   ApiService service_{controller_.context, admin_client_};
   OwnerId owner_{1, 1};
+  OwnerId other_owner_{2, 2};
   UnixHour first_hour_ = 0;
   proto::TrafficResponse response_;
   std::optional<DeletedTunnels> deleted_tunnels_{std::in_place, loop_, state_};
@@ -270,9 +303,45 @@ TEST_F(UsageTest, FollowsAClockThatReturnsFromTheFuture) {
                                             "2 acme/office 3", "48 acme/office 5"));
 }
 
-TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInItsOwnHour) {
-  count_packets({create_tunnel(1, {"acme", "office"})}, 10);
+TEST_F(UsageTest, CountsTrafficOfAnOutageInItsOwnHour) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  add_other_node();
+  stop_scheduler();
+  count_packets({office}, 10);
   loop_.run_for(1h);
+  count_packets({office}, 1);
+
+  replace_scheduler();
+  loop_.run_for(3s);
+  send_as_other_node(/*report_count=*/2);
+  loop_.run_for(2s);
+  send_reports();
+  send_as_other_node(/*report_count=*/2);
+  loop_.run_for(1s);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 20", "1 acme/office 2"));
+}
+
+TEST_F(UsageTest, SilentNodeDelaysTheHourAfterAnOutageOnlyUntilTheTimeout) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  add_other_node();
+  report_packets({office}, 10);
+  stop_scheduler();
+  loop_.run_for(1h);
+  count_packets({office}, 1);
+
+  replace_scheduler();
+  loop_.run_for(UsageBacklog::timeout);
+  send_reports();
+  loop_.run_for(1s);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 10", "1 acme/office 1"));
+}
+
+TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal) {
+  stop_scheduler();
+  count_packets({create_tunnel(1, {"acme", "office"})}, 10);
+  loop_.run_for(1h + 5min);
 
   replace_scheduler();
   loop_.run_for(1s);
@@ -324,13 +393,52 @@ TEST_F(UsageTest, CountsInTheCurrentHourAfterClockWasAhead) {
   EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 100"));
 }
 
-TEST_F(UsageTest, KnownIssueCountsInAnHourThatWasFinalWhileClockWasAhead) {
+TEST_F(UsageTest, IgnoresAStepOfTheClockThatTheNodesDoNotFollow) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  report_packets({office}, 1);
+  run_with_loads(1s);
+  controller_loop_.clock_offset = 5h;
+  run_with_loads(1min);
+  EXPECT_EQ(list_records("limit=1").at(0)["is_final"], false);
+  report_packets({office}, 10);
+  run_with_loads(1h);
+  report_packets({office}, 100);
+  controller_loop_.clock_offset = {};
+  report_packets({office}, 1000);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 11", "1 acme/office 1100"));
+}
+
+TEST_F(UsageTest, SuccessorWhoseClockIsAheadOfTheNodesKeepsTheOpenHour) {
   const auto office = create_tunnel(1, {"acme", "office"});
   report_packets({office}, 1);
   controller_loop_.clock_offset = 5h;
-  loop_.run_for(1min);
+  start_scheduler();
+  run_with_loads(1min);
+
+  report_packets({office}, 100);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 101"));
+}
+
+TEST_F(UsageTest, IgnoresAStepOfTheNodesClocksUntilItsOwnFollows) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  run_with_loads(1min, /*node_clock_offset=*/5h);
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = 5h;
+  report_packets({office}, 100);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 1", "5 acme/office 100"));
+}
+
+TEST_F(UsageTest, KnownIssueCountsInAnHourThatWasFinalWhileEveryClockWasAhead) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  report_packets({office}, 1);
+  controller_loop_.clock_offset = 5h;
+  run_with_loads(1min, /*node_clock_offset=*/5h);
   ASSERT_EQ(list_records("limit=1").at(0)["is_final"], true);
   controller_loop_.clock_offset = {};
+  run_with_loads(1s);
 
   report_packets({office}, 100);
 

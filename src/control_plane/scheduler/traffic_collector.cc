@@ -8,6 +8,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration hour_check_interval = 10s;
+static_assert(hour_check_interval < UsageBacklog::max_call_interval);
 
 }  // namespace
 
@@ -22,7 +23,15 @@ TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
 }
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
-  if (load.has_unstored_traffic()) request_reports(node, to_owner_id(load.owner()));
+  const OwnerId owner = to_owner_id(load.owner());
+  if (load.unix_milliseconds() != 0) {
+    usage_clock_.record_node_time(owner, WallTime(load.unix_milliseconds() * 1ms));
+  }
+  if (load.has_unstored_traffic()) {
+    request_reports(node, owner);
+  } else {
+    usage_backlog_.finish_owner(owner);
+  }
 }
 
 void TrafficCollector::request_reports(const IncarnationId& node, const OwnerId& owner) {
@@ -64,7 +73,7 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   for (const std::string& serialized_report : response.reports()) {
     if (number == source.get_received_number() + 1) {
       if (!report.ParseFromString(serialized_report)) report.Clear();
-      if (!prepare_usage_accounts(report)) break;  // The next request asks for it again.
+      if (!prepare_usage_accounts(owner, report)) break;  // The next request asks for it again.
       source.unstored_serials.push_back(++serial_);
       add_report(owner, number, report);
     }
@@ -73,8 +82,15 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   if (!is_writing_) write_oldest_chunks();
 }
 
-bool TrafficCollector::prepare_usage_accounts(const proto::TrafficReport& report) {
-  const UnixHour hour = usage_clock_.select_hour();
+bool TrafficCollector::prepare_usage_accounts(const OwnerId& owner,
+                                              const proto::TrafficReport& report) {
+  std::optional<UnixHour> pending_hour = usage_backlog_.find_pending_hour(report.unix_hour());
+  if (pending_hour && (report.unix_hour() == 0 || report.unix_hour() > *pending_hour)) {
+    usage_backlog_.finish_owner(owner);
+    pending_hour = usage_backlog_.find_pending_hour(report.unix_hour());
+    if (pending_hour) return false;
+  }
+  const UnixHour hour = pending_hour ? *pending_hour : usage_clock_.select_hour();
   for (const proto::TunnelTraffic& increment : report.tunnels()) {
     Chunk& chunk = load_chunk(increment.tunnel_index() / traffic_chunk_size);
     if (chunk.usage.set_hour(hour)) {
@@ -216,6 +232,7 @@ void TrafficCollector::mark_changed(Chunk& chunk) const {
 // For chunks without a report in the new hour. Each takes a task, so that no failover waits for
 // all.
 void TrafficCollector::close_usage_hours() {
+  if (usage_backlog_.find_pending_hour(/*report_hour=*/0)) return;
   const UnixHour hour = usage_clock_.select_hour();
   for (const auto& [key, entry] : context_.state.usage_baselines.get_entries()) {
     if (entry.record.unix_hour() == hour || entry.record.accounts().empty()) continue;

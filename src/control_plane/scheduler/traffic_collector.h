@@ -6,7 +6,7 @@
 #include "control_plane/scheduler/counted_owners.h"
 #include "control_plane/scheduler/deleted_tunnels.h"
 #include "control_plane/scheduler/usage_accounts.h"
-#include "control_plane/scheduler/usage_clock.h"
+#include "control_plane/scheduler/usage_backlog.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
@@ -54,8 +54,9 @@ class TrafficCollector {
     }
   };
 
-  // Opens the current hour in the chunks of report, and returns whether each has room for it.
-  [[nodiscard]] bool prepare_usage_accounts(const proto::TrafficReport& report);
+  // Opens the hour in which report counts in its chunks, and returns whether it can be added now.
+  [[nodiscard]] bool prepare_usage_accounts(const OwnerId& owner,
+                                            const proto::TrafficReport& report);
   void add_report(const OwnerId& owner, std::uint64_t number, const proto::TrafficReport& report);
   void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, WallTime time) const;
   [[nodiscard]] bool is_present(const proto::TunnelTraffic& traffic) const;
@@ -71,6 +72,7 @@ class TrafficCollector {
   const DeletedTunnels& deleted_tunnels_;
   CountedOwners counted_owners_{context_, lease_};
   UsageClock usage_clock_{context_.loop, context_.state};
+  UsageBacklog usage_backlog_{context_.loop, context_.state, usage_clock_};
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;
   Serial serial_ = 0;

@@ -5,6 +5,11 @@
 namespace ipsecgw {
 namespace {
 
+constexpr Duration max_clock_difference = 1min;
+constexpr Duration node_reading_lifetime = 10s;
+// Covers the backlog of reports, and a write of every chunk.
+constexpr Duration min_time_until_final = 1min;
+
 std::set<UnixHour> list_open_hours(const ClusterState& state) {
   std::set<UnixHour> hours;
   for (const auto* table : {&state.usage_baselines, &state.usage_changes}) {
@@ -52,8 +57,50 @@ UsageClock::UsageClock(const EventLoop& loop, const ClusterState& state)
   if (!open_hours.empty()) selected_hour_ = *open_hours.rbegin();
 }
 
+bool UsageClock::ClockReading::agrees_with(const ClockReading& other) const {
+  return std::chrono::abs((wall_time - other.wall_time) - (time - other.time)) <
+         max_clock_difference;
+}
+
+void UsageClock::record_node_time(const OwnerId& owner, WallTime time) {
+  node_readings_[owner] = {time, loop_.get_time()};
+  // This controller's clock may have stepped out of the open hour before its takeover.
+  if (clock_hour_ == 0 && to_unix_hour(time) == selected_hour_ &&
+      to_unix_hour(loop_.get_wall_time()) != selected_hour_) {
+    trusted_reading_ = node_readings_[owner];
+  }
+}
+
+// The nodes can only veto a step, so their wrong clocks do not affect one that runs steadily.
+WallTime UsageClock::read_wall_time() {
+  const ClockReading reading{loop_.get_wall_time(), loop_.get_time()};
+  std::erase_if(node_readings_, [&](const auto& entry) {
+    return reading.time - entry.second.time > node_reading_lifetime;
+  });
+  const auto is_veto = [this](const auto& entry) {
+    return entry.second.agrees_with(trusted_reading_);
+  };
+  if (reading.agrees_with(trusted_reading_) ||
+      2 * std::ranges::count_if(node_readings_, is_veto) <= std::ssize(node_readings_)) {
+    trusted_reading_ = reading;
+  }
+  return trusted_reading_.wall_time +
+         std::chrono::duration_cast<WallTime::duration>(reading.time - trusted_reading_.time);
+}
+
+std::optional<UnixHour> UsageClock::resume_previous_hour(UnixHour report_hour) {
+  const WallTime time = read_wall_time();
+  const UnixHour hour = to_unix_hour(time) - 1;
+  if (time.time_since_epoch() % 1h > usage_settlement_delay - min_time_until_final ||
+      selected_hour_ > hour || (selected_hour_ != hour && report_hour != hour) ||
+      hour < get_first_retained_hour(state_) || is_closed(hour)) {
+    return std::nullopt;
+  }
+  return selected_hour_ = hour;
+}
+
 UnixHour UsageClock::select_hour() {
-  const WallTime time = loop_.get_wall_time();
+  const WallTime time = read_wall_time();
   const TimePoint previous_end =
       std::exchange(clock_hour_end_, loop_.get_time() + (1h - time.time_since_epoch() % 1h));
   if (std::exchange(clock_hour_, to_unix_hour(time)) == to_unix_hour(time)) return selected_hour_;

@@ -6,21 +6,36 @@
 namespace ipsecgw {
 
 // Selects the hour in which usage counts. It is that of the wall clock, unless a step of the clock
-// would reopen a closed hour. See journal/final-hour-after-clock-step.md.
+// would reopen a closed hour, or the nodes' clocks have not followed it. See
+// journal/final-hour-after-clock-step.md.
 class UsageClock {
  public:
   // Both arguments must outlive this object.
   UsageClock(const EventLoop& loop, const ClusterState& state);
 
+  void record_node_time(const OwnerId& owner, WallTime time);
+  // Selects and returns the previous hour, if no scheduler has ended it and it is not about to be
+  // final. report_hour is that of the first report, or zero.
+  [[nodiscard]] std::optional<UnixHour> resume_previous_hour(UnixHour report_hour);
   [[nodiscard]] UnixHour select_hour();
   // Adds a write if the store lacks an hour that select_hour() has left for a later one.
   void add_ended_hour(Transaction& transaction);
 
  private:
+  struct ClockReading {
+    WallTime wall_time;
+    TimePoint time;
+
+    [[nodiscard]] bool agrees_with(const ClockReading& other) const;
+  };
+
+  [[nodiscard]] WallTime read_wall_time();
   [[nodiscard]] bool is_closed(UnixHour hour) const;
 
   const EventLoop& loop_;
   const ClusterState& state_;
+  ClockReading trusted_reading_{loop_.get_wall_time(), loop_.get_time()};
+  std::map<OwnerId, ClockReading> node_readings_;
   UnixHour clock_hour_ = 0;  // Of the latest call.
   UnixHour selected_hour_ = 0;
   TimePoint clock_hour_end_ = TimePoint::min();  // Unless the wall clock steps.

@@ -2,11 +2,9 @@
 #pragma once
 
 #include "control_plane/store/cluster_state.h"
-#include "shared/common/time.h"
+#include "shared/capacity/tunnel_traffic.h"
 
 namespace ipsecgw {
-
-using UnixHour = std::uint32_t;
 
 // An empty UsageRecord with this chunk_key says that its hour and all earlier ones are discarded.
 inline constexpr std::uint32_t discard_marker_chunk_key = std::numeric_limits<std::uint32_t>::max();
@@ -15,9 +13,8 @@ inline constexpr std::uint32_t discard_marker_chunk_key = std::numeric_limits<st
 // closed_hour_count hours before its unix_hour have ended. Its key is this plus the first of them.
 inline constexpr std::uint32_t first_hour_range_key = 1U << 31U;
 
-[[nodiscard]] inline UnixHour to_unix_hour(WallTime time) {
-  return static_cast<UnixHour>(time.time_since_epoch() / 1h);
-}
+// From this long after its end, an hour is final. A report takes less from its node to the store.
+inline constexpr Duration usage_settlement_delay = 5min;
 
 [[nodiscard]] proto::UsageCounters to_usage_counters(const proto::TunnelTraffic& traffic);
 void add_counters(proto::UsageCounters& sum, const proto::UsageCounters& addend);

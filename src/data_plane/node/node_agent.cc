@@ -322,6 +322,7 @@ void NodeAgent::send_load() {
   proto::NodeLoad& node_load = *message.mutable_node_load();
   *node_load.mutable_owner() = to_proto(owner_.id);
   node_load.set_sequence_number(++owner_.load_count);
+  node_load.set_unix_milliseconds(loop_.get_wall_time().time_since_epoch() / 1ms);
   node_load.set_has_unstored_traffic(!traffic_.get_outbox().is_empty());
   for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
     *node_load.add_workers() = std::move(entry.second);
@@ -355,6 +356,7 @@ void NodeAgent::collect_demand(WorkerIndex index, proto::WorkerDemand demand) {
 }
 
 void NodeAgent::collect_traffic(const TrafficBatch& batch) {
+  traffic_.get_outbox().set_hour(to_unix_hour(loop_.get_wall_time()));
   for (const TrafficIncrement& increment : batch.increments)
     traffic_.get_outbox().add_increment(increment);
   // Controllers must know of the counts before the store shows that the tunnel has left.

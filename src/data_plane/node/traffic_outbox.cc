@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "shared/capacity/tunnel_traffic.h"
-
 namespace ipsecgw {
 
 TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
@@ -11,6 +9,22 @@ TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
       stored_number_(reports.stored_number()),
       sent_number_(stored_number_) {
   for (const std::string& report : reports_) unstored_size_ += report.size();
+}
+
+void TrafficOutbox::OpenSums::add_sum(const proto::TunnelTraffic& traffic) {
+  const auto [sum, is_new] =
+      tunnels.try_emplace({traffic.tunnel_index(), traffic.tunnel_uid()}, traffic);
+  if (!is_new) add_traffic(sum->second, traffic);
+}
+
+void TrafficOutbox::OpenSums::take_sums(OpenSums& source) {
+  for (const auto& [key, sum] : std::exchange(source.tunnels, {})) add_sum(sum);
+}
+
+void TrafficOutbox::set_hour(UnixHour unix_hour) {
+  if (unix_hour == current_sums_.unix_hour) return;
+  earlier_sums_.take_sums(current_sums_);
+  earlier_sums_.unix_hour = std::exchange(current_sums_.unix_hour, unix_hour);
 }
 
 void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
@@ -29,15 +43,14 @@ void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
   add_sum(traffic);
 }
 
-void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic) {
-  const auto [sum, is_new] =
-      open_sums_.try_emplace({traffic.tunnel_index(), traffic.tunnel_uid()}, traffic);
-  if (!is_new) add_traffic(sum->second, traffic);
-}
+void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic) { current_sums_.add_sum(traffic); }
 
 proto::TrafficReport TrafficOutbox::take_open_sums() {
+  current_sums_.take_sums(earlier_sums_);
   proto::TrafficReport sums;
-  for (auto& [key, sum] : std::exchange(open_sums_, {})) *sums.add_tunnels() = std::move(sum);
+  for (auto& [key, sum] : std::exchange(current_sums_.tunnels, {})) {
+    *sums.add_tunnels() = std::move(sum);
+  }
   return sums;
 }
 
@@ -70,13 +83,17 @@ proto::TrafficResponse TrafficOutbox::take_response() {
 }
 
 bool TrafficOutbox::close_reports() {
-  if (open_sums_.empty() || unstored_size_ > max_unstored_size) return false;
-  while (!open_sums_.empty()) {
-    proto::TrafficReport report;
-    while (!open_sums_.empty() && report.tunnels_size() < max_report_tunnel_count) {
-      *report.add_tunnels() = std::move(open_sums_.extract(open_sums_.begin()).mapped());
+  if (!has_open_sums() || unstored_size_ > max_unstored_size) return false;
+  for (OpenSums* sums : {&earlier_sums_, &current_sums_}) {
+    auto& tunnels = sums->tunnels;
+    while (!tunnels.empty()) {
+      proto::TrafficReport report;
+      report.set_unix_hour(sums->unix_hour);
+      while (!tunnels.empty() && report.tunnels_size() < max_report_tunnel_count) {
+        *report.add_tunnels() = std::move(tunnels.extract(tunnels.begin()).mapped());
+      }
+      unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
     }
-    unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
   }
   return true;
 }

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "data_plane/node/traffic_increment.h"
-#include "proto/traffic.pb.h"
+#include "shared/capacity/tunnel_traffic.h"
 
 namespace ipsecgw {
 
@@ -20,13 +20,15 @@ class TrafficOutbox {
   // Continues from the result of copy_reports().
   explicit TrafficOutbox(const proto::TrafficResponse& reports);
 
+  // Sets the hour of later increments, which then share no report with earlier ones.
+  void set_hour(UnixHour unix_hour);
   void add_increment(const TrafficIncrement& increment);
   void add_sum(const proto::TunnelTraffic& traffic);
   // Removes the increments that no report has yet. No scheduler can have counted them.
   [[nodiscard]] proto::TrafficReport take_open_sums();
   // Returns every unstored report, without the field `owner`.
   [[nodiscard]] proto::TrafficResponse copy_reports() const;
-  [[nodiscard]] bool is_empty() const { return open_sums_.empty() && reports_.empty(); }
+  [[nodiscard]] bool is_empty() const { return !has_open_sums() && reports_.empty(); }
 
   // Frees the stored reports, and makes take_response() continue where request says.
   void handle_request(const proto::TrafficRequest& request);
@@ -34,11 +36,23 @@ class TrafficOutbox {
   [[nodiscard]] proto::TrafficResponse take_response();
 
  private:
+  struct OpenSums {
+    UnixHour unix_hour = 0;
+    std::map<std::pair<TunnelIndex, std::uint64_t>, proto::TunnelTraffic> tunnels;
+
+    void add_sum(const proto::TunnelTraffic& traffic);
+    void take_sums(OpenSums& source);
+  };
+
+  [[nodiscard]] bool has_open_sums() const {
+    return !earlier_sums_.tunnels.empty() || !current_sums_.tunnels.empty();
+  }
   [[nodiscard]] std::uint64_t get_last_number() const { return stored_number_ + reports_.size(); }
-  // Returns whether it has appended open_sums_ to reports_.
+  // Returns whether it has appended the open sums to reports_.
   bool close_reports();
 
-  std::map<std::pair<TunnelIndex, std::uint64_t>, proto::TunnelTraffic> open_sums_;
+  OpenSums earlier_sums_;  // Of all hours before that of current_sums_.
+  OpenSums current_sums_;
   std::deque<std::string> reports_;  // The first has the number stored_number_ + 1.
   std::size_t unstored_size_ = 0;
   std::uint64_t stored_number_ = 0;

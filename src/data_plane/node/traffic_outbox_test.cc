@@ -119,6 +119,25 @@ class TrafficTotalsTest : public testing::Test {
   std::vector<proto::TrafficResponse> old_responses_;
 };
 
+TEST(TrafficOutboxTest, ReportsTheCurrentHourAfterAllEarlierOnes) {
+  TrafficOutbox outbox;
+  for (const UnixHour hour : {7, 8, 9}) {
+    outbox.set_hour(hour);
+    outbox.add_increment({.tunnel_index = 1, .inbound = {hour, packet_size}});
+  }
+  EXPECT_EQ(TrafficOutbox(outbox).take_open_sums().tunnels(0).inbound_packets(), 7 + 8 + 9);
+
+  const proto::TrafficResponse response = outbox.take_response();
+
+  std::vector<std::pair<UnixHour, std::uint64_t>> counts;
+  for (const std::string& serialized_report : response.reports()) {
+    proto::TrafficReport report;
+    ASSERT_TRUE(report.ParseFromString(serialized_report));
+    counts.emplace_back(report.unix_hour(), report.tunnels(0).inbound_packets());
+  }
+  EXPECT_EQ(counts, (decltype(counts){{8, 7 + 8}, {9, 9}}));
+}
+
 TEST_F(TrafficTotalsTest, AreExactAndMonotonicDespiteTakeoversAndFaults) {
   start_cluster(/*node_count=*/4, 5 * traffic_chunk_size);
   has_faults_ = true;

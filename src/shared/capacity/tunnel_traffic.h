@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/traffic.pb.h"
+#include "shared/common/time.h"
 
 namespace ipsecgw {
 
@@ -9,5 +10,11 @@ inline constexpr int max_report_tunnel_count = 128;
 
 // Adds the packets, bytes and drops of increment to total.
 void add_traffic(proto::TunnelTraffic& total, const proto::TunnelTraffic& increment);
+
+using UnixHour = std::uint32_t;
+
+[[nodiscard]] inline UnixHour to_unix_hour(WallTime time) {
+  return static_cast<UnixHour>(time.time_since_epoch() / 1h);
+}
 
 }  // namespace ipsecgw
