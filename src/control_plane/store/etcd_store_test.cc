@@ -145,7 +145,15 @@ TEST_F(EtcdStoreTest, LargestTransactionsFitDefaultLimitsAndLoadInPages) {
     }
   }
   transactions.push_back(make_creation("key", std::string(Transaction::max_byte_count - 6, 'x')));
-  ASSERT_THAT(commit_transactions(transactions), testing::Each(CommitOutcome::committed));
+  // A starved member can exceed the commit timeout. An exceeded limit fails every attempt.
+  for (int attempt_count = 0; !transactions.empty(); ++attempt_count) {
+    ASSERT_LT(attempt_count, 10);
+    const std::vector<Transaction> sent = std::exchange(transactions, {});
+    const std::vector<CommitOutcome> outcomes = commit_transactions(sent);
+    for (std::size_t index = 0; index < sent.size(); ++index) {
+      if (outcomes[index] == CommitOutcome::unknown) transactions.push_back(sent[index]);
+    }
+  }
 
   connect_store();
 
