@@ -23,9 +23,6 @@
 
 A shift brings no burst while the tenant has a [debt of forwarded traffic](small-peak-rate-exceeded.md) (`ShiftOfDemandBringsNoBurstWhileTheTenantHasADebt`).
 
-## What remains
+## Overdrafts and returning tunnels
 
-That debt also repays the surplus of these two, but only from the part of the peak rate that exceeds the shared commitment.
-
-- Expedited packets can overdraw the part of each new worker (`KnownIssueExpeditedPacketsOverdrawEachNewWorkersShare`). Starting that bucket overdrawn would stop other packets for 250 ms.
-- A source keeps its part until the next division, so a tunnel that returns within about 200 ms finds credit there. Emptying the bucket at each arrival would drop the packets that waited for the move.
+Expedited packets could overdraw the part of each new worker, and a tunnel that returned within about 200 ms found credit at its source. The [levels of the buckets now move](move-refilled-peak-rate.md) with the tunnel.

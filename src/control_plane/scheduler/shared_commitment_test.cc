@@ -211,6 +211,21 @@ TEST_F(SharedCommitmentTest, TrafficThatHasLeftAWorkerDoesNotCountWhenATunnelMov
   EXPECT_EQ(run_demand(1s), 0s);
 }
 
+TEST_F(SharedCommitmentTest, KnownIssueCommittedTrafficOfAMovedTunnelIsMissingFromThePeakRate) {
+  add_nodes(4);
+  is_flooded = false;
+  ASSERT_EQ(create_tunnels(1, {.rate = {50 * mbit, 100}}), 1);
+  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "n1")));
+  ASSERT_TRUE(run_request(make_share_commitment(0, /*peak_bits_per_second=*/100 * mbit)));
+  committed_traffic[get_index(0)] = 50 * mbit;
+  demands[get_index(0)] = 200 * mbit;
+  run_demand(3s);
+  ASSERT_NEAR(forwarded_rate, 50 * mbit, mbit);
+  ASSERT_TRUE(run_request(make_move_tunnel({"acme", "t0"}, "n0")));
+  run_demand(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(forwarded_rate, 51 * mbit), "forwarded_rate");
+}
+
 TEST_F(SharedCommitmentTest, BurstIsExhaustedOnlyWhileTheDemandExceedsThePeakRate) {
   add_nodes(4);
   is_flooded = false;

@@ -4,6 +4,7 @@
 
 #include "data_plane/node/testing/node_cluster.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/packet/ip_forwarding.h"
 
 namespace ipsecgw {
 namespace {
@@ -42,6 +43,7 @@ class PeakShareTest : public testing::Test, public NodeCluster {
       const TrafficRate total{*shared_packet_rate * bits_per_packet, *shared_packet_rate};
       *share.mutable_totals()->mutable_committed() = to_proto(TwoWayRate{total, total});
     }
+    if (is_burst_exhausted) share.mutable_totals()->set_is_outbound_burst_exhausted(true);
     if (includes_tunnel) share.add_arriving_tunnel_indexes(test_tunnel_index);
     send_message(get_worker(node_index).owner, message);
   }
@@ -51,7 +53,10 @@ class PeakShareTest : public testing::Test, public NodeCluster {
     edge = {};
     const auto packet_count = static_cast<int>(rate * to_seconds(duration));
     for (int count = 0; count < packet_count; ++count) {
-      send_outbound(count);
+      Bytes packet = make_outbound_packet(count);
+      packet[1] = ds_field;
+      write_checksum(MutableByteSpan(packet).first(ipv4_header_size), ipv4_checksum_offset);
+      frontends[1].steer_packet(make_tenant_record(), packet);
       loop.run_for(duration / packet_count);
     }
     loop.run_for(settle_time);
@@ -67,6 +72,26 @@ class PeakShareTest : public testing::Test, public NodeCluster {
     return run_traffic(400ms);
   }
 
+  // Offers four times packet_rate, and moves the tunnel between two workers every 100 ms. Returns
+  // the rate that leaves, as a multiple of packet_rate.
+  double run_flood_through_moves(double share_packet_rate) {
+    constexpr int move_count = 10;
+    send_share(0, share_packet_rate);
+    run_traffic(1s, 4 * packet_rate);
+    is_burst_exhausted = true;
+    double forwarded_count = 0;
+    const TimePoint start_time = loop.get_time();
+    for (int count = 1; count <= move_count; ++count) {
+      send_share(count % 2, share_packet_rate, /*includes_tunnel=*/true);
+      move_tunnel(get_worker(count % 2));
+      run_traffic(100ms, 4 * packet_rate);
+      forwarded_count += static_cast<double>(edge.peer_datagrams.size());
+    }
+    return forwarded_count / to_seconds(loop.get_time() - start_time) / packet_rate;
+  }
+
+  std::uint8_t ds_field = 0;
+  bool is_burst_exhausted = false;
   bool has_shared_commitment = false;
   std::optional<double> shared_packet_rate;  // Without it, shares have no totals.
   const double bits_per_packet = 8.0 * static_cast<double>(make_outbound_packet(0).size());
@@ -99,6 +124,31 @@ TEST_F(PeakShareTest, MoveDoesNotRefillTheTunnelsOwnBuckets) {
   move_tunnel(get_worker(1));
   send_share(1, 1, /*includes_tunnel=*/true);
   EXPECT_NEAR(run_traffic(200ms), 0.5, 0.1);
+}
+
+// The parameter is the DS field.
+class RepeatedMoveTest : public PeakShareTest, public testing::WithParamInterface<std::uint8_t> {
+ public:
+  RepeatedMoveTest() { ds_field = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, RepeatedMoveTest, testing::Values(0, ds_field_expedited));
+
+TEST_P(RepeatedMoveTest, TunnelStaysWithinItsTenantsPeakRate) {
+  start_tunnel(/*committed_packet_rate=*/10);
+  EXPECT_NEAR(run_flood_through_moves(packet_rate - 10), 1, 0.03);
+}
+
+TEST_P(RepeatedMoveTest, TunnelStaysWithinATenantsPeakRateThatIsMostlyCommitted) {
+  start_tunnel(/*committed_packet_rate=*/0.8 * packet_rate);
+  EXPECT_NEAR(run_flood_through_moves(0.2 * packet_rate), 1, 0.03);
+}
+
+TEST_P(RepeatedMoveTest, TunnelStaysWithinItsOwnPeakRate) {
+  command.mutable_spec()->set_peak_bits_per_second(
+      static_cast<std::uint64_t>(packet_rate * bits_per_packet));
+  start_tunnel(/*committed_packet_rate=*/packet_rate);
+  EXPECT_NEAR(run_flood_through_moves(10 * packet_rate), 1, 0.03);
 }
 
 TEST_F(PeakShareTest, NodeIgnoresTheSharesOfADeposedScheduler) {

@@ -1,6 +1,5 @@
 #include "data_plane/rate_control/rate_enforcer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -525,14 +524,36 @@ TEST_F(RateEnforcerTest, ShiftOfDemandBringsNoBurstWhileTheTenantHasADebt) {
   EXPECT_LE(flood.forwarded_count, 2020 + 250 + 20);
 }
 
-TEST_F(RateEnforcerTest, KnownIssueExpeditedPacketsOverdrawEachNewWorkersShare) {
+TEST_F(RateEnforcerTest, ExpeditedPacketsBringTheirOverdraftToANewWorker) {
   has_arrival_ = true;
+  Source& previous_flood = add_source(
+      {.meters = add_tunnel("source", 1), .packets_per_second = 5000, .is_expedited = true});
+  set_share("source", 0, /*peak_packet_rate=*/1000);
+  run_for(1s);
+  previous_flood.packets_per_second = 0;
+  previous_flood.meters.reported_excess = {{5000 * bits_per_packet}};
+  previous_flood.meters.tenant->peak_share.set_total_excess(previous_flood.meters.reported_excess);
+  const proto::ReleasedShare share = previous_flood.meters.export_share(time_).value();
+
   const Source& flood =
       add_source({.meters = add_tunnel("a", 1), .packets_per_second = 5000, .is_expedited = true});
+  flood.meters.index = 1;
   totals_.emplace().set_is_inbound_burst_exhausted(true);
   set_share("a", 0, /*peak_packet_rate=*/1000);
+  flood.meters.import_share(share, time_);
   run_for(200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(flood.forwarded_count, 200, 5), "forwarded_count");
+  EXPECT_NEAR(flood.forwarded_count, 200, 5);
+}
+
+TEST_F(RateEnforcerTest, FullBucketOfAMovedTunnelCoversALongBacklog) {
+  TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
+  source.outbound.peak.charge_packet(time_, packet_size);
+  TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
+  target.import_share(source.export_share(time_).value(), time_);
+  for (TimePoint arrival_time = time_ - 400ms; arrival_time < time_; arrival_time += 1ms) {
+    target.inbound.peak.charge_packet(arrival_time, packet_size);
+  }
+  EXPECT_TRUE(target.inbound.peak.has_credit(time_));
 }
 
 TEST_F(RateEnforcerTest, EachDirectionHasItsOwnCommitment) {

@@ -88,15 +88,16 @@ class RateMeter {
     });
   }
 
-  // Returns the time that the bucket of bytes and that of packets need to fill.
+  // Returns the time that the bucket of bytes and that of packets need to fill. Above
+  // burst_duration, it is overdrawn.
   [[nodiscard]] std::array<Duration, 2> get_fill_times(TimePoint time) const {
     const TimePoint full_time = time - burst_duration;
     return {std::max(bytes_charged_until_, full_time) - full_time,
             std::max(packets_charged_until_, full_time) - full_time};
   }
   void set_fill_times(const std::array<Duration, 2>& fill_times, TimePoint time) {
-    bytes_charged_until_ = time - burst_duration + std::min(fill_times[0], burst_duration);
-    packets_charged_until_ = time - burst_duration + std::min(fill_times[1], burst_duration);
+    bytes_charged_until_ = time - burst_duration + fill_times[0];
+    packets_charged_until_ = time - burst_duration + fill_times[1];
   }
 
  private:

@@ -18,7 +18,9 @@ void expire_overdraft(RateMeter& meter, OverdraftTimer& timer, bool has_demand,
         timer.demand_interval_count < max_demand_interval_count) {
       return;
     }
-    meter.set_fill_times(meter.get_fill_times(current_time), current_time);
+    std::array fill_times = meter.get_fill_times(current_time);
+    for (Duration& time : fill_times) time = std::min(time, RateMeter::burst_duration);
+    meter.set_fill_times(fill_times, current_time);
   }
   timer = {.credit_time = current_time};
 }

@@ -1,5 +1,7 @@
 #include "data_plane/rate_control/tunnel_meters.h"
 
+#include <utility>
+
 #include "data_plane/esp/transform.h"
 
 namespace ipsecgw {
@@ -15,6 +17,17 @@ constexpr TrafficRate base_failure_budget{.bits_per_second = 20 * 1500 * 8,
 
 constexpr std::array inbound_classes{proto::TRAFFIC_CLASS_FROM_PEER,
                                      proto::TRAFFIC_CLASS_FROM_OTHER_ADDRESS};
+
+// The depth of a bucket, and the overdraft of expedited packets.
+constexpr Duration max_moving_fill_time = 2 * RateMeter::burst_duration;
+
+// In the order of ReleasedShare::fill_microseconds. Meters is TunnelMeters, which may be const.
+template <typename Meters>
+auto list_moving_meters(Meters& meters) {
+  return std::array<decltype(&meters.inbound.peak), 6>{
+      &meters.inbound.committed, &meters.outbound.committed,   &meters.inbound.peak,
+      &meters.outbound.peak,     &meters.tenant->inbound.peak, &meters.tenant->outbound.peak};
+}
 
 }  // namespace
 
@@ -43,25 +56,58 @@ void TunnelMeters::set_rates(const TwoWayRate& committed_rate, double peak_bits_
 
 std::optional<proto::ReleasedShare> TunnelMeters::export_share(TimePoint current_time) const {
   const TwoWayRate peak = tenant->peak_share.get_tunnel_part(index, reported_excess);
-  if ((peak + reported_excess).get_mean().bits_per_second == 0) return std::nullopt;
+  const bool has_excess = (peak + reported_excess).get_mean().bits_per_second != 0;
+  if (!has_excess && inbound.peak.get_fill_times(current_time)[0] == 0s &&
+      outbound.peak.get_fill_times(current_time)[0] == 0s) {
+    return std::nullopt;
+  }
   proto::ReleasedShare share;
-  *share.mutable_peak() = to_proto(peak);
-  for (const DirectionMeters* direction : {&inbound, &outbound}) {
-    for (const Duration fill_time : direction->committed.get_fill_times(current_time)) {
+  if (has_excess) *share.mutable_peak() = to_proto(peak);
+  for (const RateMeter* meter : list_moving_meters(*this)) {
+    for (const Duration fill_time : meter->get_fill_times(current_time)) {
       share.add_fill_microseconds(
-          static_cast<std::uint32_t>(std::min(fill_time, RateMeter::burst_duration) / 1us));
+          static_cast<std::uint32_t>(std::min(fill_time, max_moving_fill_time) / 1us));
     }
   }
   return share;
 }
 
 void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint current_time) {
-  const auto& fill_times = share.fill_microseconds();
-  if (fill_times.size() != TwoWayRate::dimension_count) return;
-  inbound.committed.set_fill_times({fill_times[0] * 1us, fill_times[1] * 1us}, current_time);
-  outbound.committed.set_fill_times({fill_times[2] * 1us, fill_times[3] * 1us}, current_time);
-  tenant->peak_share.add_arrival(index, to_two_way_rate(share.peak()), current_time);
-  tenant->update_peak_meters(current_time);
+  const auto meters = list_moving_meters(*this);
+  if (std::cmp_not_equal(share.fill_microseconds_size(), 2 * meters.size())) return;
+  const TwoWayRate part = to_two_way_rate(share.peak());
+  if (share.has_peak()) {
+    tenant->peak_share.add_arrival(index, part, current_time);
+    tenant->update_peak_meters(current_time);
+  }
+  // The tenant's buckets lack only the tunnel's part. Within the tenant's peak rate they keep their
+  // credit, which the packets that waited for the move need.
+  const TwoWayRate worker_rate = tenant->peak_share.get_rate().value_or(TwoWayRate{});
+  const auto get_fraction = [&](TrafficRate TwoWayRate::*direction, bool is_burst_exhausted) {
+    const double rate = (worker_rate.*direction).bits_per_second;
+    if (!is_burst_exhausted || rate <= 0) return 0.0;
+    return std::min(1.0, (part.*direction).bits_per_second / rate);
+  };
+  const proto::TenantTotals totals = tenant->totals.value_or(proto::TenantTotals());
+  const std::array<double, meters.size()> fractions{
+      1,
+      1,
+      1,
+      1,
+      get_fraction(&TwoWayRate::inbound, totals.is_inbound_burst_exhausted()),
+      get_fraction(&TwoWayRate::outbound, totals.is_outbound_burst_exhausted())};
+  auto microseconds = share.fill_microseconds().begin();
+  for (std::size_t meter_index = 0; meter_index < meters.size(); ++meter_index) {
+    std::array fill_times = meters[meter_index]->get_fill_times(current_time);
+    for (Duration& fill_time : fill_times) {
+      const auto source_time = *microseconds++ * fractions[meter_index] * 1us;
+      fill_time = std::max(fill_time, std::chrono::round<Duration>(source_time));
+    }
+    // A bucket that was full all along also covers packets that have waited for over its depth.
+    if (fill_times != std::array<Duration, 2>{}) {
+      meters[meter_index]->set_fill_times(fill_times, current_time);
+    }
+  }
 }
 
 TrafficRate TunnelMeters::get_failure_budget(proto::TrafficClass traffic_class) const {

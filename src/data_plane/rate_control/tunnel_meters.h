@@ -41,7 +41,8 @@ struct TunnelMeters {
                  TimePoint current_time);
 
   // For a move. Full buckets would hide the excess from the scheduler, which would then take the
-  // share away just before it is needed. The result is nullopt if the tunnel has no excess.
+  // share away just before it is needed. They would also add a burst to each peak rate. The result
+  // is nullopt if the tunnel has no excess, and full buckets for its own peak rate.
   [[nodiscard]] std::optional<proto::ReleasedShare> export_share(TimePoint current_time) const;
   void import_share(const proto::ReleasedShare& share, TimePoint current_time);
 
