@@ -22,5 +22,9 @@ In a model of 16 workers with bursts of 15 kB under a peak of 40 Mbit/s, the los
 
 **Tests.** `SmallLimitedClaimLeavesAShareForAnIdleOne` and `ClaimThatIsLimitedInAnotherDimensionTakesNothingMore` in `ShareDivisionTest`. `LimitedClaimGetsAllThatIsUnclaimed` required the cause, and now applies near the total.
 
-**What remains.** A burst can exceed its worker's part while the tenant is below its total (`KnownIssueIdleClaimCannotBurstToWhatIsUnclaimed`), as the last column shows. Bursts at 150% of a committed and peak rate of 8 Mbit/s got 7.4 to 7.9. Parts that add up to more would not cap the total.
+**What remains.** A burst can exceed its worker's part while the tenant is below its total (`KnownIssueIdleClaimCannotBurstToWhatIsUnclaimed`), as the last column shows. Bursts at 150% of a committed and peak rate of 8 Mbit/s got 7.4 to 7.9.
 A worker that is limited in one direction still counts its demand in the other twice.
+
+No division can remove that. Two idle workers must each pass the whole unclaimed rate until they hear of the other, so together they pass twice that rate. An attempt gave every worker its demand and all that was unclaimed.
+In the scheduler's fluid model, 16 workers then burst together for 0.4 s of every 1.2 s, and forwarded a mean of 408 Mbit/s under a `peak_rate` of 100, against 33 without it.
+That model has no debt, but a debt is bounded at 0.5 s of the rate. An exact limit needs one bucket that every worker asks for each packet.

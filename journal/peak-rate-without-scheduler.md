@@ -29,5 +29,6 @@ A second tester found that the first version kept the raised part after the peri
 ## What remains
 
 - Several busy workers can each pass the whole commitment, and together exceed the cap (`TenantTableTest.KnownIssuePartsExceedThePeakRateWithoutAScheduler`). A worker that hears nobody cannot tell a shift
-  from added demand, so any lower limit drops committed packets.
+  from added demand, so any lower limit drops committed packets. No rule of a worker can fix that: with a commitment of 16 and a cap of 20, it sees the same 16 whether another worker
+  has 0 or 16. It must pass them in the first case, so both pass 32 in the second. Nodes could elect a second divider, but a partition between them brings the same case back.
 - With a scheduler, a shift takes up to a second to reach the parts. That breaks no promise: tunnels' own commitments are spared, and a shift within a shared one has 2 s.

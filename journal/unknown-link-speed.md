@@ -13,3 +13,16 @@ interface, and roles on one card do not know of each other.
 Measuring a link means filling it, which takes the committed packets of a running cluster. Refusing to start without a speed would stop most VMs at an upgrade.
 
 **Tests.** `test_standby_stays_within_the_link_of_its_virtual_addresses` and `test_capacity_stays_within_a_link_that_is_slower_than_it_reports`. The latter is expected to fail with the shaper at the link's other end.
+
+## The rest of a slow link
+
+The cost of a packet omits the ledger and the probes. One tunnel sent, in both directions, what a relay node on a link of 10 Mbit/s admits. The link had no shaper, and each row is one run of 3 s.
+
+| Inner size, bytes | Packets/s | Modelled output, Mbit/s | Node's output with Ethernet headers |
+|---|---|---|---|
+| 64 | 1,900 | 8.09 | 9.25 |
+| 500 | 730 | 8.20 | 9.35 |
+| 1,300 | 340 | 8.17 | 9.10 |
+| 64 | 190, as on a link of 1 Mbit/s | 0.81 | 1.44 |
+
+So the surplus does not depend on the packet size, and the remaining 18% cover it from about 7 Mbit/s. Many tunnels were not measured.
