@@ -12,9 +12,12 @@ has spent those, and then regains them no faster than its group does. The bound 
 
 **Cost.** One more bucket for each network with a failure, in the same record format. These are the first to be dropped from a full record, which gives a guesser nothing.
 
-**Open.** A stranger with two networks can fill the user's limit from one, and use the group's attempts from the other. No fix keeps the bound: the gateway cannot tell the user from the stranger before it has checked a password,
-so each network that keeps attempts of its own gives a guesser those attempts too. With a group for each IPv4 /16, a botnet would get 131,072 guesses of one password instead of 512.
-A secret assignment of groups would only stop a stranger from choosing its group.
+**Second fix.** A stranger with two networks could still fill the user's limit from one, and use the group's attempts from the other. With a group for each IPv4 /16, a botnet would get 131,072 guesses of one password instead of 512.
+So the groups are gone instead: all networks share their 512 attempts, which return at the same total rate. Each network still has only two, and one every 4 hours, so 255 networks cannot use them up.
 
-**Tests.** `PasswordThrottleTest.OneNetworkCannotLockUserOutOfAnotherOfItsGroup`, `NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures`,
-and `KnownIssueTwoNetworksLockUserOutOfAnotherOfTheirGroup` for the open case.
+No design with this bound and two attempts for each network does better. The gateway cannot tell the user from a stranger before it has checked a password, so it must refuse the 257th network.
+
+**Cost.** Any 256 networks now lock the user out of every new address. Before, 256 random ones covered about 63% of the groups. The shared bucket is stored as group 0, and the fullest group of an older record sets its level.
+
+**Tests.** In `PasswordThrottleTest`: `OneNetworkCannotLockUserOutOfAnother`, `TwoNetworksCannotLockUserOutOfAThird`, `FewerThan256NetworksCannotLockUserOutOfAnother`,
+`NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures`, and `LimitsOneUserOverAllNetworks` for the bound.

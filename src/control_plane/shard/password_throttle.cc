@@ -1,7 +1,5 @@
 #include "control_plane/shard/password_throttle.h"
 
-#include <numeric>
-
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -14,13 +12,6 @@ IpAddress get_source_key(const IpAddress& address) {
 
 IpAddress get_network_key(const IpAddress& address) {
   return address.fill_host_bits(address.is_ipv4() ? 16 : 32, false);
-}
-
-// All addresses with one network key are in one group.
-std::uint8_t get_network_group(const IpAddress& network_key) {
-  const ByteSpan network = network_key.get_bytes();
-  return std::accumulate(network.begin(), network.end(), std::uint8_t{0},
-                         std::bit_xor<std::uint8_t>());
 }
 
 }  // namespace
@@ -57,18 +48,18 @@ proto::PasswordThrottleRecord PasswordThrottle::save_subject(const ThrottleSubje
   record.set_user_uid(subject.user_uid);
   for (auto entry = limiters_.lower_bound({subject.endpoint_uid, subject.user_uid, {}, {}});
        entry != limiters_.end(); ++entry) {
-    const auto& [endpoint_uid, user_uid, source, group] = entry->first;
+    const auto& [endpoint_uid, user_uid, source, is_exemption] = entry->first;
     if (ThrottleSubject{endpoint_uid, user_uid} != subject) break;
     if (entry->second.is_full(current_time)) continue;
     const int capacity = get_interval_and_capacity(entry->first).second;
     proto::PasswordThrottleRecord::Bucket& bucket = *record.add_buckets();
     if (source) bucket.set_source_address(to_proto(*source));
-    if (group) bucket.set_network_group(*group);
+    if (is_exemption) bucket.set_network_group(0);
     bucket.set_drain_milliseconds((entry->second.get_available_time(capacity) - current_time) /
                                   1ms);
   }
   auto& buckets = *record.mutable_buckets();
-  // Those of single networks are dropped first, because their groups still limit the attempts.
+  // Those of single networks are dropped first, because the user's total still limits them.
   const auto get_rank = [](const auto* bucket) {
     return std::pair(!bucket->has_network_group() || bucket->source_address().empty(),
                      bucket->drain_milliseconds());
@@ -89,7 +80,7 @@ void PasswordThrottle::merge_record(const proto::PasswordThrottleRecord& record,
   for (const proto::PasswordThrottleRecord::Bucket& bucket : record.buckets()) {
     Key key{record.endpoint_uid(), record.user_uid(), {}, {}};
     if (!bucket.source_address().empty()) std::get<2>(key) = to_ip_address(bucket.source_address());
-    if (bucket.has_network_group()) std::get<3>(key) = bucket.network_group();
+    std::get<3>(key) = bucket.has_network_group();
     // A charge of no token only postpones the time at which the limiter is full.
     get_limiter(key).charge_tokens(
         save_time + std::chrono::milliseconds(bucket.drain_milliseconds()), 0);
@@ -101,8 +92,11 @@ void PasswordThrottle::merge_record(const proto::PasswordThrottleRecord& record,
 }
 
 std::pair<Duration, int> PasswordThrottle::get_interval_and_capacity(const Key& key) {
-  const auto& [endpoint_uid, user_uid, source, group] = key;
-  if (group) return {group_drain_interval, exempt_failures_per_group};
+  const auto& [endpoint_uid, user_uid, source, is_exemption] = key;
+  if (is_exemption) {
+    const int network_count = source ? 1 : exempt_network_count;
+    return {network_drain_interval / network_count, exempt_failures_per_network * network_count};
+  }
   if (!source) return {drain_interval, max_failures_per_user};
   return {drain_interval,
           user_uid != 0 ? max_failures_per_user_and_source : max_failures_per_endpoint_and_source};
@@ -128,15 +122,13 @@ std::vector<PasswordThrottle::Bucket> PasswordThrottle::list_buckets(const Passw
   if (known != known_sources_by_user_.end() && std::ranges::count(known->second, source) != 0) {
     return buckets;
   }
-  const IpAddress network = get_network_key(source);
-  const std::uint8_t group = get_network_group(network);
-  const Bucket network_bucket{{0, attempt.user_uid, network, group}};
-  const Bucket group_bucket{{0, attempt.user_uid, {}, group}};
+  const Bucket network_bucket{{0, attempt.user_uid, get_network_key(source), true}};
+  const Bucket exemption_bucket{{0, attempt.user_uid, {}, true}};
   Bucket user_bucket{{0, attempt.user_uid, {}, {}}};
   if (has_room(network_bucket, current_time)) {
     buckets.push_back(network_bucket);
     user_bucket.is_enforced = false;
-    if (!has_room(user_bucket, current_time)) buckets.push_back(group_bucket);
+    if (!has_room(user_bucket, current_time)) buckets.push_back(exemption_bucket);
   }
   buckets.push_back(user_bucket);
   return buckets;

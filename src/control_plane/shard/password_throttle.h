@@ -30,9 +30,9 @@ struct ThrottleSubject {
 // Each limit is a leaky bucket of failures that drains by one per drain_interval. A user's limit is
 // above that of one source and drains as fast, so one source cannot lock the user out elsewhere.
 // Many sources cannot lock the user out of those from which it has signed in. Nor can they lock
-// it out of a network that they are not in: each of 256 groups of networks has a few attempts that
-// are exempt from the user's limit, at a total rate about equal to that limit's. Only a
-// network's first failures can be exempt, so one that fills the user's limit uses none of them.
+// it out of a network that they are not in: each network's first failures are exempt from the
+// user's limit. Those beyond that limit have a total of their own, which only exempt_network_count
+// networks can fill, and which drains about as fast as the user's limit.
 // All IPv6 addresses of a /64 are one source.
 class PasswordThrottle {
  public:
@@ -40,8 +40,9 @@ class PasswordThrottle {
   static constexpr int max_failures_per_user_and_source = 5;
   static constexpr int max_failures_per_user = 20;
   static constexpr int max_failures_per_endpoint_and_source = 50;
-  static constexpr int exempt_failures_per_group = 2;
-  static constexpr Duration group_drain_interval = 4h;
+  static constexpr int exempt_failures_per_network = 2;
+  static constexpr Duration network_drain_interval = 4h;
+  static constexpr int exempt_network_count = 256;
   static constexpr std::size_t max_known_sources_per_user = 4;
   static constexpr std::size_t max_saved_bucket_count = 512;  // The fullest ones of one subject.
 
@@ -58,10 +59,9 @@ class PasswordThrottle {
   void merge_record(const proto::PasswordThrottleRecord& record, TimePoint save_time);
 
  private:
-  // The endpoint's uid, the user's uid, the source and the group of networks. Each may be empty.
-  // With a group, the source is a network: an IPv4 /16 or an IPv6 /32.
-  using Key = std::tuple<std::uint64_t, std::uint64_t, std::optional<IpAddress>,
-                         std::optional<std::uint8_t>>;
+  // The endpoint's uid, the user's uid and the source, each of which may be empty, and whether the
+  // bucket counts exempt failures. If so, the source is a network: an IPv4 /16 or an IPv6 /32.
+  using Key = std::tuple<std::uint64_t, std::uint64_t, std::optional<IpAddress>, bool>;
   struct Bucket {
     Key key;
     bool is_enforced = true;

@@ -1,6 +1,5 @@
 #include "control_plane/shard/password_throttle.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ipsecgw {
@@ -65,8 +64,7 @@ TEST_F(PasswordThrottleTest, SourcesOfTenNetworksCannotLockUserOutOfAnother) {
   EXPECT_EQ(exhaust_attempts(7, "203.0.113.9"), 2);
 }
 
-// 10.0.0.0/16 and 11.1.0.0/16 are in one group.
-TEST_F(PasswordThrottleTest, OneNetworkCannotLockUserOutOfAnotherOfItsGroup) {
+TEST_F(PasswordThrottleTest, OneNetworkCannotLockUserOutOfAnother) {
   const PasswordAttempt attempt{1, 7, IpAddress::parse("11.1.0.1").value()};
   for (int minute = 0; minute < 1000; ++minute) {
     for (int host = 0; host < 5; ++host) exhaust_attempts(7, fmt::format("10.0.0.{}", host));
@@ -76,11 +74,21 @@ TEST_F(PasswordThrottleTest, OneNetworkCannotLockUserOutOfAnotherOfItsGroup) {
   }
 }
 
-// See journal/lockout-within-a-network-group.md.
-TEST_F(PasswordThrottleTest, KnownIssueTwoNetworksLockUserOutOfAnotherOfTheirGroup) {
+TEST_F(PasswordThrottleTest, TwoNetworksCannotLockUserOutOfAThird) {
   for (int host = 0; host < 4; ++host) exhaust_attempts(7, fmt::format("203.0.113.{}", host));
   exhaust_attempts(7, "10.0.0.1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(exhaust_attempts(7, "11.1.0.1"), 0), "11.1.0.1");
+  EXPECT_EQ(exhaust_attempts(7, "11.1.0.1"), 2);
+}
+
+TEST_F(PasswordThrottleTest, FewerThan256NetworksCannotLockUserOutOfAnother) {
+  const PasswordAttempt attempt{1, 7, IpAddress::parse("11.1.0.1").value()};
+  for (int minute = 0; minute < 1000; ++minute) {
+    for (int network = 0; network < 255; ++network)
+      exhaust_attempts(7, fmt::format("10.{}.0.1", network));
+    ASSERT_TRUE(throttle.is_allowed(attempt, current_time)) << "minute " << minute;
+    if (minute % 100 == 0) restart_throttle(7);
+    current_time += 1min;
+  }
 }
 
 TEST_F(PasswordThrottleTest, NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures) {
