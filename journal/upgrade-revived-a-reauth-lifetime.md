@@ -6,9 +6,9 @@
 
 **Cause.** An IKE SA stores how many changes of that lifetime it has seen. Release 0.3.0 drops the count, and its absence was read as zero.
 
-**Fix.** An IKE SA without a count has missed no change if its session was stored after the tunnel's record.
+**Fix.** An IKE SA without a count has missed no change if its session was stored after that change.
 
-**Open.** After any update of the tunnel since 0.3.0 last stored its session, the device must still authenticate again once, as an independent model tester of the fix showed
-(`KnownIssueUpdateAfterARollbackRevivesAFormerLifetime`). Sparing every such IKE SA could keep a leaked key's session. A fix, which was not attempted, must store when the lifetime changed.
+A first version compared the session with the tunnel's record, so any later update of the tunnel applied the lifetime again, as an independent model tester of the fix showed. Sparing every such IKE SA could keep a leaked key's session.
+Now each change raises the count to the store's revision, which records when it happened without another field.
 
-**Test.** `PolicyEnforcementTest.FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfItIsNewer`.
+**Tests.** `PolicyEnforcementTest.FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfItIsNewer`, `TunnelSessionTest.UpdateAfterARollbackAppliesAFormerLifetimeOnlyToOlderSessions` and `AdminServiceTest.StoresARemovedReauthLifetime`.

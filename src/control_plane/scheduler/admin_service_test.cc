@@ -122,7 +122,21 @@ TEST_F(AdminServiceTest, StoresARemovedReauthLifetime) {
 
   EXPECT_THAT(set_lifetime(3600), testing::Pair(0, 0));
   EXPECT_THAT(set_lifetime(10), testing::Pair(0, 0));
-  EXPECT_THAT(set_lifetime(0), testing::Pair(1, 10));
+  const Revision revision = state.get_revision();
+  EXPECT_THAT(set_lifetime(0), testing::Pair(revision, 10));
+  EXPECT_THAT(set_lifetime(3600), testing::Pair(revision, 10));
+
+  proto::SessionRecord session;
+  session.add_local_ike_spis(1);
+  const auto store_session = [&](Revision policy_revision) {
+    session.set_policy_revision(policy_revision);
+    control_plane.put_record(&ClusterState::sessions, get_index(0), session);
+    loop.run_for(100ms);
+  };
+  store_session(revision);
+  EXPECT_EQ(set_lifetime(7200).second, 10U) << "the session has missed the lifetime of 10 s";
+  store_session(state.get_revision());
+  EXPECT_EQ(set_lifetime(0).second, 7200U);
 }
 
 TEST_F(AdminServiceTest, TenantWithAWritableTokenHasDefaultQuotas) {

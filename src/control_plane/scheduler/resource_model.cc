@@ -9,13 +9,30 @@
 namespace ipsecgw {
 namespace {
 
+// Whether the tunnel has an IKE SA whose stored state lacks its former_reauth_lifetime_seconds.
+bool has_missed_former_lifetime(const ClusterState& state, const proto::TunnelRecord& tunnel) {
+  const auto* session = state.sessions.find_entry(tunnel.index());
+  if (tunnel.former_reauth_lifetime_seconds() == 0 || session == nullptr ||
+      session->record.local_ike_spis().empty()) {
+    return false;
+  }
+  const Revision policy_revision = session->record.policy_revision();
+  const Revision revision = policy_revision != 0 ? policy_revision : session->mod_revision;
+  return revision <= static_cast<Revision>(tunnel.reauth_lifetime_change_count()) &&
+         revision < state.tunnels.get_condition(tunnel.index()).mod_revision;
+}
+
 // The tunnel's shard may have had no controller while the previous value applied.
-void preserve_reauth_lifetime(const proto::TunnelRecord& previous, proto::TunnelRecord& tunnel) {
-  const std::uint32_t previous_seconds = previous.reauth_lifetime_seconds();
+void preserve_reauth_lifetime(const ClusterState& state, const proto::TunnelRecord& previous,
+                              proto::TunnelRecord& tunnel) {
+  std::uint32_t former_seconds = previous.reauth_lifetime_seconds();
   const std::uint32_t seconds = tunnel.reauth_lifetime_seconds();
-  if (previous_seconds == 0 || (seconds != 0 && seconds <= previous_seconds)) return;
-  tunnel.set_former_reauth_lifetime_seconds(previous_seconds);
-  tunnel.set_reauth_lifetime_change_count(previous.reauth_lifetime_change_count() + 1);
+  if (former_seconds == 0 || (seconds != 0 && seconds <= former_seconds)) return;
+  if (has_missed_former_lifetime(state, previous))
+    former_seconds = std::min(former_seconds, previous.former_reauth_lifetime_seconds());
+  tunnel.set_former_reauth_lifetime_seconds(former_seconds);
+  tunnel.set_reauth_lifetime_change_count(
+      std::max<std::uint64_t>(previous.reauth_lifetime_change_count() + 1, state.get_revision()));
 }
 
 // As make_table_scan(), for the values of one tenant's names.
@@ -280,7 +297,7 @@ Expected<Change> ResourceModel::update_tunnel(const proto::UpdateTunnelRequest& 
   RETURN_IF_ERROR(peer_address_filter_.check_tunnel(request.tunnel()));
   RETURN_IF_ERROR(credentials_.check_tunnel(tunnel));
   tunnel.set_has_shared_psk(tunnel.has_shared_psk() && credentials_.has_same_credential(tunnel));
-  preserve_reauth_lifetime(catalog_.get_tunnel({tunnel.tenant(), tunnel.name()}), tunnel);
+  preserve_reauth_lifetime(state_, catalog_.get_tunnel({tunnel.tenant(), tunnel.name()}), tunnel);
   return admit_tunnel_update(tunnel);
 }
 

@@ -25,11 +25,13 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   if (tunnel.reauth_lifetime_seconds() != 0) {
     policy.authentication_lifetime = std::chrono::seconds(tunnel.reauth_lifetime_seconds());
   }
+  // A restore into another store lowers the record's revision, but not the counter in the record.
+  const Revision change_revision = std::min(
+      static_cast<Revision>(tunnel.reauth_lifetime_change_count()), records.tunnel.mod_revision);
   policy.former_authentication_lifetime = {
       tunnel.reauth_lifetime_change_count(),
       std::chrono::seconds(tunnel.former_reauth_lifetime_seconds()),
-      records.tunnel.mod_revision <
-          records.state.sessions.get_condition(records.index).mod_revision};
+      change_revision < records.state.sessions.get_condition(records.index).mod_revision};
 }
 
 }  // namespace
