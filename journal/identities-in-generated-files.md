@@ -10,4 +10,7 @@ Its file also turned an e-mail address into a key ID. That was suspected too, bu
 **Fix.** A distinguished name is written as hexadecimal DER, `asn1dn:#` or `@~`, with its text in a comment. That also covers the name of an uploaded gateway certificate.
 Every other identity keeps its type. Translating the escapes was rejected, because strongSwan's text form has none.
 
-**Tests.** `test_generated_file_keeps_a_distinguished_name`, and `tests/test_libreswan_config.py`.
+That broke names of over 251 bytes, because strongSwan reads 511 characters of an `id`, as an independent model tester of clients found. Such a name is now written as text if strongSwan can read that,
+and an identity that fits in no form gets an error instead of a file.
+
+**Tests.** `test_generated_file_keeps_a_distinguished_name`, `test_name_that_strongswan_cannot_read_gets_no_file`, and `tests/test_libreswan_config.py`.

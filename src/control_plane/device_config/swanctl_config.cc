@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "control_plane/device_config/device_identities.h"
 #include "control_plane/device_config/inside_address_notice.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/negotiation.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/crypto/distinguished_name.h"
 
 namespace ipsecgw {
 namespace {
@@ -78,6 +80,8 @@ constexpr std::string_view certificate_notice_template = R"(It needs these files
 #   x509ca/: one file for each of its authorities
 #   {2})";
 
+constexpr std::size_t max_id_size = 511;  // strongSwan silently truncates a longer value.
+
 // strongSwan's syntax reserves the dot, and no name contains a plus sign.
 std::string make_section_name(const proto::TunnelRecord& tunnel) {
   std::string name = fmt::format("{}-{}", tunnel.tenant(), tunnel.name());
@@ -98,13 +102,39 @@ std::string format_literal_identity(const ike::Identity& identity) {
   return text;
 }
 
-// strongSwan's text form of a distinguished name has no escapes, and lacks many attribute types.
+// strongSwan's text form has no escapes, reads '*' as a wildcard, and lacks many attribute types.
+bool has_text_form(const ike::Identity& name) {
+  constexpr std::size_t max_attribute_count = 20;
+  constexpr std::array<std::string_view, 10> types{
+      "C", "ST", "L", "O", "OU", "CN", "DC", "UID", "emailAddress", "serialNumber"};
+  const auto attributes = crypto::list_name_attributes(name.data);
+  return attributes && attributes->size() <= max_attribute_count &&
+         std::ranges::all_of(*attributes, [&](std::string_view attribute) {
+           return attribute.find_first_of("\\*") == std::string_view::npos &&
+                  std::ranges::count(types, attribute.substr(0, attribute.find('='))) != 0;
+         });
+}
+
+std::string format_id_value(const ike::Identity& identity) {
+  if (identity.type != ike::IdentityType::distinguished_name)
+    return format_literal_identity(identity);
+  const std::string der = fmt::format("asn1dn:#{:02x}", fmt::join(identity.data, ""));
+  return der.size() > max_id_size && has_text_form(identity) ? identity.to_string() : der;
+}
+
+Expected<void> check_id_size(std::string_view field, const ike::Identity& identity) {
+  if (format_id_value(identity).size() <= max_id_size) return {};
+  return make_field_error(ErrorCode::failed_precondition, field,
+                          "the identity needs more than the {} characters that strongSwan reads; "
+                          "shorten it, or use only ASCII letters, digits and common attributes",
+                          max_id_size);
+}
+
 std::string format_id_setting(const ike::Identity& identity) {
-  if (identity.type != ike::IdentityType::distinguished_name) {
-    return fmt::format("      id = \"{}\"\n", format_literal_identity(identity));
-  }
-  return fmt::format("      # {}\n      id = \"asn1dn:#{:02x}\"\n", identity.to_string(),
-                     fmt::join(identity.data, ""));
+  const bool is_name = identity.type == ike::IdentityType::distinguished_name;
+  return fmt::format("{}      id = \"{}\"\n",
+                     is_name ? "      # " + identity.to_string() + "\n" : "",
+                     format_id_value(identity));
 }
 
 SwanctlAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel,
@@ -169,6 +199,10 @@ Expected<std::string> render_swanctl_config(const proto::TenantRecord& tenant,
                                             const ike::TunnelSelectors& selectors,
                                             const proto::FrontendGroupRecord& group, ByteSpan psk) {
   ASSIGN_OR_RETURN(const auto identities, TunnelIdentities::create(tenant, tunnel));
+  if (!tunnel.uses_certificates() ||
+      identities.device.type != ike::IdentityType::distinguished_name)
+    RETURN_IF_ERROR(check_id_size("peer_id", identities.device));
+  RETURN_IF_ERROR(check_id_size("gateway_certificate", identities.gateway));
   return render_swanctl_connection(
       tunnel, selectors, group,
       tunnel.uses_certificates() ? format_certificate_authentication(tenant, tunnel, identities)
