@@ -1,4 +1,4 @@
-# An office with four IKE SAs opens new ones without end (open)
+# An office with four IKE SAs opened new ones without end
 
 **Found by** an independent model tester of clients.
 
@@ -17,4 +17,9 @@ and the device reopened it, which deleted the next: about 20 handshakes a second
 
 These were reasoned, not built.
 
-**Test.** `test_fourth_ike_sa_starts_no_loop_of_handshakes`, which is expected to fail.
+**Fix.** The third option, but only once the loop is evident: the same address has answered four such deletions, each within 5 s of the last. The next handshake gets NO_ADDITIONAL_SAS for its child,
+and its IKE SA is deleted instead of the oldest. strongSwan reopens no IKE SA that has no child, and keeps its three others. A handshake with INITIAL_CONTACT removes the old IKE SAs first, so it is never refused.
+
+**Cost.** A device that opens an eighth IKE SA on purpose within seconds is refused too. The count is not stored, so the loop runs four more rounds after a takeover.
+
+**Tests.** `HandshakeTest.PeerThatReopensEachDeletedIkeSaIsRefusedForFiveSeconds` and `test_fourth_ike_sa_starts_no_loop_of_handshakes`. The latter used to require that the device reopens nothing, which only the first option could achieve. It now requires that the loop ends with three working IKE SAs.

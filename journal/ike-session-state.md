@@ -64,7 +64,7 @@ child waits only while another child covers its selectors and that child's IKE S
 | The child was created by | The gateway sends on it |
 |---|---|
 | The gateway's request | When the response arrives |
-| The device's request, and no other child covers its selectors | At once |
+| The device's request, and no other child covers its selectors | At once, the packets that no other child carries |
 | The device's rekey | At the device's next request, normally the DELETE of the old child |
 | A new handshake with INITIAL_CONTACT | At once. Older IKE SAs are removed |
 | A new handshake without INITIAL_CONTACT | At the device's next request, or when the old IKE SA is deleted or leaves a liveness check unanswered for 1 s |

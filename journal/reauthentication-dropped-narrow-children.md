@@ -21,7 +21,7 @@ Storing the selectors of lost children was rejected, because it would cover neit
 deletes that child, as an independent model tester of the fix showed. So a reauthentication makes no such request (`ReauthenticationDoesNotRequestTheRestOfAWideSelector`).
 
 A Libreswan whose PFS group is not its IKE SA's answers a request that matches its selectors with INVALID_SYNTAX, which ends the IKE SA. The gateway then makes no such request until the prefixes change
-(`OptionalRequestThatEndedAnIkeSaIsNotMadeOnTheNext`).
+(`OptionalRequestThatEndedAnIkeSaIsNotMadeOnTheNext`). That also kept it from restoring any former child, so it now still requests one whose group it knows (`FormerChildWithAKnownGroupIsRequestedAfterInvalidSyntax`).
 
 **Limit.** Without an old IKE SA, the gateway does not discover a child that differs from another only in its protocol or ports.
 

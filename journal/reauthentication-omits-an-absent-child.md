@@ -1,4 +1,4 @@
-# A reauthentication omits a child SA that is absent at that moment
+# A reauthentication omitted a child SA that was absent at that moment
 
 **Found by** an independent model tester of the fixes for [children within a wide selector](reauthentication-dropped-narrow-children.md).
 
@@ -6,11 +6,15 @@
 That prefix stayed unreachable through two more reauthentications, on both data paths, while the tunnel showed `up`. Nor does a reauthentication find a child that was added to the device's file.
 A deletion directly after a reauthentication is repaired.
 
-**Cause.** `replace_deleted_child` plans the replacement on the old IKE SA, and `reassign_orphaned_plans` passes only optional plans to the next one.
+**Cause.** `replace_deleted_child` plans the replacement on the old IKE SA, and `reassign_orphaned_plans` passed only optional plans to the next one.
 `plan_narrowed_siblings` reads only established children, and any of them suppresses the request for the remaining addresses.
 That suppression, which spares OpenIKED a loss at every reauthentication, introduced the fault. Release 0.3.0 never creates the second child.
 
-**Open.** No fix was attempted. The one to try: treat the old IKE SA's planned children, and its request in flight, as siblings too.
-Finding a newly configured child also needs the request for the remaining addresses, omitted only for a device that has answered one with a duplicate child.
+**Fix.** When an IKE SA ends, all its plans and its unanswered request for a child pass to the next one, as optional plans with the PFS group of its children.
+A plan for all prefixes does not, because each handshake requests those, and a device that narrows it would add a duplicate. Reading the old plans in `plan_narrowed_siblings` would have covered only the gateway's own reauthentication.
 
-**Test.** `PolicyEnforcementTest.KnownIssueReauthenticationOmitsAChildThatWasJustDeleted`, which is expected to fail.
+**Cost.** The child returns 5 s after the old IKE SA ends. A prefix that the device refuses is requested once more after each of its handshakes.
+
+**Limit.** A reauthentication still does not look for a child that was added to the device's file, since that request costs OpenIKED packets. The device can start it.
+
+**Tests.** In `PolicyEnforcementTest`: `ReauthenticationRestoresAChildThatWasJustDeleted` and `ReauthenticationRestoresAChildWhoseRequestIsUnanswered`.

@@ -13,6 +13,8 @@ from harness.process import wait_until
 
 pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
 
+LONG_NAME = f"C=US, O={'o' * 60}, OU={'u' * 60}, L={'l' * 60}, CN={'n' * 60}"
+
 
 def start_device_expecting(office: Office, remote_id: str, **settings: str) -> None:
     gateway_id = office.show_tunnel()["gateway_id"]
@@ -62,11 +64,19 @@ def test_cbc_is_accepted_unless_the_device_has_gcm(office: Office, esp_proposals
 
 
 @pytest.mark.parametrize("peer_id", [
-    "C=US, O=Acme\\, Inc., CN=office", "C=DE, O=Müller A/S, street=Hof 1, CN=office"])
+    "C=US, O=Acme\\, Inc., CN=office", "C=DE, O=Müller A/S, street=Hof 1, CN=office",
+    pytest.param(f"{LONG_NAME}, emailAddress=office@example.com", id="long")])
 def test_generated_file_keeps_a_distinguished_name(office: Office, peer_id: str) -> None:
     office.update_tunnel(peer_id=peer_id)
     office.connect_device()
     assert office.show_tunnel()["state"] == "up"
+
+
+def test_name_that_strongswan_cannot_read_gets_no_file(office: Office) -> None:
+    office.update_tunnel(peer_id=f"{LONG_NAME}, OU=Müller")
+    error = office.site.cluster.run_expecting_error(f"tunnel device-config {office.tunnel}",
+                                                    device="strongswan")
+    assert "511 characters" in error
 
 
 @pytest.mark.parametrize("peer_id", ["0.0.0.0", "::", "1.2.3.4-5.6.7.8"])
@@ -118,16 +128,19 @@ def test_merged_children_are_not_reopened(office: Office) -> None:
     assert len(office.device.list_sa_ids("INSTALLED")) == 1
 
 
-@pytest.mark.xfail(reason="the generated file reopens the IKE SA that the limit has deleted",
-                   raises=AssertionError, strict=True)
 def test_fourth_ike_sa_starts_no_loop_of_handshakes(office: Office) -> None:
+    """The device reopens each IKE SA that the gateway's limit deletes."""
     office.connect_device(daemon_settings="reuse_ikesa = no")
     for _ in range(3):
         office.device.run_swanctl("--initiate --child acme-office")
 
-    wait_until(lambda: "IKE_SA deleted" in office.read_device_log(), "an IKE SA is deleted")
+    wait_until(lambda: "N(NO_ADD_SAS)" in office.read_device_log(), "a reopened SA is refused")
+    wait_until(lambda: len(office.device.list_sa_ids("ESTABLISHED")) == 3, "three IKE SAs remain")
+    sa_ids = office.device.list_sa_ids("ESTABLISHED")
+    office.wait_for_paths()
 
-    assert "restarting CHILD_SA" not in office.read_device_log()
+    assert office.device.list_sa_ids("ESTABLISHED") == sa_ids
+    assert len(office.device.list_sa_ids("INSTALLED")) == 3
 
 
 def test_profile_gets_a_route_that_is_added_later(office_site: OfficeSite,

@@ -45,10 +45,18 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
 
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
-  const ChildConstraints constraints{
+  ChildConstraints constraints{
       Role::initiator,      sa.chain_id,           task.child_offer.selectors,
       task.key_share.group, task.rekeyed_child_id, task.child_offer.is_merge};
-  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, response));
+  ASSIGN_OR_RETURN(ChildTerms terms, negotiate_child(transition, constraints, response));
+  if (task.rekeyed_child_id == 0) {
+    // OpenIKED answers with all its selectors, and sends the packets of all on its newest child.
+    constraints.allowed_selectors = get_policy_selectors(transition.policy);
+    constraints.is_merge = true;
+    const auto wider_terms = negotiate_child(transition, constraints, response);
+    if (wider_terms && !task.child_offer.selectors.contains(wider_terms->selectors))
+      terms = *wider_terms;
+  }
   KeyShare share = task.key_share;
   share.group = terms.selection.suite.group;  // The peer may have declined PFS.
   ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::initiator, response));
@@ -138,8 +146,10 @@ bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateC
 
 void start_child_creation(Transition& transition, IkeSa& sa, const PlannedChild& planned) {
   ChildSelectors selectors = planned.selectors.narrow_to(get_policy_selectors(transition.policy));
-  if (selectors.is_empty() || (planned.is_optional && transition.state.omits_optional_requests))
-    return;
+  // The usual cause of INVALID_SYNTAX is a PFS group that the peer does not use.
+  const bool is_omitted = transition.state.omits_optional_requests && planned.is_optional &&
+                          planned.group == DhGroup::none;
+  if (selectors.is_empty() || is_omitted) return;
   selectors = plan_excess_selectors(transition.state,
                                     {sa.chain_id, selectors, immediate_time, planned.is_optional});
   if (!planned.is_merge && transition.state.has_covering_child(sa.chain_id, selectors)) return;
@@ -229,6 +239,8 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
   } else if (task.rekeyed_child_id == 0) {
     report_child(transition, EventKind::child_created, Side::local, **child);
     if (task.child_offer.is_merge) return complete_merge(transition, **child);
+    if (!task.child_offer.selectors.contains((*child)->selectors))
+      complete_merge(transition, **child);
     plan_remaining_children(transition, task.child_offer, **child);
     // A peer with the same limits still has room for the merged child.
     if (!check_child_limits(transition, {Role::initiator, sa.chain_id}, (*child)->selectors,

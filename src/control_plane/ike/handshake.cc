@@ -167,6 +167,14 @@ Negotiated<void> answer_first_child(Transition& transition, const IkeSa& sa, con
   return {};
 }
 
+// A peer does not reopen an IKE SA that has no child.
+Negotiated<void> refuse_reopened_sa(Transition& transition, IkeSa& sa) {
+  transition.begin_deletion(sa, "its child was refused");
+  return make_failure(NotifyType::no_additional_sas,
+                      "the device reopens each IKE SA that the limit of {} deletes",
+                      max_established_ike_sa_count);
+}
+
 // Without INITIAL_CONTACT, only a liveness check tells a restart from a reauthentication.
 void review_older_sas(Transition& transition, bool is_initial_contact) {
   for (IkeSa& sa : transition.state.ike_sas) {
@@ -194,9 +202,7 @@ std::optional<AuthRequest> read_new_handshake(Transition& transition,
   if (transition.state.handshake_history.may_contain(get_history_entry(half_open_sa))) {
     return drop_handshake("the handshake was accepted before, or is too old");
   }
-  const std::size_t established_count = std::ranges::count_if(
-      transition.state.ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
-  if (transition.policy.may_be_abandoned && established_count >= max_established_ike_sa_count) {
+  if (transition.policy.may_be_abandoned && transition.state.is_at_ike_sa_limit()) {
     return drop_handshake("the handshake overlaps with too many others");
   }
   auto request = half_open_sa.read_auth_request(message);
@@ -218,6 +224,9 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   const bool may_be_abandoned = transition.policy.may_be_abandoned;
   review_older_sas(transition, !may_be_abandoned && request.payloads.find_notify(
                                                         NotifyType::initial_contact) != nullptr);
+  const bool is_reopened = transition.state.is_at_ike_sa_limit() &&
+                           transition.state.eviction_history.is_looping(
+                               path.remote.address, transition.context.current_time);
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
   // The keys prove only that the peer receives at the address of its IKE_SA_INIT.
@@ -236,8 +245,9 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   Payloads& response = verdict.response;
   negotiate_mobike(sa, request.payloads, response);
   // The IKE SA is established even if its child is refused (section 2.21.2).
-  const auto child =
-      answer_first_child(transition, sa, transcript.nonces, request.payloads, response);
+  const auto child = is_reopened ? refuse_reopened_sa(transition, sa)
+                                 : answer_first_child(transition, sa, transcript.nonces,
+                                                      request.payloads, response);
   if (!child) {
     transition.report_failure(Side::peer, child.error());
     response.notifies.push_back(child.error().notify);

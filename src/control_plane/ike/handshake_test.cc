@@ -345,6 +345,31 @@ TEST_F(HandshakeTest, MakeBeforeBreakReauthenticationHasNoGap) {
   EXPECT_TRUE(can_carry_traffic());
 }
 
+TEST_F(HandshakeTest, PeerThatReopensEachDeletedIkeSaIsRefusedForFiveSeconds) {
+  gateway.fails_over_before_each_message = false;
+  const auto open_ike_sas = [&](std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      start_handshake(peer);
+      for (SessionHost* sender : {&peer, &gateway, &peer, &gateway}) deliver_from(*sender);
+      peer.output_queue.clear();  // The peer has the same limit, but its own DELETE is lost.
+      run_until_idle();
+    }
+    return gateway.count_events(EventKind::child_created);
+  };
+  ASSERT_EQ(open_ike_sas(7), 7U);
+
+  EXPECT_EQ(open_ike_sas(1), 7U);
+  EXPECT_THAT(gateway.get_event_reason(EventKind::negotiation_failed),
+              testing::HasSubstr("the device reopens each IKE SA"));
+  EXPECT_EQ(gateway.session.get_local_ike_spis().size(), max_established_ike_sa_count);
+
+  run_for(5s);
+  EXPECT_EQ(open_ike_sas(4), 11U);
+  peer.session = {};
+  peer.fails_over_before_each_message = false;
+  EXPECT_EQ(open_ike_sas(1), 12U) << "a handshake with INITIAL_CONTACT was refused";
+}
+
 TEST_F(HandshakeTest, BothEndsInitiateAtOnceAndTheSaCountStaysBounded) {
   for (int round = 0; round < 10; ++round) {
     start_handshake(peer);

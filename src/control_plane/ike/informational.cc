@@ -86,12 +86,16 @@ void finish_task(Transition& transition, IkeSa& /*sa*/, const DeleteChildrenTask
   }
 }
 
-void finish_task(Transition& /*transition*/, IkeSa& sa, const DeleteIkeTask& /*task*/,
+void finish_task(Transition& transition, IkeSa& sa, const DeleteIkeTask& /*task*/,
                  const Response& /*response*/) {
+  SessionState& state = transition.state;
+  if (state.is_at_ike_sa_limit() && state.find_established_ike_sa(sa.chain_id) == nullptr)
+    state.eviction_history.record_eviction(sa.path.remote.address, transition.context.current_time);
   sa.lifecycle.phase = SaPhase::closed;
 }
 
 void close_ike_sa(Transition& transition, IkeSa& sa, std::string reason) {
+  transition.state.replan_requested_child(sa);
   sa.request.reset();
   // During a collision, the peer deletes its redundant successor and the chain continues.
   if (sa.lifecycle.is_established() && !transition.state.has_pending_ike_rekey(sa.chain_id)) {

@@ -84,18 +84,25 @@ void delete_orphaned_children(Transition& transition) {
   }
 }
 
-// Optional plans pass to the next IKE SA, because Libreswan reconnects with only one of its
-// children.
+// Plans pass to the next IKE SA, because a reauthentication renews only the children that exist,
+// and Libreswan reconnects with only one of its children. A handshake requests all prefixes itself.
 void reassign_orphaned_plans(Transition& transition) {
   SessionState& state = transition.state;
   const IkeSa* sa = state.find_newest_usable_ike_sa();
   const ChainId chain_id = sa != nullptr && is_chain_open(state, sa->chain_id) ? sa->chain_id : 0;
+  const auto is_inherited = [&](const PlannedChild& planned) {
+    return planned.is_optional ||
+           (transition.policy.requests_missing_children &&
+            !planned.selectors.contains(state.policy_selectors) && state.has_room_for_plan());
+  };
   for (PlannedChild& planned : std::exchange(state.planned_children, {})) {
     if (is_chain_open(state, planned.chain_id)) {
       state.planned_children.push_back(std::move(planned));
-    } else if (planned.is_optional && !planned.is_merge) {
+    } else if (!planned.is_merge && is_inherited(planned)) {
+      if (planned.group == DhGroup::none) planned.group = find_child_group(state, planned.chain_id);
       planned.chain_id = chain_id;
       planned.start_time = transition.context.wall_time + PlannedChild::peer_request_timeout;
+      planned.is_optional = true;
       state.plan_child(std::move(planned));
     }
   }
@@ -109,23 +116,34 @@ bool has_overdue_request(const SessionState& state, ChainId chain_id) {
 
 // An IKE SA that stops answering while the peer creates another belongs to a peer that restarted,
 // unless the other does not answer either.
-bool can_substitute(const SessionState& state, const ChildSa& substitute, const ChildSa& child) {
-  return substitute.lifecycle.is_usable() && !substitute.awaits_confirmation &&
-         (!substitute.is_discarded() || child.is_discarded()) &&
-         (substitute.chain_id == child.chain_id ||
-          !has_overdue_request(state, substitute.chain_id) ||
-          has_overdue_request(state, child.chain_id)) &&
-         substitute.selectors.contains(child.selectors);
+bool is_live_substitute(const SessionState& state, const ChildSa& substitute,
+                        const ChildSa& child) {
+  return substitute.chain_id == child.chain_id ||
+         !has_overdue_request(state, substitute.chain_id) ||
+         has_overdue_request(state, child.chain_id);
+}
+
+// Whether a live child carries all packets of child, or only live ones carry some of them.
+bool has_substitute(const SessionState& state, const ChildSa& child) {
+  bool has_live_overlap = false;
+  bool has_dead_overlap = false;
+  for (const ChildSa& other : state.children) {
+    if (!other.lifecycle.is_usable() || other.awaits_confirmation ||
+        (other.is_discarded() && !child.is_discarded())) {
+      continue;
+    }
+    const bool is_live = is_live_substitute(state, other, child);
+    if (is_live && other.selectors.contains(child.selectors)) return true;
+    if (!other.selectors.narrow_to(child.selectors).is_empty())
+      (is_live ? has_live_overlap : has_dead_overlap) = true;
+  }
+  return has_live_overlap && !has_dead_overlap;
 }
 
 void confirm_children_without_substitute(Transition& transition) {
-  const SessionState& state = transition.state;
   for (ChildSa& child : transition.state.children) {
-    if (child.awaits_confirmation && std::ranges::none_of(state.children, [&](const auto& other) {
-          return can_substitute(state, other, child);
-        })) {
+    if (child.awaits_confirmation && !has_substitute(transition.state, child))
       transition.confirm_child(child);
-    }
   }
 }
 

@@ -48,6 +48,36 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     peer.policy.local_prefixes = peer_prefixes;
     run_until_idle();
   }
+  // Returns the prefixes of the peer's two children. The second is deleted, and the gateway's
+  // reauthentication is due.
+  std::vector<IpPrefix> delete_child_before_reauthentication() {
+    gateway.policy.authentication_lifetime = 1h;
+    gateway.policy.initiates_handshakes = true;
+    gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+    std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+    connect_gateway_with_narrowing(prefixes);
+    while (!gateway.session.needs_handshake()) run_for(1s);
+    EXPECT_TRUE(can_carry_traffic(2));
+    peer.start_child_deletion(peer.session.get_children().at(1).sa_id());
+    run_until_idle();
+    EXPECT_TRUE(can_carry_traffic(1));
+    return prefixes;
+  }
+  void refuse_optional_request_with_invalid_syntax() {
+    gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
+    start_handshake(gateway);
+    for (SessionHost* sender : {&gateway, &peer, &gateway, &peer}) deliver_from(*sender);
+    gateway.run_due_timeout();
+    const Datagram request = take_datagram(gateway);
+    const IkeSaKeys keys = peer.half_open_sas.at(0).get_keys();
+    const Header header = make_header(keys, ExchangeType::create_child_sa, 2, /*is_response=*/true);
+    const auto refusal =
+        encode_payloads({.notifies = {{NotifyType::invalid_syntax}}}, header.exchange_type);
+    peer.output_queue.push_back(
+        {request.path, encrypt_message(keys, header, refusal, 2, peer.random)});
+    run_for(1min);
+    ASSERT_FALSE(gateway.session.is_established());
+  }
   [[nodiscard]] int count_remote_selectors() const {
     return gateway.session.get_children(&gateway.policy).at(0).remote_selectors_size();
   }
@@ -432,19 +462,6 @@ TEST_F(PolicyEnforcementTest, FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfIt
   }
 }
 
-// See journal/upgrade-revived-a-reauth-lifetime.md.
-TEST_F(PolicyEnforcementTest, KnownIssueUpdateAfterARollbackRevivesAFormerLifetime) {
-  // Any later update of the tunnel clears precedes_stored_state.
-  gateway.policy.former_authentication_lifetime = {1, 10s, /*precedes_stored_state=*/false};
-  connect_peer();
-  clear_lifetime_change_counts();
-
-  gateway.run_step(&Session::apply_policy);
-  run_for(1min);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gateway.session.is_established()), "is_established");
-}
-
 TEST_F(PolicyEnforcementTest, ReauthenticationRenewsEachChildWithinAWideSelector) {
   gateway.policy.authentication_lifetime = 1h;
   gateway.policy.initiates_handshakes = true;
@@ -536,46 +553,120 @@ TEST_F(PolicyEnforcementTest, ReauthenticationDoesNotRequestTheRestOfAWideSelect
   EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
 }
 
-// See journal/reauthentication-omits-an-absent-child.md.
-TEST_F(PolicyEnforcementTest, KnownIssueReauthenticationOmitsAChildThatWasJustDeleted) {
-  gateway.policy.authentication_lifetime = 1h;
-  gateway.policy.initiates_handshakes = true;
-  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
-  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
-  connect_gateway_with_narrowing(prefixes);
-  while (!gateway.session.needs_handshake()) run_for(1s);
-  ASSERT_TRUE(can_carry_traffic(2));
-  peer.start_child_deletion(peer.session.get_children().at(1).sa_id());
-  run_until_idle();
-  ASSERT_TRUE(can_carry_traffic(1));
+TEST_F(PolicyEnforcementTest, ReauthenticationRestoresAChildThatWasJustDeleted) {
+  connect_gateway_with_narrowing(delete_child_before_reauthentication());
+  run_for(10min);
+
+  ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(1));
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(2));
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, ReauthenticationRestoresAChildWhoseRequestIsUnanswered) {
+  const std::vector<IpPrefix> prefixes = delete_child_before_reauthentication();
+  advance_clocks(3s);
+  gateway.run_due_timeout();
+  ASSERT_THAT(gateway.session.get_pending_inbound_spis(), SizeIs(1));
+  gateway.output_queue.clear();
+  gateway.fails_over_before_each_message = false;  // A restored request is retransmitted at once.
 
   connect_gateway_with_narrowing(prefixes);
   run_for(10min);
 
   ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 2U), "Which is: 1");
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(2));
+  EXPECT_TRUE(can_carry_traffic(2));
 }
 
 TEST_F(PolicyEnforcementTest, OptionalRequestThatEndedAnIkeSaIsNotMadeOnTheNext) {
-  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
-  start_handshake(gateway);
-  for (SessionHost* sender : {&gateway, &peer, &gateway, &peer}) deliver_from(*sender);
-  gateway.run_due_timeout();
-  const Datagram request = take_datagram(gateway);
-  const IkeSaKeys keys = peer.half_open_sas.at(0).get_keys();
-  const Header header = make_header(keys, ExchangeType::create_child_sa, 2, /*is_response=*/true);
-  const auto refusal =
-      encode_payloads({.notifies = {{NotifyType::invalid_syntax}}}, header.exchange_type);
-  peer.output_queue.push_back(
-      {request.path, encrypt_message(keys, header, refusal, 2, peer.random)});
-  run_for(1min);
-  ASSERT_FALSE(gateway.session.is_established());
+  ASSERT_NO_FATAL_FAILURE(refuse_optional_request_with_invalid_syntax());
 
   connect_gateway();
   run_for(1min);
 
   EXPECT_TRUE(can_carry_traffic());
   EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
+}
+
+TEST_F(PolicyEnforcementTest, FormerChildWithAKnownGroupIsRequestedAfterInvalidSyntax) {
+  ASSERT_NO_FATAL_FAILURE(refuse_optional_request_with_invalid_syntax());
+  const std::vector<IpPrefix> prefixes = parse_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  peer.run_step(&Session::delete_all_sas);
+  run_for(3min);
+  peer.policy.local_prefixes = prefixes;
+  peer.policy.creates_child_per_prefix_pair = true;
+  peer.policy.esp.groups = {DhGroup::p_384};
+  connect_peer();
+  ASSERT_TRUE(can_carry_traffic(2));
+  peer.run_step(&Session::delete_all_sas);
+  run_for(1min);
+
+  peer.policy.local_prefixes = {prefixes[0]};
+  connect_peer();
+  peer.policy.local_prefixes = prefixes;
+  run_for(5s);
+
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, WiderChildTakesNoPacketsOfAnOldOneUntilThePeerHasIt) {
+  peer.policy.remote_prefixes = parse_prefixes({"10.2.0.0/16"});
+  gateway.policy.requests_missing_children = false;
+  connect_peer();
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24", "10.2.2.0/24"});
+
+  start_handshake(peer);
+  for (SessionHost* sender : {&peer, &gateway, &peer}) deliver_from(*sender);
+
+  // ESP uses the last one that matches, so the new child carries only the added prefix.
+  ASSERT_THAT(gateway.get_outbound_children(), SizeIs(2));
+  EXPECT_EQ(gateway.get_outbound_children().back().sa_id(), old_id);
+  run_until_idle();
+  peer.run_step(&Session::check_liveness);
+  run_until_idle();
+  ASSERT_THAT(gateway.get_outbound_children(), SizeIs(1));
+  EXPECT_NE(gateway.get_outbound_children().back().sa_id(), old_id);
+}
+
+TEST_F(PolicyEnforcementTest, WiderChildOfARestartedPeerTakesAllPacketsAfterASecond) {
+  peer.policy.remote_prefixes = parse_prefixes({"10.2.0.0/16"});
+  peer.policy.sends_initial_contact = gateway.policy.requests_missing_children = false;
+  connect_peer();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24", "10.2.2.0/24"});
+  peer.session = {};
+  peer.fails_over_before_each_message = gateway.fails_over_before_each_message = false;
+
+  connect_peer();
+  run_for(1s);
+
+  EXPECT_TRUE(can_carry_traffic(1));
+}
+
+// OpenIKED answers every request with all its selectors, and sends them all on the newest child.
+TEST_F(PolicyEnforcementTest, ChildThatThePeerAnswersWithMoreSelectorsReplacesTheOldOne) {
+  connect_peer();
+  change_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  gateway.run_due_timeout();
+  const Datagram request = take_datagram(gateway);
+  const IkeSaKeys keys = gateway.half_open_sas.at(0).get_keys();
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  peer.receive_datagram(request);
+  Datagram response = take_datagram(peer);
+  IkeSaKeys peer_keys = keys;
+  peer_keys.local_role = Role::initiator;
+  Payloads payloads = parse_payloads(decrypt_message(keys, response.payload).value()).value();
+  payloads.responder_selectors =
+      ChildSelectors::from_prefixes({}, peer.policy.local_prefixes).remote;
+  const Header header = parse_header(response.payload).value();
+  response.payload = encrypt_message(
+      peer_keys, header, encode_payloads(payloads, header.exchange_type), 99, peer.random);
+
+  gateway.receive_datagram(response);
+  run_for(10s);
+
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_EQ(count_remote_selectors(), 2);
 }
 
 TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {

@@ -24,11 +24,14 @@ Effects finish_step(Transition& transition, bool allows_key_exchange = false) {
 
 bool is_connecting_sa(const IkeSa& sa) { return sa.lifecycle.phase == SaPhase::connecting; }
 
-void close_connecting_sas(Transition& transition) {
+void delete_usable_sas(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
-    if (!is_connecting_sa(sa)) continue;
-    sa.lifecycle.phase = SaPhase::closed;
-    transition.effects.must_store = true;
+    if (is_connecting_sa(sa)) {
+      sa.lifecycle.phase = SaPhase::closed;
+      transition.effects.must_store = true;
+    } else if (sa.lifecycle.is_usable()) {
+      transition.begin_deletion(sa, "deleted on command");
+    }
   }
 }
 
@@ -153,11 +156,18 @@ Effects Session::apply_policy(const StepContext& context) {
 
 Effects Session::delete_all_sas(const StepContext& context) {
   Transition transition(state_, context);
-  close_connecting_sas(transition);
+  delete_usable_sas(transition);
+  return finish_step(transition);
+}
+
+Effects Session::abandon_all_sas(const StepContext& context) {
+  Transition transition(state_, context);
+  delete_usable_sas(transition);
   for (IkeSa& sa : state_.ike_sas) {
-    if (sa.lifecycle.is_usable()) {
-      transition.begin_deletion(sa, "deleted on command");
-    }
+    if (sa.lifecycle.phase != SaPhase::deleting || !sa.request) continue;
+    sa.request->transmission_count = 0;
+    transition.transmit_request(sa);
+    if (sa.find_task<DeleteIkeTask>() == nullptr) sa.request.reset();
   }
   return finish_step(transition);
 }
@@ -196,6 +206,8 @@ std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy
         child, policy != nullptr ? child.selectors.narrow_to(allowed) : child.selectors,
         parameters);
     parameters.set_is_outbound_enabled(state_.is_outbound_enabled(child));
+    if (child.awaits_confirmation && parameters.is_outbound_enabled())
+      std::rotate(children.begin(), children.end() - 1, children.end());
   }
   return children;
 }

@@ -78,12 +78,16 @@ class Session {
   [[nodiscard]] Effects apply_policy(const StepContext& context);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
+  // As delete_all_sas(), for a session that takes no further step. The datagrams have each pending
+  // request and then the DELETE, which a peer accepts in that order.
+  [[nodiscard]] Effects abandon_all_sas(const StepContext& context);
   // As delete_all_sas(), for the IKE SAs whose certificates the policy's trust no longer accepts.
   [[nodiscard]] Effects delete_distrusted_sas(const StepContext& context);
 
-  // The children that ESP must hold, oldest first, with keys. Where the selectors of several with
-  // is_outbound_enabled match a packet, any of them may carry it. With a policy, the selectors are
-  // narrowed to its prefixes, which may have changed since they were negotiated.
+  // The children that ESP must hold, with keys. Of those with is_outbound_enabled that match a
+  // packet, the last carries it. They are oldest first, after any such that the peer may still
+  // lack. With a policy, the selectors are narrowed to its prefixes, which may have changed since
+  // they were negotiated.
   [[nodiscard]] std::vector<proto::ChildSaParameters> get_children(
       const Policy* policy = nullptr) const;
   // The SPIs of requested children, on which the peer may send before its response arrives.

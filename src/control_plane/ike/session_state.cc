@@ -45,7 +45,13 @@ bool is_liveness_unconfirmed(const SessionState& state, const ChildSa& child) {
 
 // A child whose device does not answer is no candidate if that of another device covers it.
 bool is_outbound_candidate(const SessionState& state, const ChildSa& child) {
-  if (!can_send(child)) return false;
+  if (!child.lifecycle.is_usable() || child.is_discarded()) return false;
+  // One that the peer may lack carries only the packets that no other does.
+  if (child.awaits_confirmation) {
+    return std::ranges::none_of(state.children, [&](const ChildSa& other) {
+      return can_send(other) && other.selectors.contains(child.selectors);
+    });
+  }
   return !is_liveness_unconfirmed(state, child) ||
          std::ranges::none_of(state.children, [&](const ChildSa& other) {
            return can_send(other) && !is_liveness_unconfirmed(state, other) &&
@@ -95,6 +101,13 @@ void SessionState::plan_child(PlannedChild planned) {
   planned_children.push_back(std::move(planned));
 }
 
+void SessionState::replan_requested_child(const IkeSa& sa) {
+  const auto* task = sa.find_task<CreateChildTask>();
+  if (!sa.lifecycle.is_established() || task == nullptr || task->rekeyed_child_id != 0) return;
+  const ChildOffer& offer = task->child_offer;
+  plan_child({sa.chain_id, offer.selectors, immediate_time, offer.is_optional, offer.is_merge});
+}
+
 IkeSa* SessionState::find_ike_sa(IkeSpi local_spi) {
   return find_newest(ike_sas,
                      [&](const IkeSa& sa) { return sa.keys.get_local_spi() == local_spi; });
@@ -135,6 +148,12 @@ ChildSa* SessionState::find_child(ChainId chain_id, Spi outbound_spi) {
   });
 }
 
+bool SessionState::is_at_ike_sa_limit() const {
+  const auto is_established = [](const IkeSa& sa) { return sa.lifecycle.is_established(); };
+  return std::cmp_greater_equal(std::ranges::count_if(ike_sas, is_established),
+                                max_established_ike_sa_count);
+}
+
 bool SessionState::has_room_for_plan() const {
   std::size_t selector_count = 0;
   for (const PlannedChild& planned : planned_children)
@@ -159,7 +178,8 @@ bool SessionState::has_pending_ike_rekey(ChainId chain_id) const {
 bool SessionState::is_outbound_enabled(const ChildSa& child) const {
   return is_outbound_candidate(*this, child) &&
          &child == find_newest(children, [&](const ChildSa& other) {
-           return other.selectors.contains(child.selectors) && is_outbound_candidate(*this, other);
+           return (&other == &child || !other.awaits_confirmation) &&
+                  other.selectors.contains(child.selectors) && is_outbound_candidate(*this, other);
          });
 }
 

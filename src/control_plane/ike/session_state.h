@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control_plane/ike/encoding/traffic_selector.h"
+#include "control_plane/ike/eviction_history.h"
 #include "control_plane/ike/fragmentation.h"
 #include "control_plane/ike/key_agreement.h"
 #include "shared/common/identifiers.h"
@@ -59,7 +60,7 @@ struct ChildSa {
   ChildSelectors selectors;
   SaId successor_id = 0;  // Set when it becomes replaced.
   // The peer may not have received the response that created this child, and another child can
-  // carry the traffic meanwhile.
+  // carry all or some of its traffic meanwhile.
   bool awaits_confirmation = false;
   bool has_reached_soft_limit = false;  // Not stored, because ESP repeats its report.
 
@@ -237,12 +238,14 @@ struct SessionState {
   std::list<PlannedChild> planned_children;
 
   HandshakeHistory handshake_history;
-  ChildSelectors policy_selectors;  // At the latest handshake or Session::apply_policy().
+  EvictionHistory eviction_history;  // Not stored, because a loop fills it again.
+  ChildSelectors policy_selectors;   // At the latest handshake or Session::apply_policy().
   // A prefix has been widened since a requested child last covered all of policy_selectors.
   bool has_widened_prefix = false;
   bool may_merge_children = false;  // The prefixes have changed since the last merge was planned.
   WallTime duplicate_refusal_end_time;  // See check_duplicate_child().
-  // One has got INVALID_SYNTAX, which ends the IKE SA, since the prefixes last changed.
+  // One has got INVALID_SYNTAX, which ends the IKE SA, since the prefixes last changed. Those with
+  // a known group are still made.
   bool omits_optional_requests = false;
   Spi last_inbound_spi = 0;
   WallTime last_step_time;
@@ -253,6 +256,8 @@ struct SessionState {
 
   // Does nothing if a child of the chain covers the selectors, or a plan for the chain has them.
   void plan_child(PlannedChild planned);
+  // For an established IKE SA that is about to end: plans the additional child that it requests.
+  void replan_requested_child(const IkeSa& sa);
 
   // Each returns null if there is no match.
   [[nodiscard]] IkeSa* find_ike_sa(IkeSpi local_spi);
@@ -264,6 +269,8 @@ struct SessionState {
   // Finds a child by the SPI under which the peer names it. Skips deleted children.
   [[nodiscard]] ChildSa* find_child(ChainId chain_id, Spi outbound_spi);
 
+  // Whether one more established IKE SA would delete the oldest.
+  [[nodiscard]] bool is_at_ike_sa_limit() const;
   // Bounds the plans whose number and size the peer's choice of selectors decides.
   [[nodiscard]] bool has_room_for_plan() const;
   // Whether one established child of the chain contains selectors.

@@ -184,6 +184,7 @@ void Transition::confirm_child(ChildSa& child) {
 }
 
 void Transition::begin_deletion(IkeSa& sa, std::string reason) {
+  state.replan_requested_child(sa);
   if (sa.lifecycle.is_established()) {
     report_event(EventKind::ike_sa_deleted, Side::local, std::move(reason));
   }
