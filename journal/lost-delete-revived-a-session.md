@@ -10,7 +10,13 @@
 
 **Cost.** Eight datagrams for each session that the gateway ends, also if the first arrived.
 
-**Open.** A laptop gets no DELETE if it is away for longer or returns at another address, if that controller dies, or if another request to it was unanswered when the session ended. It then signs in again.
-The gateway has no keys left with which to tell it more, and cannot tell that sign-in from one that its user wants. Revoking the user prevents it.
+That left a laptop without a DELETE if it was away for longer or returned at another address, if that controller died, or if another request to it was unanswered when the session ended.
 
-**Tests.** `RemoteSignInTest.DeleteOfAnEndedSessionIsRepeated`, and `KnownIssueLaptopThatReturnsLaterGetsNoDelete` and `KnownIssueLaptopAtANewAddressGetsNoDelete` for the open cases.
+**Second fix.** The controller gives the session's last datagrams to every controller, whose `EndedSessionTable` sends them to the source of any request with that IKE SA's SPIs. A returning laptop's liveness check is such a request.
+It cannot be authenticated, so each IKE SA gets at most 16 answers from a controller. An unanswered request is sent again, followed by the DELETE with the next message ID. Each table holds 16 MiB, about 50,000 sessions.
+
+**Open.** A controller that has restarted since has no such datagram, and after an unanswered IKE rekey the DELETE names the replaced IKE SA. The laptop then signs in again. The gateway cannot tell that sign-in from one that its user wants. Revoking the user prevents it.
+Storing the datagrams would need another table with its own expiry, backup and restore, and was not built.
+
+**Tests.** In `RemoteSignInTest`: `DeleteOfAnEndedSessionIsRepeated`, `LaptopThatReturnsLaterGetsTheDelete`, `LaptopAtANewAddressGetsTheDelete`, `DeleteOfAnEndedSessionFollowsItsUnansweredRequest`,
+`EndedSessionAnswersALimitedNumberOfRequests`, and `KnownIssueRestartedControllerHasNoDeleteForAReturningLaptop` for the open case.

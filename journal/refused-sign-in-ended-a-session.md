@@ -22,10 +22,14 @@ as an independent model tester of the fix showed. So the address, the quotas and
 | Never end a session first | A user whose crashed laptop holds the last of a quota could not sign in for seven minutes |
 | Keep the reservation until the address is released | Repairs, drains and a new scheduler know only reservations that have a stored tunnel |
 
-**Open:** a new session that needs the old one's address waits until every node has wiped the old keys. Another request can take that address, or the last of the quota or capacity, in that time,
-or between the deletion and the handshake of a laptop that reauthenticates with break-before-make.
+A new session that needs the old one's address must wait until every node has wiped the old keys. It first waited in the scheduler, and held nothing, so another request could take the address, or the last of the quota or capacity.
+Now the scheduler stores the successor at once, with the same lease, and the sign-in waits instead: it gives the session no keys until the mirror has no other session of that user with one of its addresses.
+The reservation so has a stored tunnel, and outlasts a takeover. An address of another user's ended session is still awaited in the scheduler, since that sign-in has given up nothing.
+
+A controller of release 0.3.0 does not wait, so during an upgrade two sessions of one user can have an address until the nodes have wiped the older one's keys.
+A laptop that deletes its IKE SA has signed out. If its session is removed before its next handshake, it competes like any other sign-in.
 
 ## Tests
 
 In `RemoteAccessTest`: `SignInWithoutAPoolOfItsFamilyEndsNoSession`, `SignInThatARaisedRateRefusesEndsNoSession`, `SignInThatALostNodeRefusesEndsNoSession`,
-`SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool`, and `KnownIssueSignInLosesItsQuotaWhileItWaitsForItsAddress` for the open case.
+`SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool`, `SignInKeepsItsQuotaWhileItWaitsForItsAddress`, `SuccessorKeepsTheAddressOfItsPredecessorsAcrossTakeovers`. Also `RemoteSignInTest.SessionGetsNoKeysUntilItsPredecessorIsRemoved`.

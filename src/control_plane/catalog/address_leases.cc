@@ -50,15 +50,17 @@ AddressLeases::AddressLeases(const ClusterState& state) {
 }
 
 void AddressLeases::set_holder(const proto::TunnelRecord& tunnel, bool has_ended) {
+  release_addresses(tunnel);
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    holders_[{tunnel.vni(), to_ip_address(prefix.address())}] = {
-        tunnel.uid(), tunnel.remote_session().user(), tunnel.name(), has_ended};
+    std::vector<Holder>& holders = holders_[{tunnel.vni(), to_ip_address(prefix.address())}];
+    holders.insert(has_ended ? holders.begin() : holders.end(),
+                   {tunnel.uid(), tunnel.remote_session().user(), tunnel.name(), has_ended});
   }
 }
 
 const AddressLeases::Holder* AddressLeases::find_holder(Vni vni, const IpAddress& address) const {
-  const auto iterator = holders_.find({vni, address});
-  return iterator == holders_.end() ? nullptr : &iterator->second;
+  const auto entry = holders_.find({vni, address});
+  return entry == holders_.end() ? nullptr : &entry->second.back();
 }
 
 std::optional<IpAddress> AddressLeases::find_free_address(
@@ -87,10 +89,11 @@ std::optional<IpAddress> AddressLeases::find_free_address(
 
 void AddressLeases::release_addresses(const proto::TunnelRecord& tunnel) {
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    const auto holder = holders_.find({tunnel.vni(), to_ip_address(prefix.address())});
-    if (holder != holders_.end() && holder->second.tunnel_uid == tunnel.uid()) {
-      holders_.erase(holder);
-    }
+    const auto entry = holders_.find({tunnel.vni(), to_ip_address(prefix.address())});
+    if (entry == holders_.end()) continue;
+    std::erase_if(entry->second,
+                  [&](const Holder& holder) { return holder.tunnel_uid == tunnel.uid(); });
+    if (entry->second.empty()) holders_.erase(entry);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "control_plane/store/cluster_state.h"
 #include "shared/common/address.h"
@@ -13,7 +14,7 @@ namespace ipsecgw {
 
 // A lease is stored as a remote prefix of its session's tunnel. It lasts until that record is
 // removed, which follows the wiping of the keys on every node, so two sessions never use one
-// address at the same time.
+// address at the same time. Only a successor of the same user can hold it before, without keys.
 class AddressLeases {
  public:
   struct Holder {
@@ -29,7 +30,7 @@ class AddressLeases {
 
   void set_holder(const proto::TunnelRecord& tunnel, bool has_ended);
 
-  // Returns null if address is free.
+  // Returns null if address is free, and an ended session only if no other holds it.
   [[nodiscard]] const Holder* find_holder(Vni vni, const IpAddress& address) const;
 
   // Returns a free address of the endpoint's pools with the family of requested_address: that
@@ -42,7 +43,7 @@ class AddressLeases {
  private:
   void release_addresses(const proto::TunnelRecord& tunnel);
 
-  std::map<std::pair<Vni, IpAddress>, Holder> holders_;
+  std::map<std::pair<Vni, IpAddress>, std::vector<Holder>> holders_;  // Ended ones first.
   Subscription subscription_;
 };
 

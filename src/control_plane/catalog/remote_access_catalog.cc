@@ -13,6 +13,10 @@
 namespace ipsecgw {
 namespace {
 
+bool is_predecessor(const AddressLeases::Holder& holder, const proto::OpenSessionRequest& request) {
+  return holder.has_ended && holder.user == request.session().user();
+}
+
 tl::unexpected<Error> make_exhaustion_error(ErrorCode code) {
   return make_field_error(code, "address_pools", "no address of a requested family is free");
 }
@@ -182,7 +186,8 @@ Expected<Change> RemoteAccessCatalog::open_session(const proto::OpenSessionReque
     ASSIGN_OR_RETURN(const auto creation,
                      prepare_session(request, *endpoint, *user, surplus_names));
     awaits_address = absl::c_any_of(creation.tunnel().remote_prefixes(), [&](const auto& lease) {
-      return leases_.find_holder(endpoint->vni(), to_ip_address(lease.address())) != nullptr;
+      const auto* holder = leases_.find_holder(endpoint->vni(), to_ip_address(lease.address()));
+      return holder != nullptr && !is_predecessor(*holder, request);
     });
     if (awaits_address) return make_exhaustion_error(ErrorCode::unavailable);
     return admission.create_tunnel(creation);
@@ -228,9 +233,14 @@ Expected<proto::CreateTunnelRequest> RemoteAccessCatalog::prepare_session(
       return leases_.find_free_address(endpoint, to_ip_address(requested_address), tunnel.uid(),
                                        counts_as_free);
     };
+    const auto* requested_holder =
+        leases_.find_holder(endpoint.vni(), to_ip_address(requested_address));
     auto address = find_address([&](const AddressLeases::Holder& holder) {
-      return !holder.has_ended && holder.session == request.name();
+      return holder.has_ended ? &holder == requested_holder && is_predecessor(holder, request)
+                              : holder.session == request.name();
     });
+    if (!address)
+      address = find_address([&](const auto& holder) { return is_predecessor(holder, request); });
     if (!address) address = find_address(is_replaced);
     if (address) {
       const auto length = static_cast<std::uint8_t>(address->get_bit_count());
@@ -393,23 +403,18 @@ const proto::SessionRecord* RemoteAccessCatalog::find_ike_state(
 }
 
 // A client asks for the address that it last had. If a session of its user holds that address
-// for this client or without an IKE SA, it ends, and the client waits for the release. Otherwise
-// this returns the holder's name.
+// for this client or without an IKE SA, it ends. Otherwise this returns the holder's name.
 Expected<std::string> RemoteAccessCatalog::find_address_holder(
     const proto::OpenSessionRequest& request, Vni vni, SessionCloser close_replaced_session) {
   for (const std::string& requested_address : request.requested_addresses()) {
-    const IpAddress address = to_ip_address(requested_address);
-    const AddressLeases::Holder* holder = leases_.find_holder(vni, address);
-    if (holder == nullptr || holder->user != request.session().user()) continue;
-    if (!holder->has_ended) {
-      const QualifiedName name{request.tenant(), holder->session};
-      const proto::SessionRecord* ike_state = find_ike_state(name);
-      if (request.is_new_device() && ike_state != nullptr && ike_state->has_peer())
-        return name.name;
-      RETURN_IF_ERROR(close_replaced_session(name.name));
-    }
-    return make_field_error(ErrorCode::unavailable, "address_pools",
-                            "an ended session has not yet released {}", address.to_string());
+    const AddressLeases::Holder* holder =
+        leases_.find_holder(vni, to_ip_address(requested_address));
+    if (holder == nullptr || holder->has_ended || holder->user != request.session().user())
+      continue;
+    const QualifiedName name{request.tenant(), holder->session};
+    const proto::SessionRecord* ike_state = find_ike_state(name);
+    if (request.is_new_device() && ike_state != nullptr && ike_state->has_peer()) return name.name;
+    RETURN_IF_ERROR(close_replaced_session(name.name));
   }
   return "";
 }

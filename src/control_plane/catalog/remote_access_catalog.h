@@ -42,7 +42,7 @@ class RemoteAccessCatalog {
   };
   // Creates the session's tunnel, and closes the sessions that it replaces. A refusal closes none.
   // A request that names a session of its user updates that session, if no lease must end.
-  // Fails with ErrorCode::unavailable while an address that it needs is still being released.
+  // Fails with ErrorCode::unavailable while another user's session still releases its address.
   [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request,
                                               const TunnelAdmission& admission);
 

@@ -1,6 +1,5 @@
 // Endpoints, users, leases and the admission of sessions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "shared/common/proto_conversion.h"
@@ -463,8 +462,7 @@ TEST_F(RemoteAccessTest, SessionReplacesAnotherAtTheQuota) {
   EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.9.0.7/32")));
 }
 
-// See journal/refused-sign-in-ended-a-session.md.
-TEST_F(RemoteAccessTest, KnownIssueSignInLosesItsQuotaWhileItWaitsForItsAddress) {
+TEST_F(RemoteAccessTest, SignInKeepsItsQuotaWhileItWaitsForItsAddress) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(create_user("bob"), "ok");
@@ -474,7 +472,25 @@ TEST_F(RemoteAccessTest, KnownIssueSignInLosesItsQuotaWhileItWaitsForItsAddress)
   const auto outcomes =
       run_requests({make_reauthentication("alice", "10.9.0.7"), make_sign_in("bob")});
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(format_outcome(outcomes[0]), "ok"), "max_tunnels");
+  EXPECT_EQ(format_outcome(outcomes[0]), "ok");
+  EXPECT_THAT(format_outcome(outcomes[1]), HasSubstr("max_tunnels"));
+}
+
+TEST_F(RemoteAccessTest, SuccessorKeepsTheAddressOfItsPredecessorsAcrossTakeovers) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("bob"), "ok");
+  control_plane.set_shards_paused(true);
+  for (std::size_t round = 1; round <= 5; ++round) {
+    ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+    control_plane.elect_scheduler(round % 3);
+  }
+
+  control_plane.set_shards_paused(false);
+  loop.run_for(1s);
+
+  EXPECT_EQ(get_outcome(make_sign_in("bob")), exhaustion_error);
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s5", "10.9.0.1/32")));
 }
 
 TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {

@@ -367,7 +367,13 @@ void RemoteSignIn::hand_over_to_shard() {
   const auto tunnel = tunnels.find({opening.tenant(), opening.name()});
   if (tunnel == tunnels.end()) return;
   admission_ = Progress::finished;  // A later request could create the same uid again.
-  const std::uint64_t uid = services_.context.state.tunnels.find_record(tunnel->second)->uid();
+  const proto::TunnelRecord& session = *services_.context.state.tunnels.find_record(tunnel->second);
+  if (services_.directory.has_predecessor(session)) {
+    constexpr Duration poll_interval = 20ms;
+    predecessor_timer_.start_once(poll_interval, [this] { hand_over_to_shard(); });
+    return;
+  }
+  const std::uint64_t uid = session.uid();
   const Task retry = scope_.bind_callback([this] { hand_over_to_shard(); });
   if (!services_.claims.poll_claim(handshake_, uid, retry)) return;
   proto::ShardMessage message;

@@ -101,6 +101,7 @@ class RemoteSignIn {
   std::optional<proto::RemoteEndpointRecord> endpoint_;
   std::optional<PasswordAttempt> password_attempt_;  // Set once the throttle has allowed it.
   proto::AdminRequest admission_request_;            // Completed as the sign-in proceeds.
+  Timer predecessor_timer_{services_.context.loop};
   CallbackScope scope_;
 };
 

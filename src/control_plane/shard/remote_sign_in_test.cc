@@ -17,7 +17,9 @@ namespace {
 
 using ike::NotifyType;
 using ike::PasswordClient;
+using testing::AllOf;
 using testing::ElementsAre;
+using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -162,6 +164,14 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
     });
   }
 
+  // Returns what the client receives directly after its request.
+  std::vector<ike::Datagram> check_liveness(PasswordClient& client) {
+    receiver->received_datagrams.clear();
+    send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
+    loop.run_for(100ms);
+    return {receiver->received_datagrams.begin(), receiver->received_datagrams.end()};
+  }
+
   const ike::Payloads& send_notifies(PasswordClient& client, std::vector<ike::Notify> notifies) {
     std::ignore = client.handle_response(send_request(client.encrypt_request(
         {.notifies = std::move(notifies)}, ike::ExchangeType::informational)));
@@ -263,6 +273,27 @@ TEST_F(RemoteSignInTest, ReauthenticationWithNewSettingsJoinsTheSessionAfterItsR
   EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
 }
 
+TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
+  constexpr TunnelIndex predecessor_index = 3;
+  connect_tunnel(predecessor_index, {.node = 2});
+  proto::TunnelRecord predecessor = *state.tunnels.find_record(predecessor_index);
+  predecessor.mutable_remote_session()->set_user("alice");
+  *predecessor.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
+  predecessor.set_is_deleted(true);
+  nodes[2].is_paused = true;  // It does not confirm that it has wiped the keys.
+  put_record(state.tunnels, predecessor_index, predecessor);
+  PasswordClient client = make_client();
+  ASSERT_FALSE(sign_in(client));
+  ASSERT_NE(state.tunnels.find_record(session_index), nullptr);
+  EXPECT_EQ(state.sessions.find_record(session_index), nullptr);
+
+  nodes[2].is_paused = false;
+  loop.run_for(3s);
+
+  ASSERT_NE(state.sessions.find_record(session_index), nullptr);
+  EXPECT_EQ(state.sessions.find_record(session_index)->child_sa_count(), 1);
+}
+
 TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionIsRepeated) {
   ASSERT_TRUE(request_same_address());
   delete_session();
@@ -282,34 +313,77 @@ TEST_F(RemoteSignInTest, ResponseToTheClientsDeleteIsRepeatedAfterTheSessionsEnd
   delete_session();
   loop.run_for(1500ms);
 
-  EXPECT_THAT(receiver->received_datagrams,
-              ElementsAre(testing::Field(&ike::Datagram::payload, response)));
+  EXPECT_THAT(receiver->received_datagrams, ElementsAre(Field(&ike::Datagram::payload, response)));
 }
 
-// See journal/lost-delete-revived-a-session.md.
-TEST_F(RemoteSignInTest, KnownIssueLaptopThatReturnsLaterGetsNoDelete) {
+TEST_F(RemoteSignInTest, LaptopThatReturnsLaterGetsTheDelete) {
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  delete_session();
+  ASSERT_GT(count_requests(3min), 0U);
+  const Bytes deletion = receiver->received_datagrams.back().payload;
+  controllers.at(0).reset();  // It held the session's shard.
+  ingress_controller = 1;
+  loop.run_for(10min);
+
+  EXPECT_THAT(check_liveness(client), ElementsAre(Field(&ike::Datagram::payload, deletion)));
+}
+
+TEST_F(RemoteSignInTest, LaptopAtANewAddressGetsTheDelete) {
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  delete_session();
+  ASSERT_EQ(count_requests(500ms), 1U);
+  const Bytes deletion = receiver->received_datagrams.back().payload;
+
+  ++path.local.port;
+
+  EXPECT_THAT(check_liveness(client), ElementsAre(AllOf(Field(&ike::Datagram::payload, deletion),
+                                                        Field(&ike::Datagram::path, path))));
+}
+
+TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionFollowsItsUnansweredRequest) {
+  ASSERT_TRUE(request_same_address());
+  // The gateway checks the liveness of the first IKE SA, and the client does not answer.
+  ASSERT_TRUE(request_same_address());
+  ASSERT_GT(count_requests(20s), 0U);
+  const ike::Header check = ike::parse_header(receiver->received_datagrams.back().payload).value();
+
+  delete_session();
+  std::ignore = count_requests(500ms);
+
+  std::vector<ike::MessageId> message_ids;
+  for (const ike::Datagram& datagram : receiver->received_datagrams) {
+    const ike::Header header = ike::parse_header(datagram.payload).value();
+    if (header.responder_spi == check.responder_spi) message_ids.push_back(header.message_id);
+  }
+  EXPECT_THAT(message_ids, ElementsAre(check.message_id, check.message_id + 1));
+}
+
+TEST_F(RemoteSignInTest, EndedSessionAnswersALimitedNumberOfRequests) {
   PasswordClient client = make_client();
   ASSERT_TRUE(sign_in(client));
   delete_session();
   loop.run_for(3min);
 
-  send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
+  for (int count = 0; count < 100; ++count)
+    send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_requests(3min), 0U), "count_requests");
+  EXPECT_EQ(count_requests(1s), 16U);
 }
 
-TEST_F(RemoteSignInTest, KnownIssueLaptopAtANewAddressGetsNoDelete) {
+// See journal/lost-delete-revived-a-session.md.
+TEST_F(RemoteSignInTest, KnownIssueRestartedControllerHasNoDeleteForAReturningLaptop) {
   PasswordClient client = make_client();
   ASSERT_TRUE(sign_in(client));
   delete_session();
-  loop.run_for(500ms);
+  loop.run_for(1s);
+  replace_controller();
+  loop.run_for(3min);
 
-  ++path.local.port;
   send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
 
-  ASSERT_GT(count_requests(3min), 0U);
-  const Endpoint destination = receiver->received_datagrams.back().path.local;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(destination.port, path.local.port), "destination");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_requests(3min), 0U), "count_requests");
 }
 
 TEST_F(RemoteSignInTest, SignInThatWaitedOverThirtySecondsIsCompleted) {

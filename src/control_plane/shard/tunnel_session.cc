@@ -162,7 +162,7 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
-  run_step(context, {&ike::Session::delete_all_sas});
+  run_step(context, {&ike::Session::abandon_all_sas});
   const std::vector<ike::Datagram>& requests = unapplied_effects_->datagrams;
   for (const ike::Datagram& datagram : requests) send_datagram(context, datagram);
   if (!context.tunnel.record.has_remote_session()) return;
@@ -170,6 +170,11 @@ void TunnelSession::send_delete_requests(const TunnelContext& context) {
     for (const ike::Datagram& datagram : datagrams) {
       context.services.delete_repeater.schedule_repetition(context.network.record.frontend_group(),
                                                            datagram);
+      proto::ControlMessage message;
+      proto::ShardMessage& body = *message.mutable_shard_message();
+      body.set_tunnel_uid(context.tunnel.record.uid());
+      body.mutable_datagram()->set_payload(copy_to_string(datagram.payload));
+      context.services.controller.transport.send_to_controllers(message);
     }
   }
 }

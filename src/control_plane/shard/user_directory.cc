@@ -38,8 +38,7 @@ UserDirectory::UserDirectory(const ClusterState& state) : state_(state) {
       sessions_by_user_.remove_entry(
           {previous->record.tenant(), previous->record.remote_session().user()}, index);
     }
-    if (current != nullptr && current->record.has_remote_session() &&
-        !current->record.is_deleted()) {
+    if (current != nullptr && current->record.has_remote_session()) {
       sessions_by_user_.add_entry(
           {current->record.tenant(), current->record.remote_session().user()}, index);
     }
@@ -61,13 +60,27 @@ const proto::TunnelRecord* UserDirectory::find_device_session(
         absl::c_any_of(tunnel.remote_prefixes(), [&](const proto::IpPrefix& lease) {
           return absl::c_linear_search(opening.requested_addresses(), lease.address());
         });
-    if (has_requested_address && tunnel.vni() == vni && session != nullptr && session->has_peer() &&
-        to_endpoint(session->peer()) == source &&
+    if (has_requested_address && !tunnel.is_deleted() && tunnel.vni() == vni &&
+        session != nullptr && session->has_peer() && to_endpoint(session->peer()) == source &&
         tunnel.remote_session().uses_password() == opening.session().uses_password()) {
       return &tunnel;
     }
   }
   return nullptr;
+}
+
+bool UserDirectory::has_predecessor(const proto::TunnelRecord& session) const {
+  const auto is_leased = [&](const proto::IpPrefix& prefix) {
+    return absl::c_any_of(session.remote_prefixes(),
+                          [&](const auto& lease) { return lease.address() == prefix.address(); });
+  };
+  return absl::c_any_of(
+      sessions_by_user_.list_values({session.tenant(), session.remote_session().user()}),
+      [&](TunnelIndex index) {
+        const proto::TunnelRecord& other = *state_.tunnels.find_record(index);
+        return index != session.index() && other.vni() == session.vni() &&
+               absl::c_any_of(other.remote_prefixes(), is_leased);
+      });
 }
 
 const proto::RemoteEndpointRecord* UserDirectory::find_endpoint(

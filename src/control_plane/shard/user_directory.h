@@ -33,6 +33,8 @@ class UserDirectory {
   // that session's address. Such a client reauthenticates before it deletes its old IKE SA.
   [[nodiscard]] const proto::TunnelRecord* find_device_session(
       const proto::OpenSessionRequest& opening, Vni vni, const Endpoint& source) const;
+  // Whether an ended session of the same user still has one of the addresses of session.
+  [[nodiscard]] bool has_predecessor(const proto::TunnelRecord& session) const;
 
  private:
   [[nodiscard]] const proto::RemoteEndpointRecord* find_by_gateway_id(
