@@ -246,8 +246,16 @@ bool FailureDetector::is_eviction_useful(const Snapshot& snapshot, std::size_t i
   const MemberGraph::Vertex& vertex = snapshot.vertices[index];
   if (vertex.role == Role::frontend) {
     if (snapshot.has_connected_frontend(vertex.frontend_group)) {
-      return !snapshot.is_silent(index) ||
-             !reconnection_window_.is_open(snapshot.identities[index].incarnation);
+      if (snapshot.is_silent(index)) {
+        return !reconnection_window_.is_open(snapshot.identities[index].incarnation);
+      }
+      // After a fault of the whole group, its front ends withdraw their reports at different times.
+      return std::ranges::any_of(snapshot.indexes_by_incarnation, [&](const auto& entry) {
+        const auto& [incarnation, other] = entry;
+        return snapshot.is_connected(other) &&
+               snapshot.vertices[other].frontend_group == vertex.frontend_group &&
+               get_connected_duration(incarnation) >= timings_.settle_time;
+      });
     }
     // Its tunnels continue without control RPC, but not after its eviction.
     return snapshot.is_silent(index) && !reports_.is_group_reachable(vertex.frontend_group);

@@ -321,6 +321,37 @@ TEST_F(SilentGroupTest, MoveDuringTheSilenceDoesNotWaitForTheSlowerFrontend) {
   EXPECT_EQ(count_frontends_after(200ms, {"frontend-2"}), 2U);
 }
 
+class CutOffGroupTest : public MembershipJoinTest {
+ protected:
+  // Both front ends report every node, and then only frontend-1 does.
+  CutOffGroupTest() {
+    EXPECT_TRUE(start_pool(3, 3));
+    for (const char* name : {"frontend-0", "frontend-1"}) start_frontend(name);
+    loop.run_for(1s);
+    for (const auto& [owner, entry] : state.nodes.get_entries()) report_from_frontends(owner);
+    loop.run_for(3s);
+    EXPECT_EQ(state.frontends.get_entries().size(), 2U);
+    frontends["frontend-0"]->status.clear_silent_owners();
+  }
+};
+
+TEST_F(CutOffGroupTest, SlowerFrontendHasTimeToWithdrawItsReports) {
+  const IncarnationId slower =
+      to_incarnation_id(frontends["frontend-1"]->status.frontend().incarnation());
+  const Revision join_revision = state.frontends.find_entry(slower)->create_revision;
+  loop.run_for(600ms);
+  frontends["frontend-1"]->status.clear_silent_owners();
+  loop.run_for(5s);
+
+  ASSERT_NE(state.frontends.find_entry(slower), nullptr);
+  EXPECT_EQ(state.frontends.find_entry(slower)->create_revision, join_revision);
+}
+
+TEST_F(CutOffGroupTest, FrontendThatStaysCutOffIsEvicted) {
+  loop.run_for(1200ms);
+  EXPECT_EQ(state.frontends.get_entries().size(), 1U);
+}
+
 TEST_F(MembershipJoinTest, FrontendIsRemovedWhileSilentAndRejoins) {
   ASSERT_TRUE(start_pool(1, 1));
   start_frontend("frontend");

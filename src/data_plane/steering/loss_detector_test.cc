@@ -41,6 +41,13 @@ TEST_F(LossDetectorTest, KnownIssueReportsLastingLossOfEightPercent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_lossy), "was_lossy");
 }
 
+// 60 probes take 1.1 s, in which the report can evict a node whose link works again.
+TEST_F(LossDetectorTest, KnownIssueVerdictOutlastsTheLoss) {
+  ASSERT_TRUE(exchange_probes(400, 50));
+  exchange_probes(60, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector_.is_lossy()), "is_lossy");
+}
+
 TEST_F(LossDetectorTest, ComparesItsLossWithThatOfOtherLinks) {
   exchange_probes(128, 30);
   EXPECT_TRUE(detector_.has_excess_loss({.probe_count = 400, .loss_count = 24}));
