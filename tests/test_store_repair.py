@@ -15,7 +15,7 @@ from harness.api import CheckedConnection
 from harness.cluster import IPSECGW, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
-from harness.served_store import CrashPoint, ServedStore
+from harness.served_store import FAILURE_TIMEOUT_SECONDS, CrashPoint, ServedStore
 from harness.store import list_tenant_names, make_etcdctl_command, wait_until_sas_are_discarded
 from harness.wire_record import WireRecord
 
@@ -297,6 +297,8 @@ def roll_back_majority(store: ServedStore, site: LoopbackSite, record: WireRecor
         api.call_api("POST", "/v1/tenants", {"name": f"lost-{index}"})
     if deletes_sa:
         site.peer.ike.delete_ike_sa()
+    else:  # Only a heartbeat, of which this covers four, gives the front end a mark of the writes.
+        time.sleep(FAILURE_TIMEOUT_SECONDS)
     store.kill_processes("store-2", "store-3")
     if restarts_controller:
         store.restart_processes("controller-1")

@@ -117,6 +117,8 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
     kill_processes(cluster, "frontend-1")
     start_process(cluster, resources, "frontend-1")
     start_process(cluster, resources, "controller-1")
+    frontend_log_path = cluster.state_directory / "logs" / "frontend-1.restarted.log"
+    wait_until(lambda: "accepting IKE" in frontend_log_path.read_text(), "the front end listens")
     wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
     assert show_tunnel()["state"] == "up", "the store has the deleted SA again"
     if event == "move":

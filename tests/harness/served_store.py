@@ -15,6 +15,7 @@ from harness.store import STORE_MEMBERS, kill_processes
 
 FIRST_ADDED_PORT = 1100  # A local cluster has its own address, and uses higher ports.
 RECOVERY_TIMEOUT_SECONDS = 90
+FAILURE_TIMEOUT_SECONDS = 2
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,7 +41,8 @@ class ServedStore:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._stack = stack
         self._start_count = 0
-        cluster.run_json("cluster up", nodes=3, controllers=1, frontends=1, failure_timeout="2s")
+        cluster.run_json("cluster up", nodes=3, controllers=1, frontends=1,
+                         failure_timeout=f"{FAILURE_TIMEOUT_SECONDS}s")
         config = cluster.read_role_config("store")
         self._members = {member["name"]: member for member in config["members"]}
         address = config["members"][0]["client_endpoint"].split(":")[0]
