@@ -134,7 +134,9 @@ class PollingThread final : public PacketThread {
   }
 
   void wait_for_events(TimePoint deadline) {
-    const Duration timeout = std::clamp<Duration>(deadline - Clock::now(), 0s, 1h);
+    // A longer sleep could count as a stall.
+    const Duration max_timeout = std::min<Duration>(stall_timeout_ / 2, 1h);
+    const Duration timeout = std::clamp<Duration>(deadline - Clock::now(), 0s, max_timeout);
     const timespec kernel_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     for (const Input& input : inputs_) input.source->release_batch();
     if (timeout > 0s) set_waiting(true);

@@ -58,8 +58,7 @@ class PacketThread {
   virtual void defer_next_iteration(Duration delay) = 0;
 
   // After making no progress for stall_timeout, the thread discards what its inputs have queued.
-  // Call it before start(). Deadlines must be nearer than stall_timeout, and drops must outlive
-  // the thread.
+  // Call it before start(). drops must outlive the thread.
   virtual void discard_input_after_stall(Duration stall_timeout, DropCounters& drops) = 0;
 
   // Runs task on the thread, after the tasks already posted. Thread-safe.

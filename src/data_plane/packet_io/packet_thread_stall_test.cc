@@ -40,5 +40,23 @@ TEST(PacketThreadStallTest, DiscardsWhatWasQueuedDuringAStall) {
   EXPECT_GE(drops.get_count(DropReason::thread_stalled), 1U);
 }
 
+// Otherwise its sleep would count as a stall, and it would discard the datagram that ends it.
+TEST(PacketThreadStallTest, IdleThreadMakesProgressBeforeADistantDeadline) {
+  constexpr int expected_iteration_count = 10;
+  DropCounters drops;
+  std::promise<void> last_iteration;
+  int iteration_count = 0;
+  const auto thread = PacketThread::create(200us).value();
+  thread->discard_input_after_stall(20ms, drops);
+  const auto result = last_iteration.get_future();
+
+  thread->start("idle", [&](TimePoint current_time) {
+    if (++iteration_count == expected_iteration_count) last_iteration.set_value();
+    return current_time + 1h;
+  });
+
+  EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
+}
+
 }  // namespace
 }  // namespace ipsecgw
