@@ -9,7 +9,7 @@ A tunnel with 64 remote prefixes reaches the limit of 1,024 selectors at its 15t
 
 A rekey cannot widen a child, because strongSwan narrows the request to the old selectors.
 
-A first merge was built (5da43e3) and reverted. Near the limit, the gateway requested one child for all prefixes, and deleted those that it covered. With strongSwan and one remote prefix
+A first merge was built and reverted. Near the limit, the gateway requested one child for all prefixes, and deleted those that it covered. With strongSwan and one remote prefix
 that lost no packet. An independent model tester of the fix found it worse than the bug, which harms only new prefixes:
 
 | Case | Result |

@@ -1,6 +1,6 @@
 # What the fixes after 0.3.0 cost
 
-Release 0.3.0 (959b475) and commit 6f65392 ran alternately, three times each, on a 32-vCPU EPYC VM that ran nothing else. Each used its own harness:
+Release 0.3.0 (959b475) and an early state of 0.4.0 ran alternately, three times each, on a 32-vCPU EPYC VM that ran nothing else. Each used its own harness:
 
 ```sh
 O=search=none,seconds=6,packet_rate

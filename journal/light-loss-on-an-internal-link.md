@@ -8,7 +8,7 @@
 
 ## An attempt that was undone
 
-In commit 68f6df4, a front end kept probing a link until 256 echoes in a row had arrived, and reported the gaps among its last 512. The scheduler compared all front ends' counts.
+In that attempt, whose code is not kept, a front end kept probing a link until 256 echoes in a row had arrived, and reported the gaps among its last 512. The scheduler compared all front ends' counts.
 It evicted a member at which it had located a loss of 1.6% or more for 9.6 s, if the failure reserve covered it.
 
 | Case | Simulated runs | Real processes, one run on each data path |

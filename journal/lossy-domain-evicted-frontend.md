@@ -22,6 +22,6 @@ The second of two nodes that become lossy together is reported up to 1.2 s later
 
 **Still open.** Near a sixth, an evicted node's link can pass its measurement by chance. The domain is no longer degraded once that node's hold-down ends, and two reports that are settling then
 evict their front end. That is the probable cause of the five runs. Reporting every link alone was not built, because a large domain would lose only one node a second for each front end.
-With the [counts of light loss](light-loss-on-an-internal-link.md), a domain also counted as degraded while they located loss at one of its nodes (commit 2e61703). None of 1,200 runs then evicted a front end, but it was undone with those counts.
+With the [counts of light loss](light-loss-on-an-internal-link.md), a domain also counted as degraded while they located loss at one of its nodes. None of 1,200 runs then evicted a front end, but it was undone with those counts.
 
 **Tests.** `LossyDomainTest.LossNearTheThresholdEvictsNoFrontendFirst`, `HeavyLossEvictsOnlyItsNodes`, and `LossyDomainRejoinTest.KnownIssueFrontendIsEvictedWhileANodeRejoins`.
