@@ -78,8 +78,8 @@ The end-to-end tests ran at a load average of 80 to 200 on 20 to 32 cores. These
 
 | Test | Failed runs | Cause |
 |---|---|---|
-| The small scenario `shared_commitment` on the relay | 6 of 11 | The front end fell behind the flood, so its [filter dropped committed packets](flood-filter-drops-committed-packets.md) of the flooding tunnels. The filter was active in every failed run, and in none that passed |
-| `test_each_peer_lasts_through_rekeys_moves_and_a_node_kill` | 2 of 6 | The guest took 4 to 5 s to start its IKE rekey, which then crossed the gateway's child rekey. Libreswan 4.10 ignores a response while it has a request to answer, and reconnects |
-| `test_keepalived_moves_addresses_until_the_repair` | 1 of 12 | On both front ends, the checks of their contact with controllers and nodes failed for a second. The [trial](outside-links.md) then reached its second phase, in which the faulty machine passes its check |
+| The small scenario `shared_commitment` on the relay | 7 of 12 | The front end fell behind the flood, so its [filter dropped committed packets](flood-filter-drops-committed-packets.md) of the flooding tunnels. The filter was active in every failed run, and in none that passed |
+| `test_each_peer_lasts_through_rekeys_moves_and_a_node_kill` | 2 of 8 | The guest took 4 to 5 s to start its IKE rekey, which then crossed the gateway's child rekey. Libreswan 4.10 ignores a response while it has a request to answer, and reconnects |
+| `test_keepalived_moves_addresses_until_the_repair` | 1 of 14 | On both front ends, the checks of their contact with controllers and nodes failed for a second. The [trial](outside-links.md) then reached its second phase, in which the faulty machine passes its check |
 
 The same runs revealed a [crash at exit](crash-at-exit.md), which could fail any test that requires an exit status of 0.

@@ -108,6 +108,12 @@ void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Fai
     transition.begin_deletion(child, "its lifetime ended and the peer refused to rekey it");
     // A handshake can create a child where CREATE_CHILD_SA cannot (section 2.8).
     transition.begin_deletion(sa, "the lifetime of one of its children ended without a rekey");
+  } else if (child.is_discarded() && child.lifecycle.postponed_rekey_count == 1) {
+    // The child carries no packets until the retry, and a crossed exchange ends in one round trip.
+    constexpr int delay_divisor = 3;
+    const WallTime current_time = transition.context.wall_time;
+    WallTime& retry_time = *child.lifecycle.rekey_time;
+    retry_time = current_time + (retry_time - current_time) / delay_divisor;
   }
 }
 

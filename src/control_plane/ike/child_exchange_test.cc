@@ -197,6 +197,19 @@ TEST_F(ChildExchangeTest, DiscardedChildLosesItsKeysAtOnceAndIsReplaced) {
   EXPECT_THAT(gateway.half_open_sas, SizeIs(1)) << "the stored IKE SA must suffice";
 }
 
+TEST_F(ChildExchangeTest, ReplacesADiscardedChildWithinASecondOfACrossedIkeRekey) {
+  connect_peer();
+  peer.start_ike_rekey();
+  gateway.run_step(&Session::discard_children, std::vector{get_outbound_id(gateway)});
+  gateway.run_due_timeout();
+  run_until_idle();
+  ASSERT_THAT(gateway.get_event_reason(EventKind::rekey_postponed), HasSubstr("TEMPORARY_FAILURE"));
+
+  run_for(1s);
+
+  EXPECT_TRUE(can_carry_traffic());
+}
+
 TEST_F(ChildExchangeTest, ReplacesADiscardedChildThatThePeerLearnsOfOnlyLater) {
   connect_peer();
   const SaId old_id = get_outbound_id(gateway);

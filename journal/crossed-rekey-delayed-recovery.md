@@ -1,0 +1,13 @@
+# A crossed rekey kept a tunnel down after a crash of the whole cluster
+
+**Found by** the project's audit, in one of 21 short runs on a busy host.
+
+**How it showed.** One tunnel still lost packets 3 s after the cluster was ready again, and recovered 2 s later.
+
+**Cause.** The gateway replaces each child SA after such a crash. The device's IKE rekey had become due meanwhile, so each end answered the
+other with TEMPORARY_FAILURE. The gateway then waited 1 to 3 s, as for any rekey, although the child carried no packets. By calculation, with a retransmission
+before it, that can exceed the audit's 3 s on an idle host too. The slow device of that run added about 2 s.
+
+**Fix.** The first retry for a discarded child follows after 0.33 to 1 s. Later ones keep their delay, so the cost is that one earlier request.
+
+**Test.** `ChildExchangeTest.ReplacesADiscardedChildWithinASecondOfACrossedIkeRekey`.
