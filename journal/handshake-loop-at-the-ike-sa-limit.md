@@ -17,8 +17,10 @@ and the device reopened it, which deleted the next: about 20 handshakes a second
 
 These were reasoned, not built.
 
-**Fix.** The third option, but only once the loop is evident: the same address has answered four such deletions, each within 5 s of the last. The next handshake gets NO_ADDITIONAL_SAS for its child,
+**Fix.** The third option, but only once the loop is evident: the tunnel's devices have answered four such deletions, each within 5 s of the last. The next handshake gets NO_ADDITIONAL_SAS for its child,
 and its IKE SA is deleted instead of the oldest. strongSwan reopens no IKE SA that has no child, and keeps its three others. A handshake with INITIAL_CONTACT removes the old IKE SAs first, so it is never refused.
+
+A first version counted for one address, so IKE SAs on two uplinks still looped, as an independent model tester of the fix showed.
 
 **Cost.** A device that opens an eighth IKE SA on purpose within seconds is refused too. The count is not stored, so the loop runs four more rounds after a takeover.
 

@@ -26,6 +26,8 @@ A new session that needs the old one's address must wait until every node has wi
 Now the scheduler stores the successor at once, with the same lease, and the sign-in waits instead: it gives the session no keys until the mirror has no other session of that user with one of its addresses.
 The reservation so has a stored tunnel, and outlasts a takeover. An address of another user's ended session is still awaited in the scheduler, since that sign-in has given up nothing.
 
+If the successor itself is ended meanwhile, the sign-in is refused. At first it got no answer, as an independent model tester of the fix showed (`SignInIsRefusedIfItsSessionEndsWhileItAwaitsItsPredecessor`).
+
 A controller of release 0.3.0 does not wait, so during an upgrade two sessions of one user can have an address until the nodes have wiped the older one's keys.
 A laptop that deletes its IKE SA has signed out. If its session is removed before its next handshake, it competes like any other sign-in.
 

@@ -8,4 +8,7 @@
 
 **Fix.** The record keeps the shorter value while the stored session has an IKE SA and predates the earlier raise. Always keeping it would make every later raise end the IKE SAs within 10 s.
 
-**Test.** `AdminServiceTest.StoresARemovedReauthLifetime`.
+The time of the raise is a store revision, which a restore into an empty store left in the future. Every later raise then applied the old 10 s, as an independent model tester of the fix showed.
+The tunnel's next update now clears such a value, and an IKE SA takes any other count as a change.
+
+**Tests.** `AdminServiceTest.StoresARemovedReauthLifetime` and `PolicyEnforcementTest.FormerLifetimeAppliesAfterItsCounterWasCleared`.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "shared/common/address.h"
 #include "shared/common/time.h"
 
 namespace ipsecgw::ike {
@@ -13,23 +12,21 @@ class EvictionHistory {
   static constexpr Duration max_eviction_interval = 5s;
 
   // Only for a DELETE that the peer has answered, which a peer that has restarted does not.
-  void record_eviction(const IpAddress& peer, TimePoint current_time) {
-    count_ = is_recent(peer, current_time) ? count_ + 1 : 1;
-    peer_ = peer;
+  void record_eviction(TimePoint current_time) {
+    count_ = is_recent(current_time) ? count_ + 1 : 1;
     time_ = current_time;
   }
 
-  [[nodiscard]] bool is_looping(const IpAddress& peer, TimePoint current_time) const {
-    return count_ >= loop_eviction_count && is_recent(peer, current_time);
+  [[nodiscard]] bool is_looping(TimePoint current_time) const {
+    return count_ >= loop_eviction_count && is_recent(current_time);
   }
 
  private:
-  [[nodiscard]] bool is_recent(const IpAddress& peer, TimePoint current_time) const {
-    return peer == peer_ && current_time < time_ + max_eviction_interval;
+  [[nodiscard]] bool is_recent(TimePoint current_time) const {
+    return current_time < time_ + max_eviction_interval;
   }
 
   unsigned count_ = 0;
-  IpAddress peer_;
   TimePoint time_{};
 };
 

@@ -224,9 +224,9 @@ void accept_auth_request(Transition& transition, const HalfOpenSa& half_open_sa,
   const bool may_be_abandoned = transition.policy.may_be_abandoned;
   review_older_sas(transition, !may_be_abandoned && request.payloads.find_notify(
                                                         NotifyType::initial_contact) != nullptr);
-  const bool is_reopened = transition.state.is_at_ike_sa_limit() &&
-                           transition.state.eviction_history.is_looping(
-                               path.remote.address, transition.context.current_time);
+  const bool is_reopened =
+      transition.state.is_at_ike_sa_limit() &&
+      transition.state.eviction_history.is_looping(transition.context.current_time);
   IkeSa& sa = transition.add_ike_sa(half_open_sa.get_local_spi(), half_open_sa.get_keys(), path,
                                     half_open_sa.uses_encapsulation());
   // The keys prove only that the peer receives at the address of its IKE_SA_INIT.

@@ -349,6 +349,7 @@ TEST_F(HandshakeTest, PeerThatReopensEachDeletedIkeSaIsRefusedForFiveSeconds) {
   gateway.fails_over_before_each_message = false;
   const auto open_ike_sas = [&](std::size_t count) {
     for (std::size_t index = 0; index < count; ++index) {
+      peer.address = IpAddress::parse(index % 2 == 0 ? "203.0.113.7" : "203.0.113.8").value();
       start_handshake(peer);
       for (SessionHost* sender : {&peer, &gateway, &peer, &gateway}) deliver_from(*sender);
       peer.output_queue.clear();  // The peer has the same limit, but its own DELETE is lost.

@@ -90,7 +90,7 @@ void finish_task(Transition& transition, IkeSa& sa, const DeleteIkeTask& /*task*
                  const Response& /*response*/) {
   SessionState& state = transition.state;
   if (state.is_at_ike_sa_limit() && state.find_established_ike_sa(sa.chain_id) == nullptr)
-    state.eviction_history.record_eviction(sa.path.remote.address, transition.context.current_time);
+    state.eviction_history.record_eviction(transition.context.current_time);
   sa.lifecycle.phase = SaPhase::closed;
 }
 

@@ -447,6 +447,21 @@ TEST_F(PolicyEnforcementTest, LifetimeThatTheSessionNeverSawEndsOnlyTheSasOfThat
   EXPECT_TRUE(can_carry_traffic());
 }
 
+TEST_F(PolicyEnforcementTest, FormerLifetimeAppliesAfterItsCounterWasCleared) {
+  gateway.policy.former_authentication_lifetime = {.change_count = 1000, .lifetime = 10s};
+  connect_peer();
+
+  gateway.policy.former_authentication_lifetime = {};
+  change_authentication_lifetime(std::nullopt);
+  run_for(1min);
+  ASSERT_TRUE(can_carry_traffic());
+  gateway.policy.former_authentication_lifetime = {.change_count = 5, .lifetime = 10s};
+  change_authentication_lifetime(std::nullopt);
+  run_for(10s);
+
+  EXPECT_THAT(gateway.session.get_children(), IsEmpty());
+}
+
 TEST_F(PolicyEnforcementTest, FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfItIsNewer) {
   for (const bool precedes_stored_state : {false, true}) {
     connect_peer();

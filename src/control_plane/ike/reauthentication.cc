@@ -130,10 +130,11 @@ void schedule_reauthentication(Transition& transition) {
           former.precedes_stored_state ? former.change_count : 0;
       transition.effects.must_store = true;
     }
-    if (reauthentication.lifetime_change_count < former.change_count) {
+    if (reauthentication.lifetime_change_count != former.change_count) {
       reauthentication.lifetime_change_count = former.change_count;
       transition.effects.must_store = true;
-      limit_authentication(transition, reauthentication, former.lifetime);
+      if (former.change_count != 0)
+        limit_authentication(transition, reauthentication, former.lifetime);
     }
     if (policy.authentication_lifetime) {
       limit_authentication(transition, reauthentication, *policy.authentication_lifetime);

@@ -137,6 +137,16 @@ TEST_F(AdminServiceTest, StoresARemovedReauthLifetime) {
   EXPECT_EQ(set_lifetime(7200).second, 10U) << "the session has missed the lifetime of 10 s";
   store_session(state.get_revision());
   EXPECT_EQ(set_lifetime(0).second, 7200U);
+
+  // As after a restore into an empty store.
+  proto::TunnelRecord tunnel = *state.tunnels.find_record(get_index(0));
+  tunnel.set_reauth_lifetime_change_count(1'000'000);
+  tunnel.set_former_reauth_lifetime_seconds(10);
+  control_plane.put_record(&ClusterState::tunnels, tunnel.index(), tunnel);
+  control_plane.elect_scheduler(1);
+  store_session(state.get_revision());
+  EXPECT_THAT(set_lifetime(3600), testing::Pair(0, 0));
+  EXPECT_EQ(set_lifetime(7200).second, 3600U);
 }
 
 TEST_F(AdminServiceTest, TenantWithAWritableTokenHasDefaultQuotas) {

@@ -22,17 +22,30 @@ bool has_missed_former_lifetime(const ClusterState& state, const proto::TunnelRe
          revision < state.tunnels.get_condition(tunnel.index()).mod_revision;
 }
 
+// A restore into another store leaves a counter above that store's revisions, and no older IKE SA.
+void clear_restored_former_lifetime(const ClusterState& state, proto::TunnelRecord& tunnel) {
+  const auto* stored = state.tunnels.find_entry(tunnel.index());
+  const std::uint64_t count = tunnel.reauth_lifetime_change_count();
+  if (stored == nullptr || stored->record.reauth_lifetime_change_count() != count ||
+      std::cmp_less_equal(count, stored->mod_revision)) {
+    return;
+  }
+  tunnel.clear_former_reauth_lifetime_seconds();
+  tunnel.clear_reauth_lifetime_change_count();
+}
+
 // The tunnel's shard may have had no controller while the previous value applied.
 void preserve_reauth_lifetime(const ClusterState& state, const proto::TunnelRecord& previous,
                               proto::TunnelRecord& tunnel) {
+  clear_restored_former_lifetime(state, tunnel);
   std::uint32_t former_seconds = previous.reauth_lifetime_seconds();
   const std::uint32_t seconds = tunnel.reauth_lifetime_seconds();
   if (former_seconds == 0 || (seconds != 0 && seconds <= former_seconds)) return;
-  if (has_missed_former_lifetime(state, previous))
-    former_seconds = std::min(former_seconds, previous.former_reauth_lifetime_seconds());
+  if (has_missed_former_lifetime(state, tunnel))
+    former_seconds = std::min(former_seconds, tunnel.former_reauth_lifetime_seconds());
   tunnel.set_former_reauth_lifetime_seconds(former_seconds);
   tunnel.set_reauth_lifetime_change_count(
-      std::max<std::uint64_t>(previous.reauth_lifetime_change_count() + 1, state.get_revision()));
+      std::max<std::uint64_t>(tunnel.reauth_lifetime_change_count() + 1, state.get_revision()));
 }
 
 // As make_table_scan(), for the values of one tenant's names.

@@ -365,11 +365,17 @@ void RemoteSignIn::hand_over_to_shard() {
   const proto::OpenSessionRequest& opening = admission_request_.open_session();
   const auto& tunnels = services_.context.state.get_tunnels_by_name();
   const auto tunnel = tunnels.find({opening.tenant(), opening.name()});
-  if (tunnel == tunnels.end()) return;
+  const bool has_waited = std::exchange(awaits_predecessor_, false);
+  if (tunnel == tunnels.end()) {
+    if (!has_waited) return;
+    return refuse_on_failure(
+        make_failure("session_refused", "the session was ended while it waited for its address"));
+  }
   admission_ = Progress::finished;  // A later request could create the same uid again.
   const proto::TunnelRecord& session = *services_.context.state.tunnels.find_record(tunnel->second);
   if (services_.directory.has_predecessor(session)) {
     constexpr Duration poll_interval = 20ms;
+    awaits_predecessor_ = true;
     predecessor_timer_.start_once(poll_interval, [this] { hand_over_to_shard(); });
     return;
   }

@@ -96,6 +96,7 @@ class RemoteSignIn {
   Progress synchronization_ = Progress::idle;
   Progress admission_ = Progress::idle;
   bool has_admission_timed_out_ = false;
+  bool awaits_predecessor_ = false;
   bool renews_session_ = false;  // admission_request_ names a session that existed before.
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;

@@ -149,6 +149,18 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
     put_record(state.endpoints, vni, endpoint);
   }
 
+  // It has the next session's address, and stays while node 2 is paused.
+  void store_ended_predecessor() {
+    constexpr TunnelIndex predecessor_index = 3;
+    connect_tunnel(predecessor_index, {.node = 2});
+    proto::TunnelRecord predecessor = *state.tunnels.find_record(predecessor_index);
+    predecessor.mutable_remote_session()->set_user("alice");
+    *predecessor.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
+    predecessor.set_is_deleted(true);
+    nodes[2].is_paused = true;  // It does not confirm that it has wiped the keys.
+    put_record(state.tunnels, predecessor_index, predecessor);
+  }
+
   void delete_session() {
     proto::TunnelRecord tunnel = *state.tunnels.find_record(session_index);
     tunnel.set_is_deleted(true);
@@ -273,15 +285,22 @@ TEST_F(RemoteSignInTest, ReauthenticationWithNewSettingsJoinsTheSessionAfterItsR
   EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
 }
 
+TEST_F(RemoteSignInTest, SignInIsRefusedIfItsSessionEndsWhileItAwaitsItsPredecessor) {
+  store_ended_predecessor();
+  PasswordClient client = make_client();
+  ASSERT_FALSE(sign_in(client));
+
+  delete_session();
+  loop.run_for(100ms);
+
+  const Bytes response = send_request(last_request);
+  ASSERT_FALSE(response.empty());
+  std::ignore = client.handle_response(response);
+  EXPECT_NE(client.responses.back().find_notify(NotifyType::authentication_failed), nullptr);
+}
+
 TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
-  constexpr TunnelIndex predecessor_index = 3;
-  connect_tunnel(predecessor_index, {.node = 2});
-  proto::TunnelRecord predecessor = *state.tunnels.find_record(predecessor_index);
-  predecessor.mutable_remote_session()->set_user("alice");
-  *predecessor.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
-  predecessor.set_is_deleted(true);
-  nodes[2].is_paused = true;  // It does not confirm that it has wiped the keys.
-  put_record(state.tunnels, predecessor_index, predecessor);
+  store_ended_predecessor();
   PasswordClient client = make_client();
   ASSERT_FALSE(sign_in(client));
   ASSERT_NE(state.tunnels.find_record(session_index), nullptr);
