@@ -43,6 +43,21 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
               fmt::format("no child has outbound SPI {:#010x}", rekey->esp_spi)});
 }
 
+// A rekey makes its child the newest, on which OpenIKED sends all packets. So if the peer names
+// them, it gets the selectors of a wider child that covers it.
+void widen_rekey_terms(const Transition& transition, ChildConstraints constraints,
+                       const Payloads& peer_payloads, ChildTerms& terms) {
+  for (const ChildSa& child : transition.state.children) {
+    if (child.chain_id != constraints.chain_id || child.id == constraints.rekeyed_child_id ||
+        !child.lifecycle.is_established() || !child.selectors.contains(terms.selectors)) {
+      continue;
+    }
+    constraints.allowed_selectors = get_rekey_selectors(transition.policy, child);
+    const auto wider_terms = negotiate_child(transition, constraints, peer_payloads);
+    if (wider_terms && wider_terms->selectors.contains(terms.selectors)) terms = *wider_terms;
+  }
+}
+
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
   ChildConstraints constraints{
@@ -56,6 +71,8 @@ Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& 
     const auto wider_terms = negotiate_child(transition, constraints, response);
     if (wider_terms && !task.child_offer.selectors.contains(wider_terms->selectors))
       terms = *wider_terms;
+  } else {
+    widen_rekey_terms(transition, constraints, response, terms);
   }
   KeyShare share = task.key_share;
   share.group = terms.selection.suite.group;  // The peer may have declined PFS.
@@ -193,9 +210,12 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     constraints.allowed_selectors = get_rekey_selectors(transition.policy, *old_child);
     constraints.rekeyed_child_id = old_child->id;
   }
-  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
-  if (old_child == nullptr)
+  ASSIGN_OR_RETURN(ChildTerms terms, negotiate_child(transition, constraints, request));
+  if (old_child == nullptr) {
     RETURN_IF_ERROR(check_duplicate_child(transition, sa.chain_id, terms.selectors));
+  } else {
+    widen_rekey_terms(transition, constraints, request, terms);
+  }
   KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =

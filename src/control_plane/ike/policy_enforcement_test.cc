@@ -78,6 +78,22 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     run_for(1min);
     ASSERT_FALSE(gateway.session.is_established());
   }
+  // Answers the gateway's request for a child as OpenIKED does, whatever its selectors.
+  void answer_with_all_prefixes() {
+    const Datagram request = take_datagram(gateway);
+    const IkeSaKeys keys = gateway.half_open_sas.at(0).get_keys();
+    peer.receive_datagram(request);
+    Datagram response = take_datagram(peer);
+    IkeSaKeys peer_keys = keys;
+    peer_keys.local_role = Role::initiator;
+    Payloads payloads = parse_payloads(decrypt_message(keys, response.payload).value()).value();
+    payloads.responder_selectors =
+        ChildSelectors::from_prefixes({}, peer.policy.local_prefixes).remote;
+    const Header header = parse_header(response.payload).value();
+    response.payload = encrypt_message(
+        peer_keys, header, encode_payloads(payloads, header.exchange_type), 99, peer.random);
+    gateway.receive_datagram(response);
+  }
   [[nodiscard]] int count_remote_selectors() const {
     return gateway.session.get_children(&gateway.policy).at(0).remote_selectors_size();
   }
@@ -663,25 +679,29 @@ TEST_F(PolicyEnforcementTest, ChildThatThePeerAnswersWithMoreSelectorsReplacesTh
   connect_peer();
   change_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
   gateway.run_due_timeout();
-  const Datagram request = take_datagram(gateway);
-  const IkeSaKeys keys = gateway.half_open_sas.at(0).get_keys();
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
-  peer.receive_datagram(request);
-  Datagram response = take_datagram(peer);
-  IkeSaKeys peer_keys = keys;
-  peer_keys.local_role = Role::initiator;
-  Payloads payloads = parse_payloads(decrypt_message(keys, response.payload).value()).value();
-  payloads.responder_selectors =
-      ChildSelectors::from_prefixes({}, peer.policy.local_prefixes).remote;
-  const Header header = parse_header(response.payload).value();
-  response.payload = encrypt_message(
-      peer_keys, header, encode_payloads(payloads, header.exchange_type), 99, peer.random);
 
-  gateway.receive_datagram(response);
+  answer_with_all_prefixes();
   run_for(10s);
 
   ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
   EXPECT_EQ(count_remote_selectors(), 2);
+}
+
+TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildGetsTheWiderSelectorsThatThePeerNames) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  connect_peer();
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
+  const std::string last_address =
+      gateway.session.get_children().at(1).remote_selectors(0).last_address();
+
+  gateway.run_step(&Session::rekey_child, old_id);
+  gateway.run_due_timeout();
+  answer_with_all_prefixes();
+
+  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
 }
 
 TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {
