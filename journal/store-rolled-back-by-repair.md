@@ -47,6 +47,9 @@ repeats the highest in its subscription. Before a controller first answers a fro
 Two smaller faults were found by reading. A full store refused the request that starts the generation, so its puts are now nested, which etcd's quota does not count.
 And the watch could restart the controller before it logged the loss, so a proven loss is logged before the request.
 
+**Regression.** An independent model tester of this fix flipped one bit in the revision of a `clients` record on one member. A controller took its mark from that member's snapshot, and the revision, which the store had never reached,
+counted as proof of a rollback. A mark now comes only from the watch, and a revision above its update's is ignored (`RollbackFenceTest`).
+
 **Cost.** About 60 bytes in each heartbeat, and one read from each member for each pair of a controller and a front end. A front end follows a restarted controller one heartbeat later.
 
 **Tests.** `test_rollback_without_a_change_of_steering_is_detected`, `test_store_that_was_rolled_back_without_controller_has_no_old_sa`,

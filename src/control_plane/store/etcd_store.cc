@@ -63,7 +63,7 @@ class EtcdStore final : public Store {
     watcher_.emplace(
         loop_, *connection_, random_.generate_integer<std::uint16_t>(),
         [this, handler = std::move(handler)](const StoreUpdate& update, bool is_snapshot) {
-          rollback_fence_.record_update(update);
+          rollback_fence_.record_update(update, is_snapshot);
           handler(update);
           settle_batches(update, is_snapshot);
           settle_read();

@@ -19,7 +19,7 @@ void require_cluster_record(etcd::TxnRequest& request, const std::string& value)
 
 }  // namespace
 
-void RollbackFence::record_update(const StoreUpdate& update) {
+void RollbackFence::record_update(const StoreUpdate& update, bool is_snapshot) {
   static const std::string client_prefix = get_table_prefix("clients");
   for (const StoreEvent& event : update.events) {
     if (!event.value) {
@@ -27,8 +27,9 @@ void RollbackFence::record_update(const StoreUpdate& update) {
     } else if (event.key == cluster_record_key) {
       cluster_record_ = *event.value;
     } else if (event.mod_revision > last_client_write_.revision &&
-               event.key.starts_with(client_prefix)) {
+               event.mod_revision <= update.revision && event.key.starts_with(client_prefix)) {
       last_client_write_ = {event.mod_revision, event.key, *event.value};
+      is_write_from_snapshot_ = is_snapshot;
     }
   }
 }

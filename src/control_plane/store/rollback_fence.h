@@ -11,9 +11,12 @@ namespace ipsecgw {
 // Requests that etcd evaluates against one history: that of the updates which this has recorded.
 class RollbackFence {
  public:
-  void record_update(const StoreUpdate& update);
+  void record_update(const StoreUpdate& update, bool is_snapshot);
 
-  [[nodiscard]] const HistoryMark& get_history_mark() const { return last_client_write_; }
+  // A snapshot gives no mark, because it comes from one member's disk, which may be corrupt.
+  [[nodiscard]] HistoryMark get_history_mark() const {
+    return is_write_from_snapshot_ ? HistoryMark() : last_client_write_;
+  }
 
   // Whether the stored cluster record differs from the recorded one.
   [[nodiscard]] bool has_other_cluster_record(const std::string& value) const {
@@ -36,6 +39,7 @@ class RollbackFence {
   // Every commit of a controller writes a key of the table "clients", and none deletes one. The
   // first such key of a revision has the random ID of the batch.
   HistoryMark last_client_write_;
+  bool is_write_from_snapshot_ = false;
 };
 
 }  // namespace ipsecgw
