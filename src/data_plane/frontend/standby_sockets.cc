@@ -19,37 +19,26 @@ std::optional<IpAddress> find_source_address(const Endpoint& destination) {
   return address.to_endpoint().address;
 }
 
-// Requires two different addresses.
-std::uint8_t get_common_prefix_length(const IpAddress& first, const IpAddress& second) {
-  std::uint8_t length = 0;
-  while (first.fill_host_bits(length + 1, false) == second.fill_host_bits(length + 1, false)) {
-    ++length;
-  }
-  return length;
-}
-
 // Gives socket this machine's address on the link of virtual_endpoint. While that link is down, the
-// route leads through another one, so a socket moves only toward the subnet of virtual_endpoint.
-void update_socket(std::unique_ptr<UdpSocket>& socket, const Endpoint& virtual_endpoint,
-                   DropCounters& drops) {
+// route leads through another one, so a socket follows the route only until a probe has reached it.
+void update_socket(std::unique_ptr<UdpSocket>& socket, bool& has_received_probe,
+                   const Endpoint& virtual_endpoint, DropCounters& drops) {
   const IpAddress& virtual_address = virtual_endpoint.address;
   const std::optional<IpAddress> source = find_source_address(virtual_endpoint);
   // keepalived removes the virtual addresses one after the other.
   if (!source || *source == virtual_address) return;
   if (socket) {
     const IpAddress& bound_address = socket->get_local_endpoint().address;
-    if (get_common_prefix_length(*source, virtual_address) <=
-            get_common_prefix_length(bound_address, virtual_address) &&
-        is_local_address(bound_address)) {
-      return;
-    }
+    if (*source == bound_address || (has_received_probe && is_local_address(bound_address))) return;
   }
   auto replacement = UdpSocket::open({.local_endpoint = {*source, virtual_endpoint.port},
                                       .is_port_shared = true,
                                       .kernel_buffer_size = kernel_buffer_size,
                                       .uses_gro = false},
                                      drops);
-  if (replacement) socket = std::move(*replacement);
+  if (!replacement) return;
+  socket = std::move(*replacement);
+  has_received_probe = false;
 }
 
 }  // namespace
@@ -61,15 +50,21 @@ void StandbySockets::update_observation(FrontendPolicy::Observation& observation
     sockets_ = {};
     return;
   }
+  // If both sides have one address, a probe may have come through the other side's link.
+  if (sockets_[peer_side_index] && sockets_[tenant_side_index] &&
+      sockets_[peer_side_index]->get_local_endpoint().address ==
+          sockets_[tenant_side_index]->get_local_endpoint().address) {
+    has_received_probe_ = {};
+  }
   observation.probe_endpoints = {};
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     std::unique_ptr<UdpSocket>& socket = sockets_[index];
-    update_socket(socket, virtual_endpoints_[index], drops_);
+    update_socket(socket, has_received_probe_[index], virtual_endpoints_[index], drops_);
     if (!socket) continue;
     observation.probe_endpoints[index] = socket->get_local_endpoint();
     const ReceivedBatch batch = socket->receive_batch();
     for (const ReceivedDatagram& datagram : batch.datagrams) {
-      input_log_.record_datagram(index, datagram.payload);
+      if (input_log_.record_datagram(index, datagram.payload)) has_received_probe_[index] = true;
     }
     if (batch.is_full) ++full_batch_count_;
   }

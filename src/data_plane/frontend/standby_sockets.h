@@ -21,6 +21,7 @@ class StandbySockets {
   EdgeInputLog input_log_;
   DropCounters drops_;
   PerEdgeSide<std::unique_ptr<UdpSocket>> sockets_;
+  PerEdgeSide<bool> has_received_probe_{};
   std::uint64_t full_batch_count_ = 0;
 };
 

@@ -28,6 +28,13 @@ class StandbySocketsTest : public testing::Test {
     return endpoint ? endpoint->to_string() : "none";
   }
 
+  void send_tenant_probe(const std::string& destination) {
+    proto::EdgeProbeTarget target;
+    target.add_tokens(make_probe_token(IncarnationId{}));
+    sockets_.send_probe({tenant_side_index, Endpoint::parse(destination).value(),
+                         make_edge_probe(7, target).payload});
+  }
+
   PrivateNetwork network_;
   StandbySockets sockets_{
       IncarnationId{},
@@ -37,7 +44,22 @@ class StandbySocketsTest : public testing::Test {
 TEST_F(StandbySocketsTest, SocketMovesToARepairedLinkAndStaysThere) {
   EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "192.0.2.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up"), "198.51.100.14:4789");
+  send_tenant_probe("198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "198.51.100.14:4789");
+}
+
+TEST_F(StandbySocketsTest, SocketReturnsToALinkWhoseSubnetLacksTheVirtualAddress) {
+  EXPECT_EQ(observe_tenant_endpoint(R"(
+                ip address flush dev vtep0
+                ip address add 10.0.0.14/24 dev vtep0
+                ip route add 198.51.100.1/32 dev vtep0)"),
+            "10.0.0.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "192.0.2.14:4789");
+  send_tenant_probe("192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("true"), "192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up; ip route add 198.51.100.1/32 dev vtep0"),
+            "10.0.0.14:4789");
 }
 
 TEST_F(StandbySocketsTest, SocketAvoidsTheVirtualAddressThatIsRemovedLast) {
