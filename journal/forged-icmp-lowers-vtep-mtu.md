@@ -20,6 +20,9 @@ The relay dropped a datagram that the kernel refused if that MTU was below 576, 
 
 **Tests.** `test_error_with_a_tiny_mtu_causes_no_silent_loss` and `VtepMtuTest.FollowsTheLowestMtuOfTheKernel`.
 
+**The gateway's own errors.** An independent model tester of that fix showed that they were lost below an MTU of 626, because they had 576 bytes and DF. Path MTU discovery from the cloud then failed.
+An IPv4 error now has at most 502 bytes (`VtepMtuTest.ErrorToTheCloudFitsTheLowestMtu`), and `test_inner_packets.py` expects that size.
+
 **What remains.** The error still lowers the MTU (`test_error_to_the_public_address_keeps_the_mtu_of_a_vtep`). Senders that ignore ICMP then lose their large packets with DF, and IPv6 of up to 1,280 bytes gets
 outer fragments, which weakens isolation. None of these options was built:
 

@@ -24,6 +24,18 @@ Starting every such bucket overdrawn was rejected: it would stop unmarked packet
 **Tests.** `RepeatedMoveTest`, and `ExpeditedPacketsBringTheirOverdraftToANewWorker` and `FullBucketOfAMovedTunnelCoversALongBacklog` in `RateEnforcerTest`.
 The first of those two replaces an expected failure that had no source worker, and keeps its rates and limit.
 
+## Regressions
+
+An independent model tester of this fix found two kinds of loss that release 0.3.0 did not have.
+
+| Symptom | Cause | Fix | Test in `RateEnforcerTest` |
+|---|---|---|---|
+| Bursts at 95% of a tunnel's `peak_rate` lost up to 82 packets in most moves to a target that stalled for 100 to 150 ms | The levels applied at the time of the import, so the refill until then was lost | They apply at the start of the acquire, which precedes the export | `MovedBucketRefillsWhileItsReleaseWaits` |
+| A quiet tunnel lost 44 packets in 24 moves while another exceeded their tenant's `peak_rate` | Its part started without a burst, and the import could only lower the credit | Its credit moves too | `QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate` |
+
+The quiet tunnel now loses nothing in 48 moves. The stalled target still loses 10 to 28 packets in 3 of 50 moves, as 0.3.0 did in 2 of 40; that was not traced.
+The earlier start adds a few milliseconds of the rate to each move: the table's first two rows are now 2.06, at four moves a second.
+
 ## What remains
 
 The scheduler subtracts the tenant's committed traffic from its `peak_rate`, and takes that from the reports of the workers that hold its tunnels. The target's first report omits a new tunnel's,

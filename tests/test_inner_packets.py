@@ -133,7 +133,7 @@ class Direction:
         self._sender.endpoint.send_packet(packet)
         received = self._sender.endpoint.receive_packet()
         ip_header = make_header(self._receiver.host, self._sender.host)
-        quote = packet[:(1280 if self._is_ipv6 else 576) - len(ip_header / icmp_header)]
+        quote = packet[:(1280 if self._is_ipv6 else 502) - len(ip_header / icmp_header)]
         assert received[len(ip_header):] == bytes(ip_header / icmp_header / quote)[len(ip_header):]
         parsed = parse_ip_packet(received)
         assert (parsed.src, parsed.dst) == (ip_header.src, ip_header.dst)

@@ -196,7 +196,10 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
   RollbackGuard& guard = tunnels_.get_rollback_guard(tunnel->index);
   guard.merge_source_watermark(response.deletion_watermark());
   guard.merge_source_successor(response.previous_successor());
-  if (response.has_share()) tunnel->meters.import_share(response.share(), current_time);
+  if (response.has_share()) {
+    tunnel->meters.import_share(response.share(), tunnel->release_requests.get_acquire_time(),
+                                current_time);
+  }
   if (response.has_counters()) {
     // The source may hold an SA that a later set has removed.
     InstalledSa* sa = tunnel->sas.find_sa(response.counters().sa_id());

@@ -540,7 +540,7 @@ TEST_F(RateEnforcerTest, ExpeditedPacketsBringTheirOverdraftToANewWorker) {
   flood.meters.index = 1;
   totals_.emplace().set_is_inbound_burst_exhausted(true);
   set_share("a", 0, /*peak_packet_rate=*/1000);
-  flood.meters.import_share(share, time_);
+  flood.meters.import_share(share, time_, time_);
   run_for(200ms);
   EXPECT_NEAR(flood.forwarded_count, 200, 5);
 }
@@ -549,11 +549,37 @@ TEST_F(RateEnforcerTest, FullBucketOfAMovedTunnelCoversALongBacklog) {
   TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
   source.outbound.peak.charge_packet(time_, packet_size);
   TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  target.import_share(source.export_share(time_).value(), time_);
+  target.import_share(source.export_share(time_).value(), time_, time_);
   for (TimePoint arrival_time = time_ - 400ms; arrival_time < time_; arrival_time += 1ms) {
     target.inbound.peak.charge_packet(arrival_time, packet_size);
   }
   EXPECT_TRUE(target.inbound.peak.has_credit(time_));
+}
+
+TEST_F(RateEnforcerTest, MovedBucketRefillsWhileItsReleaseWaits) {
+  TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
+  source.inbound.peak.charge_packet(time_, 250 * packet_size);
+  TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
+  target.import_share(source.export_share(time_).value(), time_, time_ + 150ms);
+  EXPECT_FALSE(target.inbound.peak.has_credit(time_ - 1ms));
+  EXPECT_TRUE(target.inbound.peak.has_credit(time_ + 1ms));
+}
+
+TEST_F(RateEnforcerTest, QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate) {
+  has_arrival_ = true;
+  TunnelMeters& source = add_tunnel("source", 1);
+  set_share("source", 0, /*peak_packet_rate=*/1000);
+  source.reported_excess = {{900 * bits_per_packet}};
+  source.tenant->peak_share.set_total_excess(source.reported_excess);
+  const proto::ReleasedShare share = source.export_share(time_).value();
+
+  const Source& burst = add_source({add_tunnel("a", 1), 5000});
+  burst.meters.index = 1;
+  totals_.emplace().set_is_inbound_burst_exhausted(true);
+  set_share("a", 0, /*peak_packet_rate=*/1000);
+  burst.meters.import_share(share, time_, time_);
+  run_for(40ms);
+  EXPECT_EQ(burst.dropped_count, 0);
 }
 
 TEST_F(RateEnforcerTest, EachDirectionHasItsOwnCommitment) {

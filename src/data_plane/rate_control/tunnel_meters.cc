@@ -29,6 +29,32 @@ auto list_moving_meters(Meters& meters) {
       &meters.outbound.peak,     &meters.tenant->inbound.peak, &meters.tenant->outbound.peak};
 }
 
+// The leading elements of list_moving_meters(). The others are the tenant's.
+constexpr int own_meter_count = 4;
+
+// Makes meter lack at least fraction of what the source's buckets lacked at export_time.
+void import_lack(RateMeter& meter, const std::array<Duration, 2>& source_times, double fraction,
+                 TimePoint export_time) {
+  std::array fill_times = meter.get_fill_times(export_time);
+  for (std::size_t index = 0; index < fill_times.size(); ++index) {
+    fill_times[index] =
+        std::max(fill_times[index], std::chrono::round<Duration>(source_times[index] * fraction));
+  }
+  // A bucket that was full all along also covers packets that have waited for over its depth.
+  if (fill_times != std::array<Duration, 2>{}) meter.set_fill_times(fill_times, export_time);
+}
+
+// Gives the bucket of bytes at least fraction of the credit that the source's had.
+void import_credit(RateMeter& meter, Duration source_time, double fraction,
+                   TimePoint current_time) {
+  const auto credit =
+      std::chrono::round<Duration>((RateMeter::burst_duration - source_time) * fraction);
+  std::array fill_times = meter.get_fill_times(current_time);
+  if (credit <= 0s || fill_times[0] <= RateMeter::burst_duration - credit) return;
+  fill_times[0] = RateMeter::burst_duration - credit;
+  meter.set_fill_times(fill_times, current_time);
+}
+
 }  // namespace
 
 TrafficRate get_esp_rate(const TrafficRate& inner_rate) {
@@ -72,7 +98,8 @@ std::optional<proto::ReleasedShare> TunnelMeters::export_share(TimePoint current
   return share;
 }
 
-void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint current_time) {
+void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint min_export_time,
+                                TimePoint current_time) {
   const auto meters = list_moving_meters(*this);
   if (std::cmp_not_equal(share.fill_microseconds_size(), 2 * meters.size())) return;
   const TwoWayRate part = to_two_way_rate(share.peak());
@@ -80,8 +107,8 @@ void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint cur
     tenant->peak_share.add_arrival(index, part, current_time);
     tenant->update_peak_meters(current_time);
   }
-  // The tenant's buckets lack only the tunnel's part. Within the tenant's peak rate they keep their
-  // credit, which the packets that waited for the move need.
+  // The tenant's buckets take the level of the tunnel's part. Within the tenant's peak rate, that
+  // part brings a whole burst instead.
   const TwoWayRate worker_rate = tenant->peak_share.get_rate().value_or(TwoWayRate{});
   const auto get_fraction = [&](TrafficRate TwoWayRate::*direction, bool is_burst_exhausted) {
     const double rate = (worker_rate.*direction).bits_per_second;
@@ -89,24 +116,22 @@ void TunnelMeters::import_share(const proto::ReleasedShare& share, TimePoint cur
     return std::min(1.0, (part.*direction).bits_per_second / rate);
   };
   const proto::TenantTotals totals = tenant->totals.value_or(proto::TenantTotals());
-  const std::array<double, meters.size()> fractions{
-      1,
-      1,
-      1,
-      1,
+  const auto get_source_times = [&](int meter_index) {
+    return std::array<Duration, 2>{share.fill_microseconds(2 * meter_index) * 1us,
+                                   share.fill_microseconds(2 * meter_index + 1) * 1us};
+  };
+  for (int meter_index = 0; meter_index < own_meter_count; ++meter_index) {
+    import_lack(*meters.at(meter_index), get_source_times(meter_index), /*fraction=*/1,
+                min_export_time);
+  }
+  const std::array fractions{
       get_fraction(&TwoWayRate::inbound, totals.is_inbound_burst_exhausted()),
       get_fraction(&TwoWayRate::outbound, totals.is_outbound_burst_exhausted())};
-  auto microseconds = share.fill_microseconds().begin();
-  for (std::size_t meter_index = 0; meter_index < meters.size(); ++meter_index) {
-    std::array fill_times = meters[meter_index]->get_fill_times(current_time);
-    for (Duration& fill_time : fill_times) {
-      const auto source_time = *microseconds++ * fractions[meter_index] * 1us;
-      fill_time = std::max(fill_time, std::chrono::round<Duration>(source_time));
-    }
-    // A bucket that was full all along also covers packets that have waited for over its depth.
-    if (fill_times != std::array<Duration, 2>{}) {
-      meters[meter_index]->set_fill_times(fill_times, current_time);
-    }
+  for (int meter_index = own_meter_count; const double fraction : fractions) {
+    import_credit(*meters.at(meter_index), get_source_times(meter_index)[0], fraction,
+                  current_time);
+    import_lack(*meters.at(meter_index), get_source_times(meter_index), fraction, min_export_time);
+    ++meter_index;
   }
 }
 

@@ -44,7 +44,9 @@ struct TunnelMeters {
   // share away just before it is needed. They would also add a burst to each peak rate. The result
   // is nullopt if the tunnel has no excess, and full buckets for its own peak rate.
   [[nodiscard]] std::optional<proto::ReleasedShare> export_share(TimePoint current_time) const;
-  void import_share(const proto::ReleasedShare& share, TimePoint current_time);
+  // The export was no earlier than min_export_time, from which the buckets therefore refill.
+  void import_share(const proto::ReleasedShare& share, TimePoint min_export_time,
+                    TimePoint current_time);
 
   // Returns the rate of ESP of traffic_class that may fail authentication under overload.
   [[nodiscard]] TrafficRate get_failure_budget(proto::TrafficClass traffic_class) const;

@@ -12,12 +12,13 @@ class ReleaseRequests {
  public:
   void start_acquire(bool has_waiting_packets, TimePoint current_time) {
     is_steered_ = has_waiting_packets;
-    wait_start_time_ = request_time_ = current_time;
+    acquire_time_ = wait_start_time_ = request_time_ = current_time;
     interval_ = max_interval;
   }
   // The first packet has started to wait.
   void start_pause(TimePoint current_time) {
-    start_acquire(/*has_waiting_packets=*/true, current_time);
+    is_steered_ = true;
+    wait_start_time_ = request_time_ = current_time;
     interval_ = min_interval;
   }
   void mark_steered() { is_steered_ = true; }
@@ -29,6 +30,7 @@ class ReleaseRequests {
   // Whether a front end is known to steer to the target at the epoch of the acquire.
   [[nodiscard]] bool is_steered() const { return is_steered_; }
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
+  [[nodiscard]] TimePoint get_acquire_time() const { return acquire_time_; }
   // That of the pause, or of the acquire if no packet has waited.
   [[nodiscard]] TimePoint get_wait_start_time() const { return wait_start_time_; }
 
@@ -37,6 +39,7 @@ class ReleaseRequests {
   static constexpr Duration max_interval = 50ms;
 
   bool is_steered_ = false;
+  TimePoint acquire_time_;
   TimePoint wait_start_time_;
   TimePoint request_time_;
   Duration interval_{};

@@ -286,6 +286,15 @@ TEST_P(VtepMtuTest, FollowsTheLowestMtuOfTheKernel) {
   EXPECT_THAT(edge.vtep_datagrams, SizeIs(2));
 }
 
+TEST_P(VtepMtuTest, ErrorToTheCloudFitsTheLowestMtu) {
+  start_tunnel(552);
+  send_from_tenant(make_ip_packet(
+      {make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_udp, /*hop_limit=*/1},
+      make_payload(1000)));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
+}
+
 TEST_P(VtepMtuTest, LowersTheMss) {
   start_tunnel(1400);
   send_from_peer(make_ip_packet(
