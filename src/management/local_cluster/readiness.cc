@@ -92,7 +92,11 @@ Expected<void> check_edge_sockets(const Manifest& manifest,
 Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& manifest) {
   ASSIGN_OR_RETURN(const auto client, cluster.get_api_config().and_then(ApiClient::create));
   ASSIGN_OR_RETURN(StoreClient store_client, create_store_client(cluster));
-  const TimePoint deadline = Clock::now() + start_timeout;
+  // Each step of a start can wait for a heartbeat or a probe.
+  ASSIGN_OR_RETURN(const Duration failure_timeout,
+                   parse_duration(*manifest.options.settings.get_text("failure_timeout")));
+  const Duration timeout = std::max(start_timeout, 10 * failure_timeout);
+  const TimePoint deadline = Clock::now() + timeout;
   while (true) {
     std::this_thread::sleep_for(poll_interval);
     for (const ProcessRecord& process : manifest.processes) {
@@ -105,7 +109,7 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
     if (readiness) return {};
     if (Clock::now() > deadline) {
       return make_error(ErrorCode::unavailable, "the cluster is not ready after {}: {}",
-                        format_duration(start_timeout), readiness.error().to_string());
+                        format_duration(timeout), readiness.error().to_string());
     }
   }
 }
