@@ -13,3 +13,5 @@ A rule on the front ends' own metrics needs no new one, but they have no label f
 A group without front ends has a sample only while a network uses it, so a retired group raises no alert.
 
 **Tests.** `test_alert_rules_fire_only_in_faults`, `test_group_that_carries_no_traffic_exports_zero_active_frontends` and `test_cluster_whose_front_end_has_no_router_is_down`.
+
+**Regression.** An independent model tester of this fix created a network without tunnels in a group without front ends, and got the critical alert. A group now has a zero sample only if it has a tunnel or an endpoint (`test_group_without_tunnels_exports_no_count_of_frontends`).

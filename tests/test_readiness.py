@@ -4,8 +4,8 @@ import signal
 
 import pytest
 
-from harness.cluster import Cluster, make_network_options, scrape_metrics
-from harness.process import wait_until
+from harness.cluster import IPSECGW, Cluster, make_network_options, scrape_metrics
+from harness.process import run_command, wait_until
 from harness.store import kill_processes
 
 
@@ -47,6 +47,8 @@ def test_group_that_carries_no_traffic_exports_zero_active_frontends(
     new_cluster.run_json("cluster up", controllers=1, nodes=1)
     new_cluster.run_json("tenant create acme")
     new_cluster.run_json("network create acme/prod", **make_network_options())
+    new_cluster.run_json("tunnel create acme/office", network="prod", peer_id="office.example",
+                         remote_prefix="10.1.0.0/24", committed_rate="1M")
     controller = new_cluster.list_processes()["controller-1"]
 
     def get_active_count() -> float:
@@ -55,6 +57,28 @@ def test_group_that_carries_no_traffic_exports_zero_active_frontends(
     wait_until(lambda: get_active_count() == 2, "both front ends are active")
     kill_processes(new_cluster, *lost_names)
     wait_until(lambda: get_active_count() == 0, "no front end is active")
+
+
+def test_group_without_tunnels_exports_no_count_of_frontends(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", controllers=1, nodes=1)
+    new_cluster.run_json("tenant create acme")
+    new_cluster.run_json("network create acme/prod", **make_network_options(),
+                         frontend_group="planned")
+
+    def list_samples() -> list[str]:
+        return [name for name in scrape_metrics(new_cluster.list_processes()["controller-1"])
+                if name.startswith("ipsecgw_controller_active_frontends")]
+
+    assert wait_until(list_samples, "the metric has a sample") == [
+        'ipsecgw_controller_active_frontends{group="default"}']
+
+
+@pytest.mark.acceptance
+def test_cluster_starts_with_a_long_failure_timeout(new_cluster: Cluster) -> None:
+    run_command([IPSECGW, "cluster", "up", "--failure-timeout", "45s", "--state-dir",
+                 new_cluster.state_directory], timeout=600)
+
+    assert new_cluster.run_json("cluster show")["is_operational"]
 
 
 @pytest.mark.xfail(reason="is_ready changes only once a failure has been detected",

@@ -1,5 +1,7 @@
 #include "control_plane/controller/controller.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control_plane/store/feature_level.h"
 #include "shared/common/log.h"
 
@@ -23,11 +25,16 @@ Metric make_frontend_metric(const FrontendUsageTracker& tracker) {
   return metric;
 }
 
-// A group that no network uses has no sample, because the record of a retired group remains.
+// A group without a tunnel, an endpoint or an active front end has no sample: it may be a retired
+// or a future one.
 Metric make_active_frontend_metric(const ClusterState& state, const AdminClient& admin_client) {
+  absl::flat_hash_set<Vni> used_vnis;
+  for (const auto& [index, entry] : state.tunnels.get_entries())
+    used_vnis.insert(entry.record.vni());
+  for (const auto& [vni, entry] : state.endpoints.get_entries()) used_vnis.insert(vni);
   std::map<std::string, double> counts;
   for (const auto& [vni, entry] : state.networks.get_entries()) {
-    counts.try_emplace(entry.record.frontend_group());
+    if (used_vnis.contains(vni)) counts.try_emplace(entry.record.frontend_group());
   }
   for (const auto& [incarnation, entry] : state.frontends.get_entries()) {
     if (admin_client.get_liveness().is_live(incarnation) &&
