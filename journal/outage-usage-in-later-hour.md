@@ -22,3 +22,6 @@ Nodes' clocks decide only within that wait, so a wrong one misplaces at most the
 (`UsageTest.KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal`). Sums that pass to a node's next owner also lose their hour.
 
 **Tests.** `UsageTest.CountsTrafficOfAnOutageInItsOwnHour`, `SilentNodeDelaysTheHourAfterAnOutageOnlyUntilTheTimeout` and `TrafficOutboxTest.ReportsTheCurrentHourAfterAllEarlierOnes`.
+
+An independent model tester of this fix found another open case. If no usage of the outage's hour is stored, the first report decides whether the scheduler waits for the others, and it may be of the later hour
+(`UsageTest.KnownIssueCountsTrafficOfAnOutageInAnHourWithoutUsage`). Always waiting would fix it, and delay the totals of every scheduler that starts in an hour's first 4 minutes. That was not built.

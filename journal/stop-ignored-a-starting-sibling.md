@@ -38,3 +38,6 @@ and would have closed the machine's last edge if it missed most nodes.
 **Fix.** A probe that cannot connect clears the answer.
 
 **Test.** `SiblingWatchdogTest.SiblingThatExitsAfterItsAnswerIsNotHealthy`.
+
+**Still open.** An independent model tester of this fix stopped a front end 0 to 30 ms after its sibling's `exec`, and lost 0.6 to 1.1 s of packets. A restart of the starting sibling during the wait cost 0.5 s.
+The announcement exists only once the program has read its file. Covering that needs a fixed wait in every stop of a lone front end, which was not built (`test_stop_waits_for_a_sibling_that_is_still_loading`, expected to fail).

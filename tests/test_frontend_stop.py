@@ -82,3 +82,19 @@ def test_stop_keeps_forwarding_until_a_sibling_has_started(new_cluster: Cluster)
         new_cluster.signal_process("controller-1", signal.SIGCONT)
         wait_until(lambda: "frontend-1" not in new_cluster.list_processes(), "frontend-1 exits")
         assert "accepting IKE" in log_path.read_text()
+
+
+@pytest.mark.xfail(reason="a sibling announces its start only once its program has loaded",
+                   strict=False)
+def test_stop_waits_for_a_sibling_that_is_still_loading(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", controllers=1, nodes=1)
+    kill_processes(new_cluster, "frontend-2")
+    config_path = new_cluster.state_directory / "config" / "frontend-2.yaml"
+    log_path = config_path.with_suffix(".log")
+    command = ["sh", "-c", 'sleep 3; exec "$@"', "sh", IPSECGW, "serve", "frontend", "--config",
+               config_path]
+    with run_in_background(command, log_path):
+        new_cluster.signal_process("frontend-1", signal.SIGTERM)
+        wait_until(lambda: "frontend-1" not in new_cluster.list_processes(), "frontend-1 exits")
+
+        assert "accepting IKE" in log_path.read_text()

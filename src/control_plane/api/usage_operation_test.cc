@@ -351,6 +351,25 @@ TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal) {
                           "1 acme/office 10");
 }
 
+// The first report comes from a node that had traffic only in the later hour.
+TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourWithoutUsage) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  add_other_node();
+  stop_scheduler();
+  count_packets({office}, 10);
+  loop_.run_for(1h);
+  count_packets({office}, 1);
+
+  start_scheduler();
+  send_as_other_node(/*report_count=*/1);
+  send_reports();
+  loop_.run_for(1s);
+
+  const std::vector<std::string> summaries = list_summaries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, testing::Contains("0 acme/office 10")),
+                          "1 acme/office 12");
+}
+
 TEST_F(UsageTest, KeepsFinalRowAfterClockStepsBackFromAnIdleHour) {
   const auto office = create_tunnel(1, {"acme", "office"});
   loop_.run_for(1h);

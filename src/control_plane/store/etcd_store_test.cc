@@ -151,6 +151,8 @@ TEST_F(EtcdStoreTest, LargestTransactionsFitDefaultLimitsAndLoadInPages) {
     const std::vector<Transaction> sent = std::exchange(transactions, {});
     const std::vector<CommitOutcome> outcomes = commit_transactions(sent);
     for (std::size_t index = 0; index < sent.size(); ++index) {
+      // Only a repeat can conflict, with its own earlier attempt.
+      EXPECT_TRUE(outcomes[index] != CommitOutcome::conflict || attempt_count > 0);
       if (outcomes[index] == CommitOutcome::unknown) transactions.push_back(sent[index]);
     }
   }
