@@ -24,4 +24,4 @@ A first version counted for one address, so IKE SAs on two uplinks still looped,
 
 **Cost.** A device that opens an eighth IKE SA on purpose within seconds is refused too. The count is not stored, so the loop runs four more rounds after a takeover.
 
-**Tests.** `HandshakeTest.PeerThatReopensEachDeletedIkeSaIsRefusedForFiveSeconds` and `test_fourth_ike_sa_starts_no_loop_of_handshakes`. The latter used to require that the device reopens nothing, which only the first option could achieve. It now requires that the loop ends with three working IKE SAs.
+**Tests.** `HandshakeTest.PeerThatReopensEachDeletedIkeSaIsRefusedForFiveSeconds` and `test_fourth_ike_sa_starts_no_loop_of_handshakes`. The latter used to require that the device reopens nothing, which only the first option could achieve. It now requires that it reopens at most eight, and that the same three IKE SAs work after the refusal has ended. An independent model tester reviewed the replacement and asked for that bound and that wait.

@@ -19,5 +19,7 @@ No design with this bound and two attempts for each network does better. The gat
 
 **Cost.** Any 256 networks now lock the user out of every new address. Before, 256 random ones covered about 63% of the groups. The shared bucket is stored as group 0, and the fullest group of an older record sets its level.
 
-**Tests.** In `PasswordThrottleTest`: `OneNetworkCannotLockUserOutOfAnother`, `TwoNetworksCannotLockUserOutOfAThird`, `FewerThan256NetworksCannotLockUserOutOfAnother`,
+A full record at first dropped the networks' buckets before the shorter ones of single addresses, so a restart renewed their attempts and 240 networks sufficed, as an independent model tester of the fix showed. It now drops those that drain soonest.
+
+**Tests.** In `PasswordThrottleTest`: `RestartRenewsNoExemptAttemptOfNetworksWithSeveralSources`, `OneNetworkCannotLockUserOutOfAnother`, `TwoNetworksCannotLockUserOutOfAThird`, `FewerThan256NetworksCannotLockUserOutOfAnother`,
 `NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures`, and `LimitsOneUserOverAllNetworks` for the bound.

@@ -9,4 +9,6 @@
 **Fix.** It also waits if live children carry some of its packets. Meanwhile it comes last in the node's order, so it carries only the packets that no other child does.
 Disabling it instead would leave an added prefix without a child until the device's next request, which may never come.
 
-**Tests.** In `PolicyEnforcementTest`: `WiderChildTakesNoPacketsOfAnOldOneUntilThePeerHasIt` and `WiderChildOfARestartedPeerTakesAllPacketsAfterASecond`.
+At first only that request ended the wait. A second device whose wider child carried traffic sent no liveness check, and so never got the first device's subnet, as an independent model tester of the fix showed. This wait now ends after 10 s.
+
+**Tests.** In `PolicyEnforcementTest`: `WiderChildOfAPeerWithoutRequestsTakesAllPacketsAfterTenSeconds`, `WiderChildTakesNoPacketsOfAnOldOneUntilThePeerHasIt` and `WiderChildOfARestartedPeerTakesAllPacketsAfterASecond`.

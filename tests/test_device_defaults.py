@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 
 import pytest
 
@@ -65,7 +66,7 @@ def test_cbc_is_accepted_unless_the_device_has_gcm(office: Office, esp_proposals
 
 @pytest.mark.parametrize("peer_id", [
     "C=US, O=Acme\\, Inc., CN=office", "C=DE, O=Müller A/S, street=Hof 1, CN=office",
-    pytest.param(f"{LONG_NAME}, emailAddress=office@example.com", id="long")])
+    pytest.param(f"{LONG_NAME}, postalCode=27709, emailAddress=office@example.com", id="long")])
 def test_generated_file_keeps_a_distinguished_name(office: Office, peer_id: str) -> None:
     office.update_tunnel(peer_id=peer_id)
     office.connect_device()
@@ -137,9 +138,12 @@ def test_fourth_ike_sa_starts_no_loop_of_handshakes(office: Office) -> None:
     wait_until(lambda: "N(NO_ADD_SAS)" in office.read_device_log(), "a reopened SA is refused")
     wait_until(lambda: len(office.device.list_sa_ids("ESTABLISHED")) == 3, "three IKE SAs remain")
     sa_ids = office.device.list_sa_ids("ESTABLISHED")
+    time.sleep(6)  # Outlasts the refusal of 5 s.
     office.wait_for_paths()
 
     assert office.device.list_sa_ids("ESTABLISHED") == sa_ids
+    # Four, and more if a handshake overtakes the response to a DELETE.
+    assert office.read_device_log().count("restarting CHILD_SA") <= 8
     assert len(office.device.list_sa_ids("INSTALLED")) == 3
 
 

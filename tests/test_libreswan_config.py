@@ -1,6 +1,7 @@
 """Libreswan connects with the generated file, whatever the tunnel's identity and prefixes."""
 
 import contextlib
+import re
 import time
 from collections.abc import Iterator
 
@@ -113,3 +114,29 @@ def test_gateway_creates_each_libreswan_child_within_a_wide_selector(device: Dev
 
     if (prefix_count := count_connected_prefixes()) != len(prefixes):
         pytest.fail(f"{prefix_count} of {len(prefixes)} prefixes have a child SA")
+
+
+@pytest.mark.acceptance
+@pytest.mark.xfail(reason="see journal/libreswan-with-its-own-pfs-group.md",
+                   raises=pytest.fail.Exception, strict=True)
+def test_added_prefix_keeps_a_libreswan_with_its_own_pfs_group(device: Device) -> None:
+    site, guest = device
+    hosts = ["10.1.0.70", "10.1.0.80"]
+    site.cluster.run_json("tunnel create acme/pfs", **make_tunnel_options(
+        remote_prefix=hosts[0], committed_rate="1mbit", peer_id="pfs.example"))
+    guest.run_script(f"ip address add {hosts[0]} dev lo")
+    config = site.cluster.run_text("tunnel device-config acme/pfs", device="libreswan")
+    Libreswan(guest, site.cluster, "acme/pfs").load_config(
+        re.sub(" esp=.*", " esp=aes_gcm256-null;dh20", config))
+    check_ping(guest, hosts[0], CLOUD_HOST)
+
+    site.cluster.run_json("tunnel update acme/pfs", remote_prefix=",".join(hosts))
+
+    def list_event_kinds() -> list[str]:
+        events = site.cluster.run_json("tunnel events acme/pfs")["events"]
+        return [event["kind"] for event in events]
+
+    wait_until(lambda: "negotiation_failed" in list_event_kinds(), "the device refuses the prefix")
+    time.sleep(3)  # Covers the write of the next event.
+    if "ike_sa_deleted" in list_event_kinds():
+        pytest.fail("the request for the added prefix has ended the IKE SA")

@@ -105,8 +105,19 @@ std::string format_literal_identity(const ike::Identity& identity) {
 // strongSwan's text form has no escapes, reads '*' as a wildcard, and lacks many attribute types.
 bool has_text_form(const ike::Identity& name) {
   constexpr std::size_t max_attribute_count = 20;
-  constexpr std::array<std::string_view, 10> types{
-      "C", "ST", "L", "O", "OU", "CN", "DC", "UID", "emailAddress", "serialNumber"};
+  constexpr std::array<std::string_view, 13> types{"C",
+                                                   "ST",
+                                                   "L",
+                                                   "O",
+                                                   "OU",
+                                                   "CN",
+                                                   "DC",
+                                                   "UID",
+                                                   "emailAddress",
+                                                   "serialNumber",
+                                                   "postalCode",
+                                                   "dnQualifier",
+                                                   "unstructuredName"};
   const auto attributes = crypto::list_name_attributes(name.data);
   return attributes && attributes->size() <= max_attribute_count &&
          std::ranges::all_of(*attributes, [&](std::string_view attribute) {

@@ -175,10 +175,14 @@ ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& te
         {sa.chain_id, selectors, transition.choose_retry_time({{NotifyType::temporary_failure}})});
   }
   const EspSuite& suite = terms.selection.suite;
+  // Covers strongSwan's first retransmission of a request whose response was lost.
+  constexpr Duration partial_confirmation_timeout = 10s;
+  Lifecycle lifecycle = transition.start_lifecycle(transition.policy.child_lifetime);
+  lifecycle.phase_end_time = transition.context.wall_time + partial_confirmation_timeout;
   return transition.state.children.emplace_back(
       ChildSa{.id = generate_nonzero_id(transition.context.random),
               .chain_id = sa.chain_id,
-              .lifecycle = transition.start_lifecycle(transition.policy.child_lifetime),
+              .lifecycle = lifecycle,
               .inbound_spi = inbound_spi,
               .outbound_spi = static_cast<Spi>(terms.selection.proposal.spi),
               .suite = suite,

@@ -123,8 +123,9 @@ bool is_live_substitute(const SessionState& state, const ChildSa& substitute,
          has_overdue_request(state, child.chain_id);
 }
 
-// Whether a live child carries all packets of child, or only live ones carry some of them.
-bool has_substitute(const SessionState& state, const ChildSa& child) {
+// Whether a live child carries all packets of child, or only live ones carry some of them. The
+// latter ends at its phase_end_time, since a peer that gets the other packets may send no request.
+bool has_substitute(const SessionState& state, const ChildSa& child, WallTime wall_time) {
   bool has_live_overlap = false;
   bool has_dead_overlap = false;
   for (const ChildSa& other : state.children) {
@@ -137,12 +138,13 @@ bool has_substitute(const SessionState& state, const ChildSa& child) {
     if (!other.selectors.narrow_to(child.selectors).is_empty())
       (is_live ? has_live_overlap : has_dead_overlap) = true;
   }
-  return has_live_overlap && !has_dead_overlap;
+  return has_live_overlap && !has_dead_overlap && wall_time < child.lifecycle.phase_end_time;
 }
 
 void confirm_children_without_substitute(Transition& transition) {
   for (ChildSa& child : transition.state.children) {
-    if (child.awaits_confirmation && !has_substitute(transition.state, child))
+    if (child.awaits_confirmation &&
+        !has_substitute(transition.state, child, transition.context.wall_time))
       transition.confirm_child(child);
   }
 }

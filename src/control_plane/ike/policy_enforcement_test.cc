@@ -660,6 +660,21 @@ TEST_F(PolicyEnforcementTest, WiderChildTakesNoPacketsOfAnOldOneUntilThePeerHasI
   EXPECT_NE(gateway.get_outbound_children().back().sa_id(), old_id);
 }
 
+TEST_F(PolicyEnforcementTest, WiderChildOfAPeerWithoutRequestsTakesAllPacketsAfterTenSeconds) {
+  peer.policy.remote_prefixes = parse_prefixes({"10.2.0.0/16"});
+  gateway.policy.requests_missing_children = false;
+  connect_peer();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24", "10.2.2.0/24"});
+  connect_peer();
+
+  run_for(9s);
+  gateway.fail_over();
+  ASSERT_THAT(gateway.get_outbound_children(), SizeIs(2));
+  run_for(1s);
+
+  EXPECT_EQ(gateway.get_outbound_children().size(), 1U);
+}
+
 TEST_F(PolicyEnforcementTest, WiderChildOfARestartedPeerTakesAllPacketsAfterASecond) {
   peer.policy.remote_prefixes = parse_prefixes({"10.2.0.0/16"});
   peer.policy.sends_initial_contact = gateway.policy.requests_missing_children = false;

@@ -191,6 +191,8 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
   }
   for (const ChildSa& child : state.children) {
     consider_wall_time(get_phase_end_time(child.lifecycle));
+    if (child.awaits_confirmation && state.is_outbound_enabled(child))
+      consider_wall_time(child.lifecycle.phase_end_time);
   }
   if (deadline == TimePoint::max()) return std::nullopt;
   return std::max(deadline, current_time);

@@ -41,7 +41,7 @@ struct Lifecycle {
   SaPhase phase = SaPhase::established;
   std::optional<WallTime> rekey_time;
   std::optional<WallTime> expiry_time;  // Takes effect only when the peer refuses a rekey.
-  WallTime phase_end_time;              // For replaced and lingering.
+  WallTime phase_end_time;              // For replaced, lingering and has_substitute().
   unsigned postponed_rekey_count = 0;   // Not stored. Each was a TEMPORARY_FAILURE.
 
   [[nodiscard]] bool is_established() const { return phase == SaPhase::established; }

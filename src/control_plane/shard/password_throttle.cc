@@ -59,10 +59,9 @@ proto::PasswordThrottleRecord PasswordThrottle::save_subject(const ThrottleSubje
                                   1ms);
   }
   auto& buckets = *record.mutable_buckets();
-  // Those of single networks are dropped first, because the user's total still limits them.
+  // Those of single sources and networks are dropped first, because the totals still limit them.
   const auto get_rank = [](const auto* bucket) {
-    return std::pair(!bucket->has_network_group() || bucket->source_address().empty(),
-                     bucket->drain_milliseconds());
+    return std::pair(bucket->source_address().empty(), bucket->drain_milliseconds());
   };
   std::stable_sort(
       buckets.pointer_begin(), buckets.pointer_end(),

@@ -91,6 +91,27 @@ TEST_F(PasswordThrottleTest, FewerThan256NetworksCannotLockUserOutOfAnother) {
   }
 }
 
+TEST_F(PasswordThrottleTest, RestartRenewsNoExemptAttemptOfNetworksWithSeveralSources) {
+  const auto exhaust_networks = [this] {
+    int count = 0;
+    for (int network = 0; network < 240; ++network) {
+      for (int host = 1; host <= 2; ++host) {
+        const PasswordAttempt attempt{
+            1, 7, IpAddress::parse(fmt::format("10.{}.0.{}", network, host)).value()};
+        if (!throttle.is_allowed(attempt, current_time)) continue;
+        throttle.record_failure(attempt, current_time);
+        ++count;
+      }
+    }
+    return count;
+  };
+  ASSERT_EQ(exhaust_networks(), 480);
+
+  restart_throttle(7);
+
+  EXPECT_EQ(exhaust_networks(), 0);
+}
+
 TEST_F(PasswordThrottleTest, NetworkRegainsAnExemptAttemptFourHoursAfterTwentyFailures) {
   for (int host = 0; host < 4; ++host) exhaust_attempts(7, fmt::format("10.0.0.{}", host));
   current_time += 4h;

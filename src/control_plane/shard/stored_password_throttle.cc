@@ -80,7 +80,7 @@ void StoredPasswordThrottle::queue_obsolete_records() {
     const proto::PasswordThrottleRecord& record = entry.record;
     const bool is_deleted_user = record.user_uid() != 0 && !user_uids_.contains(record.user_uid());
     if (is_deleted_user) throttle_.remove_user(record.user_uid());
-    // Only buckets of single networks can outlast the first bucket, and the write keeps them.
+    // The write keeps the buckets of single sources and networks that outlast the first one.
     const bool is_drained =
         !record.buckets().empty() &&
         get_save_time(record) + std::chrono::milliseconds(record.buckets(0).drain_milliseconds()) <=
