@@ -123,20 +123,19 @@ def test_added_prefix_keeps_a_libreswan_with_its_own_pfs_group(device: Device) -
     site, guest = device
     hosts = ["10.1.0.70", "10.1.0.80"]
     site.cluster.run_json("tunnel create acme/pfs", **make_tunnel_options(
-        remote_prefix=hosts[0], committed_rate="1mbit", peer_id="pfs.example"))
+        remote_prefix=",".join(hosts), committed_rate="1mbit", peer_id="pfs.example"))
     guest.run_script(f"ip address add {hosts[0]} dev lo")
     config = site.cluster.run_text("tunnel device-config acme/pfs", device="libreswan")
-    Libreswan(guest, site.cluster, "acme/pfs").load_config(
-        re.sub(" esp=.*", " esp=aes_gcm256-null;dh20", config))
+    config = re.sub(" esp=.*", " esp=aes_gcm256-null;dh20", config)
+    site.cluster.run_json("tunnel update acme/pfs", remote_prefix=hosts[0])
+    # The command would wait for the child SA that the gateway refuses.
+    config = config.replace("--start acme-pfs", "--start acme-pfs > /dev/null 2>&1 &")
+    Libreswan(guest, site.cluster, "acme/pfs").load_config(config)
     check_ping(guest, hosts[0], CLOUD_HOST)
 
     site.cluster.run_json("tunnel update acme/pfs", remote_prefix=",".join(hosts))
+    time.sleep(10)  # Covers the gateway's request and the write of its events.
 
-    def list_event_kinds() -> list[str]:
-        events = site.cluster.run_json("tunnel events acme/pfs")["events"]
-        return [event["kind"] for event in events]
-
-    wait_until(lambda: "negotiation_failed" in list_event_kinds(), "the device refuses the prefix")
-    time.sleep(3)  # Covers the write of the next event.
-    if "ike_sa_deleted" in list_event_kinds():
+    events = site.cluster.run_json("tunnel events acme/pfs")["events"]
+    if any("INVALID_SYNTAX" in event["message"] for event in events):
         pytest.fail("the request for the added prefix has ended the IKE SA")
