@@ -24,6 +24,9 @@ and lost 7 and 6 of 7. With 10 packets a second it lost none of 147.
 **Fix.** A conforming flow stays while its aggregate is filtered and has at most 48 flows. The last 16 entries thereby stay free for new flows.
 That does not spare a flow's first packets: at 2 packets a second, none passed for 5 and 10 s. Only rules that match a tunnel's prefixes would, and a network can have more prefixes than a filter has instructions.
 
+An independent model tester still lost 0 to 3 of 6 sparse packets in a run. A pause of the flood has that effect: one interval without the aggregate's rule erases its idle flows
+(`KnownIssuePauseOfAFloodEndsTheRuleOfAnIdleTunnel`). Keeping them until the aggregate expires was not tried.
+
 **Tests.** `IdleTunnelStaysOutsideTheLimitOfItsNetworksFlood` and `IdleFlowsLeaveRulesForNewOnes`.
 
 ## The tests that fail for other seeds

@@ -33,7 +33,7 @@ An independent model tester of this fix found two kinds of loss that release 0.3
 | Bursts at 95% of a tunnel's `peak_rate` lost up to 82 packets in most moves to a target that stalled for 100 to 150 ms | The levels applied at the time of the import, so the refill until then was lost | They apply at the start of the acquire, which precedes the export | `MovedBucketRefillsWhileItsReleaseWaits` |
 | A quiet tunnel lost 44 packets in 24 moves while another exceeded their tenant's `peak_rate` | Its part started without a burst, and the import could only lower the credit | Its credit moves too | `QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate` |
 
-The quiet tunnel now loses nothing in 48 moves. The stalled target still loses 10 to 28 packets in 3 of 50 moves, as 0.3.0 did in 2 of 40; that was not traced.
+The quiet tunnel now loses nothing in 48 moves. The stalled target still loses 10 to 28 packets in 3 of 50 moves, as 0.3.0 did in 2 of 40. That loss [needs no move](stall-backdates-a-batch.md).
 The earlier start adds a few milliseconds of the rate to each move: the table's first two rows are now 2.06, at four moves a second.
 
 ## What remains

@@ -25,5 +25,7 @@ On real processes, a new address sent 20 IKE_SA_INIT requests without retransmis
 
 **Tests.** `FloodLimiterTest.FloodJustAboveTheSourceLimitSparesNewPeers`, `SpoofedFloodTest` and `SocketFilterTest.IkeAndEspOfAnyPeerHaveSeparateRules`.
 
-**What remains.** A flood of IKE messages shares the new devices' limit, because nothing in a first request tells them apart. Other floods that take the last rules lower that limit (`KnownIssueFloodsThatNeedEveryRuleBlockNewPeers`).
+**What remains.** A flood of IKE messages shares the new devices' limit, because nothing in a first request tells them apart.
+So does ESP that imitates the header's 12 bits: an independent model tester connected 15 to 16 of 20 devices beside it (`KnownIssueEspThatImitatesIkeBlocksNewPeers`). Requiring the non-ESP marker would not help, because a forger can send that too.
+Other floods that take the last rules lower that limit (`KnownIssueFloodsThatNeedEveryRuleBlockNewPeers`).
 The tenants' and the peers' sockets have separate filters, so each side could have 1,024 rules. That was not built, and a flood from peers alone could still take them.

@@ -1,9 +1,11 @@
 #include "data_plane/packet_io/packet_thread.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
 #include <future>
+#include <thread>
 
 #include "data_plane/packet_io/udp_socket.h"
 #include "shared/packet/testing/test_packets.h"
@@ -112,6 +114,42 @@ TEST(PacketThreadTest, ReadsABacklogFromAnInputThatATaskAdds) {
   });
 
   EXPECT_TRUE(wait_for_value(completion));
+}
+
+// Stalls before each read of socket.
+struct StallingInput : DatagramInput {
+  explicit StallingInput(UdpSocket& input) : socket(input) {}
+
+  int get_descriptor() const override { return socket.get_descriptor(); }
+  ReceivedBatch receive_batch() override {
+    std::this_thread::sleep_for(100ms);
+    read_time = Clock::now();
+    return socket.receive_batch();
+  }
+
+  UdpSocket& socket;
+  TimePoint read_time;
+};
+
+// A worker takes current_time less queue_delay as the arrival time, but queue_delay ends at the
+// read.
+TEST(PacketThreadTest, KnownIssueStallWithinAReadBackdatesItsBatch) {
+  DropCounters drops;
+  const auto socket =
+      UdpSocket::open({.local_endpoint = make_endpoint("127.0.0.1:0")}, drops).value();
+  socket->send_datagram(socket->get_local_endpoint(), Bytes{1});
+  StallingInput input(*socket);
+  double error_milliseconds = 0;
+  std::promise<void> completion;
+  const auto thread = PacketThread::create().value();
+  thread->add_input(input, [&](auto /*datagrams*/, TimePoint current_time) {
+    error_milliseconds = to_milliseconds(input.read_time - current_time);
+    completion.set_value();
+  });
+  thread->start("test", [](TimePoint) { return TimePoint::max(); });
+
+  ASSERT_TRUE(wait_for_value(completion));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error_milliseconds, 50), "error_milliseconds");
 }
 
 }  // namespace

@@ -377,6 +377,17 @@ TEST_P(SpoofedFloodTest, ForgedEspTakesNoIkeMessageAndNoCommittedPacket) {
   EXPECT_EQ(victim.lost_count, 0);
 }
 
+TEST_F(FloodLimiterTest, KnownIssueEspThatImitatesIkeBlocksNewPeers) {
+  for (auto& [source, payload] : add_spoofed_flood().datagrams) {
+    payload.resize(64);
+    write_big_endian<std::uint32_t>(&payload[flow_ike_word_offset], flow_ike_word_value);
+  }
+  run_traffic(200ms);
+  const Sender& new_peer = add_ike_initiator();
+  run_traffic(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_peer.lost_count, 0), "lost_count");
+}
+
 TEST_F(FloodLimiterTest, KnownIssueFloodsThatNeedEveryRuleBlockNewPeers) {
   add_spoofed_flood(/*source_count=*/1100);
   const Sender& victim = add_vtep(200, "10.1.0.1", victim_rate);
@@ -418,6 +429,23 @@ TEST_F(FloodLimiterTest, IdleTunnelStaysOutsideTheLimitOfItsNetworksFlood) {
   senders_.front().rate = 0;
   run_traffic(2s);
   EXPECT_EQ(rules_.rule_count, 0);
+}
+
+TEST_F(FloodLimiterTest, KnownIssuePauseOfAFloodEndsTheRuleOfAnIdleTunnel) {
+  Sender& quiet_sender = start_quiet_tunnel_beside_wide_flood();
+  Sender& flood = senders_.front();
+  run_traffic(200ms);
+  quiet_sender.rate = 0;
+  run_traffic(overload_timeout + 200ms);
+  const double flood_rate = std::exchange(flood.rate, 0);
+  run_traffic(300ms);
+  flood.rate = flood_rate;
+  run_traffic(200ms);
+
+  quiet_sender.lost_count = 0;
+  quiet_sender.rate = small_rate;
+  run_traffic(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quiet_sender.lost_count, 0), "lost_count");
 }
 
 TEST_F(FloodLimiterTest, IdleFlowsLeaveRulesForNewOnes) {
