@@ -38,6 +38,9 @@ The earlier start adds a few milliseconds of the rate to each move: the table's 
 
 ## What remains
 
+The time from the acquire to the export now refills the buckets twice. With a source that stalled for 200 ms in one move a second, another model tester got 1.14 to 1.25 times the `peak_rate`, and 1.25 with release 0.3.0
+(`KnownIssueSlowReleaseRefillsAMovedBucketTwice`). The loss of conforming packets was worse, so the earlier start stays. The response could carry the age of the request; that was not built.
+
 The scheduler subtracts the tenant's committed traffic from its `peak_rate`, and takes that from the reports of the workers that hold its tunnels. The target's first report omits a new tunnel's,
 so the parts are too large for a few hundred milliseconds, and the debt misses that traffic too. That is the surplus in the table. With a tunnel that commits 1.6 of its tenant's 2 Mbit/s, 2.5 moves a second gave 3.3 before this fix and 3.5 after it
 (`SharedCommitmentTest.KnownIssueCommittedTrafficOfAMovedTunnelIsMissingFromThePeakRate`).
