@@ -47,14 +47,23 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
 // them, it gets the selectors of a wider child that covers it.
 void widen_rekey_terms(const Transition& transition, ChildConstraints constraints,
                        const Payloads& peer_payloads, ChildTerms& terms) {
+  const ChildSelectors allowed = get_policy_selectors(transition.policy);
+  ChildSelectors used = terms.selectors.narrow_to(allowed);
+  const auto covers_terms = [&](const ChildSelectors& selectors) {
+    return !used.is_empty() && selectors.contains(used);
+  };
   for (const ChildSa& child : transition.state.children) {
     if (child.chain_id != constraints.chain_id || child.id == constraints.rekeyed_child_id ||
-        !child.lifecycle.is_established() || !child.selectors.contains(terms.selectors)) {
+        !child.lifecycle.is_established() || !covers_terms(child.selectors)) {
       continue;
     }
     constraints.allowed_selectors = get_rekey_selectors(transition.policy, child);
     const auto wider_terms = negotiate_child(transition, constraints, peer_payloads);
-    if (wider_terms && wider_terms->selectors.contains(terms.selectors)) terms = *wider_terms;
+    if (wider_terms && covers_terms(wider_terms->selectors) &&
+        !terms.selectors.contains(wider_terms->selectors)) {
+      terms = *wider_terms;
+      used = terms.selectors.narrow_to(allowed);
+    }
   }
 }
 

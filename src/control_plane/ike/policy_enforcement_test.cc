@@ -719,6 +719,24 @@ TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildGetsTheWiderSelectorsThatThePe
   EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
 }
 
+TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildIgnoresTheAddressesOfAShrunkRoute) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.policy.remote_prefixes = gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/23"});
+  connect_peer();
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24"});
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
+  const std::string last_address =
+      gateway.session.get_children().at(1).remote_selectors(0).last_address();
+
+  gateway.run_step(&Session::rekey_child, old_id);
+  gateway.run_due_timeout();
+  answer_with_all_prefixes();
+
+  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
+}
+
 TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {
   gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/16"});
 
