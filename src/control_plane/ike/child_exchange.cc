@@ -43,6 +43,30 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
               fmt::format("no child has outbound SPI {:#010x}", rekey->esp_spi)});
 }
 
+// A rekey makes its child the newest, on which OpenIKED sends all packets. So if the peer names
+// them, it gets the selectors of a wider child that covers it.
+void widen_rekey_terms(const Transition& transition, ChildConstraints constraints,
+                       const Payloads& peer_payloads, ChildTerms& terms) {
+  const ChildSelectors allowed = get_policy_selectors(transition.policy);
+  ChildSelectors used = terms.selectors.narrow_to(allowed);
+  const auto covers_terms = [&](const ChildSelectors& selectors) {
+    return !used.is_empty() && selectors.contains(used);
+  };
+  for (const ChildSa& child : transition.state.children) {
+    if (child.chain_id != constraints.chain_id || child.id == constraints.rekeyed_child_id ||
+        !child.lifecycle.is_established() || !covers_terms(child.selectors)) {
+      continue;
+    }
+    constraints.allowed_selectors = get_rekey_selectors(transition.policy, child);
+    const auto wider_terms = negotiate_child(transition, constraints, peer_payloads);
+    if (wider_terms && covers_terms(wider_terms->selectors) &&
+        !terms.selectors.contains(wider_terms->selectors)) {
+      terms = *wider_terms;
+      used = terms.selectors.narrow_to(allowed);
+    }
+  }
+}
+
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
   ChildConstraints constraints{
@@ -56,6 +80,8 @@ Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& 
     const auto wider_terms = negotiate_child(transition, constraints, response);
     if (wider_terms && !task.child_offer.selectors.contains(wider_terms->selectors))
       terms = *wider_terms;
+  } else {
+    widen_rekey_terms(transition, constraints, response, terms);
   }
   KeyShare share = task.key_share;
   share.group = terms.selection.suite.group;  // The peer may have declined PFS.
@@ -82,26 +108,6 @@ void complete_rekey(Transition& transition, const CreateChildTask& task, const N
     }
   }
   report_child(transition, EventKind::child_rekeyed, Side::local, new_child);
-}
-
-// Linux accepts a packet only on the child that matches it most specifically, and OpenIKED sends
-// all packets on its newest. So new_child replaces the children that it covers. One that it only
-// overlaps is rekeyed, which makes that the newest, so that it carries its packets again.
-void resolve_overlaps(Transition& transition, const ChildOffer& offer, const ChildSa& new_child) {
-  bool is_merge = !offer.selectors.contains(new_child.selectors);
-  for (ChildSa& child : transition.state.children) {
-    if (child.chain_id != new_child.chain_id || !child.lifecycle.is_established() ||
-        child.selectors.contains(new_child.selectors) ||
-        child.selectors.narrow_to(new_child.selectors).is_empty()) {
-      continue;
-    }
-    if (is_replaced_by_merge(transition.policy, child, new_child.selectors)) {
-      is_merge = true;
-    } else {
-      child.lifecycle.rekey_time = immediate_time;
-    }
-  }
-  if (is_merge) complete_merge(transition, new_child);
 }
 
 // Otherwise they would cross the peer's own requests, and the duplicates would fill the IKE SA.
@@ -213,9 +219,12 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     constraints.allowed_selectors = get_rekey_selectors(transition.policy, *old_child);
     constraints.rekeyed_child_id = old_child->id;
   }
-  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
-  if (old_child == nullptr)
+  ASSIGN_OR_RETURN(ChildTerms terms, negotiate_child(transition, constraints, request));
+  if (old_child == nullptr) {
     RETURN_IF_ERROR(check_duplicate_child(transition, sa.chain_id, terms.selectors));
+  } else {
+    widen_rekey_terms(transition, constraints, request, terms);
+  }
   KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =
@@ -265,7 +274,8 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
   } else if (task.rekeyed_child_id == 0) {
     report_child(transition, EventKind::child_created, Side::local, **child);
     if (task.child_offer.is_merge) return complete_merge(transition, **child);
-    resolve_overlaps(transition, task.child_offer, **child);
+    if (!task.child_offer.selectors.contains((*child)->selectors))
+      complete_merge(transition, **child);
     plan_remaining_children(transition, task.child_offer, **child);
     // A peer with the same limits still has room for the merged child.
     if (!check_child_limits(transition, {Role::initiator, sa.chain_id}, (*child)->selectors,

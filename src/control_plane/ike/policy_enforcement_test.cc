@@ -703,35 +703,66 @@ TEST_F(PolicyEnforcementTest, ChildThatThePeerAnswersWithMoreSelectorsReplacesTh
   EXPECT_EQ(count_remote_selectors(), 2);
 }
 
-TEST_F(PolicyEnforcementTest, ChildOfAWidenedPrefixReplacesTheOneThatItCovers) {
+TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildGetsTheWiderSelectorsThatThePeerNames) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  connect_peer();
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
+  const std::string last_address =
+      gateway.session.get_children().at(1).remote_selectors(0).last_address();
+
+  gateway.run_step(&Session::rekey_child, old_id);
+  gateway.run_due_timeout();
+  answer_with_all_prefixes();
+
+  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
+}
+
+TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildIgnoresTheAddressesOfAShrunkRoute) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
   peer.policy.remote_prefixes = gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/23"});
   connect_peer();
-  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24"});  // The old child keeps the /23.
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24"});
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
+  const std::string last_address =
+      gateway.session.get_children().at(1).remote_selectors(0).last_address();
+
+  gateway.run_step(&Session::rekey_child, old_id);
+  gateway.run_due_timeout();
+  answer_with_all_prefixes();
+
+  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
+}
+
+// See journal/widened-prefix-stops-kernel-strongswan.md.
+TEST_F(PolicyEnforcementTest, KnownIssueWidenedPrefixTakesThePacketsOfAChildThatStays) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  connect_peer();
 
   change_prefixes({"10.1.0.0/23"});
   run_for(10s);
 
-  EXPECT_EQ(gateway.session.get_children().size(), 1U);
-  EXPECT_TRUE(can_carry_traffic());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(gateway.get_outbound_children().size(), gateway.session.get_children().size()),
+      "Which is: 2");
 }
 
-// See journal/widened-prefix-stopped-kernel-strongswan.md.
-TEST_F(PolicyEnforcementTest, KnownIssueChildOfAWidenedPrefixTakesPacketsOfOneThatItOverlaps) {
-  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
-  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+TEST_F(PolicyEnforcementTest, KnownIssueRekeyOfACoveredChildLeavesTwoEqualChildren) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
   connect_peer();
-  const auto is_old_child_preferred = [&] {
-    return gateway.get_outbound_children().back().remote_selectors_size() == 2;
-  };
-  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
-  run_for(10s);
-  ASSERT_TRUE(is_old_child_preferred());
+  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
 
-  gateway.start_child_rekey();
+  gateway.run_step(&Session::rekey_child, old_id);
+  gateway.run_due_timeout();
+  answer_with_all_prefixes();
   run_for(10s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_old_child_preferred()), "is_old_child_preferred");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 1U), "Which is: 2");
 }
 
 TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {
