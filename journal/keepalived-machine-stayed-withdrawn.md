@@ -7,12 +7,13 @@
 **Cause.** A standby receives probes on the source address of its route to the virtual address, and looked that up once, as it lost the addresses.
 With the link down, that was the other link's address. And between keepalived's removals of the two addresses, it was the virtual address itself.
 
-**Fix.** It repeats the lookup at each status, and never binds the virtual address. The socket follows the route until a probe has reached it, and after that only if its address is gone. A probe does not count while both sides' sockets have one address, since it may have come through the other link.
+**Fix.** It repeats the lookup at each status, and never binds the virtual address. The socket follows the route until a probe has reached it, and after that only if its address is gone. A probe does not count on an address that the other side's route still uses, since it came through that side's link.
 Following every change would let a standby with a dead link pass its probes through the other one. Reading the interfaces' subnets instead needs a netlink query, which can block the thread.
 
 **Regression.** A first fix moved the socket only to an address that shared a longer prefix with the virtual one. An independent model tester of that fix put the virtual address outside its link's subnet:
-the socket then moved to the wrong link and stayed there.
+the socket then moved to the wrong link and stayed there. A second fix ignored probes whenever both sockets had one address. Another tester used one outside link for both sides:
+when it failed, both sockets moved to the internal link, and the machine stayed healthy.
 
-**Limit.** If the default route uses a third link, and probes arrive there, a socket that was opened during the fault stays there, as in 0.3.0.
+**Limit.** If the default route uses a third link, or the sides have different IP versions, and probes arrive there, a socket that was opened during the fault stays there, as in 0.3.0.
 
 **Tests.** `StandbySocketsTest`.

@@ -21,15 +21,20 @@ std::optional<IpAddress> find_source_address(const Endpoint& destination) {
 
 // Gives socket this machine's address on the link of virtual_endpoint. While that link is down, the
 // route leads through another one, so a socket follows the route only until a probe has reached it.
+// A probe proves nothing on an address that the route to other_endpoint still uses.
 void update_socket(std::unique_ptr<UdpSocket>& socket, bool& has_received_probe,
-                   const Endpoint& virtual_endpoint, DropCounters& drops) {
+                   const Endpoint& virtual_endpoint, const Endpoint& other_endpoint,
+                   DropCounters& drops) {
   const IpAddress& virtual_address = virtual_endpoint.address;
   const std::optional<IpAddress> source = find_source_address(virtual_endpoint);
   // keepalived removes the virtual addresses one after the other.
   if (!source || *source == virtual_address) return;
   if (socket) {
     const IpAddress& bound_address = socket->get_local_endpoint().address;
-    if (*source == bound_address || (has_received_probe && is_local_address(bound_address))) return;
+    if (*source == bound_address || (has_received_probe && is_local_address(bound_address) &&
+                                     find_source_address(other_endpoint) != bound_address)) {
+      return;
+    }
   }
   auto replacement = UdpSocket::open({.local_endpoint = {*source, virtual_endpoint.port},
                                       .is_port_shared = true,
@@ -50,16 +55,11 @@ void StandbySockets::update_observation(FrontendPolicy::Observation& observation
     sockets_ = {};
     return;
   }
-  // If both sides have one address, a probe may have come through the other side's link.
-  if (sockets_[peer_side_index] && sockets_[tenant_side_index] &&
-      sockets_[peer_side_index]->get_local_endpoint().address ==
-          sockets_[tenant_side_index]->get_local_endpoint().address) {
-    has_received_probe_ = {};
-  }
   observation.probe_endpoints = {};
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     std::unique_ptr<UdpSocket>& socket = sockets_[index];
-    update_socket(socket, has_received_probe_[index], virtual_endpoints_[index], drops_);
+    update_socket(socket, has_received_probe_[index], virtual_endpoints_[index],
+                  virtual_endpoints_[1 - index], drops_);
     if (!socket) continue;
     observation.probe_endpoints[index] = socket->get_local_endpoint();
     const ReceivedBatch batch = socket->receive_batch();

@@ -62,6 +62,16 @@ TEST_F(StandbySocketsTest, SocketReturnsToALinkWhoseSubnetLacksTheVirtualAddress
             "10.0.0.14:4789");
 }
 
+TEST_F(StandbySocketsTest, SocketStaysOnAFailedLinkThatBothSidesUse) {
+  EXPECT_EQ(observe_tenant_endpoint(R"(
+                ip route add 198.51.100.1/32 dev wan0
+                ip route add default via 198.51.100.254 metric 9)"),
+            "192.0.2.14:4789");
+  send_tenant_probe("192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("true"), "192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set wan0 down"), "192.0.2.14:4789");
+}
+
 TEST_F(StandbySocketsTest, SocketAvoidsTheVirtualAddressThatIsRemovedLast) {
   EXPECT_EQ(observe_tenant_endpoint("ip address add 198.51.100.1/32 dev vtep0"), "none");
   EXPECT_EQ(observe_tenant_endpoint("ip address delete 198.51.100.1/32 dev vtep0"),
