@@ -21,7 +21,16 @@ They do not measure:
 
 - The check of VXLAN's UDP checksum. The generator's single datagrams have none, and its runs leave it to an offload.
 - Transit, floods, tenants' peak rates, and the loss of `vxlan_gro`, which these cases never set.
-- Later commits, which changed the rate meter and the detection of lossy links.
+
+The same comparison with commit 9d670a2, which has the later changes of the packet path:
+
+| Case | CPU µs per packet, 0.3.0 | With the fixes |
+|---|---|---|
+| Direct, mixed | 9.08, 8.61, 9.59 | 9.32, 9.14 |
+| Direct, bulk | 3.53, 3.63, 3.72 | 3.51, 3.79 |
+| Relay, mixed | 29.46, 28.88, 29.06 | 29.28, 29.09 |
+
+The second run of the new version has no result. It was stopped at a limit of 100 s, in which its CPUs had waited 82 s for the host. No other run lost a packet.
 
 ## At full scale
 

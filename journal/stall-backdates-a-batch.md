@@ -11,3 +11,5 @@ A stall in between makes a burst seem up to 100 ms earlier, and so too close to 
 **Left to try.** No fix has been attempted. Each batch could carry the monotonic time of its read. Two clocks are still read, so a stall between them must be detected.
 
 **Test.** `PacketThreadTest.KnownIssueStallWithinAReadBackdatesItsBatch` shows the wrong time. That it explains every such loss was not confirmed.
+
+An independent model tester of the rate fixes also moved a quiet tunnel to a stalled target while another tunnel exceeded their tenant's `peak_rate`. It lost 271 packets in 16 moves, and 359 with 0.3.0. That was not traced, and has no test of its own.
