@@ -16,4 +16,7 @@ when it failed, both sockets moved to the internal link, and the machine stayed 
 
 **Limit.** If the default route uses a third link, or the sides have different IP versions, and probes arrive there, a socket that was opened during the fault stays there, as in 0.3.0.
 
-**Tests.** `StandbySocketsTest`.
+**Still open.** A third tester withdrew a holder with a silently dead link, and then removed that link's carrier. The socket had never received a probe, so it followed the default route, and the machine counted as healthy in 5 of 5 runs.
+Release 0.3.0 does that only if the carrier is lost first. The fix stays, because a healthy machine that never returns was worse. Neither prefixes nor probes identify the link; the route's interface and scope, or keepalived's configured interface, would.
+
+**Tests.** `StandbySocketsTest`, in which `KnownIssueSocketWithoutAProbeLeavesItsFailedLink` is expected to fail.

@@ -1,5 +1,6 @@
 #include "data_plane/frontend/standby_sockets.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "data_plane/packet_io/testing/private_network.h"
@@ -70,6 +71,15 @@ TEST_F(StandbySocketsTest, SocketStaysOnAFailedLinkThatBothSidesUse) {
   send_tenant_probe("192.0.2.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("true"), "192.0.2.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip link set wan0 down"), "192.0.2.14:4789");
+}
+
+// Probes can then pass through the other link, so the machine counts as healthy.
+TEST_F(StandbySocketsTest, KnownIssueSocketWithoutAProbeLeavesItsFailedLink) {
+  ASSERT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+
+  const std::string endpoint = observe_tenant_endpoint("ip link set vtep0 down");
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(endpoint, "198.51.100.14:4789"), "192.0.2.14:4789");
 }
 
 TEST_F(StandbySocketsTest, SocketAvoidsTheVirtualAddressThatIsRemovedLast) {
