@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
+#include <utility>
 
 #include "control_plane/store_admin/maintenance.h"
 #include "control_plane/store_admin/store_config.h"
@@ -90,7 +91,14 @@ Expected<void> check_edge_sockets(const Manifest& manifest,
 }  // namespace
 
 Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& manifest) {
-  ASSIGN_OR_RETURN(const auto client, cluster.get_api_config().and_then(ApiClient::create));
+  // Each controller has its own view of who reports, and the next command may ask any of them.
+  ASSIGN_OR_RETURN(ApiClientConfig config, cluster.get_api_config());
+  std::vector<std::unique_ptr<ApiClient>> clients;
+  for (const std::string& endpoint : std::exchange(config.endpoints, {})) {
+    config.endpoints = {endpoint};
+    ASSIGN_OR_RETURN(auto client, ApiClient::create(config));
+    clients.push_back(std::move(client));
+  }
   ASSIGN_OR_RETURN(StoreClient store_client, create_store_client(cluster));
   // Each step of a start can wait for a heartbeat or a probe.
   ASSIGN_OR_RETURN(const Duration failure_timeout,
@@ -104,7 +112,9 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
     }
     Expected<void> readiness = check_store_members(store_client, manifest);
     if (!readiness && readiness.error().code == ErrorCode::failed_precondition) return readiness;
-    if (readiness) readiness = check_readiness(*client, manifest.options);
+    for (const auto& client : clients) {
+      if (readiness) readiness = check_readiness(*client, manifest.options);
+    }
     if (readiness) readiness = check_edge_sockets(manifest, manifest.processes);
     if (readiness) return {};
     if (Clock::now() > deadline) {
