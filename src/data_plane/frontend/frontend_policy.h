@@ -24,6 +24,7 @@ class FrontendPolicy {
     bool has_healthy_sibling = false;  // On the same machine.
     bool holds_virtual_addresses = false;
     bool has_lost_routers = false;  // Of one side.
+    bool has_lost_link = false;     // A standby's route to a virtual address has left its link.
     // Where each side receives probes from other machines.
     PerEdgeSide<std::optional<Endpoint>> probe_endpoints;
     PerEdgeSide<EdgeInput> inputs;  // Since the previous observation.

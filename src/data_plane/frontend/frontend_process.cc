@@ -189,8 +189,10 @@ class FrontendProcess {
     policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
                     loop_.get_time());
     if (config_.edge.has_virtual_addresses) {
-      standby_sockets_.emplace(
-          incarnation, std::array{config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint});
+      ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/false));
+      standby_sockets_.emplace(incarnation,
+                               std::array{config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint},
+                               std::move(netlink));
     }
     if (!std::ranges::all_of(config_.edge.routers, [](const auto& side) { return side.empty(); })) {
       ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open([] {}));
@@ -234,7 +236,7 @@ class FrontendProcess {
     watchdog_->answer_probes(decision.is_ready);
     if (decision.is_ready) start_announcement_.reset();
     control_->set_ready(decision.is_ready && !decision.is_yielding &&
-                        !observation.has_lost_routers);
+                        !observation.has_lost_routers && !observation.has_lost_link);
     forwarder_->set_edge_withdrawn(decision.is_edge_withdrawn);
     forwarder_->set_standby(decision.is_standby);
     if (standby_sockets_ && !observation.holds_virtual_addresses) {

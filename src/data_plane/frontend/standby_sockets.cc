@@ -19,24 +19,19 @@ std::optional<IpAddress> find_source_address(const Endpoint& destination) {
   return address.to_endpoint().address;
 }
 
-// Gives socket this machine's address on the link of virtual_endpoint. While that link is down, the
-// route leads through another one, so a socket follows the route only until a probe has reached it.
+// Binds socket to source. If no on-link route has identified the side's link, source is on another
+// one while that link is down, so a socket follows it only until a probe has reached the socket.
 // A probe proves nothing on an address that the route to other_endpoint still uses.
 void update_socket(std::unique_ptr<UdpSocket>& socket, bool& has_received_probe,
-                   const Endpoint& virtual_endpoint, const Endpoint& other_endpoint,
-                   DropCounters& drops) {
-  const IpAddress& virtual_address = virtual_endpoint.address;
-  const std::optional<IpAddress> source = find_source_address(virtual_endpoint);
-  // keepalived removes the virtual addresses one after the other.
-  if (!source || *source == virtual_address) return;
+                   const Endpoint& source, const Endpoint& other_endpoint, DropCounters& drops) {
   if (socket) {
     const IpAddress& bound_address = socket->get_local_endpoint().address;
-    if (*source == bound_address || (has_received_probe && is_local_address(bound_address) &&
-                                     find_source_address(other_endpoint) != bound_address)) {
+    if (source.address == bound_address || (has_received_probe && is_local_address(bound_address) &&
+                                            find_source_address(other_endpoint) != bound_address)) {
       return;
     }
   }
-  auto replacement = UdpSocket::open({.local_endpoint = {*source, virtual_endpoint.port},
+  auto replacement = UdpSocket::open({.local_endpoint = source,
                                       .is_port_shared = true,
                                       .kernel_buffer_size = kernel_buffer_size,
                                       .uses_gro = false},
@@ -48,6 +43,21 @@ void update_socket(std::unique_ptr<UdpSocket>& socket, bool& has_received_probe,
 
 }  // namespace
 
+std::optional<IpAddress> StandbySockets::find_link_address(std::size_t side_index,
+                                                           bool& has_lost_link) {
+  const IpAddress& virtual_address = virtual_endpoints_[side_index].address;
+  const std::optional<IpAddress> source = find_source_address(virtual_endpoints_[side_index]);
+  // keepalived removes the virtual addresses one after the other.
+  if (source == virtual_address) return std::nullopt;
+  std::optional<IpAddress>& on_link_source = on_link_sources_[side_index];
+  const std::optional<KernelRoute> route =
+      source ? netlink_.find_route(*source, virtual_address) : std::nullopt;
+  if (route && route->neighbor == virtual_address) on_link_source = source;
+  if (!on_link_source || !is_local_address(*on_link_source)) return source;
+  has_lost_link |= source != on_link_source;
+  return source ? on_link_source : std::nullopt;
+}
+
 void StandbySockets::update_observation(FrontendPolicy::Observation& observation) {
   observation.holds_virtual_addresses =
       is_local_address(virtual_endpoints_[peer_side_index].address);
@@ -58,8 +68,10 @@ void StandbySockets::update_observation(FrontendPolicy::Observation& observation
   observation.probe_endpoints = {};
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     std::unique_ptr<UdpSocket>& socket = sockets_[index];
-    update_socket(socket, has_received_probe_[index], virtual_endpoints_[index],
-                  virtual_endpoints_[1 - index], drops_);
+    if (const auto address = find_link_address(index, observation.has_lost_link)) {
+      update_socket(socket, has_received_probe_[index], {*address, virtual_endpoints_[index].port},
+                    virtual_endpoints_[1 - index], drops_);
+    }
     if (!socket) continue;
     observation.probe_endpoints[index] = socket->get_local_endpoint();
     const ReceivedBatch batch = socket->receive_batch();

@@ -25,6 +25,7 @@ class StandbySocketsTest : public testing::Test {
     PrivateNetwork::run_commands(commands);
     FrontendPolicy::Observation observation;
     sockets_.update_observation(observation);
+    has_lost_link_ = observation.has_lost_link;
     const std::optional<Endpoint>& endpoint = observation.probe_endpoints[tenant_side_index];
     return endpoint ? endpoint->to_string() : "none";
   }
@@ -39,7 +40,9 @@ class StandbySocketsTest : public testing::Test {
   PrivateNetwork network_;
   StandbySockets sockets_{
       IncarnationId{},
-      {Endpoint::parse("192.0.2.1:4500").value(), Endpoint::parse("198.51.100.1:4789").value()}};
+      {Endpoint::parse("192.0.2.1:4500").value(), Endpoint::parse("198.51.100.1:4789").value()},
+      RouteNetlink::open(/*reports_changes=*/false).value()};
+  bool has_lost_link_ = false;
 };
 
 TEST_F(StandbySocketsTest, SocketMovesToARepairedLinkAndStaysThere) {
@@ -54,13 +57,26 @@ TEST_F(StandbySocketsTest, SocketReturnsToALinkWhoseSubnetLacksTheVirtualAddress
   EXPECT_EQ(observe_tenant_endpoint(R"(
                 ip address flush dev vtep0
                 ip address add 10.0.0.14/24 dev vtep0
-                ip route add 198.51.100.1/32 dev vtep0)"),
-            "10.0.0.14:4789");
-  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "192.0.2.14:4789");
+                ip link set vtep0 down)"),
+            "192.0.2.14:4789");
   send_tenant_probe("192.0.2.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("true"), "192.0.2.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up; ip route add 198.51.100.1/32 dev vtep0"),
             "10.0.0.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "10.0.0.14:4789");
+}
+
+TEST_F(StandbySocketsTest, SocketReturnsToALinkThatReachesTheVirtualAddressThroughAGateway) {
+  const std::string add_route = "ip route add 198.51.100.1/32 via 10.0.0.254";
+  EXPECT_EQ(observe_tenant_endpoint(
+                "ip address flush dev vtep0; ip address add 10.0.0.14/24 dev vtep0; " + add_route),
+            "10.0.0.14:4789");
+  EXPECT_FALSE(has_lost_link_);
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "192.0.2.14:4789");
+  send_tenant_probe("192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("true"), "192.0.2.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up; " + add_route), "10.0.0.14:4789");
+  EXPECT_FALSE(has_lost_link_);
 }
 
 TEST_F(StandbySocketsTest, SocketStaysOnAFailedLinkThatBothSidesUse) {
@@ -73,10 +89,26 @@ TEST_F(StandbySocketsTest, SocketStaysOnAFailedLinkThatBothSidesUse) {
   EXPECT_EQ(observe_tenant_endpoint("ip link set wan0 down"), "192.0.2.14:4789");
 }
 
-// Probes can then pass through the other link, so the machine counts as healthy.
-TEST_F(StandbySocketsTest, KnownIssueSocketWithoutAProbeLeavesItsFailedLink) {
-  ASSERT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+TEST_F(StandbySocketsTest, SocketWithoutAProbeStaysOnItsFailedLink) {
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+  EXPECT_FALSE(has_lost_link_);
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 down"), "198.51.100.14:4789");
+  EXPECT_TRUE(has_lost_link_);
+  EXPECT_EQ(observe_tenant_endpoint("ip link set vtep0 up"), "198.51.100.14:4789");
+  EXPECT_FALSE(has_lost_link_);
+}
 
+TEST_F(StandbySocketsTest, FormerHolderOpensItsSocketOnItsFailedLink) {
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip address add 192.0.2.1/32 dev wan0"), "none");
+  EXPECT_EQ(
+      observe_tenant_endpoint("ip link set vtep0 down; ip address delete 192.0.2.1/32 dev wan0"),
+      "198.51.100.14:4789");
+  EXPECT_TRUE(has_lost_link_);
+}
+
+// Probes can then pass through the other link, so the machine counts as healthy.
+TEST_F(StandbySocketsTest, KnownIssueLinkThatNeverHadAnOnLinkRouteIsNotIdentified) {
   const std::string endpoint = observe_tenant_endpoint("ip link set vtep0 down");
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(endpoint, "198.51.100.14:4789"), "192.0.2.14:4789");
