@@ -6,4 +6,5 @@
 
 **Fix.** It requires every controller to report the expected members.
 
-**Test.** That test, which shows the race only rarely. No test forces it.
+**Test.** `test_up_waits_until_every_controller_has_heard_of_each_node` keeps a restarted node from connecting to one controller, which then hears of it only through
+a relayed path. Without the fix it failed in 5 of 6 runs.

@@ -8,11 +8,13 @@ from pathlib import Path
 
 import pytest
 
+from harness.api import CheckedConnection
 from harness.cluster import Cluster, manage_cluster
 from harness.loopback_site import LoopbackSite
 from harness.namespace import NetworkNamespace
 from harness.process import wait_until
 from harness.scapy_endpoints import ScapyPeer, open_loopback_socket
+from harness.store import kill_processes
 
 
 def find_pids(cluster: Cluster) -> set[int]:
@@ -68,6 +70,28 @@ def test_up_on_running_cluster_restarts_only_exited_processes(new_cluster: Clust
 
     assert [process["name"] for process in processes
             if process != old_processes[process["name"]]] == ["node-2"]
+
+
+def test_up_waits_until_every_controller_has_heard_of_each_node(tmp_path: Path) -> None:
+    """A controller that a node cannot reach hears of it late, through another controller."""
+    def count_ready_nodes() -> list[int]:
+        return [connection.call_api("GET", "/v1/cluster")["ready_node_count"]
+                for connection in connections]
+
+    with (contextlib.closing(NetworkNamespace()) as namespace,
+          namespace.enter_with_calling_thread(), manage_cluster(tmp_path / "cluster") as cluster):
+        cluster.run_json("cluster up", nodes=1, frontends=1, failure_timeout="3s")
+        connections = [CheckedConnection(cluster, controller_index=index) for index in range(3)]
+        # Commands ask controller-1 first, and the scheduler admits the node.
+        index = 1 if cluster.run_json("cluster show")["scheduler"] == "controller-3" else 2
+        _, port = cluster.read_role_config("node")["controllers"][index].split(":")
+        kill_processes(cluster, "node-1")
+        wait_until(lambda: count_ready_nodes() == [0, 0, 0], "node-1 has failed")
+        namespace.drop_outgoing_packets(f"tcp dport {port} tcp flags == syn")
+
+        cluster.run_json("cluster up")
+
+        assert count_ready_nodes() == [1, 1, 1]
 
 
 def test_smallest_clusters_start_concurrently_without_privilege(tmp_path: Path) -> None:
