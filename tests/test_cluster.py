@@ -94,6 +94,18 @@ def test_up_waits_until_every_controller_has_heard_of_each_node(tmp_path: Path) 
         assert count_ready_nodes() == [1, 1, 1]
 
 
+def test_up_restarts_one_controller_during_api_token_rotation(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", nodes=1, controllers=2, frontends=1)
+    new_cluster.run_json("credentials renew-api-token")
+    new_cluster.signal_process("controller-1", signal.SIGTERM)
+    wait_until(lambda: "controller-1" not in new_cluster.list_processes(),
+               "controller-1 has exited")
+
+    new_cluster.run_json("cluster up")
+
+    assert new_cluster.run_json("tenant create acme")["name"] == "acme"
+
+
 def test_smallest_clusters_start_concurrently_without_privilege(tmp_path: Path) -> None:
     without_capabilities = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
 

@@ -69,6 +69,20 @@ Expected<void> check_readiness(ApiClient& client, const LocalClusterOptions& opt
   return make_error(ErrorCode::unavailable, "{}", fmt::join(reasons, "; "));
 }
 
+// During a rotation of the API token, commands use only the controllers that have the new one.
+Expected<void> check_controllers(std::span<const std::unique_ptr<ApiClient>> clients,
+                                 const LocalClusterOptions& options) {
+  std::size_t unauthenticated_count = 0;
+  for (const auto& client : clients) {
+    Expected<void> readiness = check_readiness(*client, options);
+    if (!readiness && (readiness.error().code != ErrorCode::unauthenticated ||
+                       ++unauthenticated_count == clients.size())) {
+      return readiness;
+    }
+  }
+  return {};
+}
+
 // A front end joins the cluster first, and opens its edge sockets when it has a steering table.
 Expected<void> check_edge_sockets(const Manifest& manifest,
                                   std::span<const ProcessRecord> processes) {
@@ -112,9 +126,7 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
     }
     Expected<void> readiness = check_store_members(store_client, manifest);
     if (!readiness && readiness.error().code == ErrorCode::failed_precondition) return readiness;
-    for (const auto& client : clients) {
-      if (readiness) readiness = check_readiness(*client, manifest.options);
-    }
+    if (readiness) readiness = check_controllers(clients, manifest.options);
     if (readiness) readiness = check_edge_sockets(manifest, manifest.processes);
     if (readiness) return {};
     if (Clock::now() > deadline) {
