@@ -23,5 +23,15 @@ Nodes' clocks decide only within that wait, so a wrong one misplaces at most the
 
 **Tests.** `UsageTest.CountsTrafficOfAnOutageInItsOwnHour`, `SilentNodeDelaysTheHourAfterAnOutageOnlyUntilTheTimeout` and `TrafficOutboxTest.ReportsTheCurrentHourAfterAllEarlierOnes`.
 
-An independent model tester of this fix found another open case. If no usage of the outage's hour is stored, the first report decides whether the scheduler waits for the others, and it may be of the later hour
-(`UsageTest.KnownIssueCountsTrafficOfAnOutageInAnHourWithoutUsage`). Always waiting would fix it, and delay the totals of every scheduler that starts in an hour's first 4 minutes. That was not built.
+## An hour without stored usage
+
+**Found by** an independent model tester of this fix. One of four tunnels carried the hour's first packets during the outage, and they counted in the later hour.
+
+**Cause.** Without stored usage of the previous hour, the first report decided whether the scheduler waited for the others, and that report could be of the later hour.
+
+**Fix.** The scheduler waits whenever it starts or resumes while the previous hour has not been ended. That includes a new cluster in an hour's first 4 minutes, so two things keep it unaffected:
+the wait begins with the first load summary instead of the first report, and the previous hour is selected, and later stored as ended, only if a report of it arrives.
+
+**Cost.** The wait of up to 10 s for a silent node now also follows an outage in an idle hour.
+
+**Tests.** `UsageTest.CountsTrafficOfAnOutageInAnHourWithoutUsage` and `NodeThatWasIdleAtTheSchedulersStartDelaysNoReport`. The tester's case on real processes passed in three of three runs.

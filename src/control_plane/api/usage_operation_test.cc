@@ -352,7 +352,7 @@ TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal) {
 }
 
 // The first report comes from a node that had traffic only in the later hour.
-TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourWithoutUsage) {
+TEST_F(UsageTest, CountsTrafficOfAnOutageInAnHourWithoutUsage) {
   const auto office = create_tunnel(1, {"acme", "office"});
   add_other_node();
   stop_scheduler();
@@ -364,10 +364,26 @@ TEST_F(UsageTest, KnownIssueCountsTrafficOfAnOutageInAnHourWithoutUsage) {
   send_as_other_node(/*report_count=*/1);
   send_reports();
   loop_.run_for(1s);
+  send_as_other_node(/*report_count=*/1);
+  loop_.run_for(1s);
 
-  const std::vector<std::string> summaries = list_summaries();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, testing::Contains("0 acme/office 10")),
-                          "1 acme/office 12");
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 10", "1 acme/office 2"));
+}
+
+// As in a new cluster that starts in the first minutes of an hour.
+TEST_F(UsageTest, NodeThatWasIdleAtTheSchedulersStartDelaysNoReport) {
+  const auto office = create_tunnel(1, {"acme", "office"});
+  add_other_node();
+  start_scheduler();
+  run_with_loads(1s);
+
+  count_packets({office}, 1);
+  send_as_other_node(/*report_count=*/1);
+  loop_.run_for(1s);
+
+  EXPECT_THAT(list_summaries(), ElementsAre("0 acme/office 1"));
+  loop_.run_for(1min);
+  EXPECT_EQ(state_.usage_baselines.get_entries().size(), 1);  // No range of ended hours.
 }
 
 TEST_F(UsageTest, KeepsFinalRowAfterClockStepsBackFromAnIdleHour) {

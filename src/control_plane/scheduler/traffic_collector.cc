@@ -84,13 +84,14 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
 
 bool TrafficCollector::prepare_usage_accounts(const OwnerId& owner,
                                               const proto::TrafficReport& report) {
-  std::optional<UnixHour> pending_hour = usage_backlog_.find_pending_hour(report.unix_hour());
+  std::optional<UnixHour> pending_hour = usage_backlog_.find_pending_hour();
   if (pending_hour && (report.unix_hour() == 0 || report.unix_hour() > *pending_hour)) {
     usage_backlog_.finish_owner(owner);
-    pending_hour = usage_backlog_.find_pending_hour(report.unix_hour());
+    pending_hour = usage_backlog_.find_pending_hour();
     if (pending_hour) return false;
   }
-  const UnixHour hour = pending_hour ? *pending_hour : usage_clock_.select_hour();
+  const UnixHour hour =
+      pending_hour ? usage_clock_.resume_hour(*pending_hour) : usage_clock_.select_hour();
   for (const proto::TunnelTraffic& increment : report.tunnels()) {
     Chunk& chunk = load_chunk(increment.tunnel_index() / traffic_chunk_size);
     if (chunk.usage.set_hour(hour)) {
@@ -232,7 +233,7 @@ void TrafficCollector::mark_changed(Chunk& chunk) const {
 // For chunks without a report in the new hour. Each takes a task, so that no failover waits for
 // all.
 void TrafficCollector::close_usage_hours() {
-  if (usage_backlog_.find_pending_hour(/*report_hour=*/0)) return;
+  if (usage_backlog_.find_pending_hour()) return;
   const UnixHour hour = usage_clock_.select_hour();
   for (const auto& [key, entry] : context_.state.usage_baselines.get_entries()) {
     if (entry.record.unix_hour() == hour || entry.record.accounts().empty()) continue;

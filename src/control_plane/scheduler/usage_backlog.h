@@ -12,20 +12,21 @@ namespace ipsecgw {
 class UsageBacklog {
  public:
   static constexpr Duration timeout = 10s;
-  // A longer interval between calls of find_pending_hour() means that the process was paused.
+  // A longer interval between calls means that the process was paused.
   static constexpr Duration max_call_interval = 12s;
 
   // The arguments must outlive this object.
   UsageBacklog(const EventLoop& loop, const ClusterState& state, UsageClock& clock)
       : loop_(loop), state_(state), clock_(clock) {}
 
-  // Returns the previous hour while a node may have more reports of it. report_hour is that of a
-  // report that has arrived, or zero.
-  [[nodiscard]] std::optional<UnixHour> find_pending_hour(UnixHour report_hour);
+  // Returns the previous hour while a node may have more reports of it.
+  [[nodiscard]] std::optional<UnixHour> find_pending_hour();
   // owner has no further report of that hour.
-  void finish_owner(const OwnerId& owner) { pending_owners_.erase(owner); }
+  void finish_owner(const OwnerId& owner);
 
  private:
+  void start_after_outage();
+
   const EventLoop& loop_;
   const ClusterState& state_;
   UsageClock& clock_;

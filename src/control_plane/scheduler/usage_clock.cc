@@ -88,15 +88,14 @@ WallTime UsageClock::read_wall_time() {
          std::chrono::duration_cast<WallTime::duration>(reading.time - trusted_reading_.time);
 }
 
-std::optional<UnixHour> UsageClock::resume_previous_hour(UnixHour report_hour) {
+std::optional<UnixHour> UsageClock::find_resumable_hour() {
   const WallTime time = read_wall_time();
   const UnixHour hour = to_unix_hour(time) - 1;
   if (time.time_since_epoch() % 1h > usage_settlement_delay - min_time_until_final ||
-      selected_hour_ > hour || (selected_hour_ != hour && report_hour != hour) ||
-      hour < get_first_retained_hour(state_) || is_closed(hour)) {
+      selected_hour_ > hour || hour < get_first_retained_hour(state_) || is_closed(hour)) {
     return std::nullopt;
   }
-  return selected_hour_ = hour;
+  return hour;
 }
 
 UnixHour UsageClock::select_hour() {

@@ -14,9 +14,10 @@ class UsageClock {
   UsageClock(const EventLoop& loop, const ClusterState& state);
 
   void record_node_time(const OwnerId& owner, WallTime time);
-  // Selects and returns the previous hour, if no scheduler has ended it and it is not about to be
-  // final. report_hour is that of the first report, or zero.
-  [[nodiscard]] std::optional<UnixHour> resume_previous_hour(UnixHour report_hour);
+  // Returns the previous hour, if no scheduler has ended it and it is not about to be final.
+  [[nodiscard]] std::optional<UnixHour> find_resumable_hour();
+  // Selects and returns hour, which find_resumable_hour() has returned since select_hour() ran.
+  [[nodiscard]] UnixHour resume_hour(UnixHour hour) { return selected_hour_ = hour; }
   [[nodiscard]] UnixHour select_hour();
   // Adds a write if the store lacks an hour that select_hour() has left for a later one.
   void add_ended_hour(Transaction& transaction);
