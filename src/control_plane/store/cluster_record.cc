@@ -36,6 +36,14 @@ Expected<std::vector<SecretBytes>> decrypt_retired_keys(const proto::ClusterReco
   return keys;
 }
 
+void set_retired_keys(proto::ClusterRecord& cluster, const std::vector<SecretBytes>& keys,
+                      const MasterKey& master_key, RandomSource& random) {
+  cluster.clear_encrypted_retired_keys();
+  for (const SecretBytes& key : keys) {
+    cluster.add_encrypted_retired_keys(master_key.encrypt_secret(retired_key_context, key, random));
+  }
+}
+
 std::string encode_cluster_record(const proto::ClusterRecord& cluster) {
   return encode_record(cluster_record_key, cluster);
 }
@@ -77,17 +85,16 @@ Expected<proto::ClusterRecord> replace_master_key(const proto::ClusterRecord& cl
   ASSIGN_OR_RETURN(const std::size_t index, find_key_version(cluster, master_key));
   proto::ClusterRecord replacement = cluster;
   if (index + 1 == master_key.get_version_count()) return replacement;
-  for (std::string& encrypted_key : *replacement.mutable_encrypted_retired_keys()) {
-    ASSIGN_OR_RETURN(const auto key, master_key.decrypt_secret(retired_key_context, encrypted_key));
+  ASSIGN_OR_RETURN(auto retired_keys, decrypt_retired_keys(cluster, master_key));
+  for (const SecretBytes& key : retired_keys) {
     if (std::ranges::equal(key, master_key.get_version(master_key.get_version_count() - 1))) {
       return make_field_error(ErrorCode::failed_precondition, "master_key_file",
                               "its last key is a retired one; remove that line, or make it the "
                               "first");
     }
-    encrypted_key = master_key.encrypt_secret(retired_key_context, key, random);
   }
-  replacement.add_encrypted_retired_keys(
-      master_key.encrypt_secret(retired_key_context, master_key.get_version(index), random));
+  retired_keys.push_back(copy_to_secret(master_key.get_version(index)));
+  set_retired_keys(replacement, retired_keys, master_key, random);
   set_master_key(replacement, master_key, random);
   return replacement;
 }

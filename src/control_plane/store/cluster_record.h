@@ -25,6 +25,9 @@ void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
 // Returns the keys that rotations have replaced, oldest first.
 [[nodiscard]] Expected<std::vector<SecretBytes>> decrypt_retired_keys(
     const proto::ClusterRecord& cluster, const MasterKey& master_key);
+// Stores keys, oldest first, under the current version of master_key.
+void set_retired_keys(proto::ClusterRecord& cluster, const std::vector<SecretBytes>& keys,
+                      const MasterKey& master_key, RandomSource& random);
 
 // Makes current the version of master_key that cluster names. Fails if master_key lacks it.
 [[nodiscard]] Expected<void> select_master_key(const proto::ClusterRecord& cluster,

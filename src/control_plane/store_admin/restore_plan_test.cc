@@ -50,6 +50,10 @@ class RestorePlanTest : public testing::Test {
     cluster_ = replace_master_key(cluster_, key_versions_, random_).value();
   }
 
+  [[nodiscard]] SecretBytes derive_request_id_key() const {
+    return derive_permanent_key(&cluster_, MasterKey(key_versions_), "request");
+  }
+
   void put_record(const std::string& key, const google::protobuf::Message& record) {
     store_["ipsecgw/" + key] = encode_record("ipsecgw/" + key, record);
   }
@@ -641,6 +645,48 @@ TEST_F(RestorePlanTest, RefusesStoreUnderKeyThatTheBackupHasRetired) {
   take_backup();
   empty_store("ba");
   EXPECT_THAT(get_refusal(all), HasSubstr("retired before the backup"));
+}
+
+TEST_F(RestorePlanTest, EmptyStoreGetsTheRequestIdKeyAndTheRetiredKeysOfTheBackup) {
+  put_tenant("acme", 1);
+  rotate_key("ab");
+  take_backup();
+  const SecretBytes expected_key = derive_request_id_key();
+  for (const auto& [stored_key, versions] : {std::pair("b", "b"), std::pair("c", "bc")}) {
+    empty_store(stored_key);
+    key_versions_ = make_key_versions(versions);
+
+    restore_store(all);
+    restore_store(all);
+
+    EXPECT_EQ(derive_request_id_key(), expected_key);
+    EXPECT_EQ(cluster_.encrypted_retired_keys_size(), std::strlen(versions));
+    EXPECT_FALSE(replace_master_key(cluster_, make_key_versions("bca"), random_));
+  }
+}
+
+TEST_F(RestorePlanTest, EmptyStoreGetsTheRequestIdKeyOfABackupFromBeforeARotation) {
+  take_backup();
+  const SecretBytes expected_key = derive_request_id_key();
+  empty_store("ab");
+
+  restore_store(all);
+
+  EXPECT_EQ(derive_request_id_key(), expected_key);
+}
+
+TEST_F(RestorePlanTest, KnownIssueNewStoreWithTenantsKeepsTheRequestIdKeysOfBothSides) {
+  rotate_key("ab");
+  take_backup();
+  const SecretBytes backup_key = derive_request_id_key();
+  empty_store("b");
+  put_tenant("later", 1);
+  const SecretBytes stored_key = derive_request_id_key();
+
+  restore_store(all);
+
+  EXPECT_EQ(derive_request_id_key(), stored_key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(derive_request_id_key(), backup_key), "backup_key");
 }
 
 TEST_F(RestorePlanTest, KeepsLaterHistoryAndHidesThatOfARemovedTenant) {

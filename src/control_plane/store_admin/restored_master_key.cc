@@ -29,13 +29,31 @@ std::optional<proto::ClusterRecord> find_stored_keys(const ClusterState& stored,
   return std::nullopt;
 }
 
+// Whether the store remembers request IDs under its own first key. See derive_permanent_key().
+bool has_own_request_ids(const ClusterState& stored) {
+  const proto::ClusterRecord* cluster = stored.cluster.find_record("");
+  return cluster != nullptr && !cluster->master_key_check().empty() &&
+         !stored.tenants.get_entries().empty();
+}
+
+// Returns each of the keys once, in order, except current_key.
+std::vector<SecretBytes> merge_retired_keys(std::vector<SecretBytes> first_keys,
+                                            const std::vector<SecretBytes>& second_keys,
+                                            ByteSpan current_key) {
+  for (const SecretBytes& key : second_keys) {
+    if (std::ranges::count(first_keys, key) == 0) first_keys.push_back(key);
+  }
+  std::erase(first_keys, copy_to_secret(current_key));
+  return first_keys;
+}
+
 }  // namespace
 
 Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecord& backup_cluster,
                                                        const ClusterState& stored,
                                                        const SecretBytes& versions) {
   const MasterKey master_key(versions);
-  RETURN_IF_ERROR(find_key_version(backup_cluster, master_key));
+  ASSIGN_OR_RETURN(const std::size_t backup_index, find_key_version(backup_cluster, master_key));
   const std::optional<proto::ClusterRecord> stored_keys = find_stored_keys(stored, master_key);
   // A store without tenants has no secret to keep, and its key may have been discarded.
   if (!stored_keys && !stored.tenants.get_entries().empty()) {
@@ -46,7 +64,7 @@ Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecor
   ASSIGN_OR_RETURN(const std::size_t index, find_key_version(keys, master_key));
   const ByteSpan current_key = master_key.get_version(index);
   RestoredMasterKey result{.cluster = {}, .key = MasterKey(copy_to_secret(current_key))};
-  ASSIGN_OR_RETURN(const auto backup_keys, decrypt_retired_keys(backup_cluster, master_key));
+  ASSIGN_OR_RETURN(auto backup_keys, decrypt_retired_keys(backup_cluster, master_key));
   for (const SecretBytes& key : backup_keys) {
     result.key.add_retired_key(key);
     if (!stored_keys || !std::ranges::equal(key, current_key)) continue;
@@ -60,7 +78,13 @@ Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecor
     result.key.add_retired_key(master_key.get_version(other));
   }
   result.cluster.set_master_key_check(keys.master_key_check());
-  *result.cluster.mutable_encrypted_retired_keys() = keys.encrypted_retired_keys();
+  backup_keys.push_back(copy_to_secret(master_key.get_version(backup_index)));
+  SecureRandom random;
+  set_retired_keys(result.cluster,
+                   has_own_request_ids(stored)
+                       ? retired_keys
+                       : merge_retired_keys(std::move(backup_keys), retired_keys, current_key),
+                   result.key, random);
   return result;
 }
 
