@@ -19,7 +19,7 @@ from harness.ike_initiator import IkeInitiator, InitiatorConfig
 from harness.namespace import NetworkNamespace
 from harness.namespace_site import GATEWAY_ADDRESS
 from harness.office import Office, OfficeSite
-from harness.process import IN_NEW_SESSION, run_in_background, wait_until
+from harness.process import run_in_background, wait_until
 from harness.timing import Timing
 from harness.traffic_history import NAT_T_PORT, NON_ESP_MARKER
 
@@ -136,7 +136,7 @@ def test_sa_init_flood_affects_neither_a_tunnel_nor_new_peers(fleet: PeerFleet, 
                                                               timing: Timing) -> None:
     office.connect_device()
     fleet.connect_peers([0])
-    command = [*IN_NEW_SESSION, *fleet.namespace.command_prefix, sys.executable,
+    command = [*fleet.namespace.command_prefix, sys.executable,
                sa_init_flood.__file__, GATEWAY_ADDRESS, "100.64.128.0/18",
                fleet.sa_init_request.hex()]
     expected_series = ['ipsecgw_ike_refused_messages_total{reason="source_limit"}']

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from harness.cluster import Resource
 from harness.deployment import RUN_TIMEOUT_SECONDS, manage_deployment
 from harness.host_traffic import PingTraffic
-from harness.keepalived_site import KeepalivedSite
+from harness.keepalived_site import FrontendMachine, KeepalivedSite
 from harness.namespace import NetworkNamespace
 from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
@@ -21,6 +22,7 @@ VXLAN_INPUT = ("input", "ip daddr {0} udp dport 4789")
 VXLAN_OUTPUT = ("output", "ip saddr {0} udp sport 4789")
 FAULTS = {"peer_side": [PEER_INPUT, PEER_OUTPUT], "vxlan_side": [VXLAN_INPUT, VXLAN_OUTPUT],
           "output": [PEER_OUTPUT, VXLAN_OUTPUT], "vxlan_input": [VXLAN_INPUT]}
+TRIAL_PHASE_SECONDS = 1.8
 # A node's metrics port, whose silence tells the generator when the fault began.
 WATCHED_PORT = ("input", "ip daddr {0} tcp dport 7420")
 MACHINES: list[Resource] = [
@@ -51,6 +53,16 @@ def wait_for_steady_traffic(site: KeepalivedSite) -> None:
         pings.wait_for_replies()
 
 
+def stays_withdrawn(machine: FrontendMachine) -> bool:
+    """Return whether machine fails its check for longer than a phase of a trial withdraws it."""
+    deadline = time.monotonic() + 2 * TRIAL_PHASE_SECONDS
+    while not machine.passes_check("forwarding"):
+        if time.monotonic() > deadline:
+            return True
+        time.sleep(0.1)
+    return False
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.interop
 def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
@@ -68,7 +80,8 @@ def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
             reasons = site.cluster.run_json("cluster show")["unready_reasons"]
             return any("takes no traffic" in reason for reason in reasons)
 
-        assert not active.passes_check("forwarding")
+        # Unless keepalived moves the traffic within a trial's phase, only a later trial succeeds.
+        wait_until(lambda: stays_withdrawn(active), "the fault is located", timing.get_timeout(0))
         wait_until(is_withdrawal_reported, "the cluster reports the withdrawal")
         assert "withdrawn" in site.cluster.run_text("frontend list")
         active.namespace.run_commands("nft delete table ip edge")

@@ -21,6 +21,7 @@ TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
 LARGE_SCENARIOS = sorted(TESTS_DIRECTORY.parent.glob("scenarios/*.yaml"))
 RUN_TIMEOUT_SECONDS = 180
+FLOOD_NICE_VALUE = -15
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 
 INTERFACE_FIELDS = """
@@ -52,6 +53,20 @@ class LoadTool:
         return subprocess.Popen([str(argument) for argument in command], cwd=self.directory,
                                 env={**os.environ, "TMPDIR": str(self.temporary_directory)},
                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+    def raise_priority(self, process: subprocess.Popen[str]) -> None:
+        """Give process and its cluster a larger share of a busy CPU, if the kernel has autogroups.
+
+        Under a flood, a relay that waits for a core cannot spare the committed packets.
+        """
+        def list_cluster_pids() -> list[int]:
+            return [member["pid"] for path in self.temporary_directory.glob("*/cluster.json")
+                    for member in json.loads(path.read_text())["processes"] if member["pid"]]
+
+        wait_until(lambda: process.poll() is not None or list_cluster_pids(), "the cluster starts")
+        for pid in (process.pid, *list_cluster_pids()):
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{pid}/autogroup").write_text(str(FLOOD_NICE_VALUE))
 
     def wait_for_exit(self, process: subprocess.Popen[str], expected_status: int) -> str:
         with process:
@@ -142,11 +157,16 @@ events:
 @pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])
 def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
                                timing: Timing) -> None:
-    load_tool.run_command("run", path, "--data-path", data_path, *timing.get_arguments())
+    scenario = yaml.safe_load(path.read_text())
+    process = load_tool.start_process("run", path, "--data-path", data_path,
+                                      *timing.get_arguments())
+    if scenario.get("expect_overload") and not timing.has_limits:
+        load_tool.raise_priority(process)
+    load_tool.wait_for_exit(process, expected_status=0)
     report = load_tool.read_report()
     assert report["failures"] == []
     # Without time limits, ipsecgw-load waives this minimum if its generator was too slow.
-    minimums = yaml.safe_load(path.read_text()).get("minimums", {})
+    minimums = scenario.get("minimums", {})
     if "loss_ratio" in minimums and report["loss_ratio"] < minimums["loss_ratio"]:
         pytest.skip(f"no overload: generator_sent_ratio is {report['generator_sent_ratio']}")
 

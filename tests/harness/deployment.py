@@ -11,7 +11,7 @@ import yaml
 
 from harness.cluster import IPSECGW, Resource
 from harness.namespace import NetworkNamespace
-from harness.process import IN_NEW_SESSION, run_in_background, wait_until
+from harness.process import run_in_background, wait_until
 
 RUN_TIMEOUT_SECONDS = 180
 GROUPS = [{"name": "edge", "gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1",
@@ -81,8 +81,8 @@ class Deployment:
         log_path = self.directory / f"{name}.log"
         if log_path.exists():
             log_path.rename(f"{log_path}.{len(list(self.directory.glob(f'{name}.log*')))}")
-        return self.stack.enter_context(run_in_background(
-            [*IN_NEW_SESSION, *self.get_command_prefix(name), *command], log_path))
+        return self.stack.enter_context(
+            run_in_background([*self.get_command_prefix(name), *command], log_path))
 
     def start_role(self, name: str) -> None:
         path = self.get_config_path(name)

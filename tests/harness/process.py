@@ -31,10 +31,13 @@ def run_command(command: Sequence[object], check: bool = True,
 @contextlib.contextmanager
 def run_in_background(command: Sequence[object], log_path: Path,
                       stdin: int = subprocess.DEVNULL) -> Iterator[subprocess.Popen[bytes]]:
-    """Start command with its output in log_path, and kill it when the context exits."""
+    """Start command with its output in log_path, and kill it when the context exits.
+
+    It has its own session, and so must not have the prefix IN_NEW_SESSION, which would fork.
+    """
     with log_path.open("wb") as log:
         process = subprocess.Popen([str(argument) for argument in command],
-                                   stdin=stdin, stdout=log, stderr=log)
+                                   stdin=stdin, stdout=log, stderr=log, start_new_session=True)
     try:
         yield process
     finally:

@@ -12,8 +12,7 @@ import yaml
 
 from harness.cluster import IPSECGW, Cluster, Resource
 from harness.loopback_site import LoopbackSite
-from harness.process import (BINARY_DIRECTORY, IN_NEW_SESSION, run_command, run_in_background,
-                             wait_until)
+from harness.process import BINARY_DIRECTORY, run_command, run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer
 
 STORE_MEMBERS = ("store-1", "store-2", "store-3")
@@ -105,7 +104,7 @@ def run_attached_scenario(cluster: Cluster, scenario: str) -> Iterator[Resource]
     log_path, report_path = path.with_suffix(".log"), path.with_suffix(".json")
     path.write_text(scenario)
     report: Resource = {}
-    command = [*IN_NEW_SESSION, BINARY_DIRECTORY / "ipsecgw-load", "run", path,
+    command = [BINARY_DIRECTORY / "ipsecgw-load", "run", path,
                "--report", report_path, "--state-dir", cluster.state_directory]
     with run_in_background(command, log_path) as process:
         wait_until(lambda: "tunnels are up" in log_path.read_text(), "the tunnels are up", 120)
