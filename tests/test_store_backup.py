@@ -232,6 +232,24 @@ def test_controllers_wait_for_interrupted_restore(new_cluster: Cluster, tmp_path
         reconnect_in_new_generation(new_cluster, site)
 
 
+@pytest.mark.parametrize("cluster_record", [RESTORING_CLUSTER_RECORD, "damaged"],
+                         ids=["restoring", "damaged"])
+def test_stopped_cluster_that_needs_a_restore_starts_its_store(
+        new_cluster: Cluster, tmp_path: Path, cluster_record: str) -> None:
+    new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    new_cluster.run_json("tenant create acme")
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    run_command([*make_etcdctl_command(new_cluster), "put", "ipsecgw/cluster/", cluster_record])
+    new_cluster.run_json("cluster down")
+
+    assert "run `store restore`" in new_cluster.run_expecting_error("cluster up")
+
+    assert new_cluster.list_processes().keys() == set(STORE_MEMBERS)
+    new_cluster.run_json(f"store restore {tmp_path}/backup")
+    new_cluster.run_json("cluster up")
+    assert list_tenant_names(new_cluster) == {"acme"}
+
+
 def test_repair_continues_from_only_remaining_disk(new_cluster: Cluster) -> None:
     new_cluster.run_json("cluster up")
     with LoopbackSite(new_cluster) as site:

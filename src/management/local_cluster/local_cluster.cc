@@ -209,6 +209,13 @@ Expected<LocalCluster> LocalCluster::start(const fs::path& state_directory,
   if (status) status = route_to_frontend_machines(manifest);
   if (status) status = wait_until_ready(cluster, manifest);
   if (status) return cluster;
+  if (needs_restore(cluster, manifest).value_or(false)) {
+    std::erase_if(started_processes,
+                  [](const ProcessRecord& process) { return process.role == ProcessRole::store; });
+    status = make_error(ErrorCode::failed_precondition,
+                        "a restore has not finished, or the cluster record is damaged; the store "
+                        "members keep running, so run `store restore` and then `cluster up`");
+  }
   RETURN_IF_ERROR(stop_processes(started_processes));
   RETURN_IF_ERROR(remove_unused_machines(manifest));
   RETURN_IF_ERROR(manifest.save(directory));  // A new machine may remain.

@@ -8,6 +8,9 @@
 #include <thread>
 #include <utility>
 
+#include "control_plane/store/cluster_record.h"
+#include "control_plane/store/record_key.h"
+#include "control_plane/store_admin/key_range.h"
 #include "control_plane/store_admin/maintenance.h"
 #include "control_plane/store_admin/store_config.h"
 #include "management/local_cluster/process_launcher.h"
@@ -134,6 +137,21 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
                         format_duration(timeout), readiness.error().to_string());
     }
   }
+}
+
+Expected<bool> needs_restore(const LocalCluster& cluster, const Manifest& manifest) {
+  ASSIGN_OR_RETURN(StoreClient client, create_store_client(cluster));
+  std::vector<Endpoint> endpoints;
+  for (const ProcessRecord& process : manifest.processes) {
+    if (process.role == ProcessRole::store)
+      endpoints.push_back(manifest.get_layout(process).get_endpoint(ProcessPort::rpc));
+  }
+  ASSIGN_OR_RETURN(const Endpoint endpoint, client.find_quorum_member(endpoints));
+  ASSIGN_OR_RETURN(const auto entries,
+                   read_key_range(client, endpoint, get_prefix_range(cluster_record_key)));
+  if (entries.empty()) return false;
+  const auto record = decode_cluster_record(entries.front().value());
+  return !record || record->is_restoring();
 }
 
 Expected<void> wait_for_edge_sockets(const LocalCluster& cluster, const Manifest& manifest,

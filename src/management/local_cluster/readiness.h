@@ -9,6 +9,10 @@ namespace ipsecgw {
 [[nodiscard]] Expected<void> wait_until_ready(const LocalCluster& cluster,
                                               const Manifest& manifest);
 
+// Returns whether the store's cluster record is damaged or marks an unfinished restore. No
+// controller starts until `store restore` has replaced that record.
+[[nodiscard]] Expected<bool> needs_restore(const LocalCluster& cluster, const Manifest& manifest);
+
 [[nodiscard]] Expected<void> wait_for_edge_sockets(const LocalCluster& cluster,
                                                    const Manifest& manifest,
                                                    const ProcessRecord& frontend);
