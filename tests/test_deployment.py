@@ -1,7 +1,9 @@
 """A deployment from `cluster generate`, and ipsecgw-load in several parts against it."""
 
 import json
+import shutil
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
 
 IPSECGW_LOAD = BINARY_DIRECTORY / "ipsecgw-load"
+CERTIFICATE_LIFETIME_SECONDS = 10 * 365.2425 * 24 * 3600
 MACHINES: list[Resource] = [
     {"name": "a", "address": "127.0.1.1", "roles": ["store", "controller", "node"]},
     {"name": "b", "address": "127.0.1.2", "roles": ["frontend", "node"], "frontend_group": "edge"},
@@ -135,3 +138,25 @@ def test_steps_of_replacing_the_authorities_cannot_be_skipped(deployment: Deploy
         assert result.returncode == 1
         assert "controller.pem is from an old authority" in result.stderr
     assert deployment.read_files() == files
+
+
+def test_renewed_certificates_outlast_the_former_expiry(deployment: Deployment) -> None:
+    def verify_certificate(authority: Path, certificate: Path, wall_time: float) -> bool:
+        return deployment.run_command("openssl", "verify", "-attime", int(wall_time),
+                                      "-CAfile", authority, certificate).returncode == 0
+
+    deployment.generate_files(MACHINES).check_returncode()
+    new, old = deployment.directory / "out/credentials", deployment.directory / "old"
+    shutil.copytree(new, old)
+    former_expiry_time = time.time() + CERTIFICATE_LIFETIME_SECONDS + 1
+    time.sleep(3)  # Certificates have whole seconds.
+
+    deployment.run_json("credentials", "renew-certificates", "--state-dir", "out")
+
+    for authority, name in (("ca.pem", "node.pem"), ("store-ca.pem", "store.pem"),
+                            ("api-ca.pem", "api.pem")):
+        assert not verify_certificate(old / authority, new / name, former_expiry_time)
+        assert verify_certificate(new / authority, new / name, former_expiry_time)
+        # Processes restart one at a time.
+        assert verify_certificate(old / authority, new / name, time.time())
+        assert verify_certificate(new / authority, old / name, time.time())

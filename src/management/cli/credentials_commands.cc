@@ -27,7 +27,7 @@ CommandGroup make_credentials_commands() {
       "credentials",
       "Rotate the credentials in a state directory, or in the output of `cluster generate`",
       {make_change_command("renew-certificates",
-                           "Issue new keys and certificates from the newest authorities",
+                           "Extend the newest authorities, and issue new keys and certificates",
                            Change::renew_certificates, "restart every process, one at a time"),
        make_change_command(
            "add-authorities", "Create new authorities, and trust them beside the old ones",

@@ -87,19 +87,39 @@ void add_authorities(CredentialFiles& files) {
   }
 }
 
-Expected<void> issue_certificate(CredentialFiles& files, const CertificateRole& role,
-                                 const AddressSet& addresses) {
-  const std::string key_name = std::string(role.authority_name) + ".key";
+Expected<CertifiedKey> read_newest_authority(const CredentialFiles& files,
+                                             const std::string& name) {
+  const std::string key_name = name + ".key";
   if (!files.contains(key_name)) {
     return make_error(ErrorCode::failed_precondition,
                       "the credentials have no {}, so replace the authorities, starting with "
                       "`ipsecgw credentials add-authorities`",
                       key_name);
   }
-  ASSIGN_OR_RETURN(const auto certificate, read_certificate(files, role.authority_name));
+  ASSIGN_OR_RETURN(const auto certificate, read_certificate(files, name));
   ASSIGN_OR_RETURN(const auto key, parse_last_block<crypto::PrivateKey>(files, key_name,
                                                                         crypto::private_key_label));
-  const CertifiedKey issuer{certificate, key};
+  return CertifiedKey{certificate, key};
+}
+
+// A certificate verifies only until its authority expires.
+Expected<void> renew_newest_authorities(CredentialFiles& files) {
+  for (const std::string name : authority_names) {
+    ASSIGN_OR_RETURN(const CertifiedKey authority, read_newest_authority(files, name));
+    std::string& text = files[name + ".pem"];
+    ASSIGN_OR_RETURN(auto old_blocks, crypto::decode_pem(text, crypto::certificate_label));
+    old_blocks.pop_back();
+    text.clear();
+    for (const auto& block : old_blocks)
+      text += crypto::encode_pem(block, crypto::certificate_label);
+    text += renew_authority(authority, std::chrono::system_clock::now()).to_pem();
+  }
+  return {};
+}
+
+Expected<void> issue_certificate(CredentialFiles& files, const CertificateRole& role,
+                                 const AddressSet& addresses) {
+  ASSIGN_OR_RETURN(const CertifiedKey issuer, read_newest_authority(files, role.authority_name));
   CertificateProfile profile{.common_name = role.common_name};
   if (role.has_addresses) profile.alternative_names.assign(addresses.begin(), addresses.end());
   if (role.dns_name != nullptr) profile.alternative_names.emplace_back(role.dns_name);
@@ -235,6 +255,7 @@ Expected<void> change_credentials(const fs::path& directory, CredentialChange ch
       add_authorities(files);
       break;
     case CredentialChange::renew_certificates:
+      RETURN_IF_ERROR(renew_newest_authorities(files));
       RETURN_IF_ERROR(issue_certificates(files, addresses));
       break;
     case CredentialChange::remove_old_authorities:

@@ -58,6 +58,18 @@ void add_extensions(const ExtensionList& extensions, X509* issuer, X509* certifi
   }
 }
 
+// Sets a new serial number and period of validity first.
+void sign_certificate(X509* certificate, const crypto::PrivateKey& issuer_key, WallTime wall_time,
+                      Duration lifetime) {
+  check_openssl_status(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
+                                               SecureRandom().generate_integer<std::uint64_t>()),
+                       "ASN1_INTEGER_set_uint64");
+  set_time(X509_getm_notBefore(certificate), wall_time - std::chrono::days(1));  // For clock skew.
+  set_time(X509_getm_notAfter(certificate), wall_time + lifetime);
+  check_openssl_call(X509_sign(certificate, issuer_key.get_handle(), EVP_sha256()) > 0,
+                     "X509_sign");
+}
+
 }  // namespace
 
 CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile& profile,
@@ -66,11 +78,6 @@ CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile
   CertifiedKey subject{crypto::Certificate(certificate), key};
   if (issuer == nullptr) issuer = &subject;
   check_openssl_status(X509_set_version(certificate, X509_VERSION_3), "X509_set_version");
-  check_openssl_status(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
-                                               SecureRandom().generate_integer<std::uint64_t>()),
-                       "ASN1_INTEGER_set_uint64");
-  set_time(X509_getm_notBefore(certificate), wall_time - std::chrono::days(1));  // For clock skew.
-  set_time(X509_getm_notAfter(certificate), wall_time + profile.lifetime);
   check_openssl_status(
       X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
                                  as_byte_span(profile.common_name).data(), -1, -1, 0),
@@ -80,9 +87,16 @@ CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get_handle())),
       "X509_set_issuer_name");
   add_extensions(list_extensions(profile), issuer->certificate.get_handle(), certificate);
-  check_openssl_call(X509_sign(certificate, issuer->key.get_handle(), EVP_sha256()) > 0,
-                     "X509_sign");
+  sign_certificate(certificate, issuer->key, wall_time, profile.lifetime);
   return subject;
+}
+
+crypto::Certificate renew_authority(const CertifiedKey& authority, WallTime wall_time) {
+  crypto::Certificate certificate(
+      check_openssl_object(X509_dup(authority.certificate.get_handle()), "X509_dup"));
+  sign_certificate(certificate.get_handle(), authority.key, wall_time,
+                   CertificateProfile().lifetime);
+  return certificate;
 }
 
 }  // namespace ipsecgw

@@ -28,4 +28,9 @@ struct CertificateProfile {
                                        const CertificateProfile& profile,
                                        const CertifiedKey* issuer, WallTime wall_time);
 
+// Returns the self-signed certificate of authority with the default lifetime from wall_time. Its
+// subject and key stay, so it and the former one verify the same certificates.
+[[nodiscard]] crypto::Certificate renew_authority(const CertifiedKey& authority,
+                                                  WallTime wall_time);
+
 }  // namespace ipsecgw
