@@ -9,11 +9,11 @@
 **Fix.** If an answer overlaps the request and has more of the tunnel's prefixes, the child gets those too, and the children that it covers are deleted as in a merge. Otherwise their next rekey would make a narrow child the newest again.
 
 That missed a widened prefix, whose new child equals the request and covers the old one, as an independent model tester of the fix showed. The added addresses stopped at each rekey of the old child.
-A rekey from either end now gives a covered child the selectors of the covering one, as far as the device names them. Addresses that the tunnel no longer has do not count, since a shrunk route stays whole in the old child and at first prevented this. Deleting the covered child would make each strongSwan with `close_action = start` request it again.
+The new child now [replaces the one that it covers](widened-prefix-stopped-kernel-strongswan.md).
 
 | Alternative | Why not |
 |---|---|
 | Accept a packet that any child of the IKE SA covers | It weakens the check of each SA's selectors |
 | Request all prefixes first | Every other device that lacks the new prefix would replace or duplicate a working child at each change |
 
-**Tests.** In `PolicyEnforcementTest`: `ChildThatThePeerAnswersWithMoreSelectorsReplacesTheOldOne`, `RekeyOfACoveredChildIgnoresTheAddressesOfAShrunkRoute` and `RekeyOfACoveredChildGetsTheWiderSelectorsThatThePeerNames`.
+**Tests.** In `PolicyEnforcementTest`: `ChildThatThePeerAnswersWithMoreSelectorsReplacesTheOldOne` and `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`.

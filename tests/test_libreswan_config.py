@@ -117,14 +117,13 @@ def test_gateway_creates_each_libreswan_child_within_a_wide_selector(device: Dev
 
 
 @pytest.mark.acceptance
-@pytest.mark.xfail(reason="see journal/libreswan-with-its-own-pfs-group.md",
-                   raises=pytest.fail.Exception, strict=True)
 def test_added_prefix_keeps_a_libreswan_with_its_own_pfs_group(device: Device) -> None:
     site, guest = device
     hosts = ["10.1.0.70", "10.1.0.80"]
     site.cluster.run_json("tunnel create acme/pfs", **make_tunnel_options(
         remote_prefix=",".join(hosts), committed_rate="1mbit", peer_id="pfs.example"))
-    guest.run_script(f"ip address add {hosts[0]} dev lo")
+    for host in hosts:
+        guest.run_script(f"ip address add {host} dev lo")
     config = site.cluster.run_text("tunnel device-config acme/pfs", device="libreswan")
     config = re.sub(" esp=.*", " esp=aes_gcm256-null;dh20", config)
     site.cluster.run_json("tunnel update acme/pfs", remote_prefix=hosts[0])
@@ -137,5 +136,6 @@ def test_added_prefix_keeps_a_libreswan_with_its_own_pfs_group(device: Device) -
     time.sleep(10)  # Covers the gateway's request and the write of its events.
 
     events = site.cluster.run_json("tunnel events acme/pfs")["events"]
-    if any("INVALID_SYNTAX" in event["message"] for event in events):
-        pytest.fail("the request for the added prefix has ended the IKE SA")
+    assert not any("INVALID_SYNTAX" in event["message"] for event in events)
+    for host in hosts:
+        check_ping(guest, host, CLOUD_HOST)

@@ -14,7 +14,14 @@ void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
   CreateChildTask task{KeyShare::generate(group, transition.context.random), std::move(offer)};
   Payloads request;
   task.key_share.add_to_payloads(request);
-  add_child_offer(transition.policy.esp, task.child_offer, group, request);
+  EspPolicy policy = transition.policy.esp;
+  // If Libreswan selects a group other than that of the key share, it answers INVALID_SYNTAX, which
+  // ends the IKE SA. So a request for an additional child, whose group is unknown, offers only one.
+  if (rekeyed_child == nullptr) {
+    std::erase_if(policy.groups,
+                  [&](DhGroup other) { return other != group && other != DhGroup::none; });
+  }
+  add_child_offer(policy, task.child_offer, group, request);
   if (rekeyed_child != nullptr) {
     prefer_cipher(rekeyed_child->suite.cipher, request.proposals);
     task.rekeyed_child_id = rekeyed_child->id;
@@ -43,30 +50,6 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
               fmt::format("no child has outbound SPI {:#010x}", rekey->esp_spi)});
 }
 
-// A rekey makes its child the newest, on which OpenIKED sends all packets. So if the peer names
-// them, it gets the selectors of a wider child that covers it.
-void widen_rekey_terms(const Transition& transition, ChildConstraints constraints,
-                       const Payloads& peer_payloads, ChildTerms& terms) {
-  const ChildSelectors allowed = get_policy_selectors(transition.policy);
-  ChildSelectors used = terms.selectors.narrow_to(allowed);
-  const auto covers_terms = [&](const ChildSelectors& selectors) {
-    return !used.is_empty() && selectors.contains(used);
-  };
-  for (const ChildSa& child : transition.state.children) {
-    if (child.chain_id != constraints.chain_id || child.id == constraints.rekeyed_child_id ||
-        !child.lifecycle.is_established() || !covers_terms(child.selectors)) {
-      continue;
-    }
-    constraints.allowed_selectors = get_rekey_selectors(transition.policy, child);
-    const auto wider_terms = negotiate_child(transition, constraints, peer_payloads);
-    if (wider_terms && covers_terms(wider_terms->selectors) &&
-        !terms.selectors.contains(wider_terms->selectors)) {
-      terms = *wider_terms;
-      used = terms.selectors.narrow_to(allowed);
-    }
-  }
-}
-
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
   ChildConstraints constraints{
@@ -80,8 +63,6 @@ Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& 
     const auto wider_terms = negotiate_child(transition, constraints, response);
     if (wider_terms && !task.child_offer.selectors.contains(wider_terms->selectors))
       terms = *wider_terms;
-  } else {
-    widen_rekey_terms(transition, constraints, response, terms);
   }
   KeyShare share = task.key_share;
   share.group = terms.selection.suite.group;  // The peer may have declined PFS.
@@ -169,8 +150,23 @@ bool retry_with_requested_group(Transition& transition, IkeSa& sa, const CreateC
   const ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
   const bool is_needed =
       task.rekeyed_child_id == 0 || (child != nullptr && child->lifecycle.is_established());
-  if (!group || !is_needed || response.retry_count == max_retry_count) return false;
+  if (!group || !is_needed || response.retry_count >= max_retry_count) return false;
   send_child_request(transition, sa, task.child_offer, child, *group, response.retry_count + 1);
+  return true;
+}
+
+// Returns whether response refused the proposals for an additional child and the request was
+// repeated with the next of the policy's groups.
+bool retry_with_next_group(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                           const Response& response) {
+  const std::vector<DhGroup>& groups = transition.policy.esp.groups;
+  if (task.rekeyed_child_id != 0 || response.retry_count + 1 >= groups.size() ||
+      response.payloads.find_notify(NotifyType::no_proposal_chosen) == nullptr) {
+    return false;
+  }
+  auto group = std::ranges::find(groups, task.key_share.group);
+  if (group == groups.end() || ++group == groups.end()) group = groups.begin();
+  send_child_request(transition, sa, task.child_offer, nullptr, *group, response.retry_count + 1);
   return true;
 }
 
@@ -185,14 +181,14 @@ void start_child_creation(Transition& transition, IkeSa& sa, const PlannedChild&
   selectors = plan_excess_selectors(transition.state,
                                     {sa.chain_id, selectors, immediate_time, planned.is_optional});
   if (!planned.is_merge && transition.state.has_covering_child(sa.chain_id, selectors)) return;
-  send_child_request(
-      transition, sa,
-      {allocate_inbound_spi(transition), std::move(selectors), planned.is_optional,
-       planned.is_merge},
-      nullptr,
-      choose_group(transition.policy.esp.groups,
-                   planned.group != DhGroup::none ? planned.group : sa.keys.suite.group),
-      /*retry_count=*/0);
+  DhGroup group = planned.group;
+  if (group == DhGroup::none) group = transition.state.find_child_group(sa.chain_id);
+  if (group == DhGroup::none) group = sa.keys.suite.group;
+  send_child_request(transition, sa,
+                     {allocate_inbound_spi(transition), std::move(selectors), planned.is_optional,
+                      planned.is_merge},
+                     nullptr, choose_group(transition.policy.esp.groups, group),
+                     /*retry_count=*/0);
 }
 
 // The request has the negotiated selectors, because a peer that narrowed may refuse wider ones.
@@ -219,12 +215,9 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     constraints.allowed_selectors = get_rekey_selectors(transition.policy, *old_child);
     constraints.rekeyed_child_id = old_child->id;
   }
-  ASSIGN_OR_RETURN(ChildTerms terms, negotiate_child(transition, constraints, request));
-  if (old_child == nullptr) {
+  ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
+  if (old_child == nullptr)
     RETURN_IF_ERROR(check_duplicate_child(transition, sa.chain_id, terms.selectors));
-  } else {
-    widen_rekey_terms(transition, constraints, request, terms);
-  }
   KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =
@@ -256,7 +249,10 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                  const Response& response) {
   // Deleting the IKE SA deletes whatever the request created.
   if (!sa.lifecycle.is_established()) return;
-  if (retry_with_requested_group(transition, sa, task, response)) return;
+  if (retry_with_requested_group(transition, sa, task, response) ||
+      retry_with_next_group(transition, sa, task, response)) {
+    return;
+  }
   if (const auto acceptance = check_child_refusal(transition.policy.esp, task.child_offer,
                                                   task.key_share.group, response.payloads);
       !acceptance) {
@@ -274,8 +270,7 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
   } else if (task.rekeyed_child_id == 0) {
     report_child(transition, EventKind::child_created, Side::local, **child);
     if (task.child_offer.is_merge) return complete_merge(transition, **child);
-    if (!task.child_offer.selectors.contains((*child)->selectors))
-      complete_merge(transition, **child);
+    resolve_overlaps(transition, task.child_offer, **child);
     plan_remaining_children(transition, task.child_offer, **child);
     // A peer with the same limits still has room for the merged child.
     if (!check_child_limits(transition, {Role::initiator, sa.chain_id}, (*child)->selectors,

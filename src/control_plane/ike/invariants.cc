@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/ike/child_merge.h"
 #include "control_plane/ike/limits.h"
 
 namespace ipsecgw::ike {
@@ -47,19 +48,6 @@ Side find_deleting_side(const Effects& effects) {
   return event == effects.events.end() ? Side::peer : event->initiator;
 }
 
-// Returns a PFS group of the chain that is not its IKE SA's, or none. A Libreswan that has such a
-// group answers a request with any other with INVALID_SYNTAX.
-DhGroup find_child_group(const SessionState& state, ChainId chain_id) {
-  const auto sa = std::ranges::find(state.ike_sas, chain_id, &IkeSa::chain_id);
-  if (sa == state.ike_sas.end()) return DhGroup::none;
-  for (const ChildSa& child : state.children) {
-    const DhGroup group = child.suite.group;
-    if (child.chain_id == chain_id && group != DhGroup::none && group != sa->keys.suite.group)
-      return group;
-  }
-  return DhGroup::none;
-}
-
 // The children of a deleted IKE SA linger only if the tunnel continues, as in a reauthentication.
 void delete_orphaned_children(Transition& transition) {
   SessionState& state = transition.state;
@@ -73,7 +61,7 @@ void delete_orphaned_children(Transition& transition) {
       if (transition.policy.requests_missing_children && state.has_room_for_plan()) {
         state.plan_child({.selectors = child.selectors,
                           .is_optional = true,
-                          .group = find_child_group(state, child.chain_id)});
+                          .group = state.find_child_group(child.chain_id)});
       }
     }
     if (!has_open_chain) {
@@ -99,7 +87,7 @@ void reassign_orphaned_plans(Transition& transition) {
     if (is_chain_open(state, planned.chain_id)) {
       state.planned_children.push_back(std::move(planned));
     } else if (!planned.is_merge && is_inherited(planned)) {
-      if (planned.group == DhGroup::none) planned.group = find_child_group(state, planned.chain_id);
+      if (planned.group == DhGroup::none) planned.group = state.find_child_group(planned.chain_id);
       planned.chain_id = chain_id;
       planned.start_time = transition.context.wall_time + PlannedChild::peer_request_timeout;
       planned.is_optional = true;
@@ -162,6 +150,7 @@ void restore_invariants(Transition& transition) {
     transition.state.children.remove_if(is_closed);
   }
   confirm_children_without_substitute(transition);
+  if (transition.effects.must_store) delete_covered_children(transition);
 }
 
 }  // namespace ipsecgw::ike

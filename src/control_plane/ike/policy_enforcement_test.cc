@@ -703,66 +703,160 @@ TEST_F(PolicyEnforcementTest, ChildThatThePeerAnswersWithMoreSelectorsReplacesTh
   EXPECT_EQ(count_remote_selectors(), 2);
 }
 
-TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildGetsTheWiderSelectorsThatThePeerNames) {
-  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
-  connect_peer();
-  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
-  change_prefixes({"10.1.0.0/23"});
-  run_for(1s);
-  const std::string last_address =
-      gateway.session.get_children().at(1).remote_selectors(0).last_address();
-
-  gateway.run_step(&Session::rekey_child, old_id);
-  gateway.run_due_timeout();
-  answer_with_all_prefixes();
-
-  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
-}
-
-TEST_F(PolicyEnforcementTest, RekeyOfACoveredChildIgnoresTheAddressesOfAShrunkRoute) {
+TEST_F(PolicyEnforcementTest, ChildOfAWidenedPrefixReplacesTheOneThatItCovers) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
   peer.policy.remote_prefixes = gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/23"});
   connect_peer();
-  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
-  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24"});
-  change_prefixes({"10.1.0.0/23"});
-  run_for(1s);
-  const std::string last_address =
-      gateway.session.get_children().at(1).remote_selectors(0).last_address();
-
-  gateway.run_step(&Session::rekey_child, old_id);
-  gateway.run_due_timeout();
-  answer_with_all_prefixes();
-
-  EXPECT_EQ(gateway.session.get_children().at(2).remote_selectors(0).last_address(), last_address);
-}
-
-// See journal/widened-prefix-stops-kernel-strongswan.md.
-TEST_F(PolicyEnforcementTest, KnownIssueWidenedPrefixTakesThePacketsOfAChildThatStays) {
-  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
-  connect_peer();
+  gateway.policy.local_prefixes = parse_prefixes({"10.2.0.0/24"});  // The old child keeps the /23.
 
   change_prefixes({"10.1.0.0/23"});
   run_for(10s);
+
+  EXPECT_EQ(gateway.session.get_children().size(), 1U);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(10s);
+
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_EQ(count_remote_selectors(), 2);
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(3min);
+
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_EQ(count_remote_selectors(), 2);
+}
+
+TEST_F(PolicyEnforcementTest, WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt) {
+  connect_peer();
+  gateway.policy.requests_missing_children = false;
+  change_prefixes({"10.1.0.0/23"});
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.start_child_creation();
+
+  deliver_from(peer);
+  ASSERT_THAT(gateway.get_outbound_children(), SizeIs(2));
+  const SaId new_id = gateway.get_outbound_children().front().sa_id();
+  ASSERT_THAT(gateway.output_queue, SizeIs(1));
+  gateway.output_queue.clear();
+  gateway.fail_over();
+  gateway.run_step(&Session::confirm_child, new_id);
+
+  EXPECT_THAT(gateway.output_queue, SizeIs(1)) << "expected the DELETE of the old child";
+  run_for(10s);
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_EQ(gateway.session.get_children().front().sa_id(), new_id);
+}
+
+TEST_F(PolicyEnforcementTest, ChildrenOfTwoWideningsInQuickSuccessionAreMerged) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  gateway.run_due_timeout();
+  gateway.output_queue.clear();
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/23"});
+  run_for(10s);
+
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_TRUE(can_carry_traffic());
+}
+
+TEST_F(PolicyEnforcementTest, PeerCanRequestAWidenedPrefixJustAfterAMerge) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(1s);
+  peer.events.clear();
+
+  peer.policy.local_prefixes = gateway.policy.remote_prefixes;
+  peer.start_child_creation();
+  run_for(1s);
+
+  EXPECT_EQ(peer.count_events(EventKind::child_created), 1U);
+  EXPECT_EQ(peer.count_events(EventKind::negotiation_failed), 0U);
+}
+
+TEST_F(PolicyEnforcementTest, PeerCanReopenACoveredChildButNotDuplicateTheWiderOne) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  connect_peer();
+  change_prefixes({"10.1.0.0/23"});
+  run_for(1s);
+  peer.start_child_creation();
+  run_for(10s);
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24"});
+  peer.start_child_creation();
+  run_for(10s);
+
+  EXPECT_THAT(gateway.session.get_children(), SizeIs(2));
+}
+
+// See journal/widened-prefix-stopped-kernel-strongswan.md.
+TEST_F(PolicyEnforcementTest, KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth) {
+  change_prefixes({"10.1.0.0/23"});
+  connect_peer();
+
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.start_child_creation();
+  run_until_idle();
+  peer.run_step(&Session::check_liveness);
+  run_for(1min);
 
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(gateway.get_outbound_children().size(), gateway.session.get_children().size()),
       "Which is: 2");
 }
 
-TEST_F(PolicyEnforcementTest, KnownIssueRekeyOfACoveredChildLeavesTwoEqualChildren) {
-  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+// Libreswan answers INVALID_SYNTAX if it selects a group other than that of the key share.
+TEST_F(PolicyEnforcementTest, RequestForAnAddedPrefixOffersOnlyTheGroupOfItsKeyShare) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
   connect_peer();
-  const SaId old_id = gateway.get_outbound_children().at(0).sa_id();
-  change_prefixes({"10.1.0.0/23"});
-  run_for(1s);
+  IkeSaKeys peer_keys = gateway.half_open_sas.at(0).get_keys();
+  peer_keys.local_role = Role::initiator;
+  const auto count_requests = [&] {
+    std::size_t request_count = 0;
+    for (gateway.run_due_timeout(); !gateway.output_queue.empty(); ++request_count) {
+      const Payloads request =
+          parse_payloads(decrypt_message(peer_keys, gateway.output_queue.front().payload).value())
+              .value();
+      for (const Proposal& proposal : request.proposals)
+        EXPECT_THAT(proposal.groups, testing::Each(request.key_exchange.group));
+      for (SessionHost* sender : {&gateway, &peer}) deliver_from(*sender);
+    }
+    return request_count;
+  };
+  gateway.policy.esp.groups = {DhGroup::p_384, DhGroup::x25519, DhGroup::p_256};
+  peer.policy.esp.groups = {DhGroup::p_384};
 
-  gateway.run_step(&Session::rekey_child, old_id);
-  gateway.run_due_timeout();
-  answer_with_all_prefixes();
-  run_for(10s);
+  change_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  EXPECT_EQ(count_requests(), 3U);
+  change_prefixes({"10.1.0.0/24", "10.1.2.0/24", "10.1.4.0/24"});
+  EXPECT_EQ(count_requests(), 1U);
+  EXPECT_TRUE(can_carry_traffic(3));
+  EXPECT_EQ(gateway.count_events(EventKind::negotiation_failed), 0U);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 1U), "Which is: 2");
+  peer.policy.esp.groups = {DhGroup::modp_2048};
+  change_prefixes({"10.1.0.0/24", "10.1.2.0/24", "10.1.4.0/24", "10.1.6.0/24"});
+  EXPECT_EQ(count_requests(), 3U);
+  EXPECT_EQ(gateway.count_events(EventKind::negotiation_failed), 1U);
 }
 
 TEST_F(PolicyEnforcementTest, RefusedRestOfAWideSelectorIsRequestedOnceAndReportsNoFailure) {

@@ -148,6 +148,17 @@ ChildSa* SessionState::find_child(ChainId chain_id, Spi outbound_spi) {
   });
 }
 
+DhGroup SessionState::find_child_group(ChainId chain_id) const {
+  const auto sa = std::ranges::find(ike_sas, chain_id, &IkeSa::chain_id);
+  if (sa == ike_sas.end()) return DhGroup::none;
+  for (const ChildSa& child : children) {
+    const DhGroup group = child.suite.group;
+    if (child.chain_id == chain_id && group != DhGroup::none && group != sa->keys.suite.group)
+      return group;
+  }
+  return DhGroup::none;
+}
+
 bool SessionState::is_at_ike_sa_limit() const {
   const auto is_established = [](const IkeSa& sa) { return sa.lifecycle.is_established(); };
   return std::cmp_greater_equal(std::ranges::count_if(ike_sas, is_established),

@@ -80,7 +80,7 @@ struct PlannedChild {
   // The peer need not have a child within selectors, so its refusal is final and is no failure.
   bool is_optional = false;
   bool is_merge = false;          // See child_merge.h.
-  DhGroup group = DhGroup::none;  // The first choice for PFS. none selects that of the IKE SA.
+  DhGroup group = DhGroup::none;  // The first choice for PFS. none selects a group in use.
 };
 
 struct ChildOffer {
@@ -140,7 +140,7 @@ enum class PathCheckPhase : std::uint8_t {
 struct PendingRequest {
   Task task;
   Bytes message;
-  unsigned retry_count = 0;  // Earlier requests for the task that got COOKIE or INVALID_KE_PAYLOAD.
+  unsigned retry_count = 0;  // Earlier requests for the task that lacked a cookie or the group.
   std::vector<Bytes> later_fragments;  // If message is the first of several fragments.
   RequestRoute route = RequestRoute::unrelated;
   // The request under IkeSaKeys::alternative_material, for half of the transmissions.
@@ -269,6 +269,8 @@ struct SessionState {
   // Finds a child by the SPI under which the peer names it. Skips deleted children.
   [[nodiscard]] ChildSa* find_child(ChainId chain_id, Spi outbound_spi);
 
+  // Returns a PFS group of the chain's children that is not its IKE SA's, or none.
+  [[nodiscard]] DhGroup find_child_group(ChainId chain_id) const;
   // Whether one more established IKE SA would delete the oldest.
   [[nodiscard]] bool is_at_ike_sa_limit() const;
   // Bounds the plans whose number and size the peer's choice of selectors decides.

@@ -96,18 +96,36 @@ void SessionHost::start_ike_rekey() {
   run_due_timeout();
 }
 
-void SessionHost::start_child_deletion(SaId child_id) {
+void SessionHost::edit_stored_state(const std::function<void(proto::ike::Session&)>& edit) {
   proto::ike::Session state;
   IPSECGW_CHECK(state.ParseFromString(copy_to_string(session.serialize_state())),
                 "cannot parse the state of the session");
-  for (proto::ike::ChildSa& child : *state.mutable_children()) {
-    if (child.parameters().sa_id() == child_id &&
-        child.lifecycle().phase() == static_cast<std::uint32_t>(SaPhase::established)) {
-      child.mutable_lifecycle()->set_phase(static_cast<std::uint32_t>(SaPhase::deleting));
-    }
-  }
+  edit(state);
   stored_state_ = copy_to_secret(as_byte_span(state.SerializeAsString()));
   fail_over();
+}
+
+void SessionHost::start_child_creation() {
+  edit_stored_state([](proto::ike::Session& state) {
+    state.clear_children();
+    state.clear_local_policy_selectors();
+    state.clear_remote_policy_selectors();
+  });
+  const bool requests_missing_children = std::exchange(policy.requests_missing_children, true);
+  run_step(&Session::apply_policy);
+  policy.requests_missing_children = requests_missing_children;
+  run_due_timeout();
+}
+
+void SessionHost::start_child_deletion(SaId child_id) {
+  edit_stored_state([&](proto::ike::Session& state) {
+    for (proto::ike::ChildSa& child : *state.mutable_children()) {
+      if (child.parameters().sa_id() == child_id &&
+          child.lifecycle().phase() == static_cast<std::uint32_t>(SaPhase::established)) {
+        child.mutable_lifecycle()->set_phase(static_cast<std::uint32_t>(SaPhase::deleting));
+      }
+    }
+  });
   run_step(&Session::handle_timeout);
 }
 

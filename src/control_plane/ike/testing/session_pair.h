@@ -2,11 +2,16 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "control_plane/ike/handshake_reassembler.h"
 #include "control_plane/ike/session.h"
 #include "shared/common/testing/seeded_random.h"
+
+namespace ipsecgw::proto::ike {
+class Session;
+}  // namespace ipsecgw::proto::ike
 
 namespace ipsecgw::ike {
 
@@ -33,6 +38,8 @@ class SessionHost {
   // Each sends the request at once if the IKE SA is idle.
   void start_child_rekey();
   void start_ike_rekey();
+  // Forgets every child, and requests one with the selectors of policy.
+  void start_child_creation();
   // Edits the stored state, since a Session has no such command. Ignores an unknown child_id.
   void start_child_deletion(SaId child_id);
 
@@ -58,6 +65,7 @@ class SessionHost {
   Revision store_revision = 0;  // The number of writes.
 
  private:
+  void edit_stored_state(const std::function<void(proto::ike::Session&)>& edit);
   Effects apply_effects(Effects effects);
   void answer_sa_init(const Datagram& datagram);
   Effects answer_auth(HalfOpenSa& sa, const Datagram& datagram);

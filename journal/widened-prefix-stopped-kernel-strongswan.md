@@ -1,0 +1,32 @@
+# A widened prefix stopped the old addresses of a strongSwan with kernel ESP
+
+**Found by** an independent model tester of the fixes for [OpenIKED's prefixes](added-prefix-stopped-openiked.md), also in release 0.3.0.
+
+**Symptom.** A strongSwan had a wide `remote_ts`. After a route was changed from a /24 to a /23, packets from the /24 were lost until the old child's rekey, with `XfrmInTmplMismatch` on the device. The tunnel showed `up`.
+
+**Cause.** The gateway sent all packets on the new, wider child. The device's more specific inbound policy for the /24 accepts only the old one. User-space ESP, which most tests use, has no such check.
+
+**Fix.** A widened prefix leaves no overlapping children in an IKE SA:
+
+- A child that the gateway has requested replaces those that it covers.
+- If it only overlaps one, or the device has narrowed it to a part of one, the gateway merges them. If that fails, it rekeys the old child, which then carries its own packets again.
+- A wider child that the device requests replaces the old ones once the device is known to have it.
+
+| Attempt | Result |
+|---|---|
+| Give the covered child the wider selectors at its rekey | The device then has two equal children and one policy, and lost 46 to 49 of 3,999 pings around their rekeys |
+| Only rekey the covered child at once | The old addresses stopped again for 4 s of a 25 s lifetime, between the rekeys of the two children |
+| Delete only a covered child | An old child that also has other prefixes stayed, with the same gap |
+| One merge for each change of the prefixes | After two changes in quick succession, an overlap stayed and lost a ping at its rekey |
+| Refuse every overlapping request for 2 minutes after a merge | A strongSwan with a reloaded file could not request the widened prefix. Requests that add addresses, or that are narrower, now pass |
+
+With the fix, a strongSwan whose child had two routes lost 0 of 3,999 pings over five rekeys after one was widened. Libreswan and OpenIKED lost no ping of the old addresses.
+
+**Cost.** Such a device loses the old addresses' packets for one exchange, or three with a merge. If it requests the wider child itself and sends nothing on it, the prefixes that both children have stop for 10 s.
+A strongSwan with `close_action = start` requests each deleted child again, and is refused.
+
+**Open.** A device that is configured with both children reopens the narrower one, and drops its packets whenever the wider one is the newer. Refusing it for good would stop a device that needs each child.
+The fix to try: nodes send on the most specific child of an IKE SA.
+
+**Tests.** In `PolicyEnforcementTest`: `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`, `ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps`, `ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt`,
+`WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, and `KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth` for the open case.
