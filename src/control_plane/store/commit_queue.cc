@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control_plane/store/reencryption.h"
+
 namespace ipsecgw {
 namespace {
 
@@ -35,6 +37,8 @@ CommitQueue::CommitQueue(ControllerContext& context, Lease lease)
 }
 
 void CommitQueue::enqueue_change(Change change) {
+  // The model does not follow the writes of `store rotate-key`.
+  reencrypt_writes(context_.state, context_.master_key, context_.random, change.transaction);
   bool has_queued_key = false;
   for (const StoreWrite& write : change.transaction.writes) {
     if (++queued_write_counts_[write.key] > 1) has_queued_key = true;

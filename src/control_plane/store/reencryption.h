@@ -12,4 +12,9 @@ namespace ipsecgw {
                                                          const MasterKey& master_key,
                                                          RandomSource& random);
 
+// Puts the secrets of each tunnel, user and tenant that transaction writes under the key that the
+// cluster record of state names. Its writer may have read them before a rotation.
+void reencrypt_writes(const ClusterState& state, const MasterKey& master_key, RandomSource& random,
+                      Transaction& transaction);
+
 }  // namespace ipsecgw
