@@ -20,6 +20,7 @@ class Ipsecgw(Gateway):
         case = testbed.case
         self.cluster = testbed.resources.enter_context(
             manage_cluster(testbed.directory / "cluster", testbed.gateway_prefix, case.executable))
+        self.cluster.first_start_options.clear()
         options = dict(option.removeprefix("--").split("=", 1) for option in case.options)
         if case.data_path != "relay":  # Earlier releases lack the option.
             options["data-path"] = case.data_path

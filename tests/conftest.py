@@ -45,9 +45,9 @@ def new_cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """A running cluster that the tests of one module share. Their tunnels fit on any machine."""
+    """A running cluster that the tests of one module share."""
     with manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster:
-        managed_cluster.run_json("cluster up", frontend_rate="400M", frontend_packet_rate="100k")
+        managed_cluster.run_json("cluster up")
         yield managed_cluster
 
 

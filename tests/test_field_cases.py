@@ -24,10 +24,10 @@ SIX_PROPOSALS = "aes128-sha1, aes256-sha1, aes128-sha256, aes256-sha256, aes128g
 
 @pytest.fixture(scope="module")
 def office_site(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterator[OfficeSite]:
-    # One tunnel can fill the pool only if the front ends admit less than a worker, as relays do.
-    options = {"frontend_rate": "100M"} if data_path == "direct" else {}
+    # One tunnel can fill the pool only if the front ends admit less than a worker.
     with contextlib.ExitStack() as resources:
-        yield OfficeSite(tmp_path_factory.mktemp("site"), resources, data_path, **options)
+        yield OfficeSite(tmp_path_factory.mktemp("site"), resources, data_path,
+                         frontend_rate="100M", node_rate="1G", node_packet_rate="1M")
 
 
 def fill_pool(office: Office) -> None:

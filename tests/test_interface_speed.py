@@ -30,6 +30,7 @@ def manage_slow_cluster(state_directory: Path, address: str) -> Iterator[Cluster
     with contextlib.closing(NetworkNamespace()) as namespace:
         add_slow_interface(namespace, address)
         with manage_cluster(state_directory, namespace.command_prefix) as cluster:
+            cluster.first_start_options.clear()
             yield cluster
 
 
@@ -66,6 +67,7 @@ def test_standby_stays_within_the_link_of_its_virtual_addresses(tmp_path: Path) 
         namespace.run_commands("ip route add 192.0.2.0/24 dev slow")
         cluster = resources.enter_context(
             manage_cluster(tmp_path / "cluster", namespace.command_prefix))
+        cluster.first_start_options.clear()
         cluster.run_json("cluster up", controllers=1, frontends=1, nodes=1)
         path = cluster.state_directory / "config" / "standby.yaml"
         path.write_text(yaml.safe_dump(cluster.read_role_config("frontend") | {

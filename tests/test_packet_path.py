@@ -23,8 +23,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterato
     with (contextlib.closing(NetworkNamespace()) as namespace,
           namespace.enter_with_calling_thread(),
           manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster):
-        managed_cluster.run_json("cluster up", frontend_rate="400M", frontend_packet_rate="100k",
-                                 data_path=data_path, gateway_address="127.1.0.1",
+        managed_cluster.run_json("cluster up", data_path=data_path, gateway_address="127.1.0.1",
                                  vxlan_address="127.1.0.2")
         yield managed_cluster
 

@@ -32,7 +32,7 @@ def exchange_message(udp_socket: socket.socket, request: bytes) -> bytes:
 
 
 def test_backup_repeats_a_refusal_with_another_iv(new_cluster: Cluster) -> None:
-    new_cluster.run_json("cluster up", frontend_rate="400M", frontend_packet_rate="100k")
+    new_cluster.run_json("cluster up")
     new_cluster.run_json("tenant create acme")
     new_cluster.run_json("network create acme/prod", **make_network_options())
     tunnel = new_cluster.run_json("tunnel create acme/office", **make_tunnel_options())

@@ -57,6 +57,7 @@ class LocalSite(Site):
         topology.cloud.drop_outgoing_packets("ip protocol icmp")
         self.cluster = resources.enter_context(
             manage_cluster(state_directory, topology.gateway.command_prefix))
+        self.cluster.first_start_options.clear()
         prepare_link_faults(topology.gateway, self.cluster)
         self.cluster.run_json(" ".join(["cluster up", *cluster_arguments]), nodes=6, controllers=3,
                               frontends=2, gateway_address=GATEWAY_ADDRESS,

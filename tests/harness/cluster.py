@@ -23,6 +23,10 @@ CLOUD_PREFIX = "10.2.0.0/24"
 CLOUD_HOST = "10.2.0.1"
 ROUTER_MAC = "02:00:00:00:00:02"
 DATA_PATHS = ["relay", "direct"]
+# A calibrated front end admits only a few of the tests' tunnels, and fewer on a slow machine.
+FRONTEND_CAPACITY = {"rate": "400M", "packet_rate": "100k"}
+FRONTEND_CAPACITY_OPTIONS: dict[str, object] = {
+    f"frontend_{name}": value for name, value in FRONTEND_CAPACITY.items()}
 
 Resource = dict[str, Any]
 
@@ -34,17 +38,21 @@ def format_options(options: dict[str, object]) -> list[str]:
 
 
 class Cluster:
-    """Methods take a command such as "tunnel show acme/office", and its options as keywords."""
+    """Methods take a command such as "tunnel show acme/office", and its options as keywords.
+
+    The first `cluster up` also gets first_start_options. Clear them to test calibrated front ends.
+    """
 
     def __init__(self, state_directory: Path, command_prefix: Sequence[str] = (),
                  executable: Path | str = IPSECGW) -> None:
         self.state_directory = state_directory
         self.credentials_directory = state_directory / "credentials"
+        self.first_start_options = dict(FRONTEND_CAPACITY_OPTIONS)
         self._executable = [*command_prefix, "/usr/bin/env",
                             f"IPSECGW_STATE_DIR={state_directory}", str(executable)]
 
     def run_text(self, command: str, **options: object) -> str:
-        return run_command(self._executable + command.split() + format_options(options)).stdout
+        return run_command(self._make_arguments(command, options)).stdout
 
     def run_json(self, command: str, **options: object) -> Resource:
         resource: Resource = json.loads(self.run_text(command, **options, output="json"))
@@ -52,15 +60,13 @@ class Cluster:
 
     def run_expecting_error(self, command: str, **options: object) -> str:
         """Require the command to fail cleanly, and return its standard error."""
-        result = run_command(self._executable + command.split() + format_options(options),
-                             check=False)
+        result = run_command(self._make_arguments(command, options), check=False)
         assert result.returncode in (1, 2) and not result.stdout, f"unexpected {result}"
         return result.stderr
 
     def try_command(self, command: str, **options: object) -> bool:
         """Return whether the command succeeds."""
-        arguments = self._executable + command.split() + format_options(options)
-        return run_command(arguments, check=False).returncode == 0
+        return run_command(self._make_arguments(command, options), check=False).returncode == 0
 
     def read_role_config(self, role: str) -> Resource:
         """Return the generated configuration file of the first process of role."""
@@ -90,6 +96,11 @@ class Cluster:
         return sum(int(scrape_metrics(process).get(series, 0))
                    for process in self.list_processes().values()
                    if process["role"] in ("node", "frontend"))
+
+    def _make_arguments(self, command: str, options: dict[str, object]) -> list[str]:
+        if command.startswith("cluster up") and not (self.state_directory / "config").exists():
+            options = self.first_start_options | options
+        return self._executable + command.split() + format_options(options)
 
 
 @contextlib.contextmanager

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import yaml
 
-from harness.cluster import IPSECGW, Resource
+from harness.cluster import FRONTEND_CAPACITY, IPSECGW, Resource
 from harness.namespace import NetworkNamespace
 from harness.process import run_in_background, wait_until
 
@@ -31,7 +31,8 @@ class Deployment:
         stack.callback(self._remove_store_data)
         self.namespace = stack.enter_context(contextlib.closing(NetworkNamespace()))
         self.executable = IPSECGW
-        self.inventory_fields: Resource = {"frontend_groups": GROUPS}
+        self.inventory_fields: Resource = {"frontend_groups": GROUPS,
+                                           "frontend": {"capacity": FRONTEND_CAPACITY}}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.api_options = ["--endpoint", self.api_endpoint,
                             "--token-file", str(directory / "out/client/api-token"),

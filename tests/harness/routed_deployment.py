@@ -12,7 +12,7 @@ from pathlib import Path
 
 import yaml
 
-from harness.cluster import Resource
+from harness.cluster import FRONTEND_CAPACITY, Resource
 from harness.deployment import Deployment
 from harness.keepalived_site import EXAMPLE_DIRECTORY, KEEPALIVED_COMMAND, METRICS_ENDPOINT
 from harness.namespace import NetworkNamespace
@@ -50,6 +50,7 @@ class RoutedDeployment(Deployment):
         super().__init__(directory, stack)
         self.inventory_fields = yaml.safe_load(
             (PACKAGING_DIRECTORY / "examples/inventory.yaml").read_text())
+        self.inventory_fields["frontend"]["capacity"] = FRONTEND_CAPACITY
         self._internal_router = self._create_namespace()
         self._internal_router.run_commands("sysctl -w net.ipv4.ip_forward=1")
         self._connect_internal_link(self.namespace, OUTSIDE_NUMBER)

@@ -4,7 +4,7 @@ expect_overload: true
 measurement: {from: 1s}
 # The overrides keep the committed traffic within what two cores can generate.
 cluster: {nodes: 4, controllers: 1, frontends: 1, node_cpu_limit: 5%, node_rate: 5M,
-          node_packet_rate: 1M, failure_timeout: 1s}
+          node_packet_rate: 1M, failure_timeout: 1s, frontend_rate: 10G, frontend_packet_rate: 1M}
 
 groups:
   - {name: flood, count: 4, tenants: 1, node: node-2, committed_rate: 50k, committed_packet_rate: 50,

@@ -1,6 +1,6 @@
 description: The gateway learns a new NAT mapping from ESP alone, and keeps it through a move and a failover.
 duration: 4s
-cluster: {nodes: 5, controllers: 1, frontends: 2}
+cluster: {nodes: 5, controllers: 1, frontends: 2, frontend_rate: 10G, frontend_packet_rate: 1M}
 
 peers:
   - {name: passive, nat: true, rekey_by: gateway, child_lifetime: 2s}

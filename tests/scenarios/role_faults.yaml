@@ -1,6 +1,6 @@
 description: A front end, a store member and a controller restart in turn, and then tunnels move.
 duration: 5s
-cluster: {nodes: 4, controllers: 3, frontends: 2}
+cluster: {nodes: 4, controllers: 3, frontends: 2, frontend_rate: 10G, frontend_packet_rate: 1M}
 
 groups:
   - {name: offices, count: 30, committed_rate: 2M, traffic: {shape: mixed, packet_rate: 1000}}

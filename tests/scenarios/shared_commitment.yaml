@@ -3,7 +3,7 @@ duration: 8s
 expect_overload: true
 # The overrides keep the committed traffic within what two cores can generate.
 cluster: {nodes: 2, controllers: 1, frontends: 1, node_cpu_limit: 5%, node_rate: 10M,
-          node_packet_rate: 1M, failure_timeout: 1s}
+          node_packet_rate: 1M, failure_timeout: 1s, frontend_rate: 10G, frontend_packet_rate: 1M}
 
 groups:
   - {name: flood, count: 60, tenants: 60, committed_rate: 50k, committed_packet_rate: 50,

@@ -23,6 +23,8 @@ cluster:
   nodes: {node_count}
   controllers: {controller_count}
   frontends: {frontend_count}
+  node_rate: 10 Gbit/s
+  node_packet_rate: 1 Mpps
   frontend_rate: 10 Gbit/s
   frontend_packet_rate: 1 Mpps
 generator_threads: {thread_count}
