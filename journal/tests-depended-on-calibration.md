@@ -4,8 +4,8 @@
 
 **Cause.** The four tunnels commit 20,000 packets/s. The front ends had measured a capacity of 19,219 on a busy machine. The refusal was right, and the test was wrong to need a fast machine.
 
-**The same mistake elsewhere.** The end-to-end tests ran on a build whose calibration reported four times the measured cost. That also failed the deployment tests, the scenario `role_faults`, and the demo, whose nodes could not admit its 1,621 tunnels.
+**The same mistake elsewhere.** The end-to-end tests ran on a build whose calibration reported four times the measured cost. That also failed the deployment tests, three small scenarios, the test of transit, and the demo, whose nodes could not admit its 1,621 tunnels.
 
-**Fix.** The harness gives the front ends of each local cluster and deployment a fixed `capacity`, as the small scenarios now all do if they come near the limit. A front end's `capacity` affects only admission, so no workload or limit changed. The demo fixes its nodes' capacity too. The tests of interface speeds, `make audit` and `make bench` still calibrate.
+**Fix.** The harness gives the front ends of each local cluster and deployment a fixed `capacity`, as the small scenarios now all do if they come near the limit. A front end's `capacity` affects only admission, so no workload or limit changed. The demo and `unusual_traffic` fix their nodes' capacity too. No setting raises the direct path's transit capacity, so that test's offices commit 1,500 packets/s in place of 5,000, with the same traffic. The tests of interface speeds, `make audit` and `make bench` still calibrate.
 
 **Test.** The same patched build, which is not committed. No committed test can slow the calibration.

@@ -17,6 +17,8 @@ VM_ADDRESSES = [str(ipaddress.IPv4Address("10.2.1.2") + 100 * index) for index i
 VTEP_ADDRESSES = [f"198.18.{index}.2" for index in range(3)]
 HEADQUARTERS_HOST = "172.16.0.1"
 BRANCH_HOSTS = OFFICE_HOSTS[1:]  # The namespace of headquarters has these addresses too.
+# Transit must fit the front ends' calibrated capacity on the direct path, also on a slow machine.
+COMMITTED_PACKET_RATE = 1500
 
 
 class RoutedNetwork:
@@ -30,7 +32,8 @@ class RoutedNetwork:
         self.hypervisors = [self._add_hypervisor(index) for index in range(len(VTEP_ADDRESSES))]
         self.cluster.run_json("network update acme/prod", selector="10.2.0.0/16", **network_options)
         self.site.office.run_commands(f"ip address add {HEADQUARTERS_HOST}/32 dev lo")
-        self.headquarters = Office(self.site, resources, "headquarters", remote_prefix="0.0.0.0/0")
+        self.headquarters = Office(self.site, resources, "headquarters", remote_prefix="0.0.0.0/0",
+                                   committed_packet_rate=COMMITTED_PACKET_RATE)
         self.headquarters.connect_device()
         self.offices = {HEADQUARTERS_HOST: self.headquarters,
                         **{host: self.add_branch(host, resources) for host in branch_hosts}}
@@ -47,7 +50,7 @@ class RoutedNetwork:
         namespace.run_commands(f"ip address add {host}/32 dev lo")
         name = f"branch-{self._link_count}"
         branch = Office(self.site, resources, name, namespace, peer_id=f"{name}.example",
-                        remote_prefix=get_prefix(host))
+                        remote_prefix=get_prefix(host), committed_packet_rate=COMMITTED_PACKET_RATE)
         branch.start_device(branch.get_device_config())
         return branch
 

@@ -1,6 +1,7 @@
 description: Sequence jumps, burst loss, late duplicates, shared NATs and jumbo packets, through moves and a failover.
 duration: 6s
-cluster: {nodes: 4, controllers: 1, frontend_rate: 10G, frontend_packet_rate: 1M}
+cluster: {nodes: 4, controllers: 1, frontend_rate: 10G, frontend_packet_rate: 1M,
+          node_rate: 10G, node_packet_rate: 1M}
 
 peers:
   - {name: extended, esn: true}
