@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -216,6 +217,25 @@ def test_refused_restore_replaces_a_damaged_cluster_record(new_cluster: Cluster,
     assert "cluster record is replaced" in error and "VNI 100" in error
     new_cluster.run_json("cluster up")
     assert new_cluster.run_json("export") == expected_export
+
+
+@pytest.mark.xfail(reason="a node keeps its generation while any stream of it is open",
+                   raises=AssertionError, strict=False)
+def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    def count_node_starts() -> int:
+        return read_log(new_cluster, "node-1").count("is active as owner")
+
+    new_cluster.run_json("cluster up", nodes=1, frontends=1)
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    start_count = count_node_starts()
+    new_cluster.signal_process("controller-3", signal.SIGSTOP)
+    try:
+        new_cluster.run_json(f"store restore {tmp_path}/backup")
+
+        wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
+    finally:
+        new_cluster.signal_process("controller-3", signal.SIGCONT)
 
 
 def test_controllers_wait_for_interrupted_restore(new_cluster: Cluster, tmp_path: Path) -> None:
