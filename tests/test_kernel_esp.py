@@ -69,11 +69,13 @@ class GuestOffice:
 
     def rekey_from_both_sides(self) -> None:
         """The gateway's short lifetimes apply from the device's rekeys on."""
-        self._site.cluster.run_json(f"tunnel update {self.tunnel_name}", child_lifetime="5s",
-                                    ike_lifetime="8s")
+        update_command = f"tunnel update {self.tunnel_name}"
+        self._site.cluster.run_json(update_command, ike_lifetime="8s",
+                                    child_lifetime=self._device.second_child_lifetime)
         self._device.start_rekey("child")
         wait_until(lambda: len(self._read_history().get_outbound_sa_start_times()) > 1,
                    f"{self.tunnel_name} has a second child SA", GUEST_TIMEOUT_SECONDS)
+        self._site.cluster.run_json(update_command, child_lifetime="5s")
         self._device.start_rekey("ike")
 
     def wait_for_rekey(self, initiator: str, sa_kind: str) -> None:

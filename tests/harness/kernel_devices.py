@@ -20,6 +20,7 @@ class KernelDevice(abc.ABC):
     """Uses raw ESP with a 32-packet replay window."""
 
     expected_sa_patterns: list[str]  # Each matches the output of `ip xfrm state`.
+    second_child_lifetime = "5s"  # At the gateway. The device's IKE rekey starts within it.
 
     def __init__(self, guest: Guest, cluster: Cluster, tunnel_name: str) -> None:
         self._guest = guest
@@ -64,6 +65,8 @@ class KernelStrongSwan(KernelDevice):
 
 class Libreswan(KernelDevice):
     expected_sa_patterns = KernelStrongSwan.expected_sa_patterns
+    # Libreswan 4.10 does not repeat an IKE rekey that has crossed the gateway's child rekey.
+    second_child_lifetime = "20s"
 
     def connect_tunnel(self, psk: str) -> None:
         self.start_daemon()
