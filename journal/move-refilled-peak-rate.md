@@ -33,13 +33,19 @@ An independent model tester of this fix found two kinds of loss that release 0.3
 | Bursts at 95% of a tunnel's `peak_rate` lost up to 82 packets in most moves to a target that stalled for 100 to 150 ms | The levels applied at the time of the import, so the refill until then was lost | They apply at the start of the acquire, which precedes the export | `MovedBucketRefillsWhileItsReleaseWaits` |
 | A quiet tunnel lost 44 packets in 24 moves while another exceeded their tenant's `peak_rate` | Its part started without a burst, and the import could only lower the credit | Its credit moves too | `QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate` |
 
-The quiet tunnel now loses nothing in 48 moves. The stalled target still loses 10 to 28 packets in 3 of 50 moves, as 0.3.0 did in 2 of 40. That loss [needs no move](stall-backdates-a-batch.md).
+The quiet tunnel now loses nothing in 48 moves. The stalled target still loses 10 to 28 packets in 3 of 50 moves, as 0.3.0 did in 2 of 40. That loss [has other causes](stall-backdates-a-batch.md).
 The earlier start adds a few milliseconds of the rate to each move: the table's first two rows are now 2.06, at four moves a second.
 
 ## What remains
 
-The time from the acquire to the export now refills the buckets twice. With a source that stalled for 200 ms in one move a second, another model tester got 1.14 to 1.25 times the `peak_rate`, and 1.25 with release 0.3.0
-(`KnownIssueSlowReleaseRefillsAMovedBucketTwice`). The loss of conforming packets was worse, so the earlier start stays. The response could carry the age of the request; that was not built.
+The time from the acquire to the export then refilled the buckets twice. With a source that stalled for 200 ms in one move a second, another model tester got 1.14 to 1.25 times the `peak_rate`, and 1.25 with release 0.3.0.
+Each request now carries the time since the acquire, the source adds the time since it read that request, and the levels apply at that lower bound on the export (`PeakShareTest.SlowReleaseDoesNotRefillAMovedBucketTwice`).
+If either node lacks the field, they apply at the acquire. In one run of that tester's case, inbound fell from 1.12 to 1.02 times the rate, but outbound only from 1.23 to 1.21. Two causes remain:
+
+| Cause | Why it stays | Test in `PeakShareTest` |
+|---|---|---|
+| The source does not know how long the latest request waited in its socket, which is up to the 50 ms between requests | Timestamps on that socket cost a clock read for every packet of a direct node's machine | `KnownIssueWaitOfTheLatestRequestRefillsAMovedBucketTwice` |
+| Outbound packets that wait for the release are admitted on the target's full bucket | Metering them after the release would let a flood fill the worker's shared queue. That was not built | `KnownIssueOutboundPacketsThatWaitForAReleaseGetANewBurst` |
 
 The scheduler subtracts the tenant's committed traffic from its `peak_rate`, and takes that from the reports of the workers that hold its tunnels. The target's first report omits a new tunnel's,
 so the parts are too large for a few hundred milliseconds, and the debt misses that traffic too. That is the surplus in the table. With a tunnel that commits 1.6 of its tenant's 2 Mbit/s, 2.5 moves a second gave 3.3 before this fix and 3.5 after it

@@ -90,6 +90,34 @@ class PeakShareTest : public testing::Test, public NodeCluster {
     return forwarded_count / to_seconds(loop.get_time() - start_time) / packet_rate;
   }
 
+  // Starts to move a tunnel that exceeds its own peak rate, while the source reads no release
+  // request for stall_duration.
+  void start_slow_move(Duration stall_duration) {
+    command.mutable_spec()->set_peak_bits_per_second(
+        static_cast<std::uint64_t>(packet_rate * bits_per_packet));
+    start_tunnel(/*committed_packet_rate=*/packet_rate);
+    run_traffic(500ms, 4 * packet_rate);
+    network.set_delivery_policy(
+        [this, end_time = loop.get_time() + stall_duration](const ReceivedDatagram& datagram) {
+          const Duration delay = is_transfer_datagram(datagram) ? end_time - loop.get_time() : 0s;
+          return std::vector{std::max(delay, network_delay)};
+        });
+    commit_acquire(get_worker(1));
+    send_command();
+  }
+
+  // Returns the burst that leaves the target after such a move, in milliseconds of the peak rate.
+  double measure_burst_after_slow_release(Duration stall_duration) {
+    start_slow_move(stall_duration);
+    run_traffic(stall_duration, 4 * packet_rate);
+    steer_tunnel();
+    wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+    edge = {};
+    for (int count = 0; count < packet_rate; ++count) send_outbound(count);
+    loop.run_for(settle_time);
+    return 1000 * static_cast<double>(edge.peer_datagrams.size()) / packet_rate;
+  }
+
   std::uint8_t ds_field = 0;
   bool is_burst_exhausted = false;
   bool has_shared_commitment = false;
@@ -149,6 +177,42 @@ TEST_P(RepeatedMoveTest, TunnelStaysWithinItsOwnPeakRate) {
       static_cast<std::uint64_t>(packet_rate * bits_per_packet));
   start_tunnel(/*committed_packet_rate=*/packet_rate);
   EXPECT_NEAR(run_flood_through_moves(10 * packet_rate), 1, 0.03);
+}
+
+TEST_F(PeakShareTest, SlowReleaseDoesNotRefillAMovedBucketTwice) {
+  EXPECT_THAT(measure_burst_after_slow_release(201ms),
+              testing::AllOf(testing::Gt(0), testing::Lt(15)));
+}
+
+// The target repeats its request every 50 ms.
+TEST_F(PeakShareTest, KnownIssueWaitOfTheLatestRequestRefillsAMovedBucketTwice) {
+  const double burst_milliseconds = measure_burst_after_slow_release(245ms);
+  EXPECT_LT(burst_milliseconds, 65);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(burst_milliseconds, 15), "burst_milliseconds");
+}
+
+TEST_F(PeakShareTest, KnownIssueOutboundPacketsThatWaitForAReleaseGetANewBurst) {
+  start_slow_move(200ms);
+  loop.run_for(settle_time);
+  steer_tunnel();
+  const double peak_rate_multiple = 4 * run_traffic(250ms, 4 * packet_rate);
+  ASSERT_TRUE(has_phase(proto::TUNNEL_PHASE_ACTIVE));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_rate_multiple, 1.1), "peak_rate_multiple");
+}
+
+TEST_F(PeakShareTest, KnownIssuePacketsThatWaitForAReleaseLackTheirTunnelsPart) {
+  start_tunnel(/*committed_packet_rate=*/10);
+  ASSERT_EQ(run_traffic(600ms), 1);
+  drop_datagrams(is_transfer_datagram);
+  commit_acquire(get_worker(1));
+  send_command();
+  loop.run_for(settle_time);
+  steer_tunnel();
+  run_traffic(100ms);
+  heal_network();
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
+  const std::uint64_t drop_count = get_drop_count(get_worker(1), DropReason::above_peak_rate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
 }
 
 TEST_F(PeakShareTest, NodeIgnoresTheSharesOfADeposedScheduler) {

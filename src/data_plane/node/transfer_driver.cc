@@ -13,6 +13,11 @@ namespace {
 constexpr Duration relay_delay = 2 * (end_marker_timeout + barrier_timeout);
 constexpr Duration backlog_poll_interval = 200us;
 
+// A longer duration is reduced to 71 minutes, so the result stays a lower bound.
+std::uint32_t count_microseconds(Duration duration) {
+  return static_cast<std::uint32_t>(std::clamp<Duration::rep>(duration / 1us, 0, UINT32_MAX));
+}
+
 // A fast tunnel can fill new pages faster than the kernel supplies them, which prolongs its pause.
 // So the target of a planned move takes those page faults before it is steered to.
 void prefault_move_buffers(const proto::AcquireCommand& command) {
@@ -141,6 +146,8 @@ void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_ti
     *request.mutable_source() = to_proto(predecessor.worker);
     request.set_is_steered(requests.is_steered());
     request.set_successor(make_successor(request.epoch(), worker_));
+    request.set_microseconds_since_acquire(
+        count_microseconds(current_time - requests.get_acquire_time()));
     outbox_.queue_request(*predecessor.address, std::move(request));
     if (!requests.is_steered() || current_time - requests.get_wait_start_time() < relay_delay) {
       continue;
@@ -197,7 +204,9 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
   guard.merge_source_watermark(response.deletion_watermark());
   guard.merge_source_successor(response.previous_successor());
   if (response.has_share()) {
-    tunnel->meters.import_share(response.share(), tunnel->release_requests.get_acquire_time(),
+    const TimePoint min_export_time = tunnel->release_requests.get_acquire_time() +
+                                      response.share().microseconds_since_acquire() * 1us;
+    tunnel->meters.import_share(response.share(), std::min(min_export_time, current_time),
                                 current_time);
   }
   if (response.has_counters()) {
@@ -263,7 +272,8 @@ void TransferDriver::handle_request(const proto::ReleaseRequest& request, const 
       !tunnels_.get_ownership(index).can_release(request.epoch())) {
     return;
   }
-  const ReleaseTarget target{request.epoch(), sender, request.successor()};
+  const ReleaseTarget target{request.epoch(), sender, request.successor(),
+                             current_time - request.microseconds_since_acquire() * 1us};
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->sas.is_empty() &&
                                           tunnel->ownership.get_phase() == OwnershipPhase::active;
@@ -330,7 +340,11 @@ void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& targ
   if (tunnel == nullptr || std::ranges::none_of(tunnel->sas.get_children(), has_counters)) {
     return outbox_.queue_response(target.address, std::move(response));
   }
-  if (auto share = tunnel->meters.export_share(current_time)) *response.mutable_share() = *share;
+  if (auto share = tunnel->meters.export_share(current_time)) {
+    share->set_microseconds_since_acquire(
+        count_microseconds(current_time - target.max_acquire_time));
+    *response.mutable_share() = *share;
+  }
   response.set_sa_count(
       static_cast<std::uint32_t>(std::ranges::count_if(tunnel->sas.get_children(), has_counters)));
   for (const InstalledSaSet::Child& child : tunnel->sas.get_children()) {

@@ -182,6 +182,7 @@ class PollingThread final : public PacketThread {
       }
       if (batch.datagrams.empty()) continue;
       state = std::max(state, InputState::drained);
+      current_time = std::max(current_time, batch.read_time);
       input.receive_time = current_time;
       input.handler(batch.datagrams, current_time);
       current_time = Clock::now();

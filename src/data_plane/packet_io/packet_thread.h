@@ -26,7 +26,8 @@ inline constexpr int max_core_index = 1023;  // The last in a cpu_set_t.
 // form under load, and a thread with a backlog does not sleep. The thread never spins.
 class PacketThread {
  public:
-  // datagrams is not empty, and is valid until the iteration ends.
+  // datagrams is not empty, and is valid until the iteration ends. current_time is that of the
+  // read.
   using BatchHandler =
       std::function<void(std::span<const ReceivedDatagram> datagrams, TimePoint current_time)>;
   // Runs timers and flushes output. Returns the next deadline, or TimePoint::max() for none.

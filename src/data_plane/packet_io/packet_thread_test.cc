@@ -1,6 +1,5 @@
 #include "data_plane/packet_io/packet_thread.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
@@ -131,9 +130,9 @@ struct StallingInput : DatagramInput {
   TimePoint read_time;
 };
 
-// A worker takes current_time less queue_delay as the arrival time, but queue_delay ends at the
+// A worker takes current_time less queue_delay as the arrival time, and queue_delay ends at the
 // read.
-TEST(PacketThreadTest, KnownIssueStallWithinAReadBackdatesItsBatch) {
+TEST(PacketThreadTest, StallWithinAReadDoesNotBackdateItsBatch) {
   DropCounters drops;
   const auto socket =
       UdpSocket::open({.local_endpoint = make_endpoint("127.0.0.1:0")}, drops).value();
@@ -149,7 +148,7 @@ TEST(PacketThreadTest, KnownIssueStallWithinAReadBackdatesItsBatch) {
   thread->start("test", [](TimePoint) { return TimePoint::max(); });
 
   ASSERT_TRUE(wait_for_value(completion));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error_milliseconds, 50), "error_milliseconds");
+  EXPECT_LE(error_milliseconds, 0);
 }
 
 }  // namespace

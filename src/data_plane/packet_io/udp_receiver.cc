@@ -29,6 +29,17 @@ WallTime to_wall_time(const timespec& time) {
   return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
+// Returns one instant on both clocks, so it repeats a reading that a stall has interrupted.
+std::pair<TimePoint, WallTime> read_both_clocks() {
+  constexpr Duration max_reading_duration = 1ms;
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    const WallTime wall_time = std::chrono::system_clock::now();
+    const TimePoint end_time = Clock::now();
+    if (end_time - start_time < max_reading_duration) return {end_time, wall_time};
+  }
+}
+
 }  // namespace
 
 UdpReceiver::UdpReceiver(int descriptor, const Endpoint& local_endpoint,
@@ -67,12 +78,12 @@ ReceivedBatch UdpReceiver::receive_batch() {
   }
   queue_occupancy_ = 0;
   if (message_count > 0) read_queue_state();
-  const WallTime read_time = std::chrono::system_clock::now();
+  const auto [read_time, wall_read_time] = read_both_clocks();
   for (std::size_t index = 0; index < message_count; ++index) {
-    append_datagrams(index, read_time);
+    append_datagrams(index, wall_read_time);
     reset_header(index);
   }
-  return {.datagrams = datagrams_, .is_full = request_count == 0};
+  return {.datagrams = datagrams_, .is_full = request_count == 0, .read_time = read_time};
 }
 
 Expected<void> UdpReceiver::set_filter(SocketFilter filter) {

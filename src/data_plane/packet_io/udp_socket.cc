@@ -185,7 +185,7 @@ class RawIpv4Socket final : public KernelUdpSocket {
     for (ReceivedDatagram& datagram : datagrams_) {
       datagram.payload = datagram.payload.subspan((datagram.payload[0] & 0x0fU) * 4);
     }
-    return {datagrams_, batch.is_full};
+    return {datagrams_, batch.is_full, batch.read_time};
   }
 
  private:

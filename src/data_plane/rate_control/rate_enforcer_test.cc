@@ -1,6 +1,5 @@
 #include "data_plane/rate_control/rate_enforcer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -564,16 +563,6 @@ TEST_F(RateEnforcerTest, MovedBucketRefillsWhileItsReleaseWaits) {
   target.import_share(source.export_share(time_).value(), time_, time_ + 150ms);
   EXPECT_FALSE(target.inbound.peak.has_credit(time_ - 1ms));
   EXPECT_TRUE(target.inbound.peak.has_credit(time_ + 1ms));
-}
-
-TEST_F(RateEnforcerTest, KnownIssueSlowReleaseRefillsAMovedBucketTwice) {
-  TunnelMeters& source = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  const TimePoint export_time = time_ + 200ms;
-  source.inbound.peak.charge_packet(export_time, 250 * packet_size);
-  TunnelMeters& target = add_tunnel("a", 1, /*peak_packet_rate=*/1000);
-  target.import_share(source.export_share(export_time).value(), time_, export_time);
-  target.inbound.peak.charge_packet(export_time, 100 * packet_size);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(target.inbound.peak.has_credit(export_time)), "has_credit");
 }
 
 TEST_F(RateEnforcerTest, QuietTunnelBringsItsCreditAlthoughItsTenantExceedsThePeakRate) {

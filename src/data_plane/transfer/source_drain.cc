@@ -6,6 +6,9 @@ namespace ipsecgw {
 
 void SourceDrain::handle_release_request(const ReleaseTarget& target, bool is_steered) {
   if (!target_ || target.epoch > target_->epoch) target_ = target;
+  if (target.epoch == target_->epoch) {
+    target_->max_acquire_time = std::min(target_->max_acquire_time, target.max_acquire_time);
+  }
   is_steered_ |= is_steered;
 }
 

@@ -28,6 +28,7 @@ struct ReleaseTarget {
   Epoch epoch = 0;
   NodeAddress address;
   Successor successor = 0;
+  TimePoint max_acquire_time;  // An upper bound on the start of its acquire, on the source's clock.
 };
 
 enum class DrainAction : std::uint8_t {
@@ -39,7 +40,7 @@ enum class DrainAction : std::uint8_t {
 // One object serves one acquire of the source. Messages may arrive in any order.
 class SourceDrain {
  public:
-  // Keeps the target with the highest epoch.
+  // Keeps the target with the highest epoch, and its lowest max_acquire_time.
   void handle_release_request(const ReleaseTarget& target, bool is_steered);
   void handle_end_marker(FrontendId frontend);
   void handle_barrier() { is_barrier_complete_ = has_stopped_; }

@@ -60,6 +60,7 @@ class DatagramOutput {
 struct ReceivedBatch {
   std::span<const ReceivedDatagram> datagrams;
   bool is_full = false;  // More datagrams may be waiting.
+  TimePoint read_time;   // The end of each queue_delay.
 };
 
 // What a PacketThread reads from.

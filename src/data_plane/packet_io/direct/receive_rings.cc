@@ -89,7 +89,9 @@ class RingInput final : public DatagramInput {
       append_datagrams(*reinterpret_cast<ReceiveRingRecord*>(entry + BPF_RINGBUF_HDR_SZ),
                        read_time);
     }
-    return {.datagrams = datagrams_, .is_full = byte_count >= max_batch_byte_count};
+    return {.datagrams = datagrams_,
+            .is_full = byte_count >= max_batch_byte_count,
+            .read_time = read_time};
   }
 
  private:
