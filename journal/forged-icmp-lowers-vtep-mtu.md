@@ -24,7 +24,13 @@ The relay dropped a datagram that the kernel refused if that MTU was below 576, 
 An IPv4 error now has at most 502 bytes (`VtepMtuTest.ErrorToTheCloudFitsTheLowestMtu`), and `test_inner_packets.py` expects that size.
 
 **What remains.** The error still lowers the MTU (`test_error_to_the_public_address_keeps_the_mtu_of_a_vtep`). Senders that ignore ICMP then lose their large packets with DF, and IPv6 of up to 1,280 bytes gets
-outer fragments, which weakens isolation. None of these options was built:
+outer fragments, which weakens isolation.
+
+**Failed attempt.** A build whose VXLAN socket used `IP_PMTUDISC_PROBE` passed that test, and failed two other cases. With `mtu 1400` on the route and no ICMP, it lost a larger packet silently, which the manual's remedy for such paths must prevent.
+And after a forged error, the first packet above the link's MTU was refused with an MTU of 526, because `IP_MTU` still reports the forged value, which the front end also passes to the workers.
+A whole fix needs each VTEP's configured route MTU and link MTU in a cache on the send path, and `IP_PMTUDISC_OMIT` for datagrams without DF. It would leave errors to `vxlan_address` as they are, and was not built.
+
+The options, and their obstacles:
 
 | Option | Obstacle |
 |---|---|
