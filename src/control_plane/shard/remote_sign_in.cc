@@ -346,6 +346,7 @@ void RemoteSignIn::handle_admission(const Expected<void>& outcome) {
   if (outcome || outcome.error().code == ErrorCode::unavailable) {
     admission_ = outcome ? Progress::finished : Progress::idle;
     if (!outcome) has_admission_timed_out_ = true;
+    has_new_session_ = !has_admission_timed_out_ && !renews_session_;
     if (outcome || !renews_session_) hand_over_to_shard();
     return;
   }
@@ -361,11 +362,29 @@ void RemoteSignIn::handle_admission(const Expected<void>& outcome) {
       is_shortage ? "the gateway has no capacity for the committed_rate" : error.message));
 }
 
+bool RemoteSignIn::has_live_session() const {
+  const proto::OpenSessionRequest& opening = admission_request_.open_session();
+  const ClusterState& state = services_.context.state;
+  const auto tunnel = state.get_tunnels_by_name().find({opening.tenant(), opening.name()});
+  return tunnel != state.get_tunnels_by_name().end() &&
+         !state.tunnels.find_record(tunnel->second)->is_deleted();
+}
+
+// Without a refusal, the client would time out, sign in again and so end a newer session.
+void RemoteSignIn::refuse_if_session_ended() {
+  services_.context.store.synchronize_watch(scope_.bind_callback([this](bool is_synchronized) {
+    if (!is_synchronized || !exchange_.is_authenticated()) return;
+    if (has_live_session()) return hand_over_to_shard();
+    refuse_on_failure(make_failure("session_refused", "the session was ended during the sign-in"));
+  }));
+}
+
 void RemoteSignIn::hand_over_to_shard() {
   const proto::OpenSessionRequest& opening = admission_request_.open_session();
   const auto& tunnels = services_.context.state.get_tunnels_by_name();
   const auto tunnel = tunnels.find({opening.tenant(), opening.name()});
   const bool has_waited = std::exchange(awaits_predecessor_, false);
+  if (has_new_session_ && !has_live_session()) return refuse_if_session_ended();
   if (tunnel == tunnels.end()) {
     if (!has_waited) return;
     return refuse_on_failure(

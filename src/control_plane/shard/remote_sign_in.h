@@ -76,6 +76,8 @@ class RemoteSignIn {
 
   [[nodiscard]] Expected<void, Failure> request_tunnel();
   void handle_admission(const Expected<void>& outcome);
+  [[nodiscard]] bool has_live_session() const;
+  void refuse_if_session_ended();
   void hand_over_to_shard();
 
   void report_failure(const Failure& failure);
@@ -98,6 +100,9 @@ class RemoteSignIn {
   bool has_admission_timed_out_ = false;
   bool awaits_predecessor_ = false;
   bool renews_session_ = false;  // admission_request_ names a session that existed before.
+  // The scheduler has created the session in time, so it can end only on purpose. Any other may
+  // also time out, and a client does not retry after a refusal.
+  bool has_new_session_ = false;
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;
   std::optional<PasswordAttempt> password_attempt_;  // Set once the throttle has allowed it.

@@ -299,6 +299,45 @@ TEST_F(RemoteSignInTest, SignInIsRefusedIfItsSessionEndsWhileItAwaitsItsPredeces
   EXPECT_NE(client.responses.back().find_notify(NotifyType::authentication_failed), nullptr);
 }
 
+TEST_F(RemoteSignInTest, SignInIsRefusedIfItsSessionEndsBeforeTheHandover) {
+  submit_admin_request = [this](const proto::AdminRequest& request, const auto& callback) {
+    handle_admin_request(request, callback);
+    loop.post_delayed_task(1ms, [this] { delete_session(); });
+  };
+  PasswordClient client = make_client();
+
+  ASSERT_FALSE(sign_in(client));
+
+  EXPECT_NE(client.responses.back().find_notify(NotifyType::authentication_failed), nullptr);
+}
+
+TEST_F(RemoteSignInTest, HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeItsInstallation) {
+  nodes[0].is_paused = true;
+  PasswordClient client = make_client();
+  ASSERT_FALSE(sign_in(client));
+  ASSERT_NE(state.sessions.find_record(session_index), nullptr);
+  const auto list_exchange_types = [this] {
+    std::vector<ike::ExchangeType> types;
+    for (const ike::Datagram& datagram : std::exchange(receiver->received_datagrams, {}))
+      types.push_back(ike::parse_header(datagram.payload).value().exchange_type);
+    return types;
+  };
+  const auto is_response_then_delete =
+      ElementsAre(ike::ExchangeType::ike_auth, ike::ExchangeType::informational);
+  receiver->received_datagrams.clear();
+
+  delete_session();
+  loop.run_for(100ms);
+  EXPECT_THAT(list_exchange_types(), is_response_then_delete);
+
+  nodes[0].is_paused = false;
+  loop.run_for(150s);
+  receiver->received_datagrams.clear();
+  send_from_peer({path, last_request});
+  loop.run_for(100ms);
+  EXPECT_THAT(list_exchange_types(), is_response_then_delete);
+}
+
 TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
   store_ended_predecessor();
   PasswordClient client = make_client();

@@ -163,10 +163,17 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
   run_step(context, {&ike::Session::abandon_all_sas});
-  const std::vector<ike::Datagram>& requests = unapplied_effects_->datagrams;
-  for (const ike::Datagram& datagram : requests) send_datagram(context, datagram);
+  // A peer ignores a DELETE until it has the response to its IKE_AUTH request.
+  std::vector<ike::Datagram> messages;
+  for (const HeldDatagram& held : held_datagrams_) {
+    const ike::Header header = ike::parse_header(held.datagram.payload).value();
+    if (header.is_response && header.exchange_type == ike::ExchangeType::ike_auth)
+      messages.push_back({held.paths.back(), held.datagram.payload});
+  }
+  absl::c_copy(unapplied_effects_->datagrams, std::back_inserter(messages));
+  for (const ike::Datagram& datagram : messages) send_datagram(context, datagram);
   if (!context.tunnel.record.has_remote_session()) return;
-  for (const auto& datagrams : {requests, session_->list_deletion_responses()}) {
+  for (const auto& datagrams : {messages, session_->list_deletion_responses()}) {
     for (const ike::Datagram& datagram : datagrams) {
       context.services.delete_repeater.schedule_repetition(context.network.record.frontend_group(),
                                                            datagram);
