@@ -155,6 +155,7 @@ Expected<Change> RemoteAccessCatalog::open_session(const proto::OpenSessionReque
   const auto close_replaced_session = [&](const std::string& name) -> Expected<void> {
     ASSIGN_OR_RETURN(auto creation, prepare_session(request, *endpoint, *user, {name}));
     creation.mutable_tunnel()->set_name(name);
+    creation.mutable_tunnel()->set_vni(endpoint->vni());
     return admission.close_for_successor(creation.tunnel());
   };
   ASSIGN_OR_RETURN(const std::string holder,
@@ -177,9 +178,9 @@ Expected<Change> RemoteAccessCatalog::open_session(const proto::OpenSessionReque
   std::vector<std::string> replaceable_names;
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     const OpenSession& session = sessions[index];
+    if (index < excess_count || get_rank(session) < 2) replaceable_names.push_back(session.name);
     if (session.vni != endpoint->vni()) continue;
     if (index < excess_count || get_rank(session) == 0) surplus_names.push_back(session.name);
-    if (index < excess_count || get_rank(session) < 2) replaceable_names.push_back(session.name);
   }
   bool awaits_address = false;
   const auto create_session = [&]() -> Expected<Change> {

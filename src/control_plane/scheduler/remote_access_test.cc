@@ -26,11 +26,12 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
   }
 
   std::string create_endpoint(const std::vector<std::string>& pools,
-                              std::uint64_t bits_per_second = 1'000'000) {
+                              std::uint64_t bits_per_second = 1'000'000,
+                              const std::string& network = "prod") {
     proto::AdminRequest request;
     proto::RemoteEndpointRecord& endpoint = *request.mutable_create_endpoint();
     endpoint.set_tenant("acme");
-    endpoint.set_name("prod");
+    endpoint.set_name(network);
     for (const std::string& pool : pools) {
       *endpoint.add_address_pools() = to_proto(IpPrefix::parse(pool).value());
     }
@@ -100,6 +101,30 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
   proto::AdminRequest make_reauthentication(const std::string& user, const std::string& address) {
     proto::AdminRequest request = make_sign_in(user, {address});
     request.mutable_open_session()->clear_is_new_device();
+    return request;
+  }
+
+  // Gives alice the networks prod and dev, max_sessions 1, and the session s1 in prod.
+  void connect_user_of_two_networks(std::uint64_t bits_per_second,
+                                    const std::string& dev_frontend_group = "default") {
+    proto::AdminRequest request = make_create_network({"acme", "dev"}, 2);
+    request.mutable_create_network()->set_frontend_group(dev_frontend_group);
+    ASSERT_EQ(get_outcome(request), "ok");
+    ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, bits_per_second), "ok");
+    ASSERT_EQ(create_endpoint({"10.8.0.0/24"}, bits_per_second, "dev"), "ok");
+    proto::UserRecord& user = *request.mutable_create_user();
+    user.set_tenant("acme");
+    user.set_name("alice");
+    user.add_networks("prod");
+    user.add_networks("dev");
+    user.set_max_sessions(1);
+    ASSERT_EQ(get_outcome(request), "ok");
+    ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  }
+
+  proto::AdminRequest make_dev_sign_in(const std::string& address) {
+    proto::AdminRequest request = make_sign_in("alice", {address});
+    request.mutable_open_session()->set_endpoint("dev");
     return request;
   }
 
@@ -460,6 +485,40 @@ TEST_F(RemoteAccessTest, SessionReplacesAnotherAtTheQuota) {
   ASSERT_EQ(get_outcome(make_reauthentication("alice", "10.9.0.7")), "ok");
 
   EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.9.0.7/32")));
+}
+
+TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkAtTheQuota) {
+  ASSERT_NO_FATAL_FAILURE(connect_user_of_two_networks(/*bits_per_second=*/1'000'000));
+  ASSERT_EQ(set_max_tunnels(1), "ok");
+
+  EXPECT_EQ(get_outcome(make_dev_sign_in("::")), exhaustion_error);
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+  EXPECT_EQ(get_outcome(make_dev_sign_in("10.8.0.7")), "ok");
+
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.8.0.7/32")));
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkInAFullPoolOfNodes) {
+  ASSERT_NO_FATAL_FAILURE(connect_user_of_two_networks(/*bits_per_second=*/400'000'000));
+  ASSERT_EQ(create_user("bob"), "ok");
+  while (run_request(make_sign_in("bob"))) ASSERT_LE(list_leases().size(), 8U);
+
+  EXPECT_EQ(get_outcome(make_dev_sign_in("10.8.0.7")), "ok");
+
+  EXPECT_FALSE(list_leases().contains("s1"));
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, SignInThatAnotherFrontendGroupRefusesEndsNoSession) {
+  ASSERT_NO_FATAL_FAILURE(
+      connect_user_of_two_networks(/*bits_per_second=*/1'000'000, "group-without-frontends"));
+  ASSERT_EQ(set_max_tunnels(1), "ok");
+
+  EXPECT_THAT(get_outcome(make_dev_sign_in("10.8.0.7")), HasSubstr("group-without-frontends"));
+
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+  EXPECT_THAT(list_violations(), IsEmpty());
 }
 
 TEST_F(RemoteAccessTest, SignInKeepsItsQuotaWhileItWaitsForItsAddress) {

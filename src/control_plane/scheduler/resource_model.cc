@@ -374,7 +374,6 @@ Expected<void> ResourceModel::close_for_successor(proto::TunnelRecord successor)
   const QualifiedName name{successor.tenant(), successor.name()};
   ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
   successor.set_index(index);
-  successor.set_vni(catalog_.get_tunnel(name).vni());
   RETURN_IF_ERROR(catalog_.check_replacement(successor));
   RETURN_IF_ERROR(reserve_capacity(successor, /*is_successor=*/true));
   close_session(name);  // It releases that reservation.
