@@ -14,7 +14,7 @@ from harness.cluster import PEER_ID, make_network_options, make_tunnel_options
 from harness.fragment_relay import run_fragment_relay
 from harness.namespace_site import DEVICE_ADDRESS
 from harness.office import RESPONDER_ONLY, OfficeSite
-from harness.pki import create_authority, issue_credential
+from harness.pki import Credential, create_authority, issue_credential
 from harness.store import wait_for_new_generation
 from harness.traffic_history import Exchange
 
@@ -119,6 +119,37 @@ def test_revocation_ends_the_session_and_refuses_the_next(office: CertificateOff
     event = office.wait_for_event("certificate_revoked")
     assert f"{office.credential.certificate.serial_number:X}" in event["message"]
     assert office.show_tunnel()["state"] == "down"
+
+
+@pytest.mark.parametrize("last_field", ["revocation_lists", "ca_certificates"])
+def test_revocation_above_the_trust_anchor_ends_the_session_and_refuses_the_next(
+        office: CertificateOffice, last_field: str) -> None:
+    """The root is never uploaded, so each handshake's path ends at the device's issuer."""
+    middle = create_authority("middle", office.issuer)
+    anchor = create_authority("anchor", middle)
+    sibling = create_authority("sibling", office.issuer)
+
+    def encode_bundle(*authorities: Credential) -> str:
+        return "".join(entry.encode_certificate() for entry in [anchor, *authorities])
+
+    office.install_credential(issue_credential("office", anchor, dns_names=[PEER_ID]))
+    office.update_tenant(ca_certificates=encode_bundle())
+    office.connect_device()
+    revocation = {"ca_certificates": encode_bundle(office.issuer, middle, sibling),
+                  "revocation_lists": office.issuer.encode_revocation_list([sibling, middle])}
+    preparation = {"ca_certificates": encode_bundle(office.issuer, sibling),
+                   "revocation_lists": office.issuer.encode_revocation_list([sibling], age_days=3)}
+    with office.expect_no_loss():
+        office.update_tenant(**revocation | {last_field: preparation[last_field]})
+
+    office.update_tenant(**{last_field: revocation[last_field]})
+
+    assert "revoked" in office.wait_for_event("ike_sa_deleted")["message"]
+    assert "CN=anchor" in office.wait_for_event("certificate_revoked")["message"]
+    assert office.show_tunnel()["state"] == "down"
+    office.kill_device()
+    office.update_tenant(revocation_lists="")
+    office.connect_device()
 
 
 @pytest.mark.parametrize("kind, expected_message", [

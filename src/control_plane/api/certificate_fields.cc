@@ -25,9 +25,22 @@ Json format_pem(const google::protobuf::RepeatedPtrField<std::string>& objects,
   return make_nullable(!text.empty(), text);
 }
 
+void set_ca_bundle(Tenant& tenant, proto::CaBundle bundle, FieldInput& input) {
+  *tenant.mutable_ca_bundle() = std::move(bundle);
+  if (input.body.has_field("revocation_lists")) return;  // Its setter sets the trusted keys.
+  const auto* current = static_cast<const Tenant*>(input.current_record);
+  input.depends_on_current_record = true;
+  const Expected<void> result = set_trusted_keys(
+      *tenant.mutable_ca_bundle(), (current != nullptr ? *current : tenant).revocation_lists());
+  if (!result) input.body.reject_field("ca_certificates", result.error().message);
+}
+
 void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInput& input) {
   const auto* current = static_cast<const Tenant*>(input.current_record);
-  const bool keeps_authorities = current != nullptr && !input.body.has_field("ca_certificates");
+  if (current != nullptr && !input.body.has_field("ca_certificates")) {
+    *tenant.mutable_ca_bundle() = current->ca_bundle();
+    input.further_paths.emplace_back("ca_bundle");
+  }
   input.depends_on_current_record = true;
   // A stored list may have gone stale or lost its authority. That must not block the renewal of
   // another, a repeated apply, or the creation of the tenant from an export.
@@ -35,9 +48,9 @@ void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInp
                                                  : input.is_declaration
                                                      ? lists
                                                      : proto::RevocationLists::default_instance();
-  const Expected<void> result = verify_revocation_lists(
-      lists, accepted_lists, keeps_authorities ? current->ca_bundle() : tenant.ca_bundle(),
-      input.context.loop.get_wall_time());
+  Expected<void> result = verify_revocation_lists(lists, accepted_lists, tenant.ca_bundle(),
+                                                  input.context.loop.get_wall_time());
+  if (result) result = set_trusted_keys(*tenant.mutable_ca_bundle(), lists);
   if (!result) return input.body.reject_field("revocation_lists", result.error().message);
   *tenant.mutable_revocation_lists() = std::move(lists);
 }
@@ -92,16 +105,12 @@ Expected<void> get_gateway_ca(ApiCall& call) {
 }  // namespace
 
 void add_certificate_fields(FieldTable<Tenant>& fields) {
-  fields.add_setting(
-      {"ca_certificates", FieldType::text, "Authorities of the tenant's devices, in PEM",
-       pem_flags},
-      "ca_bundle", parse_ca_bundle,
-      [](Tenant& tenant, proto::CaBundle bundle) {
-        *tenant.mutable_ca_bundle() = std::move(bundle);
-      },
-      [](const Tenant& tenant) {
-        return format_pem(tenant.ca_bundle().certificates(), crypto::certificate_label);
-      });
+  fields.add_setting({"ca_certificates", FieldType::text,
+                      "Authorities of the tenant's devices, in PEM", pem_flags},
+                     "ca_bundle", parse_ca_bundle, set_ca_bundle, [](const Tenant& tenant) {
+                       return format_pem(tenant.ca_bundle().certificates(),
+                                         crypto::certificate_label);
+                     });
   fields.add_setting(
       {"revocation_lists", FieldType::text, "CRLs of those authorities, in PEM", pem_flags},
       "revocation_lists", parse_revocation_lists, set_revocation_lists, [](const Tenant& tenant) {

@@ -154,6 +154,10 @@ CertificateVerdict verify_certificate_auth(const TrustPolicy& trust, const IkeSa
     summary.add_certificate_ids(id);
     summary.add_key_hashes(copy_to_string(certificate.compute_key_hash()));
   }
+  if (find_distrust_reason(summary, trust.ca_bundle, trust.revoked_ids)) {
+    return make_unexpected(describe_failure("certificate_revoked", path.back(),
+                                            "is below an authority that is on a revocation list"));
+  }
   summary.set_expiry_unix_seconds(std::ranges::min(path, {}, &Certificate::get_expiry_time)
                                       .get_expiry_time()
                                       .time_since_epoch()

@@ -4,6 +4,7 @@
 
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/ike/testing/test_authority.h"
+#include "shared/crypto/certificate_path.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -140,6 +141,36 @@ TEST_F(CertificateAuthTest, RemovalOfTheAuthorityEndsTheSa) {
   gateway.policy.trust = std::make_shared<TrustPolicy>();
   gateway.run_step(&Session::delete_distrusted_sas);
   EXPECT_THAT(gateway.get_event_reason(EventKind::ike_sa_deleted), HasSubstr("was removed from"));
+}
+
+TEST(RevokedAuthorityTest, RemovesSubordinatesUnlessTheirIssuersKeyHasAnotherCertificate) {
+  const WallTime wall_time;
+  const auto issue_authority = [&](const char* name, const CertifiedKey* issuer) {
+    return certify_key(crypto::PrivateKey::generate(KeyType::p_256),
+                       {.common_name = name, .max_path_length = 3}, issuer, wall_time);
+  };
+  const CertifiedKey root = issue_authority("root", nullptr);
+  const CertifiedKey upper = issue_authority("upper", &root);
+  const CertifiedKey middle = issue_authority("middle", &upper);
+  const CertifiedKey upper_with_other_key = issue_authority("upper", &root);
+  std::vector bundle{issue_authority("lower", &middle).certificate, middle.certificate,
+                     issue_authority("unrelated", &upper_with_other_key).certificate,
+                     upper.certificate, root.certificate};
+  const auto list_subjects = [&] {
+    std::vector<std::string> subjects;
+    for (const crypto::Certificate& authority :
+         crypto::remove_revoked_authorities(bundle, std::array{upper.certificate.compute_id()})) {
+      subjects.push_back(authority.format_subject());
+    }
+    return subjects;
+  };
+  EXPECT_THAT(list_subjects(), ::testing::ElementsAre("CN=unrelated", "CN=root"));
+
+  bundle.push_back(
+      certify_key(upper.key, {.common_name = "upper", .max_path_length = 3}, &root, wall_time)
+          .certificate);
+  EXPECT_THAT(list_subjects(), ::testing::ElementsAre("CN=lower", "CN=middle", "CN=unrelated",
+                                                      "CN=root", "CN=upper"));
 }
 
 TEST(SignatureAuthTest, UsesRfc7427OnlyIfThePeerAnnouncesIt) {

@@ -35,7 +35,8 @@ std::optional<std::string_view> find_distrust_reason(
   for (const std::string& key_hash : path.key_hashes()) {
     if (absl::c_linear_search(ca_bundle.key_hashes(), key_hash)) return std::nullopt;
   }
-  return "the authority of the peer's certificate was removed from the tenant's ca_certificates";
+  return "the authority of the peer's certificate was removed from the tenant's ca_certificates, "
+         "or one of its issuers was revoked";
 }
 
 }  // namespace ipsecgw::ike

@@ -2,6 +2,9 @@
 
 #include <openssl/x509.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "shared/crypto/der.h"
 
 namespace ipsecgw::crypto {
@@ -79,6 +82,12 @@ Expected<std::vector<Certificate>, PathError> build_path(std::span<const Certifi
   return path;
 }
 
+bool is_issued_by(const Certificate& certificate, const Certificate& issuer) {
+  return X509_NAME_cmp(X509_get_issuer_name(certificate.get_handle()),
+                       X509_get_subject_name(issuer.get_handle())) == 0 &&
+         X509_verify(certificate.get_handle(), X509_get0_pubkey(issuer.get_handle())) == 1;
+}
+
 }  // namespace
 
 Expected<std::vector<Certificate>, PathError> validate_path(
@@ -89,6 +98,30 @@ Expected<std::vector<Certificate>, PathError> validate_path(
   auto path = build_path(chain, authorities, wall_time, /*flags=*/0);
   if (path || path.error().cause != PathError::Cause::unknown_issuer) return path;
   return build_path(chain, authorities, wall_time, X509_V_FLAG_PARTIAL_CHAIN);
+}
+
+std::vector<Certificate> remove_revoked_authorities(std::vector<Certificate> authorities,
+                                                    std::span<const CertificateId> revoked_ids) {
+  const OpenSslErrorScope error_scope;
+  std::vector<Certificate> revoked_issuers;  // Those whose subordinates are not removed yet.
+  const auto remove_authorities = [&](const auto& is_revoked) {
+    const auto first_revoked =
+        std::stable_partition(authorities.begin(), authorities.end(), std::not_fn(is_revoked));
+    revoked_issuers.insert(revoked_issuers.end(), first_revoked, authorities.end());
+    authorities.erase(first_revoked, authorities.end());
+  };
+  remove_authorities([&](const Certificate& authority) {
+    return std::ranges::binary_search(revoked_ids, authority.compute_id());
+  });
+  while (!revoked_issuers.empty()) {
+    const Certificate issuer = revoked_issuers.back();
+    revoked_issuers.pop_back();
+    const Bytes key_hash = issuer.compute_key_hash();
+    if (std::ranges::count(authorities, key_hash, &Certificate::compute_key_hash) > 0) continue;
+    remove_authorities(
+        [&](const Certificate& authority) { return is_issued_by(authority, issuer); });
+  }
+  return authorities;
 }
 
 }  // namespace ipsecgw::crypto

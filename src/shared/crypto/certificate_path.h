@@ -1,4 +1,4 @@
-// Certification path validation (RFC 5280, section 6), without revocation. Thread-safe.
+// Certification path validation (RFC 5280, section 6). Thread-safe.
 #pragma once
 
 #include <span>
@@ -17,9 +17,14 @@ struct PathError {
 
 // chain has the certificate to validate, and then untrusted certificates in any order. An authority
 // need not be self-signed. Refuses keys and signatures below 112 bits of security. Returns the
-// path, which begins with chain.front().
+// path, which begins with chain.front(). It does not check revocation.
 [[nodiscard]] Expected<std::vector<Certificate>, PathError> validate_path(
     std::span<const Certificate> chain, std::span<const Certificate> authorities,
     WallTime wall_time);
+
+// Returns authorities without those that revoked_ids (ascending) names, and without those that a
+// removed one issued, at any depth. An issuer stays valid while another certificate has its key.
+[[nodiscard]] std::vector<Certificate> remove_revoked_authorities(
+    std::vector<Certificate> authorities, std::span<const CertificateId> revoked_ids);
 
 }  // namespace ipsecgw::crypto

@@ -6,6 +6,7 @@
 
 #include "control_plane/ike/credentials.h"
 #include "shared/common/text.h"
+#include "shared/crypto/certificate_path.h"
 #include "shared/crypto/pem.h"
 #include "shared/crypto/revocation_update.h"
 
@@ -54,6 +55,15 @@ Expected<std::vector<Certificate>> parse_certificates(std::string_view text,
   return certificates;
 }
 
+Expected<std::vector<Certificate>> decode_authorities(const proto::CaBundle& bundle) {
+  std::vector<Certificate> authorities;
+  for (const std::string& der : bundle.certificates()) {
+    ASSIGN_OR_RETURN(Certificate authority, Certificate::parse(as_byte_span(der)));
+    authorities.push_back(std::move(authority));
+  }
+  return authorities;
+}
+
 std::vector<ByteSpan> list_encodings(const proto::RevocationLists& record) {
   std::vector<ByteSpan> encodings;
   for (const std::string& der : record.lists()) encodings.push_back(as_byte_span(der));
@@ -72,9 +82,19 @@ Expected<proto::CaBundle> parse_ca_bundle(std::string_view text) {
                         certificate.format_subject(), certificate.format_issuer());
     }
     bundle.add_certificates(copy_to_string(certificate.to_der()));
-    bundle.add_key_hashes(copy_to_string(certificate.compute_key_hash()));
   }
   return bundle;
+}
+
+Expected<void> set_trusted_keys(proto::CaBundle& bundle, const proto::RevocationLists& lists) {
+  ASSIGN_OR_RETURN(auto authorities, decode_authorities(bundle));
+  const std::span revoked_ids(lists.revoked_ids().data(), lists.revoked_ids().size());
+  bundle.clear_key_hashes();
+  for (const Certificate& authority :
+       crypto::remove_revoked_authorities(std::move(authorities), revoked_ids)) {
+    bundle.add_key_hashes(copy_to_string(authority.compute_key_hash()));
+  }
+  return {};
 }
 
 Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text) {
@@ -101,11 +121,7 @@ Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text) {
 Expected<void> verify_revocation_lists(const proto::RevocationLists& lists,
                                        const proto::RevocationLists& accepted_lists,
                                        const proto::CaBundle& bundle, WallTime wall_time) {
-  std::vector<Certificate> authorities;
-  for (const std::string& der : bundle.certificates()) {
-    ASSIGN_OR_RETURN(Certificate authority, Certificate::parse(as_byte_span(der)));
-    authorities.push_back(std::move(authority));
-  }
+  ASSIGN_OR_RETURN(const auto authorities, decode_authorities(bundle));
   for (const std::string& der : lists.lists()) {
     if (absl::c_linear_search(accepted_lists.lists(), der)) continue;
     RETURN_IF_ERROR(crypto::verify_revocation_list(as_byte_span(der), authorities, wall_time));
