@@ -19,7 +19,10 @@ Nodes' clocks decide only within that wait, so a wrong one misplaces at most the
 **Cost.** After such an outage, totals wait for the slowest node, for up to 10 s. Each load summary and report has one more field.
 
 **Open.** An hour is final 5 minutes after its end, and a client may have exported it by then. Counts that arrive later either change a final hour or count in another one, so no fix keeps both promises
-(`UsageTest.KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal`). Sums that pass to a node's next owner also lose their hour.
+(`UsageTest.KnownIssueCountsTrafficOfAnOutageInAnHourThatIsFinal`).
+
+Sums also lose their hour when a node carries them into a new cluster generation, after a restore or a repair that discards every SA. Keeping the hour on the node would not suffice:
+the new scheduler starts without node records, so it has no owners to wait for, and the first later report ends the hour. Waiting for each node of the roster by name was not built.
 
 **Tests.** `UsageTest.CountsTrafficOfAnOutageInItsOwnHour`, `SilentNodeDelaysTheHourAfterAnOutageOnlyUntilTheTimeout` and `TrafficOutboxTest.ReportsTheCurrentHourAfterAllEarlierOnes`.
 

@@ -13,5 +13,7 @@ counts as another one if its `create_revision` exceeds the backup's revision, un
 The first version lacked the comparison of revisions. An independent model tester showed that one unchanged tenant of 0.3.0 with only a network then refused the whole restore.
 
 **Open.** `store repair --lost` and a restore into an empty store reset the revisions, and then no evidence remains.
+No fix is possible then. A tenant that replaced its settings and deleted its resources leaves the same records as one that was deleted and created again with those settings.
+The first must be restored as the same tenant, and treating both as different is the first version, which failed.
 
 **Test.** `RestorePlanTest.DistinguishesTenantsWithoutUidsOrAnAuditedDeletion`. `KnownIssueDistinguishesTenantsWithoutUidsAfterARepair` is an expected failure.

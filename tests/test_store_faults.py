@@ -1,5 +1,6 @@
 """Faults of real etcd members, while a tunnel carries packets and liveness checks."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -16,6 +17,7 @@ from harness.cluster import IPSECGW, Cluster, manage_cluster, scrape_metrics
 from harness.ike_initiator import PayloadType
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
+from harness.served_store import ServedStore
 from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
                            put_filler, read_log, require_lossless_tunnel, run_attached_scenario,
                            serve_members, wait_for_voters)
@@ -149,6 +151,29 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster, tmp_pa
 
         cluster.run_json("store repair")
         cluster.run_json("tenant create later")
+
+
+@pytest.mark.xfail(reason="`store repair` cannot shrink the file of a paused member",
+                   raises=AssertionError, strict=False)
+def test_member_that_was_paused_during_repair_does_not_fill_the_store_again(
+        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+    store = ServedStore(new_cluster, resources)
+    # Concurrent writes can leave a file above the quota. A lower quota makes that certain.
+    store.update_config("store-3", quota_bytes="4M")
+    store.restart_processes("store-3")
+    store.wait_for_voters()
+    store.processes["store-3"].send_signal(signal.SIGSTOP)
+    try:
+        store.wait_until_writable()
+        for _ in range(6):
+            wait_until(lambda: put_filler(new_cluster, 1_000_000) == "", "a write succeeds")
+        new_cluster.run_json("store repair")
+    finally:
+        store.processes["store-3"].send_signal(signal.SIGCONT)
+
+    store.wait_for_voters()
+
+    assert put_filler(new_cluster, 1) + put_filler(new_cluster, 1) == ""
 
 
 def start_without_store(cluster: Cluster) -> None:
