@@ -943,6 +943,31 @@ TEST_F(RestorePlanTest, KnownIssueDistinguishesTenantsWithoutUidsAfterARepair) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(refusal, HasSubstr("such as tenant 'acme'")), "accepted");
 }
 
+TEST_F(RestorePlanTest, BackupsOfDivergedHistoriesDuplicateNoAuditEntry) {
+  put_audit_entry(1, "common", "");
+  const RecordValues common_records = store_;
+  for (const std::uint32_t key : {2, 3}) put_audit_entry(key, "first", std::to_string(key));
+  take_backup();
+  const proto::Backup first_backup = backup_;
+  store_ = common_records;
+  for (const std::uint32_t key : {2, 3, 4}) put_audit_entry(key, "second", std::to_string(key));
+  take_backup();
+  const proto::Backup second_backup = backup_;
+  const auto restore_audit_log = [this](const proto::Backup& backup) {
+    backup_ = backup;
+    std::vector<std::string> entries = list_audit_entries(restore_store(all));
+    std::erase(entries, "restore_backup ");
+    return entries;
+  };
+
+  for (int round_count = 0; round_count < 2; ++round_count) {
+    EXPECT_THAT(restore_audit_log(first_backup),
+                ElementsAre("common ", "first 2", "first 3", "second 2", "second 3", "second 4"));
+    EXPECT_THAT(restore_audit_log(second_backup),
+                ElementsAre("common ", "second 2", "second 3", "second 4", "first 2", "first 3"));
+  }
+}
+
 TEST_F(RestorePlanTest, PutsHistoryOfBackupBeforeThatOfANewStore) {
   for (const std::uint32_t key : {2, 3}) put_audit_entry(key, "old", std::to_string(key));
   put_usage(1);

@@ -10,6 +10,8 @@
 namespace ipsecgw {
 namespace {
 
+using AuditKeys = std::set<std::uint32_t, std::greater<>>;
+
 // A damaged record counts, so that no entry replaces it.
 std::uint32_t get_last_audit_key(const ClusterState& state) {
   const auto get_last_key = [](const auto& map) { return map.empty() ? 0 : map.rbegin()->first; };
@@ -52,12 +54,29 @@ void plan_commit_records(const ClusterState& backup, const ClusterState& stored,
   }
 }
 
+// Returns those of stored's keys whose entries backup has too. An earlier restore has moved them.
+std::vector<std::uint32_t> list_copied_keys(const ClusterState& backup, const ClusterState& stored,
+                                            const AuditKeys& keys) {
+  std::set<std::string> saved_entries;
+  for (const auto& [key, saved] : backup.audit_log.get_entries()) {
+    for (const auto& entry : saved.record.entries())
+      saved_entries.insert(entry.SerializeAsString());
+  }
+  std::vector<std::uint32_t> copied_keys;
+  absl::c_copy_if(keys, std::back_inserter(copied_keys), [&](std::uint32_t key) {
+    return absl::c_all_of(stored.audit_log.find_record(key)->entries(), [&](const auto& entry) {
+      return saved_entries.contains(entry.SerializeAsString());
+    });
+  });
+  return copied_keys;
+}
+
 // A store that has started empty uses the backup's keys again, so its records move behind them.
 void plan_audit_log(const ClusterState& backup, const ClusterState& stored, HistoryPlan& plan) {
   plan.last_audit_key = get_last_audit_key(stored);
   if (backup.audit_log.get_entries().empty()) return;
   const std::uint32_t last_saved_key = get_last_audit_key(backup);
-  std::set<std::uint32_t, std::greater<>> later_keys;
+  AuditKeys later_keys;
   std::size_t later_entry_count = 0;
   for (const auto& [key, entry] : stored.audit_log.get_entries()) {
     if (!is_later_record(backup, key, entry.record)) continue;
@@ -67,8 +86,9 @@ void plan_audit_log(const ClusterState& backup, const ClusterState& stored, Hist
   // The log is full, and may no longer have the delete_tenant that hid an entry of the backup.
   if (later_entry_count >= AuditTrimmer::retained_entry_count) return;
   plan.last_audit_key = std::max(plan.last_audit_key, last_saved_key);
+  std::uint32_t offset = 0;
   if (!later_keys.empty() && *later_keys.rbegin() <= last_saved_key) {
-    const std::uint32_t offset = plan.last_audit_key;
+    offset = plan.last_audit_key;
     for (const std::uint32_t key : later_keys) {
       Transaction& move = plan.transactions.emplace_back();
       stored.audit_log.add_put(move, key + offset, *stored.audit_log.find_record(key));
@@ -79,6 +99,10 @@ void plan_audit_log(const ClusterState& backup, const ClusterState& stored, Hist
   for (const auto& [key, entry] : backup.audit_log.get_entries()) {
     if (stored.audit_log.find_entry(key) != nullptr && !later_keys.contains(key)) continue;
     stored.audit_log.add_put(plan.transactions.emplace_back(), key, entry.record);
+  }
+  // This comes last, so that an interrupted restore has lost no entry.
+  for (const std::uint32_t key : list_copied_keys(backup, stored, later_keys)) {
+    stored.audit_log.add_delete(plan.transactions.emplace_back(), key + offset);
   }
 }
 
