@@ -9,4 +9,5 @@
 **Fix.** The store's intact tenant, network, front-end group or gateway authority stays where the backup's is damaged, unless it is another tenant's or its name is taken.
 A tunnel, endpoint, user or token that was created again is a later resource, and is removed as any other: it could conflict with the backup's prefixes.
 
-**Test.** `test_damaged_records_do_not_replace_repaired_ones`.
+**Test.** `test_damaged_records_do_not_replace_repaired_ones`. It failed once on a loaded machine, because it could restore before the controller had generated the
+new authority's RSA key, so the store had no repaired authority to keep. It now waits for that authority.

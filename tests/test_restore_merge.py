@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, make_network_options, make_tunnel_options
-from harness.process import run_command
+from harness.process import run_command, wait_until
 from harness.store import (STORE_MEMBERS, kill_processes, make_etcdctl_command,
                            wait_for_new_generation)
 
@@ -42,6 +42,7 @@ def test_damaged_records_do_not_replace_repaired_ones(small_cluster: Cluster,
     cluster.run_json(f"store backup {tmp_path}/backup")
     cluster.run_json("store discard-damaged")
     cluster.run_json("cluster up")
+    wait_until(lambda: cluster.try_command("tenant gateway-ca acme"), "the authority is replaced")
     cluster.run_json("tenant update acme", max_tunnels=5)
     cluster.run_json("network create acme/prod", **make_network_options(vni=100))
     expected_export = cluster.run_json("export")
