@@ -17,6 +17,7 @@ counted since. Any other backup is merged by the larger count as before, and end
 
 For old disks, the restore's input does not determine the answer. A backup with 200 packets and a store with 150 arise from a common 50 with a true sum of 300, and from a common 100 with a true sum of 250.
 Old disks do not show that they are old, so nothing need have recorded the common count. The larger count is the only result that never counts a packet twice.
+The same holds for two backups with a restore or repair between them, because the later one does not record from which count its generation continued. Storing that count would cover only future backups, and was not built.
 A rollback that is detected could store the totals as a base. That was not built: nodes send their last reports again in the new generation, and the backup may include those too.
 
 **Test.** `RestorePlanTest.AddsUsageBetweenTwoRestoresToThatOfTheLaterBackup`, `AddsTotalsOfATunnelThatWasIdleInTheEarlierBackup` and `ReplacesTheOpenUsageOfAnEarlierBackupByItsClosedRecord`.
