@@ -8,4 +8,6 @@
 
 **Fix.** It also signs each newest authority again, with its subject and key. Processes with either copy accept the certificates of both, so they still restart one at a time. API clients need the new `api-ca.pem` before the old one expires.
 
-**Test.** `test_renewed_certificates_outlast_the_former_expiry`.
+**What failed.** The first fix also signed an operator's own intermediate authority with that authority's key, so nothing verified any more. A model tester of the fix found that. Only generated authorities are now extended. The test of that showed that the command aborted for an authority without a subject key identifier; its certificates now omit that reference.
+
+**Tests.** `test_renewed_certificates_outlast_the_former_expiry` and `test_renewal_keeps_an_authority_of_the_operator`.

@@ -11,6 +11,7 @@ import pytest
 
 from harness.cluster import IPSECGW, Resource
 from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment, manage_deployment
+from harness.pki import create_authority
 from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
 
@@ -160,3 +161,19 @@ def test_renewed_certificates_outlast_the_former_expiry(deployment: Deployment) 
         # Processes restart one at a time.
         assert verify_certificate(old / authority, new / name, time.time())
         assert verify_certificate(new / authority, old / name, time.time())
+
+
+def test_renewal_keeps_an_authority_of_the_operator(deployment: Deployment) -> None:
+    deployment.generate_files(MACHINES).check_returncode()
+    root = create_authority("root")
+    intermediate = create_authority("intermediate", root)
+    expected_text = root.encode_certificate() + intermediate.encode_certificate()
+    path = deployment.directory / "out/credentials/api-ca.pem"
+    path.write_text(expected_text)
+    path.with_suffix(".key").write_text(intermediate.encode_key())
+
+    deployment.run_json("credentials", "renew-certificates", "--state-dir", "out")
+
+    assert path.read_text() == expected_text
+    deployment.run_command("openssl", "verify", "-CAfile", path,
+                           path.with_name("api.pem")).check_returncode()

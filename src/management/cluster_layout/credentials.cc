@@ -32,6 +32,7 @@ struct CertificateRole {
 };
 
 constexpr std::array authority_names{"ca", "store-ca", "api-ca"};
+constexpr std::string_view authority_name_prefix = "ipsecgw ";  // Of the common name.
 constexpr auto certificate_roles = std::to_array<CertificateRole>({
     {"controller", "ca", "controller", "controller"},
     {"frontend", "ca", "frontend"},
@@ -80,7 +81,7 @@ std::string generate_certified_key(CredentialFiles& files, const std::string& na
 void add_authorities(CredentialFiles& files) {
   for (const std::string name : authority_names) {
     const CertificateProfile profile{
-        .common_name = fmt::format("ipsecgw {} {:08x}", name,
+        .common_name = fmt::format("{}{} {:08x}", authority_name_prefix, name,
                                    SecureRandom().generate_integer<std::uint32_t>()),
         .max_path_length = 0};
     files[name + ".pem"] += generate_certified_key(files, name, profile, /*issuer=*/nullptr);
@@ -102,10 +103,15 @@ Expected<CertifiedKey> read_newest_authority(const CredentialFiles& files,
   return CertifiedKey{certificate, key};
 }
 
-// A certificate verifies only until its authority expires.
+// A certificate verifies only until its authority expires. An operator's own stays as it is.
 Expected<void> renew_newest_authorities(CredentialFiles& files) {
   for (const std::string name : authority_names) {
     ASSIGN_OR_RETURN(const CertifiedKey authority, read_newest_authority(files, name));
+    const std::string subject = authority.certificate.format_subject();
+    if (!subject.starts_with(fmt::format("CN={}", authority_name_prefix)) ||
+        subject != authority.certificate.format_issuer()) {
+      continue;
+    }
     std::string& text = files[name + ".pem"];
     ASSIGN_OR_RETURN(auto old_blocks, crypto::decode_pem(text, crypto::certificate_label));
     old_blocks.pop_back();

@@ -22,7 +22,7 @@ void set_time(ASN1_TIME* field, WallTime time) {
                      "ASN1_TIME_set");
 }
 
-ExtensionList list_extensions(const CertificateProfile& profile) {
+ExtensionList list_extensions(const CertificateProfile& profile, bool has_issuer_key_id) {
   ExtensionList extensions;
   if (profile.max_path_length) {
     extensions = {{NID_basic_constraints,
@@ -44,7 +44,7 @@ ExtensionList list_extensions(const CertificateProfile& profile) {
     extensions.emplace_back(NID_name_constraints, "permitted;DNS:" + profile.permitted_domain);
   }
   extensions.emplace_back(NID_subject_key_identifier, "hash");
-  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  if (has_issuer_key_id) extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
   return extensions;
 }
 
@@ -86,7 +86,10 @@ CertifiedKey certify_key(const crypto::PrivateKey& key, const CertificateProfile
   check_openssl_status(
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get_handle())),
       "X509_set_issuer_name");
-  add_extensions(list_extensions(profile), issuer->certificate.get_handle(), certificate);
+  X509* const issuer_certificate = issuer->certificate.get_handle();
+  const bool has_issuer_key_id =
+      issuer == &subject || X509_get0_subject_key_id(issuer_certificate) != nullptr;
+  add_extensions(list_extensions(profile, has_issuer_key_id), issuer_certificate, certificate);
   sign_certificate(certificate, issuer->key, wall_time, profile.lifetime);
   return subject;
 }
