@@ -18,12 +18,15 @@ when it failed, both sockets moved to the internal link, and the machine stayed 
 
 **A hidden dead link.** A third tester withdrew a holder with a silently dead link, and then removed that link's carrier. The socket had never received a probe, so it followed the default route, and the machine counted as healthy in 5 of 5 runs.
 Release 0.3.0 does that only if the carrier is lost first. Neither prefixes nor probes identify the link, but a route without a gateway does. The front end now keeps that route's source address, also while it holds the virtual addresses,
-and binds it while the machine has it. While the route has another source, the front end reports that it is not ready. The rule about probes remains for a link that no such route has identified.
+and binds no other. While the route has another source, the front end reports that it is not ready. The rule about probes remains for a link that no such route has identified.
 
 `SO_DONTROUTE` was rejected because only IPv4 uses it. The query `RTM_GETROUTE` takes no lock, and a standby makes two for each status.
 A first version also opened a socket while there was no route at all. The bridge of `test_keepalived_moves_addresses_from_partitioned_front_end` then flooded the probes for it to the device, so no socket opens without a route, as before.
 
 With real keepalived, both of the tester's layouts now give `is_ready` false and `forwarding` 0 during the fault, and recover at the repair. If a holder loses its carrier first, only `is_ready` shows it: keepalived is in `FAULT` by itself, and `forwarding` stays 1.
+
+A tester of this fix also removed the dead link's address, as network managers do. The socket then followed the default route again, which release 0.3.0 does not. Now only another route without a gateway replaces the address
+(`SocketStaysOnALinkThatLosesItsAddress`). The cost: if a virtual address is moved behind a gateway and the route gets another source, the standby is not ready until its front end restarts.
 
 **Still open.** The link is not identified if the front end started during the fault or as the holder, or if the route has a gateway. Only keepalived's configuration names the interface then.
 Refusing every route with a gateway would end the probes of a layout that works in 0.3.0.

@@ -53,7 +53,7 @@ std::optional<IpAddress> StandbySockets::find_link_address(std::size_t side_inde
   const std::optional<KernelRoute> route =
       source ? netlink_.find_route(*source, virtual_address) : std::nullopt;
   if (route && route->neighbor == virtual_address) on_link_source = source;
-  if (!on_link_source || !is_local_address(*on_link_source)) return source;
+  if (!on_link_source) return source;
   has_lost_link |= source != on_link_source;
   return source ? on_link_source : std::nullopt;
 }

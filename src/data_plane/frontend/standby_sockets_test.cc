@@ -98,6 +98,16 @@ TEST_F(StandbySocketsTest, SocketWithoutAProbeStaysOnItsFailedLink) {
   EXPECT_FALSE(has_lost_link_);
 }
 
+// Network managers remove the addresses of a link without a carrier.
+TEST_F(StandbySocketsTest, SocketStaysOnALinkThatLosesItsAddress) {
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("ip address flush dev vtep0"), "198.51.100.14:4789");
+  EXPECT_TRUE(has_lost_link_);
+  EXPECT_EQ(observe_tenant_endpoint("ip address add 198.51.100.14/24 dev vtep0"),
+            "198.51.100.14:4789");
+  EXPECT_FALSE(has_lost_link_);
+}
+
 TEST_F(StandbySocketsTest, FormerHolderOpensItsSocketOnItsFailedLink) {
   EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip address add 192.0.2.1/32 dev wan0"), "none");
