@@ -11,3 +11,10 @@ before it, that can exceed the audit's 3 s on an idle host too. The slow device 
 **Fix.** The first retry for a discarded child follows after 0.33 to 1 s. Later ones keep their delay, so the cost is that one earlier request.
 
 **Test.** `ChildExchangeTest.ReplacesADiscardedChildWithinASecondOfACrossedIkeRekey`.
+
+## Three collisions in a row
+
+In one of 10 short runs at a load average of 220, the audit's device took 1 to 2 s for each answer, and its IKE rekey crossed three requests of the gateway. The tunnel resumed 4 s late.
+How soon a device answers is a wall-clock limit. After a severe fault, the untimed audit therefore starts its 3 s only when `cluster show` lists no tunnel that has yet to resume.
+The gateway stops listing those that await their devices 5 s after the last progress. The timed audit is unchanged.
+With four devices that refused every rekey for 3 s after the restart, the untimed audit failed before, and passes now.

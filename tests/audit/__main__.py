@@ -96,7 +96,7 @@ def audit_local_cluster(arguments: argparse.Namespace) -> int:
         site = LocalSite(resources, directory / "cluster", arguments.cluster_arguments)
         return site, lambda request_probes: FaultInjector(
             site.cluster, site.topology.gateway, random.Random(f"faults {arguments.seed}"),
-            request_probes, record.episodes).run_all_episodes(
+            request_probes, record.episodes, not arguments.untimed).run_all_episodes(
                 arguments.single_episodes, arguments.overlapping_episodes)
 
     record = create_record(arguments, open_site)

@@ -14,7 +14,7 @@ from audit.record import OUTAGE_LIMIT_SECONDS, Episode
 from harness.cluster import Cluster
 from harness.faults import inject_fault
 from harness.namespace import NetworkNamespace
-from harness.process import TIMEOUT_SECONDS
+from harness.process import TIMEOUT_SECONDS, wait_until
 
 ROLES = ("node", "frontend", "controller", "store")
 PARTITION_DIRECTIONS = {"cut off": "both", "block sends of": "send", "block receives of": "receive"}
@@ -35,12 +35,14 @@ class Fault(NamedTuple):
 
 class FaultInjector:
     def __init__(self, cluster: Cluster, namespace: NetworkNamespace, generator: random.Random,
-                 request_probes: Callable[[], None], episodes: list[Episode]) -> None:
+                 request_probes: Callable[[], None], episodes: list[Episode],
+                 has_time_limits: bool) -> None:
         self._cluster = cluster
         self._namespace = namespace
         self._random = generator
         self._request_probes = request_probes
         self._episodes = episodes
+        self._has_time_limits = has_time_limits
         self._processes = cluster.list_processes()
         self._api_ports = {int(endpoint.rsplit(":", 1)[1])
                            for endpoint in cluster.run_json("cluster status")["api_endpoints"]}
@@ -102,11 +104,17 @@ class FaultInjector:
         self._cluster.run_json("cluster up")
         self._processes = self._cluster.list_processes()
         if not is_tolerated:
+            if not self._has_time_limits:  # New child SAs need answers from the audit's devices.
+                wait_until(self._have_tunnels_resumed, "every tunnel has resumed")
             time.sleep(OUTAGE_LIMIT_SECONDS)
         self._episodes.append(
             Episode(description, is_tolerated, start_time, repair_time, time.time()))
         self._request_probes()
         time.sleep(0.5)
+
+    def _have_tunnels_resumed(self) -> bool:
+        reasons = self._cluster.run_json("cluster show")["unready_reasons"]
+        return not any("have not resumed" in reason for reason in reasons)
 
     def _inject_fault(self, fault: Fault, report_start: Callable[[], None]) -> None:
         pid = self._processes[fault.process_name]["pid"]
