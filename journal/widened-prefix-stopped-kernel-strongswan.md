@@ -11,6 +11,7 @@
 - A child that the gateway has requested replaces those that it covers.
 - If it only overlaps one, or the device has narrowed it to a part of one, the gateway merges them. If that fails, it rekeys the old child, which then carries its own packets again.
 - A wider child that the device requests replaces the old ones once the device is known to have it.
+- Older IKE SAs, as after crossed handshakes, also get an optional request for the widened selectors of each of their children.
 
 | Attempt | Result |
 |---|---|
@@ -19,6 +20,8 @@
 | Delete only a covered child | An old child that also has other prefixes stayed, with the same gap |
 | One merge for each change of the prefixes | After two changes in quick succession, an overlap stayed and lost a ping at its rekey |
 | Refuse every overlapping request for 2 minutes after a merge | A strongSwan with a reloaded file could not request the widened prefix. Requests that add addresses, or that are narrower, now pass |
+| Merge all children of the IKE SA | A device with one child for each subnet narrowed the merge to the wrong one, and lost 87 of 87 pings after the next rekeys, as an independent model tester of the fix showed |
+| Request only on the newest IKE SA | The narrow child of the device's other IKE SA stayed, and the same tester lost 51 of 51 pings |
 
 With the fix, a strongSwan whose child had two routes lost 0 of 3,999 pings over five rekeys after one was widened. Libreswan and OpenIKED lost no ping of the old addresses.
 
@@ -29,4 +32,5 @@ A strongSwan with `close_action = start` requests each deleted child again, and 
 The fix to try: nodes send on the most specific child of an IKE SA.
 
 **Tests.** In `PolicyEnforcementTest`: `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`, `ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps`, `ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt`,
-`WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, and `KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth` for the open case.
+`WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, `MergeOfAWidenedPrefixOmitsChildrenThatItDoesNotOverlap`,
+`WidenedPrefixReplacesTheOldChildOfEachIkeSa`, and `KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth` for the open case.

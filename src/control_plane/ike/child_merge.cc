@@ -15,7 +15,7 @@ void append_selectors(const ChildSelectors& source, ChildSelectors& target) {
 
 }  // namespace
 
-void plan_merge(Transition& transition, ChainId chain_id) {
+void plan_merge(Transition& transition, ChainId chain_id, const ChildSelectors* overlapped) {
   SessionState& state = transition.state;
   if (!std::exchange(state.may_merge_children, false)) return;
   const ChildSelectors allowed = get_policy_selectors(transition.policy);
@@ -23,6 +23,7 @@ void plan_merge(Transition& transition, ChainId chain_id) {
   // The newest children are the small ones, so they go first into the room of one request.
   for (auto child = state.children.rbegin(); child != state.children.rend(); ++child) {
     if (child->chain_id != chain_id || !child->lifecycle.is_established()) continue;
+    if (overlapped != nullptr && child->selectors.narrow_to(*overlapped).is_empty()) continue;
     ChildSelectors selectors = child->selectors;
     append_selectors(merged, selectors);
     selectors = selectors.narrow_to(allowed);
@@ -75,7 +76,7 @@ void resolve_overlaps(Transition& transition, const ChildOffer& offer, const Chi
   if (!needs_merge) return;
   // An earlier merge may have answered only the first of two changes.
   if (transition.state.has_widened_prefix) transition.state.may_merge_children = true;
-  plan_merge(transition, new_child.chain_id);
+  plan_merge(transition, new_child.chain_id, &new_child.selectors);
 }
 
 void delete_covered_children(Transition& transition) {

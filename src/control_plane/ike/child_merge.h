@@ -10,7 +10,9 @@
 namespace ipsecgw::ike {
 
 // Does nothing without may_merge_children, which it clears, since the peer may be unable to merge.
-void plan_merge(Transition& transition, ChainId chain_id);
+// With overlapped, it omits the children that share no packet with it.
+void plan_merge(Transition& transition, ChainId chain_id,
+                const ChildSelectors* overlapped = nullptr);
 
 // Whether a merge that the peer answered with selectors replaces child, which is of the same chain.
 [[nodiscard]] bool is_replaced_by_merge(const Policy& policy, const ChildSa& child,

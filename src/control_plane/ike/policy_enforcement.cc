@@ -40,6 +40,29 @@ void plan_difference(Transition& transition, ChainId chain_id, const ChildSelect
              filter_selectors(required.remote, std::not_fn(has_remote)));
 }
 
+ChildSelectors get_overlapped_selectors(const ChildSelectors& offered, const ChildSa& child) {
+  const auto keep_overlapping = [](const SelectorList& selectors, const SelectorList& accepted) {
+    return filter_selectors(selectors,
+                            [&](const auto& selector) { return overlaps_any(selector, accepted); });
+  };
+  return {keep_overlapping(offered.local, child.selectors.local),
+          keep_overlapping(offered.remote, child.selectors.remote)};
+}
+
+// After crossed handshakes, an older IKE SA is of the same device as that of newest_chain_id, and
+// its narrower children would keep the device from accepting their packets on any other.
+void plan_widened_children(SessionState& state, const ChildSelectors& allowed,
+                           ChainId newest_chain_id) {
+  for (const ChildSa& child : state.children) {
+    if (child.chain_id == newest_chain_id || !child.lifecycle.is_established()) continue;
+    const ChildSelectors selectors = get_overlapped_selectors(allowed, child);
+    if (!selectors.is_empty() && !state.policy_selectors.contains(selectors) &&
+        state.has_room_for_plan()) {
+      state.plan_child({child.chain_id, selectors, immediate_time, /*is_optional=*/true});
+    }
+  }
+}
+
 void plan_added_prefixes(Transition& transition, const ChildSelectors& allowed,
                          ChildSelectors previous) {
   SessionState& state = transition.state;
@@ -53,6 +76,7 @@ void plan_added_prefixes(Transition& transition, const ChildSelectors& allowed,
   }
   plan_difference(transition, sa->chain_id, allowed, previous, is_within_any,
                   /*is_optional=*/false);
+  plan_widened_children(state, allowed, sa->chain_id);
 }
 
 void set_policy_selectors(SessionState& state, const ChildSelectors& allowed) {
@@ -85,15 +109,6 @@ void apply_prefix_change(Transition& transition) {
   }
   set_policy_selectors(state, allowed);
   transition.effects.must_store = true;
-}
-
-ChildSelectors get_overlapped_selectors(const ChildSelectors& offered, const ChildSa& child) {
-  const auto keep_overlapping = [](const SelectorList& selectors, const SelectorList& accepted) {
-    return filter_selectors(selectors,
-                            [&](const auto& selector) { return overlaps_any(selector, accepted); });
-  };
-  return {keep_overlapping(offered.local, child.selectors.local),
-          keep_overlapping(offered.remote, child.selectors.remote)};
 }
 
 // The peer may have several children within the selectors of offered that child overlaps. Those of

@@ -777,6 +777,39 @@ TEST_F(PolicyEnforcementTest, ChildrenOfTwoWideningsInQuickSuccessionAreMerged) 
   EXPECT_TRUE(can_carry_traffic());
 }
 
+// A peer with several configured children would narrow a merge of all to any one of them.
+TEST_F(PolicyEnforcementTest, MergeOfAWidenedPrefixOmitsChildrenThatItDoesNotOverlap) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24", "10.1.8.0/24"});
+  run_for(10s);
+  const SaId disjoint_id = gateway.session.get_children().at(1).sa_id();
+
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24", "10.1.8.0/24"});
+  run_for(10s);
+
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(2));
+  EXPECT_EQ(gateway.session.get_children().front().sa_id(), disjoint_id);
+  EXPECT_TRUE(can_carry_traffic(2));
+}
+
+TEST_F(PolicyEnforcementTest, WidenedPrefixReplacesTheOldChildOfEachIkeSa) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  peer.policy.sends_initial_contact = false;
+  connect_peer();
+  connect_peer();
+  ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(2));
+
+  change_prefixes({"10.1.0.0/23"});
+  run_for(10s);
+
+  const auto children = gateway.session.get_children();
+  ASSERT_THAT(children, SizeIs(2));
+  EXPECT_EQ(children[0].remote_selectors(0).last_address(),
+            children[1].remote_selectors(0).last_address());
+}
+
 TEST_F(PolicyEnforcementTest, PeerCanRequestAWidenedPrefixJustAfterAMerge) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
   change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
