@@ -21,7 +21,8 @@ TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
 LARGE_SCENARIOS = sorted(TESTS_DIRECTORY.parent.glob("scenarios/*.yaml"))
 RUN_TIMEOUT_SECONDS = 180
-FLOOD_NICE_VALUE = -10  # A lower one would keep the nodes of other tests waiting for too long.
+# At the front end's priority, the busy generator would keep the nodes of other tests waiting.
+FLOOD_NICE_VALUE, FRONTEND_NICE_VALUE = -10, -20
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 
 INTERFACE_FIELDS = """
@@ -59,14 +60,16 @@ class LoadTool:
 
         Under a flood, a relay that waits for a core cannot spare the committed packets.
         """
-        def list_cluster_pids() -> list[int]:
-            return [member["pid"] for path in self.temporary_directory.glob("*/cluster.json")
-                    for member in json.loads(path.read_text())["processes"] if member["pid"]]
+        def read_roles() -> dict[int, str]:
+            return {member["pid"]: member["role"]
+                    for path in self.temporary_directory.glob("*/cluster.json")
+                    for member in json.loads(path.read_text())["processes"] if member["pid"]}
 
-        wait_until(lambda: process.poll() is not None or list_cluster_pids(), "the cluster starts")
-        for pid in (process.pid, *list_cluster_pids()):
+        wait_until(lambda: process.poll() is not None or read_roles(), "the cluster starts")
+        for pid, role in {process.pid: "generator", **read_roles()}.items():
+            nice_value = FRONTEND_NICE_VALUE if role == "frontend" else FLOOD_NICE_VALUE
             with contextlib.suppress(OSError):
-                Path(f"/proc/{pid}/autogroup").write_text(str(FLOOD_NICE_VALUE))
+                Path(f"/proc/{pid}/autogroup").write_text(str(nice_value))
 
     def wait_for_exit(self, process: subprocess.Popen[str], expected_status: int) -> str:
         with process:
