@@ -12,9 +12,9 @@ before it, that can exceed the audit's 3 s on an idle host too. The slow device 
 
 **Test.** `ChildExchangeTest.ReplacesADiscardedChildWithinASecondOfACrossedIkeRekey`.
 
-## Three collisions in a row
+## Several collisions in a row
 
-In one of 10 short runs at a load average of 220, the audit's device took 1 to 2 s for each answer, and its IKE rekey crossed three requests of the gateway. The tunnel resumed 4 s late.
+In 2 of 10 short runs at a load average of about 200, a device's IKE rekey crossed two and three requests of the gateway. The device took up to 0.4 and 2 s for an answer, and the tunnel resumed 1 and 3 s late.
 How soon a device answers is a wall-clock limit. After a severe fault, the untimed audit therefore starts its 3 s only when `cluster show` lists no tunnel that has yet to resume.
-The gateway stops listing those that await their devices 5 s after the last progress. The timed audit is unchanged.
+The gateway stops listing those that await their devices 5 s after the last progress. The timed audit is unchanged, and can still fail in this way.
 With four devices that refused every rekey for 3 s after the restart, the untimed audit failed before, and passes now.
