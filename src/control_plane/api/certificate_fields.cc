@@ -154,7 +154,7 @@ void add_certificate_fields(FieldTable<Tenant>& fields) {
 void add_certificate_fields(FieldTable<Tunnel>& fields) {
   fields.add_setting(
       {"authentication", FieldType::text, "How both ends authenticate: psk or certificate",
-       FieldFlag::filter, "METHOD", "psk"},
+       FieldFlag::filter, "psk|certificate", "psk"},
       "uses_certificates",
       [](std::string_view text) {
         return parse_choice(text, {"psk", "certificate"});

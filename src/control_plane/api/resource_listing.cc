@@ -1,12 +1,14 @@
 #include "control_plane/api/resource_listing.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <deque>
 
 #include "control_plane/api/authorization.h"
 #include "control_plane/api/resource_json.h"
+#include "control_plane/ike/encoding/identity.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -16,6 +18,7 @@ using Json = nlohmann::json;
 
 // A step ends at either limit, and takes about 0.2 ms.
 constexpr std::size_t max_step_name_count = 256;
+constexpr std::size_t max_step_identity_count = 16;  // An identity filter parses each record's.
 constexpr std::size_t max_step_byte_count = 8 * 1024;
 // Only items with thousands of routes or with certificates reach it.
 constexpr std::size_t max_page_byte_count = std::size_t{4} << 20U;
@@ -29,16 +32,24 @@ QualifiedName parse_page_token(const std::string& token) {
   return {parts.first, parts.second};
 }
 
-// The values that a filter accepts, in lower case.
+// The values that a filter accepts, as normalize_text() returns them.
 using FilterValues = std::set<std::string>;
 
-bool matches_filter(const Json& value, const FilterValues& accepted) {
+bool is_identity_field(const FieldSpec& spec) { return spec.value_name == "IDENTITY"; }
+
+Expected<std::string> normalize_text(const FieldSpec& spec, const std::string& text) {
+  if (!is_identity_field(spec)) return absl::AsciiStrToLower(text);
+  return ike::Identity::parse(text).map(&ike::Identity::get_lookup_key);
+}
+
+bool matches_filter(const FieldSpec& spec, const Json& value, const FilterValues& accepted) {
   if (value.is_string()) {
-    return accepted.contains(absl::AsciiStrToLower(value.get_ref<const std::string&>()));
+    const Expected<std::string> text = normalize_text(spec, value.get_ref<const std::string&>());
+    return text && accepted.contains(*text);
   }
   if (!value.is_array()) return accepted.contains(value.dump());
   return std::any_of(value.begin(), value.end(),
-                     [&](const Json& element) { return matches_filter(element, accepted); });
+                     [&](const Json& element) { return matches_filter(spec, element, accepted); });
 }
 
 Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::string& text) {
@@ -47,16 +58,19 @@ Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::strin
   if (spec.type == FieldType::integer) return parse_count(text).map(format_value);
   const std::vector<std::string> choices = absl::StrSplit(spec.value_name, '|');
   if (choices.size() > 1) RETURN_IF_ERROR(parse_choice(text, {choices.begin(), choices.end()}));
-  return text;
+  return normalize_text(spec, text);
 }
 
-// A value may itself have commas, as a distinguished name does, so text as a whole also counts.
+// Commas separate values, except in a distinguished name, where they separate its attributes.
 Expected<FilterValues> parse_filter(const FieldSpec& spec, std::string_view text) {
-  const std::string whole = absl::AsciiStrToLower(std::string(trim_whitespace(text)));
-  FilterValues values{whole};
-  for (const absl::string_view part : absl::StrSplit(whole, ',')) {
-    ASSIGN_OR_RETURN(std::string value,
-                     parse_filter_value(spec, std::string(absl::StripAsciiWhitespace(part))));
+  const std::string whole(trim_whitespace(text));
+  std::vector<std::string> parts{whole};
+  if (!is_identity_field(spec) || !absl::StrContains(whole, '='))
+    parts = absl::StrSplit(whole, ',');
+  FilterValues values;
+  for (std::string& part : parts) {
+    absl::StripAsciiWhitespace(&part);
+    ASSIGN_OR_RETURN(std::string value, parse_filter_value(spec, part));
     values.insert(std::move(value));
   }
   return values;
@@ -67,6 +81,7 @@ struct ListingFilter {
   std::string search_text;
   std::vector<std::pair<const ResourceField*, FilterValues>> field_values;
   bool counts_matches = false;  // Also those outside the page.
+  std::size_t step_name_count = max_step_name_count;
 };
 
 class PageBuilder {
@@ -90,7 +105,7 @@ class PageBuilder {
     bool is_interrupted = false;
     source_.scan_names(context_.state, next_name_, [&](const QualifiedName& name) {
       if (!filter_.tenant.empty() && name.tenant != filter_.tenant) return false;
-      if (++name_count > max_step_name_count || items_.size() > end_size) {
+      if (++name_count > filter_.step_name_count || items_.size() > end_size) {
         next_name_ = name;
         is_interrupted = true;
       } else if (const RecordMessage* record = find_match(name)) {
@@ -136,7 +151,7 @@ class PageBuilder {
     const RecordMessage* record = source_.find_record(context_.state, name);
     if (record == nullptr) return nullptr;
     for (const auto& [field, values] : filter_.field_values) {
-      if (!matches_filter(field->get_value(*record, context_), values)) return nullptr;
+      if (!matches_filter(field->spec, field->get_value(*record, context_), values)) return nullptr;
     }
     return record;
   }
@@ -219,6 +234,7 @@ Expected<void> list_resources(ApiCall& call) {
     };
     if (auto values = call.query.read_optional(field->spec.name, parse_values)) {
       filter.field_values.emplace_back(field, std::move(*values));
+      if (is_identity_field(field->spec)) filter.step_name_count = max_step_identity_count;
     }
   }
   return start_page(call, std::move(filter),

@@ -1,6 +1,8 @@
 #include "control_plane/ike/authentication.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <openssl/x509v3.h>
 
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/ike/testing/test_authority.h"
@@ -89,6 +91,21 @@ TEST_F(CertificateAuthTest, RefusesACertificateForAnotherIdentity) {
   credential.chain = authority.issue_credential("shop.acme.example", KeyType::p_256).chain;
   EXPECT_THAT(expect_refusal(), HasSubstr("lacks the peer's identity ID_FQDN office.acme.example; "
                                           "it has ID_FQDN shop.acme.example"));
+}
+
+TEST_F(CertificateAuthTest, KnownIssueAlternativeDirectoryNameIsNoIdentity) {
+  const auto certificate = crypto::Certificate::parse(credential.chain.front()).value();
+  X509* handle = certificate.get_handle();
+  GENERAL_NAME* name = GENERAL_NAME_new();
+  GENERAL_NAME_set0_value(name, GEN_DIRNAME, X509_NAME_dup(X509_get_issuer_name(handle)));
+  GENERAL_NAMES* names = GENERAL_NAMES_new();
+  sk_GENERAL_NAME_push(names, name);
+  EXPECT_EQ(X509_add1_ext_i2d(handle, NID_subject_alt_name, names, 0, X509V3_ADD_REPLACE), 1);
+  GENERAL_NAMES_free(names);
+
+  const Identity expected = Identity::parse("CN=intermediate").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_identities(certificate), ::testing::Contains(expected)),
+                          "list_identities");
 }
 
 TEST_F(CertificateAuthTest, RefusesASignatureByAnotherKey) {

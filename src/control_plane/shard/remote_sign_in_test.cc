@@ -259,6 +259,15 @@ TEST_F(RemoteSignInTest, ReauthenticationJoinsTheSessionOnlyFromItsDevice) {
   EXPECT_FALSE(admin_requests.back().open_session().is_new_device());
 }
 
+TEST_F(RemoteSignInTest, KnownIssueReauthenticationAfterNatRebindingOpensAnotherSession) {
+  ASSERT_TRUE(request_same_address());
+  ++path.local.port;
+
+  std::ignore = request_same_address();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admin_requests.size(), 1U), "admin_requests");
+}
+
 TEST_F(RemoteSignInTest, ReauthenticationJoinsASessionThatAnUpdateLeavesCurrent) {
   ASSERT_TRUE(request_same_address());
   admission_outcome = make_error(ErrorCode::resource_exhausted, "no capacity");

@@ -88,6 +88,22 @@ std::string format_oid(const ASN1_OBJECT* type) {
   return digits;
 }
 
+// Splits a multi-valued RDN, such as CN=a+UID=7. A '+' that no type's name follows is in a value.
+std::vector<std::string> split_relative_name(const std::string& text) {
+  std::vector<std::string> attributes;
+  for (const std::string& part : split_attributes(text, '+')) {
+    const std::size_t equals_index = part.find('=');
+    const std::string type = normalize_attribute_type(part.substr(0, equals_index));
+    if (attributes.empty() ||
+        (equals_index != std::string::npos && OBJ_txt2nid(type.c_str()) != NID_undef)) {
+      attributes.push_back(part);
+    } else {
+      attributes.back() += "+" + part;
+    }
+  }
+  return attributes;
+}
+
 Expected<void> add_attribute(const std::string& attribute, X509_NAME* name) {
   const std::size_t equals_index = attribute.find('=');
   if (equals_index == std::string::npos) {
@@ -147,9 +163,12 @@ std::optional<std::vector<std::string>> format_attributes(
 Expected<Bytes> encode_distinguished_name(std::string_view text) {
   const OpenSslErrorScope error_scope;
   const NamePointer name(check_openssl_object(X509_NAME_new(), "X509_NAME_new"));
-  for (const std::string& attribute : text.starts_with('/') ? split_attributes(text.substr(1), '/')
-                                                            : split_attributes(text, ',')) {
-    RETURN_IF_ERROR(add_attribute(attribute, name.get()));
+  for (const std::string& relative_name : text.starts_with('/')
+                                              ? split_attributes(text.substr(1), '/')
+                                              : split_attributes(text, ',')) {
+    for (const std::string& attribute : split_relative_name(relative_name)) {
+      RETURN_IF_ERROR(add_attribute(attribute, name.get()));
+    }
   }
   return encode_der<i2d_X509_NAME>(name.get());
 }

@@ -1,5 +1,6 @@
 #include "control_plane/ike/encoding/identity.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <openssl/objects.h>
 
@@ -88,6 +89,21 @@ TEST(IdentityTest, DistinguishedNamesMatchInAnyOrderAndCase) {
   EXPECT_NE(get_key("CN=a"), get_key("keyid:DNcn=a"));
 }
 
+TEST(IdentityTest, KnownIssueLetterCaseMattersOutsideAscii) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_key("CN=ZOË"), get_key("CN=Zoë")), "get_key");
+}
+
+TEST(IdentityTest, PlusSignSeparatesAttributesOnlyBeforeAType) {
+  for (const char* text : {"O=b,CN=a+UID=7", "O = b, CN = a + uid = 7", "/O=b/CN=a+UID=7"}) {
+    EXPECT_EQ(get_key(text), "DNcn=a,o=b,uid=7") << text;
+  }
+  EXPECT_EQ(get_key("E=vpn+1@b+CN=C++"), R"(DNcn=c\2b\2b,emailaddress=vpn\2b1@b)");
+  EXPECT_EQ(get_key("CN=a+b=1+2=3"), R"(DNcn=a\2bb\3d1\2b2\3d3)");
+  for (const char* text : {R"(CN=a\+UID=7)", R"(CN="a+UID=7")", R"(CN=a\2bUID\3d7)"}) {
+    EXPECT_EQ(get_key(text), R"(DNcn=a\2buid\3d7)") << text;
+  }
+}
+
 TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {
   EXPECT_EQ(get_key("Office.Example.COM."), get_key("office.example.com"));
   EXPECT_EQ(get_key("keyid:Office.example.com"), get_key("office.example.com"));
@@ -96,6 +112,8 @@ TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {
             get_key("2001:db8::1"));
   EXPECT_EQ(make_identity(IdentityType::fqdn, "VPN@example.com").get_lookup_key(),
             get_key("vpn@example.com"));
+  EXPECT_EQ(make_identity(IdentityType::email, "o'neil@example.com").get_lookup_key(),
+            get_key("keyid:o'neil@example.com"));
 }
 
 TEST(IdentityTest, DistinguishesDifferentValues) {
