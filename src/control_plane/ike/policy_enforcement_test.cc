@@ -858,6 +858,25 @@ TEST_F(PolicyEnforcementTest, KnownIssueWiderOfTwoNestedChildrenTakesThePacketsO
       "Which is: 2");
 }
 
+// See journal/libreswan-loses-a-child-in-a-rekey-collision.md.
+TEST_F(PolicyEnforcementTest, KnownIssueSuccessorThatThePeerDiscardedIsNotReplaced) {
+  connect_peer();
+  const Session session_before_rekey = peer.session;
+  peer.start_child_rekey();
+  deliver_from(peer);
+  gateway.output_queue.clear();
+  peer.session = session_before_rekey;
+  peer.fails_over_before_each_message = false;
+  gateway.events.clear();
+
+  gateway.run_step(&Session::rekey_child, gateway.session.get_children().back().sa_id());
+  run_for(1min);
+
+  ASSERT_THAT(gateway.get_event_reason(EventKind::rekey_postponed), testing::Not(IsEmpty()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.count_events(EventKind::child_created), 1U),
+                          "Which is: 0");
+}
+
 // Libreswan answers INVALID_SYNTAX if it selects a group other than that of the key share.
 TEST_F(PolicyEnforcementTest, RequestForAnAddedPrefixOffersOnlyTheGroupOfItsKeyShare) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
