@@ -111,6 +111,10 @@ class PeakShareTest : public testing::Test, public NodeCluster {
     start_slow_move(stall_duration);
     run_traffic(stall_duration, 4 * packet_rate);
     steer_tunnel();
+    return measure_burst_after_activation();
+  }
+
+  double measure_burst_after_activation() {
     wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
     edge = {};
     for (int count = 0; count < packet_rate; ++count) send_outbound(count);
@@ -182,6 +186,16 @@ TEST_P(RepeatedMoveTest, TunnelStaysWithinItsOwnPeakRate) {
 TEST_F(PeakShareTest, SlowReleaseDoesNotRefillAMovedBucketTwice) {
   EXPECT_THAT(measure_burst_after_slow_release(201ms),
               testing::AllOf(testing::Gt(0), testing::Lt(15)));
+}
+
+TEST_F(PeakShareTest, MovedBucketRefillsDuringASlowReleaseAndItsResponse) {
+  start_slow_move(101ms);
+  steer_tunnel();
+  loop.run_for(100ms + 100us);  // The target has sent its last request before the release.
+  network.set_delivery_policy([](const ReceivedDatagram& datagram) {
+    return std::vector{is_transfer_datagram(datagram) ? Duration(40ms) : network_delay};
+  });
+  EXPECT_NEAR(measure_burst_after_activation(), 145, 8);
 }
 
 // The target repeats its request every 50 ms.
