@@ -132,7 +132,8 @@ end-to-end-build: package interop-build
 
 # Some tests create network namespaces and TUN devices, which needs root.
 end-to-end-test: end-to-end-build
-	$(PYTEST)
+	$(PYTEST) -m "not exclusive and not acceptance"
+	$(PYTEST) -m "exclusive and not acceptance" --numprocesses 0
 
 interop-build: test-packages build $(GUEST_IMAGE)
 	scripts/install-packages.sh interop

@@ -7,6 +7,6 @@
 | Test | After a late handshake | Failed runs with one pause of 400 ms | Fix |
 |---|---|---|---|
 | `ChangeIsAppliedOnceIfAControllerPausesBeforeItResponds` | The request never reached the paused controller | 10 of 48, and now 0 of 48 | The handshake has the whole attempt's 2 s |
-| `ClientSkipsHungControllerBeforeAttemptTimeout` | The second round waited 48 h for the hung controller | 15 of 120, and now 0 of 120 | The first round tries the live controller up to 99 times |
+| `ClientSkipsHungControllerBeforeAttemptTimeout` | The second round waited 48 h for the hung controller | 15 of 120, and now 0 of 40 | The handshake has 5 s |
 
 The client is unchanged, and so are the assertions.

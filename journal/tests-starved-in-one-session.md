@@ -6,11 +6,12 @@ With autogroup scheduling, the kernel divides the CPU between sessions first. Ea
 
 | Test | Cause | Fix | Before and after |
 |---|---|---|---|
-| `test_each_peer_lasts_through_rekeys_moves_and_a_node_kill` | The guests shared one session with every pytest worker and its children. A guest must start its IKE rekey within 4.5 s of its child rekey, or it crosses the gateway's | Each background process of a test has its own session. strongSwan and Libreswan have 18 s, and their later child SAs still last 5 s | Libreswan took 1.8 to 2.6 s, and 1.5 to 1.7 s, in two runs each. With 4 s of added delay, 2 of 2 runs pass |
+| `test_each_peer_lasts_through_rekeys_moves_and_a_node_kill` | The guests shared one session with every pytest worker and its children. A guest must start its IKE rekey within 4.5 s of its child rekey, or it crosses the gateway's | Each background process of a test has its own session. Libreswan has 18 s, and its later child SAs still last 5 s | Libreswan took 1.8 to 2.6 s, and 1.5 to 1.7 s, in two runs each. With 4 s of added delay, 2 of 2 runs pass |
 | `test_keepalived_moves_addresses_until_the_repair` | keepalived's checks were in that session too, and exceeded their 0.5 s. The traffic then missed the 1.8 s of the [trial's](outside-links.md) first phase | The same. The 1.8 s are a wall-clock limit, so the untimed variant also accepts a later trial. Both variants now require that the withdrawal outlasts a trial's phase | 1 of 6 runs failed, and 0 of 10 |
-| The small scenarios `shared_commitment` and `full_pool` | The relay got less CPU time than the flood needs, and [dropped committed packets](flood-filter-drops-committed-packets.md) | Untimed runs with `expect_overload` give the sessions of the generator and the cluster a nice value of -10, and the front end's -20 | `shared_commitment` failed 9 of 9 runs at a load average of 200. On 3 cores with 30 busy loops it failed 4 of 4 with -10 for the front end, and 0 of 4 with -20 |
+| The small scenarios `shared_commitment` and `full_pool` | The relay got less CPU time than the flood needs, and [dropped committed packets](flood-filter-drops-committed-packets.md) | They have the marker `exclusive`, and run alone after the other tests | `shared_commitment` failed 9 of 9 runs at a load average of 200. Other programs on the host can still cause that |
 
-No packet rate, fault, seed or bound on loss has changed. `make acceptance` runs the scenarios with the default priority.
+No packet rate, fault, seed or bound on loss has changed. A higher priority for the floods was tried and dropped, because it takes the CPU from the nodes of other tests.
+On 3 cores with 30 busy loops, `shared_commitment` passed 0 of 4 runs with a nice value of -10 for the front end, and 4 of 4 with -20.
 A hypervisor that takes a core away can still fail these tests.
 
 ## A stall of 150 ms still fails a lossless test

@@ -82,6 +82,7 @@ def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
 
         # Unless keepalived moves the traffic within a trial's phase, only a later trial succeeds.
         wait_until(lambda: stays_withdrawn(active), "the fault is located", timing.get_timeout(0))
+        assert site.wait_for_roles() == (standby, active)
         wait_until(is_withdrawal_reported, "the cluster reports the withdrawal")
         assert "withdrawn" in site.cluster.run_text("frontend list")
         active.namespace.run_commands("nft delete table ip edge")

@@ -21,8 +21,6 @@ TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
 LARGE_SCENARIOS = sorted(TESTS_DIRECTORY.parent.glob("scenarios/*.yaml"))
 RUN_TIMEOUT_SECONDS = 180
-# At the front end's priority, the busy generator would keep the nodes of other tests waiting.
-FLOOD_NICE_VALUE, FRONTEND_NICE_VALUE = -10, -20
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 
 INTERFACE_FIELDS = """
@@ -54,22 +52,6 @@ class LoadTool:
         return subprocess.Popen([str(argument) for argument in command], cwd=self.directory,
                                 env={**os.environ, "TMPDIR": str(self.temporary_directory)},
                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-
-    def raise_priority(self, process: subprocess.Popen[str]) -> None:
-        """Give process and its cluster a larger share of a busy CPU, if the kernel has autogroups.
-
-        Under a flood, a relay that waits for a core cannot spare the committed packets.
-        """
-        def read_roles() -> dict[int, str]:
-            return {member["pid"]: member["role"]
-                    for path in self.temporary_directory.glob("*/cluster.json")
-                    for member in json.loads(path.read_text())["processes"] if member["pid"]}
-
-        wait_until(lambda: process.poll() is not None or read_roles(), "the cluster starts")
-        for pid, role in {process.pid: "generator", **read_roles()}.items():
-            nice_value = FRONTEND_NICE_VALUE if role == "frontend" else FLOOD_NICE_VALUE
-            with contextlib.suppress(OSError):
-                Path(f"/proc/{pid}/autogroup").write_text(str(nice_value))
 
     def wait_for_exit(self, process: subprocess.Popen[str], expected_status: int) -> str:
         with process:
@@ -157,19 +139,21 @@ events:
         os.sched_setaffinity(0, cores)
 
 
-@pytest.mark.parametrize("path", SMALL_SCENARIOS, ids=[path.stem for path in SMALL_SCENARIOS])
+def list_scenario_marks(path: Path) -> list[pytest.MarkDecorator]:
+    """Under a flood, a relay that waits for a core cannot spare the committed packets."""
+    is_flood = yaml.safe_load(path.read_text()).get("expect_overload")
+    return [pytest.mark.exclusive] if is_flood else []
+
+
+@pytest.mark.parametrize("path", [pytest.param(path, id=path.stem, marks=list_scenario_marks(path))
+                                  for path in SMALL_SCENARIOS])
 def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
                                timing: Timing) -> None:
-    scenario = yaml.safe_load(path.read_text())
-    process = load_tool.start_process("run", path, "--data-path", data_path,
-                                      *timing.get_arguments())
-    if scenario.get("expect_overload") and not timing.has_limits:
-        load_tool.raise_priority(process)
-    load_tool.wait_for_exit(process, expected_status=0)
+    load_tool.run_command("run", path, "--data-path", data_path, *timing.get_arguments())
     report = load_tool.read_report()
     assert report["failures"] == []
     # Without time limits, ipsecgw-load waives this minimum if its generator was too slow.
-    minimums = scenario.get("minimums", {})
+    minimums = yaml.safe_load(path.read_text()).get("minimums", {})
     if "loss_ratio" in minimums and report["loss_ratio"] < minimums["loss_ratio"]:
         pytest.skip(f"no overload: generator_sent_ratio is {report['generator_sent_ratio']}")
 

@@ -220,7 +220,7 @@ def test_refused_restore_replaces_a_damaged_cluster_record(new_cluster: Cluster,
 
 
 @pytest.mark.xfail(reason="a node keeps its generation while any stream of it is open",
-                   raises=AssertionError, strict=False)
+                   raises=pytest.fail.Exception, strict=False)
 def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Cluster,
                                                                tmp_path: Path) -> None:
     def count_node_starts() -> int:
@@ -233,7 +233,10 @@ def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Clus
     try:
         new_cluster.run_json(f"store restore {tmp_path}/backup")
 
-        wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
+        try:
+            wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
+        except AssertionError as timeout:
+            pytest.fail(str(timeout))
     finally:
         new_cluster.signal_process("controller-3", signal.SIGCONT)
 

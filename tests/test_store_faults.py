@@ -154,7 +154,7 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster, tmp_pa
 
 
 @pytest.mark.xfail(reason="`store repair` cannot shrink the file of a paused member",
-                   raises=AssertionError, strict=False)
+                   raises=pytest.fail.Exception, strict=False)
 def test_member_that_was_paused_during_repair_does_not_fill_the_store_again(
         new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
     store = ServedStore(new_cluster, resources)
@@ -173,7 +173,8 @@ def test_member_that_was_paused_during_repair_does_not_fill_the_store_again(
 
     store.wait_for_voters()
 
-    assert put_filler(new_cluster, 1) + put_filler(new_cluster, 1) == ""
+    if errors := put_filler(new_cluster, 1) + put_filler(new_cluster, 1):
+        pytest.fail(errors)
 
 
 def start_without_store(cluster: Cluster) -> None:

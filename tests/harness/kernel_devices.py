@@ -20,8 +20,7 @@ class KernelDevice(abc.ABC):
     """Uses raw ESP with a 32-packet replay window."""
 
     expected_sa_patterns: list[str]  # Each matches the output of `ip xfrm state`.
-    # At the gateway. Libreswan 4.10 does not repeat an IKE rekey that crosses this SA's rekey.
-    second_child_lifetime = "20s"
+    second_child_lifetime = "5s"  # At the gateway. The device's IKE rekey starts within it.
 
     def __init__(self, guest: Guest, cluster: Cluster, tunnel_name: str) -> None:
         self._guest = guest
@@ -66,6 +65,8 @@ class KernelStrongSwan(KernelDevice):
 
 class Libreswan(KernelDevice):
     expected_sa_patterns = KernelStrongSwan.expected_sa_patterns
+    # Libreswan 4.10 does not repeat an IKE rekey that has crossed the gateway's child rekey.
+    second_child_lifetime = "20s"
 
     def connect_tunnel(self, psk: str) -> None:
         self.start_daemon()
@@ -124,7 +125,6 @@ class OpenIked(KernelDevice):
 
     expected_sa_patterns = [r"cbc\(aes\)", r"hmac\(sha512\)", r"replay-window 32\b"]
     lifetime_seconds = 15
-    second_child_lifetime = "5s"  # The gateway's rekey must precede the device's next one.
 
     def connect_tunnel(self, psk: str) -> None:
         tunnel = self._cluster.run_json(f"tunnel show {self._tunnel_name}")

@@ -163,9 +163,8 @@ TEST_F(ApiServerTest, ClientSkipsHungControllerBeforeAttemptTimeout) {
                                                 {boost::asio::ip::address_v4::loopback(), 0});
   client_config_.endpoints[0] = fmt::format("127.0.0.1:{}", listener.local_endpoint().port());
   client_config_.attempt_timeout = 24h;
-  // A stall can make the live controller miss first_connect_timeout too, and a second round would
-  // wait for the hung one.
-  client_config_.endpoints.resize(100, std::string(client_config_.endpoints[1]));
+  // The live controller must not miss it too, or a second round would wait for the hung one.
+  client_config_.first_connect_timeout = 5s;
 
   EXPECT_EQ(get_error_text(create_client()->get_resource("/v1/tenants")), "");
 }
