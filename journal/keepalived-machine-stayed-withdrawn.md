@@ -28,6 +28,9 @@ With real keepalived, both of the tester's layouts now give `is_ready` false and
 A tester of this fix also removed the dead link's address, as network managers do. The socket then followed the default route again, which release 0.3.0 does not. Now only another route without a gateway replaces the address
 (`SocketStaysOnALinkThatLosesItsAddress`). The cost: if a virtual address is moved behind a gateway and the route gets another source, the standby is not ready until its front end restarts.
 
+Another tester restored an IPv6 address. During duplicate address detection, the link's route had the internal link's source, where a probe then kept the socket. A new source on the same interface now moves it
+(`SocketFollowsTheSourceAddressOfItsLink`).
+
 **Still open.** The link is not identified if the front end started during the fault or as the holder, or if the route has a gateway. Only keepalived's configuration names the interface then.
 Refusing every route with a gateway would end the probes of a layout that works in 0.3.0.
 

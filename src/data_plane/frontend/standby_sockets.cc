@@ -52,7 +52,16 @@ std::optional<IpAddress> StandbySockets::find_link_address(std::size_t side_inde
   std::optional<IpAddress>& on_link_source = on_link_sources_[side_index];
   const std::optional<KernelRoute> route =
       source ? netlink_.find_route(*source, virtual_address) : std::nullopt;
-  if (route && route->neighbor == virtual_address) on_link_source = source;
+  if (route && route->neighbor == virtual_address) {
+    // A link's route has another link's source during IPv6 duplicate address detection. A probe
+    // on that address must not keep the socket there.
+    const int previous_index =
+        std::exchange(on_link_interface_indexes_[side_index], route->interface_index);
+    if (route->interface_index == previous_index && source != on_link_source) {
+      has_received_probe_[side_index] = false;
+    }
+    on_link_source = source;
+  }
   if (!on_link_source) return source;
   has_lost_link |= source != on_link_source;
   return source ? on_link_source : std::nullopt;

@@ -29,6 +29,7 @@ class StandbySockets {
   RouteNetlink netlink_;
   // The source address of each side's latest route that had no gateway.
   PerEdgeSide<std::optional<IpAddress>> on_link_sources_;
+  PerEdgeSide<int> on_link_interface_indexes_{};  // Of the same routes.
   EdgeInputLog input_log_;
   DropCounters drops_;
   PerEdgeSide<std::unique_ptr<UdpSocket>> sockets_;
