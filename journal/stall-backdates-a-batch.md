@@ -24,6 +24,9 @@ That costs two clock reads for each batch, and nothing for a packet.
 The smaller loss with a move was not traced.
 
 An independent model tester of the rate fixes also moved a quiet tunnel to a stalled target while another tunnel exceeded their tenant's `peak_rate`. It lost 271 packets in 16 moves, and 359 with 0.3.0.
-With this fix it lost 208 and 242, and none without a move or with a stalled source. Packets that wait for the release are checked against the target's part of the rate, which lacks the tunnel's until a share or the release brings it
+With this fix it lost 208 and 242, and none without a move or with a source that stalled for 100 ms. Packets that wait for the release are checked against the target's part of the rate, which lacks the tunnel's until a share or the release brings it
 (`PeakShareTest.KnownIssuePacketsThatWaitForAReleaseLackTheirTunnelsPart`). A stalled target gets both late. That this explains every such loss was not confirmed.
 Checking those packets only after the release would let a flood fill the worker's shared queue, and was not built.
+
+Another model tester stalled the source for 450 ms. The quiet tunnel lost 145 to 163 inbound packets in 8 moves, with and without this fix, and none with release 0.3.0 or a stall of 250 ms.
+From reading the code, ESP that has waited is checked at the latest arrival time against a bucket that no longer starts full. A test in virtual time did not reproduce it, so it has no test of its own, and no fix was tried.
