@@ -11,4 +11,12 @@ After 168 s it signed in again, which ended the session of the laptop that had w
 
 A sign-in that joins an existing session, or whose admission has timed out, is not refused in this way. Its session may merely have timed out, and a client does not retry after a refusal.
 
-**Tests.** In `RemoteSignInTest`: `HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeItsInstallation` and `SignInIsRefusedIfItsSessionEndsBeforeTheHandover`.
+The first version missed that a new session can time out too. After controllers had paused for 46 s or more, a laptop got a response and a DELETE and stayed down in 4 of 6 rounds, as an independent model tester of the fix showed.
+Neither answer is now sent for a session that is over 30 s old.
+
+**Open.** The scheduler reclaims a session without an IKE SA after 45 s, although a sign-in can last 165 s. After a pause of the store, that deletion can commit just after the shard's delayed write, so the laptop connects and gets a DELETE.
+That happened in 2 of 6 rounds before this fix too. No fix was built. The one to try: a timeout above 165 s, which holds an abandoned sign-in's address and quota for longer
+(`RemoteAccessTest.KnownIssueReclaimsASessionWhoseSignInIsStillRetransmitted`).
+
+**Tests.** In `RemoteSignInTest`: `HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeItsInstallation` and `SignInIsRefusedIfItsSessionEndsBeforeTheHandover`,
+and for old sessions `HeldResponseIsDroppedIfTheSessionMayHaveTimedOut`. No test shows the refusal of an old session, which needs a paused controller.

@@ -11,7 +11,7 @@
 - A child that the gateway has requested replaces those that it covers.
 - If it only overlaps one, or the device has narrowed it to a part of one, the gateway merges them. If that fails, it rekeys the old child, which then carries its own packets again.
 - A wider child that the device requests replaces the old ones once the device is known to have it.
-- Older IKE SAs, as after crossed handshakes, also get an optional request for the widened selectors of each of their children.
+- Older IKE SAs with the same address and port, as after crossed handshakes, also get an optional request for the widened selectors of each of their children.
 
 | Attempt | Result |
 |---|---|
@@ -22,6 +22,7 @@
 | Refuse every overlapping request for 2 minutes after a merge | A strongSwan with a reloaded file could not request the widened prefix. Requests that add addresses, or that are narrower, now pass |
 | Merge all children of the IKE SA | A device with one child for each subnet narrowed the merge to the wrong one, and lost 87 of 87 pings after the next rekeys, as an independent model tester of the fix showed |
 | Request only on the newest IKE SA | The narrow child of the device's other IKE SA stayed, and the same tester lost 51 of 51 pings |
+| Request on every older IKE SA | With two devices, the one that answered last got the outbound packets: the older in 13 of 24 runs of another independent tester |
 
 With the fix, a strongSwan whose child had two routes lost 0 of 3,999 pings over five rekeys after one was widened. Libreswan and OpenIKED lost no ping of the old addresses.
 
@@ -31,6 +32,10 @@ A strongSwan with `close_action = start` requests each deleted child again, and 
 **Open.** A device that is configured with both children reopens the narrower one, and drops its packets whenever the wider one is the newer. Refusing it for good would stop a device that needs each child.
 The fix to try: nodes send on the most specific child of an IKE SA.
 
+Also open: the older of two devices keeps its narrow child, which does not cover the newer one's. So packets stay on the newer device when it stops answering
+(`SecondDeviceTest.KnownIssuePacketsStayOnASilentDeviceWithAWiderChild`). The last attempt in the table repaired that. It needs nodes to prefer the newest IKE SA among equal children.
+
 **Tests.** In `PolicyEnforcementTest`: `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`, `ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps`, `ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt`,
 `WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, `MergeOfAWidenedPrefixOmitsChildrenThatItDoesNotOverlap`,
 `WidenedPrefixReplacesTheOldChildOfEachIkeSa`, and `KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth` for the open case.
+Also `TwoDevicesTest.WidenedPrefixIsNotRequestedFromTheOlderDevice`.

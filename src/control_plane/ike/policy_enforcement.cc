@@ -49,12 +49,16 @@ ChildSelectors get_overlapped_selectors(const ChildSelectors& offered, const Chi
           keep_overlapping(offered.remote, child.selectors.remote)};
 }
 
-// After crossed handshakes, an older IKE SA is of the same device as that of newest_chain_id, and
-// its narrower children would keep the device from accepting their packets on any other.
+// After crossed handshakes, the device of newest_sa has an older IKE SA too, whose narrower
+// children would keep it from accepting their packets on any other. Another device gets no request,
+// since its new child would take the outbound packets.
 void plan_widened_children(SessionState& state, const ChildSelectors& allowed,
-                           ChainId newest_chain_id) {
+                           const IkeSa& newest_sa) {
   for (const ChildSa& child : state.children) {
-    if (child.chain_id == newest_chain_id || !child.lifecycle.is_established()) continue;
+    const IkeSa* sa = state.find_established_ike_sa(child.chain_id);
+    if (sa == nullptr || sa->chain_id == newest_sa.chain_id ||
+        sa->path.remote != newest_sa.path.remote || !child.lifecycle.is_established())
+      continue;
     const ChildSelectors selectors = get_overlapped_selectors(allowed, child);
     if (!selectors.is_empty() && !state.policy_selectors.contains(selectors) &&
         state.has_room_for_plan()) {
@@ -76,7 +80,7 @@ void plan_added_prefixes(Transition& transition, const ChildSelectors& allowed,
   }
   plan_difference(transition, sa->chain_id, allowed, previous, is_within_any,
                   /*is_optional=*/false);
-  plan_widened_children(state, allowed, sa->chain_id);
+  plan_widened_children(state, allowed, *sa);
 }
 
 void set_policy_selectors(SessionState& state, const ChildSelectors& allowed) {

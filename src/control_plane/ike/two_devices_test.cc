@@ -1,4 +1,5 @@
 // Two devices at different addresses, each with an IKE SA of one session.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control_plane/ike/testing/session_pair.h"
@@ -46,6 +47,19 @@ TEST_F(TwoDevicesTest, NewPortOfTheOlderDeviceMovesOnlyItsIkeSa) {
 
   EXPECT_EQ(gateway.session.get_path(children.at(0).sa_id())->remote, new_endpoint);
   EXPECT_EQ(gateway.session.get_path(children.at(1).sa_id())->remote.address, newer_address_);
+}
+
+TEST_F(TwoDevicesTest, WidenedPrefixIsNotRequestedFromTheOlderDevice) {
+  gateway.fails_over_before_each_message = false;
+  run_for(1s);  // The older device answers the check that follows the handshake.
+  gateway.policy.requests_missing_children = true;
+  gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/23"});
+
+  gateway.run_step(&Session::apply_policy);
+  gateway.run_due_timeout();
+
+  ASSERT_EQ(gateway.output_queue.size(), 1U);
+  EXPECT_EQ(gateway.output_queue.front().path.remote.address, newer_address_);
 }
 
 TEST(SecondDeviceTest, PacketsGoToTheFirstUntilTheSecondConfirmsItsChild) {
@@ -96,6 +110,30 @@ TEST_F(TwoDevicesTest, PacketsGoToTheOlderDeviceWhileTheNewerDoesNotAnswer) {
   run_for(3s);
   EXPECT_TRUE(gateway.session.is_liveness_unconfirmed());
   EXPECT_EQ(gateway.get_outbound_children().at(0).sa_id(), children[1].sa_id());
+}
+
+// See journal/widened-prefix-stopped-kernel-strongswan.md.
+TEST(SecondDeviceTest, KnownIssuePacketsStayOnASilentDeviceWithAWiderChild) {
+  SessionPair pair;
+  pair.peer.policy.sends_initial_contact = false;
+  pair.peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  pair.gateway.policy.confirms_liveness = true;
+  pair.connect_peer();
+  Session older_session = std::exchange(pair.peer.session, {});
+  pair.peer.fails_over_before_each_message = pair.gateway.fails_over_before_each_message = false;
+  pair.gateway.policy.remote_prefixes = pair.peer.policy.local_prefixes;
+  pair.connect_peer();
+  pair.peer.run_step(&Session::check_liveness);
+  pair.run_until_idle();
+  pair.peer.session = std::move(older_session);
+  pair.run_for(1s);
+  const SaId older_id = pair.gateway.session.get_children().front().sa_id();
+
+  pair.gateway.run_step(&Session::check_liveness);
+  pair.run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pair.gateway.get_outbound_children().back().sa_id(), older_id),
+                          "older_id");
 }
 
 TEST_F(TwoDevicesTest, PacketsDoNotGoToAnOlderDeviceThatWasNotChecked) {

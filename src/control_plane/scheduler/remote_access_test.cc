@@ -1,5 +1,6 @@
 // Endpoints, users, leases and the admission of sessions.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "shared/common/proto_conversion.h"
@@ -594,6 +595,17 @@ TEST_F(RemoteAccessTest, ReclaimsOnlySessionsWithoutIkeSa) {
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3")));
   loop.run_for(SessionReaper::handshake_timeout);
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
+}
+
+// See journal/sign-in-of-an-ended-session-got-no-answer.md.
+TEST_F(RemoteAccessTest, KnownIssueReclaimsASessionWhoseSignInIsStillRetransmitted) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+
+  loop.run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_leases().size(), 1U), "Which is: 0");
 }
 
 }  // namespace

@@ -65,4 +65,9 @@ Expected<std::function<ike::Effects(ike::Session&, const ike::StepContext&)>> cr
   };
 }
 
+bool may_have_timed_out(const proto::RemoteSession& session, WallTime wall_time) {
+  constexpr Duration min_age = 30s;  // SessionReaper::handshake_timeout, less 15 s for clock skew.
+  return WallTime(session.start_unix_milliseconds() * 1ms) + min_age <= wall_time;
+}
+
 }  // namespace ipsecgw

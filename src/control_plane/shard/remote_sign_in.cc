@@ -6,6 +6,7 @@
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/configuration_payload.h"
 #include "control_plane/shard/ike_datagrams.h"
+#include "control_plane/shard/remote_session.h"
 #include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
@@ -375,6 +376,8 @@ void RemoteSignIn::refuse_if_session_ended() {
   services_.context.store.synchronize_watch(scope_.bind_callback([this](bool is_synchronized) {
     if (!is_synchronized || !exchange_.is_authenticated()) return;
     if (has_live_session()) return hand_over_to_shard();
+    const WallTime wall_time = services_.context.loop.get_wall_time();
+    if (may_have_timed_out(admission_request_.open_session().session(), wall_time)) return;
     refuse_on_failure(make_failure("session_refused", "the session was ended during the sign-in"));
   }));
 }

@@ -100,8 +100,7 @@ class RemoteSignIn {
   bool has_admission_timed_out_ = false;
   bool awaits_predecessor_ = false;
   bool renews_session_ = false;  // admission_request_ names a session that existed before.
-  // The scheduler has created the session in time, so it can end only on purpose. Any other may
-  // also time out, and a client does not retry after a refusal.
+  // The scheduler has created the session in time. Any other may end without a reason to refuse.
   bool has_new_session_ = false;
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;

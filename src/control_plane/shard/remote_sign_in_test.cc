@@ -347,6 +347,18 @@ TEST_F(RemoteSignInTest, HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeIt
   EXPECT_THAT(list_exchange_types(), is_response_then_delete);
 }
 
+// The client then times out and signs in again, which it would not after a response and a DELETE.
+TEST_F(RemoteSignInTest, HeldResponseIsDroppedIfTheSessionMayHaveTimedOut) {
+  nodes[0].is_paused = true;
+  PasswordClient client = make_client();
+  ASSERT_FALSE(sign_in(client));
+  loop.run_for(45s);
+
+  delete_session();
+
+  EXPECT_THAT(send_request(last_request), IsEmpty());
+}
+
 TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
   store_ended_predecessor();
   PasswordClient client = make_client();

@@ -165,9 +165,11 @@ void TunnelSession::send_delete_requests(const TunnelContext& context) {
   run_step(context, {&ike::Session::abandon_all_sas});
   // A peer ignores a DELETE until it has the response to its IKE_AUTH request.
   std::vector<ike::Datagram> messages;
+  const bool is_end_final = !may_have_timed_out(context.tunnel.record.remote_session(),
+                                                context.services.controller.loop.get_wall_time());
   for (const HeldDatagram& held : held_datagrams_) {
     const ike::Header header = ike::parse_header(held.datagram.payload).value();
-    if (header.is_response && header.exchange_type == ike::ExchangeType::ike_auth)
+    if (is_end_final && header.is_response && header.exchange_type == ike::ExchangeType::ike_auth)
       messages.push_back({held.paths.back(), held.datagram.payload});
   }
   absl::c_copy(unapplied_effects_->datagrams, std::back_inserter(messages));
