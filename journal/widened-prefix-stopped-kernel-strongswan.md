@@ -35,6 +35,13 @@ The fix to try: nodes send on the most specific child of an IKE SA.
 Also open: the older of two devices keeps its narrow child, which does not cover the newer one's. So packets stay on the newer device when it stops answering
 (`SecondDeviceTest.KnownIssuePacketsStayOnASilentDeviceWithAWiderChild`). The last attempt in the table repaired that. It needs nodes to prefer the newest IKE SA among equal children.
 
+Also open: with two IKE SAs of one device and two changes, the child that its `close_action` requests on the older IKE SA can stay beside narrower ones. No fix was built for either case:
+
+| Changes | Effect | Likely cause |
+|---|---|---|
+| A route and a remote prefix are widened by consecutive commands | Three pairs stopped until a rekey, in 4 of 4 runs | The newest IKE SA clears `has_widened_prefix` before the older one's child is confirmed. No test shows this case |
+| A route is added, and another is widened | All pairs stopped for 10 s, in 3 of 3 runs. Before the fix, the old addresses stopped until a rekey | The older IKE SA lacks the added route, so the request is no duplicate there (`KnownIssueTwoPrefixChangesLeaveTwoIkeSasWithUnequalChildren`) |
+
 **Tests.** In `PolicyEnforcementTest`: `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`, `ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps`, `ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt`,
 `WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, `MergeOfAWidenedPrefixOmitsChildrenThatItDoesNotOverlap`,
 `WidenedPrefixReplacesTheOldChildOfEachIkeSa`, and `KnownIssueWiderOfTwoNestedChildrenTakesThePacketsOfBoth` for the open case.

@@ -810,6 +810,22 @@ TEST_F(PolicyEnforcementTest, WidenedPrefixReplacesTheOldChildOfEachIkeSa) {
             children[1].remote_selectors(0).last_address());
 }
 
+// See journal/widened-prefix-stopped-kernel-strongswan.md.
+TEST_F(PolicyEnforcementTest, KnownIssueTwoPrefixChangesLeaveTwoIkeSasWithUnequalChildren) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  peer.policy.sends_initial_contact = false;
+  connect_peer();
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  run_for(10s);
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(10s);
+
+  // The older IKE SA lacks the added prefix, so the peer's request for all is no duplicate there.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 4U), "Which is: 3");
+}
+
 TEST_F(PolicyEnforcementTest, PeerCanRequestAWidenedPrefixJustAfterAMerge) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
   change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
