@@ -968,6 +968,22 @@ TEST_F(RestorePlanTest, BackupsOfDivergedHistoriesDuplicateNoAuditEntry) {
   }
 }
 
+// Each restore of a diverged backup can double the highest key, so about 30 of them reach this one.
+TEST_F(RestorePlanTest, KnownIssueKeepsTheAuditOrderAfterManyDivergedRestores) {
+  put_audit_entry(5, "saved", "");
+  take_backup();
+  put_audit_entry(5, "first", "");
+  put_audit_entry(std::uint32_t{1} << 31U, "second", "");
+
+  const RestorePlan plan = make_plan(store_, all).value();
+  for (const Transaction& transaction : plan.transactions) apply_writes(transaction, store_);
+
+  const std::vector<std::string> entries = list_audit_entries(RecordSet(store_).state);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(entries, ElementsAre("saved ", "first ", "second ", "restore_backup ")),
+      R"({ "second ", "restore_backup ", "saved ", "first " })");
+}
+
 TEST_F(RestorePlanTest, PutsHistoryOfBackupBeforeThatOfANewStore) {
   for (const std::uint32_t key : {2, 3}) put_audit_entry(key, "old", std::to_string(key));
   put_usage(1);
