@@ -10,4 +10,6 @@
 
 **What failed.** The first fix also signed an operator's own intermediate authority with that authority's key, so nothing verified any more. A model tester of the fix found that. Only generated authorities are now extended. The test of that showed that the command aborted for an authority without a subject key identifier; its certificates now omit that reference.
 
-**Tests.** `test_renewed_certificates_outlast_the_former_expiry` and `test_renewal_keeps_an_authority_of_the_operator`.
+Another tester found that an operator's file with the root last gave certificates that named the root but were signed with the intermediate's key. A key that is not the last certificate's is now refused.
+
+**Tests.** `test_renewed_certificates_outlast_the_former_expiry`, `test_renewal_refuses_a_key_that_is_not_of_the_last_authority` and `test_renewal_keeps_an_authority_of_the_operator`.

@@ -177,3 +177,17 @@ def test_renewal_keeps_an_authority_of_the_operator(deployment: Deployment) -> N
     assert path.read_text() == expected_text
     deployment.run_command("openssl", "verify", "-CAfile", path,
                            path.with_name("api.pem")).check_returncode()
+
+
+def test_renewal_refuses_a_key_that_is_not_of_the_last_authority(deployment: Deployment) -> None:
+    deployment.generate_files(MACHINES).check_returncode()
+    with (deployment.directory / "out/credentials/api-ca.pem").open("a") as authorities:
+        authorities.write(create_authority("root").encode_certificate())
+    files = deployment.read_files()
+
+    result = deployment.run_command(IPSECGW, "credentials", "renew-certificates",
+                                    "--state-dir", "out")
+
+    assert result.returncode == 1
+    assert "api-ca.key is not the key of the last certificate in api-ca.pem" in result.stderr
+    assert deployment.read_files() == files

@@ -100,6 +100,12 @@ Expected<CertifiedKey> read_newest_authority(const CredentialFiles& files,
   ASSIGN_OR_RETURN(const auto certificate, read_certificate(files, name));
   ASSIGN_OR_RETURN(const auto key, parse_last_block<crypto::PrivateKey>(files, key_name,
                                                                         crypto::private_key_label));
+  if (X509_check_private_key(certificate.get_handle(), key.get_handle()) != 1) {
+    return make_error(ErrorCode::failed_precondition,
+                      "{} is not the key of the last certificate in {}.pem, '{}'; put the issuing "
+                      "authority last",
+                      key_name, name, certificate.format_subject());
+  }
   return CertifiedKey{certificate, key};
 }
 
