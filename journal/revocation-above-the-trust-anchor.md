@@ -10,7 +10,8 @@ the same gap if the bundle had no self-signed root, because OpenSSL ends a parti
 
 **Fix.** Each upload of `ca_certificates` or `revocation_lists` computes `CaBundle.key_hashes` again, without the authorities that are
 revoked or below a revoked one. The existing check of sessions needs one of its path's keys there, and a handshake now applies that
-check too. An issuer whose key has a second, valid certificate in the bundle keeps its subordinates.
+check too. An issuer whose key has a second, valid certificate in the bundle keeps its subordinates. The first version also counted
+an expired one, as an independent model tester of the fix showed; its expiry is now compared with the time of the upload.
 
 | Option | Why not |
 |---|---|
@@ -25,4 +26,5 @@ until the next upload of `ca_certificates`.
 issuing one, which stays a trust anchor. Replacing an issuing authority with its root ends its sessions: the stored path cannot show
 that the root is above it, and keeping the key would hide a later revocation of the authorities in between.
 
-**Tests.** `test_revocation_above_the_trust_anchor_ends_the_session_and_refuses_the_next`, and `RevokedAuthorityTest`.
+**Tests.** `test_revocation_above_the_trust_anchor_ends_the_session_and_refuses_the_next`, `RevokedAuthorityTest`, and
+`CertificateAuthTest.ExpiredCertificateKeepsNoSubordinateOfARevokedAuthority`.

@@ -31,7 +31,8 @@ void set_ca_bundle(Tenant& tenant, proto::CaBundle bundle, FieldInput& input) {
   const auto* current = static_cast<const Tenant*>(input.current_record);
   input.depends_on_current_record = true;
   const Expected<void> result = set_trusted_keys(
-      *tenant.mutable_ca_bundle(), (current != nullptr ? *current : tenant).revocation_lists());
+      *tenant.mutable_ca_bundle(), (current != nullptr ? *current : tenant).revocation_lists(),
+      input.context.loop.get_wall_time());
   if (!result) input.body.reject_field("ca_certificates", result.error().message);
 }
 
@@ -48,9 +49,10 @@ void set_revocation_lists(Tenant& tenant, proto::RevocationLists lists, FieldInp
                                                  : input.is_declaration
                                                      ? lists
                                                      : proto::RevocationLists::default_instance();
-  Expected<void> result = verify_revocation_lists(lists, accepted_lists, tenant.ca_bundle(),
-                                                  input.context.loop.get_wall_time());
-  if (result) result = set_trusted_keys(*tenant.mutable_ca_bundle(), lists);
+  const WallTime wall_time = input.context.loop.get_wall_time();
+  Expected<void> result =
+      verify_revocation_lists(lists, accepted_lists, tenant.ca_bundle(), wall_time);
+  if (result) result = set_trusted_keys(*tenant.mutable_ca_bundle(), lists, wall_time);
   if (!result) return input.body.reject_field("revocation_lists", result.error().message);
   *tenant.mutable_revocation_lists() = std::move(lists);
 }

@@ -160,6 +160,21 @@ TEST_F(CertificateAuthTest, RemovalOfTheAuthorityEndsTheSa) {
   EXPECT_THAT(gateway.get_event_reason(EventKind::ike_sa_deleted), HasSubstr("was removed from"));
 }
 
+TEST_F(CertificateAuthTest, ExpiredCertificateKeepsNoSubordinateOfARevokedAuthority) {
+  const CertifiedKey expired =
+      certify_key(authority.intermediate.key, {.common_name = "intermediate", .max_path_length = 1},
+                  &authority.root, gateway.wall_time - std::chrono::years(11));
+  const CertifiedKey subordinate =
+      certify_key(get_test_key(KeyType::p_384), {.common_name = "lower", .max_path_length = 0},
+                  &authority.intermediate, gateway.wall_time);
+
+  const std::vector trusted = crypto::remove_revoked_authorities(
+      {expired.certificate, authority.intermediate.certificate, subordinate.certificate},
+      std::array{authority.intermediate.certificate.compute_id()}, gateway.wall_time);
+
+  EXPECT_EQ(std::ranges::count(trusted, "CN=lower", &crypto::Certificate::format_subject), 0);
+}
+
 TEST(RevokedAuthorityTest, RemovesSubordinatesUnlessTheirIssuersKeyHasAnotherCertificate) {
   const WallTime wall_time;
   const auto issue_authority = [&](const char* name, const CertifiedKey* issuer) {
@@ -175,8 +190,8 @@ TEST(RevokedAuthorityTest, RemovesSubordinatesUnlessTheirIssuersKeyHasAnotherCer
                      upper.certificate, root.certificate};
   const auto list_subjects = [&] {
     std::vector<std::string> subjects;
-    for (const crypto::Certificate& authority :
-         crypto::remove_revoked_authorities(bundle, std::array{upper.certificate.compute_id()})) {
+    for (const crypto::Certificate& authority : crypto::remove_revoked_authorities(
+             bundle, std::array{upper.certificate.compute_id()}, wall_time)) {
       subjects.push_back(authority.format_subject());
     }
     return subjects;

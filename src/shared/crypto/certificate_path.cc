@@ -101,7 +101,8 @@ Expected<std::vector<Certificate>, PathError> validate_path(
 }
 
 std::vector<Certificate> remove_revoked_authorities(std::vector<Certificate> authorities,
-                                                    std::span<const CertificateId> revoked_ids) {
+                                                    std::span<const CertificateId> revoked_ids,
+                                                    WallTime wall_time) {
   const OpenSslErrorScope error_scope;
   std::vector<Certificate> revoked_issuers;  // Those whose subordinates are not removed yet.
   const auto remove_authorities = [&](const auto& is_revoked) {
@@ -117,7 +118,11 @@ std::vector<Certificate> remove_revoked_authorities(std::vector<Certificate> aut
     const Certificate issuer = revoked_issuers.back();
     revoked_issuers.pop_back();
     const Bytes key_hash = issuer.compute_key_hash();
-    if (std::ranges::count(authorities, key_hash, &Certificate::compute_key_hash) > 0) continue;
+    const auto certifies_key = [&](const Certificate& authority) {
+      return authority.compute_key_hash() == key_hash &&
+             authority.get_expiry_time() > std::chrono::floor<std::chrono::seconds>(wall_time);
+    };
+    if (std::ranges::any_of(authorities, certifies_key)) continue;
     remove_authorities(
         [&](const Certificate& authority) { return is_issued_by(authority, issuer); });
   }

@@ -23,8 +23,10 @@ struct PathError {
     WallTime wall_time);
 
 // Returns authorities without those that revoked_ids (ascending) names, and without those that a
-// removed one issued, at any depth. An issuer stays valid while another certificate has its key.
+// removed one issued, at any depth. An issuer stays valid while another certificate that has
+// not expired at wall_time has its key.
 [[nodiscard]] std::vector<Certificate> remove_revoked_authorities(
-    std::vector<Certificate> authorities, std::span<const CertificateId> revoked_ids);
+    std::vector<Certificate> authorities, std::span<const CertificateId> revoked_ids,
+    WallTime wall_time);
 
 }  // namespace ipsecgw::crypto

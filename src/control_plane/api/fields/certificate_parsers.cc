@@ -86,12 +86,13 @@ Expected<proto::CaBundle> parse_ca_bundle(std::string_view text) {
   return bundle;
 }
 
-Expected<void> set_trusted_keys(proto::CaBundle& bundle, const proto::RevocationLists& lists) {
+Expected<void> set_trusted_keys(proto::CaBundle& bundle, const proto::RevocationLists& lists,
+                                WallTime wall_time) {
   ASSIGN_OR_RETURN(auto authorities, decode_authorities(bundle));
   const std::span revoked_ids(lists.revoked_ids().data(), lists.revoked_ids().size());
   bundle.clear_key_hashes();
   for (const Certificate& authority :
-       crypto::remove_revoked_authorities(std::move(authorities), revoked_ids)) {
+       crypto::remove_revoked_authorities(std::move(authorities), revoked_ids, wall_time)) {
     bundle.add_key_hashes(copy_to_string(authority.compute_key_hash()));
   }
   return {};

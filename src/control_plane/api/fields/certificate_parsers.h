@@ -14,7 +14,8 @@ namespace ipsecgw {
 // Sets bundle.key_hashes to those of the authorities that lists revoke neither directly nor through
 // an issuer in bundle. A session's path ends at its trust anchor, so it lacks that one's issuers.
 [[nodiscard]] Expected<void> set_trusted_keys(proto::CaBundle& bundle,
-                                              const proto::RevocationLists& lists);
+                                              const proto::RevocationLists& lists,
+                                              WallTime wall_time);
 [[nodiscard]] Expected<proto::RevocationLists> parse_revocation_lists(std::string_view text);
 // As crypto::verify_revocation_list(), for each list that accepted_lists lacks. Unless lists is
 // empty, they must also pass crypto::check_revocation_update().
