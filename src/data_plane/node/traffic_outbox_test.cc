@@ -261,6 +261,7 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
   constexpr TunnelIndex tunnel_count = 60'000;
   constexpr std::uint64_t packet_count = 1'000'000'000;
   start_cluster(/*node_count=*/400, tunnel_count);
+  run_step();  // Ends the new scheduler's wait for reports of the previous hour.
   std::size_t byte_count = 0;
   std::size_t usage_byte_count = 0;
   std::size_t write_count = 0;
