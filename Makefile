@@ -42,12 +42,11 @@ package: installable-files
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
 # Some ASan tests take minutes on one core, so they start early and run beside the other steps.
-# The end-to-end tests run alone, because a node that waits for a core is evicted.
 test:
 	scripts/install-packages.sh build test package interop
 	@mkdir -p build && rm -f $(STEP_DURATIONS)
 	@$(MAKE) step-asan-build
-	@$(MAKE) --jobs=2 ALLOW_PARALLEL=1 main-steps side-steps && $(MAKE) step-end-to-end-test; \
+	@$(MAKE) --jobs=2 ALLOW_PARALLEL=1 main-steps side-steps; \
 	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
 CPU_BOUND_STEPS := $(addprefix step-,release-build clang-tidy simulation-test simulation-mutants \
@@ -55,7 +54,7 @@ CPU_BOUND_STEPS := $(addprefix step-,release-build clang-tidy simulation-test si
 $(CPU_BOUND_STEPS): STEP_PREFIX := nice
 
 main-steps:
-	@$(MAKE) ALLOW_PARALLEL= $(CPU_BOUND_STEPS) step-release-test
+	@$(MAKE) ALLOW_PARALLEL= $(CPU_BOUND_STEPS) step-release-test step-end-to-end-test
 
 side-steps:
 	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-asan-test

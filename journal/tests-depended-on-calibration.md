@@ -8,6 +8,6 @@
 
 **Fix.** The harness gives the front ends of each local cluster and deployment a fixed `capacity`, as the small scenarios now all do if they come near the limit. A front end's `capacity` affects only admission, so no workload or limit changed. The demo and `unusual_traffic` fix their nodes' capacity too. No setting raises the direct path's transit capacity, so that test's offices commit 1,500 packets/s in place of 5,000, with the same traffic. The tests of interface speeds, `make audit` and `make bench` still calibrate.
 
-The end-to-end tests also start only after the ASan tests, whose longest executable now runs as four processes.
+The steering tests now run as four processes, so only one long ASan test still runs beside the end-to-end tests. Waiting for that one too would take CI over 30 minutes.
 
 **Test.** The same patched build, which is not committed. No committed test can slow the calibration.
