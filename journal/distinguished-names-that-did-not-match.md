@@ -6,7 +6,11 @@
 |---|---|---|
 | A `directoryName` among the alternative names | Only DNS, e-mail and IP names are read | Open |
 | `CN=a+UID=7` | It was read as one value | Fixed: a `+` before a known type separates attributes. Stored names have `\2b` for a plus sign, so none changes |
+| `CN=a+T=x`, from an independent model tester of that fix | OpenSSL has no type `T`, `Title` or `OID.2.5.4.5`, so the `+` stays in the value | Open (`IdentityTest.KnownIssueUnknownTypeAfterAPlusSignIsPartOfTheValue`). Refusing it would refuse values that 0.3.0 accepted |
 | `CN=Zoë` for the identity `CN=ZOË` | Lookup keys fold only ASCII letters | Open |
+
+That tester also applied the file that had created `CN=a+UID=7` under 0.3.0, which changed the identity to two attributes. The new reading stays, because it is that of RFC 4514 and of
+OpenSSL's output, and the changelog has the upgrade step.
 
 Matching directory names in `check_identity` was built and dropped. Configured with such a name, strongSwan 5.9.8 authenticated with the
 certificate's subject instead, and was still refused. So the change would have widened authentication with no device to test it.

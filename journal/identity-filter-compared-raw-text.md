@@ -14,4 +14,7 @@ and `search` for the audit log, usage and exports, which never took them; it now
 **Cost.** A request names at most one distinguished name. The filter parses each tunnel's identity, so a step of the scan covers 16
 tunnels instead of 256. Its time was not measured.
 
+**Open.** An independent model tester of the fix found that `keyid:x,y` is split at its comma, and that a list with `keyid:a=b` is read as one identity. The filter has no quoting, and none was added,
+since the stored hexadecimal form works (`KnownIssueKeyIdWithASeparatorNeedsItsHexadecimalForm`).
+
 **Tests.** `ListFilterTest`.

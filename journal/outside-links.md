@@ -29,6 +29,7 @@ keepalived's standby never does. The scheduler then withdraws one machine, and s
 | One trial for the group, and one every 9 s while neither end has traffic (chosen) | No violation in 600 seeds, and a worst outage of 2.3 s. |
 
 The price is that a fault of one of two machines can withdraw the healthy one for 1.8 s. A third machine avoids that.
+On the relay with keepalived, independent model testers saw a standby's carrier loss stop the holder's traffic for up to about 2.5 s, mostly 2.3 s, which is within the 3 s of P3.
 
 ## Measured
 

@@ -29,4 +29,5 @@ With this fix it lost 208 and 242, and none without a move or with a source that
 Checking those packets only after the release would let a flood fill the worker's shared queue, and was not built.
 
 Another model tester stalled the source for 450 ms. The quiet tunnel lost 145 to 163 inbound packets in 8 moves, with and without this fix, and none with release 0.3.0 or a stall of 250 ms.
-From reading the code, ESP that has waited is checked at the latest arrival time against a bucket that no longer starts full. A test in virtual time did not reproduce it, so it has no test of its own, and no fix was tried.
+From reading the code, ESP that has waited is checked at the latest arrival time against a bucket that no longer starts full. A test in virtual time did not reproduce it, and no fix was tried.
+`test_quiet_tunnel_loses_nothing_in_a_move_from_a_stalled_node` shows it on a real cluster.

@@ -35,12 +35,15 @@ The fix to try: nodes send on the most specific child of an IKE SA.
 Also open: the older of two devices keeps its narrow child, which does not cover the newer one's. So packets stay on the newer device when it stops answering
 (`SecondDeviceTest.KnownIssuePacketsStayOnASilentDeviceWithAWiderChild`). The last attempt in the table repaired that. It needs nodes to prefer the newest IKE SA among equal children.
 
-Also open: with two IKE SAs of one device and two changes, the child that its `close_action` requests on the older IKE SA can stay beside narrower ones. No fix was built for either case:
+Also open: with two IKE SAs of one device and two changes, the child that its `close_action` requests on the older IKE SA can stay beside narrower ones. Neither case is fixed:
 
 | Changes | Effect | Likely cause |
 |---|---|---|
-| A route and a remote prefix are widened by consecutive commands | Three pairs stopped until a rekey, in 4 of 4 runs | The newest IKE SA clears `has_widened_prefix` before the older one's child is confirmed. No test shows this case |
+| A route and a remote prefix are widened by consecutive commands | Three pairs stopped until a rekey, in 4 of 4 runs | The newest IKE SA's child carries the packets of the older one's wider child, which thus stays unconfirmed and replaces nothing (`KnownIssueUnconfirmedWiderChildLeavesTheOldOneOnAnOlderIkeSa`). Keeping `has_widened_prefix` set for longer did not help, in 3 of 3 runs |
 | A route is added, and another is widened | All pairs stopped for 10 s, in 3 of 3 runs. Before the fix, the old addresses stopped until a rekey | The older IKE SA lacks the added route, so the request is no duplicate there (`KnownIssueTwoPrefixChangesLeaveTwoIkeSasWithUnequalChildren`) |
+
+Also open, from a tester's lead: a device that accepts only the old prefix narrows each request to its existing child, so each widening adds an equal one
+(`KnownIssueEachWideningDuplicatesTheChildOfANarrowPeer`). No fix was built, since deleting either child makes a `close_action` request it again.
 
 **Tests.** In `PolicyEnforcementTest`: `ChildOfAWidenedPrefixReplacesTheOneThatItCovers`, `ChildOfAWidenedPrefixIsMergedWithOneThatItOverlaps`, `ChildThatThePeerNarrowsToAPartOfAnOldOneIsMergedWithIt`,
 `WiderChildOfThePeerReplacesTheOldOneOnceThePeerHasIt`, `ChildrenOfTwoWideningsInQuickSuccessionAreMerged`, `MergeOfAWidenedPrefixOmitsChildrenThatItDoesNotOverlap`,

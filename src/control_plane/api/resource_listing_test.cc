@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -54,6 +55,15 @@ TEST_F(ListFilterTest, OtherIdentitiesMatchAsInAHandshake) {
 
   EXPECT_THAT(list_names("peer_id", "2001:DB8:0::1, @Office,keyid:Branch 7"),
               ElementsAre("t0", "t1", "t2"));
+}
+
+TEST_F(ListFilterTest, KnownIssueKeyIdWithASeparatorNeedsItsHexadecimalForm) {
+  create_tunnels({"keyid:x,y", "keyid:a=b", "office"});
+
+  ASSERT_THAT(list_names("peer_id", "keyid:#782c79,keyid:#613d62"), ElementsAre("t0", "t1"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_names("peer_id", "keyid:x,y").size(), 1U), "Which is: 0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_names("peer_id", "keyid:a=b,office").size(), 2U),
+                          "Which is: 0");
 }
 
 TEST_F(ListFilterTest, UnknownAuthenticationIsRefused) {

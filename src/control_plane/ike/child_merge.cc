@@ -13,6 +13,14 @@ void append_selectors(const ChildSelectors& source, ChildSelectors& target) {
   target.remote.insert(target.remote.end(), source.remote.begin(), source.remote.end());
 }
 
+// Whether the peer has not finished the rekey that created child. It ignores a DELETE of child that
+// overtakes the rekey's response, and then keeps child.
+bool is_unconfirmed_successor(const SessionState& state, const ChildSa& child) {
+  return child.awaits_confirmation &&
+         std::ranges::find(state.children, child.id, &ChildSa::successor_id) !=
+             state.children.end();
+}
+
 }  // namespace
 
 void plan_merge(Transition& transition, ChainId chain_id, const ChildSelectors* overlapped) {
@@ -42,7 +50,14 @@ bool is_replaced_by_merge(const Policy& policy, const ChildSa& child,
 
 void complete_merge(Transition& transition, const ChildSa& merged_child) {
   constexpr Duration duplicate_refusal_period = 2min;
+  // delete_covered_children() can delete only the narrower children before merged_child later.
+  bool can_defer_deletion = transition.state.has_widened_prefix;
   for (ChildSa& child : transition.state.children) {
+    if (&child == &merged_child) can_defer_deletion = false;
+    if (can_defer_deletion && is_unconfirmed_successor(transition.state, child) &&
+        !child.selectors.contains(merged_child.selectors)) {
+      continue;
+    }
     if (&child != &merged_child && child.chain_id == merged_child.chain_id &&
         is_replaced_by_merge(transition.policy, child, merged_child.selectors)) {
       child.lifecycle.phase = SaPhase::deleting;

@@ -224,8 +224,11 @@ void plan_remaining_children(Transition& transition, const ChildOffer& offer,
                other.lifecycle.is_established() && other.selectors.contains(child.selectors);
       });
   bool& has_widened_prefix = transition.state.has_widened_prefix;
-  has_widened_prefix =
-      has_widened_prefix && !child.selectors.contains(transition.state.policy_selectors);
+  // A confirmation can still make delete_covered_children() delete a child.
+  if (child.selectors.contains(transition.state.policy_selectors) &&
+      std::ranges::none_of(transition.state.children, &ChildSa::awaits_confirmation)) {
+    has_widened_prefix = false;
+  }
   if (!adds_nothing) {
     const bool has_old_child = plan_narrowed_siblings(transition.state, offered, child);
     plan_difference(transition, child.chain_id, offered, child.selectors, overlaps_any,

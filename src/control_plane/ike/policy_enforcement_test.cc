@@ -22,6 +22,17 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     gateway.fail_over();
     gateway.run_step(&Session::apply_policy);
   }
+  // The response to the peer's child rekey arrives after the exchanges that the change causes.
+  void change_prefixes_during_peer_rekey(std::initializer_list<std::string_view> remote_prefixes) {
+    peer.fails_over_before_each_message = false;
+    peer.start_child_rekey();
+    deliver_from(peer);
+    const Datagram delayed_response = take_datagram(gateway);
+    change_prefixes(remote_prefixes);
+    run_until_idle();
+    peer.receive_datagram(delayed_response);
+    run_for(10s);
+  }
   void change_authentication_lifetime(std::optional<Duration> lifetime) {
     gateway.policy.authentication_lifetime = lifetime;
     gateway.fail_over();
@@ -824,6 +835,63 @@ TEST_F(PolicyEnforcementTest, KnownIssueTwoPrefixChangesLeaveTwoIkeSasWithUnequa
 
   // The older IKE SA lacks the added prefix, so the peer's request for all is no duplicate there.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 4U), "Which is: 3");
+}
+
+// See journal/widened-prefix-stopped-kernel-strongswan.md.
+TEST_F(PolicyEnforcementTest, KnownIssueUnconfirmedWiderChildLeavesTheOldOneOnAnOlderIkeSa) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.policy.sends_initial_contact = peer.fails_over_before_each_message = false;
+  connect_peer();
+  const Session older_session = peer.session;
+  connect_peer();
+  run_for(1s);
+  change_prefixes({"10.1.0.0/23"});
+  const Session session_with_both_sas = std::exchange(peer.session, older_session);
+  peer.start_child_creation();
+  deliver_from(peer);
+  gateway.output_queue.pop_front();
+  const SaId wider_id = gateway.session.get_children().front().sa_id();  // Unconfirmed, so first.
+  peer.session = session_with_both_sas;
+
+  run_for(1min);  // The newest IKE SA gets a wider child, which substitutes for wider_id.
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 2U), "Which is: 3");
+  gateway.run_step(&Session::confirm_child, wider_id);
+  run_for(10s);
+  EXPECT_EQ(gateway.session.get_children().size(), 2U);
+}
+
+TEST_F(PolicyEnforcementTest, WiderChildReplacesARekeyedChildOnlyOnceThePeerHasIt) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  connect_peer();
+
+  change_prefixes_during_peer_rekey({"10.1.0.0/23"});
+
+  EXPECT_EQ(gateway.session.get_children().size(), 1U);
+  EXPECT_EQ(peer.session.get_children().size(), 1U);
+}
+
+TEST_F(PolicyEnforcementTest, MergeDeletesARekeyedChildOnlyOnceThePeerHasIt) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+
+  change_prefixes_during_peer_rekey({"10.1.0.0/23", "10.1.4.0/24"});
+
+  EXPECT_EQ(gateway.session.get_children().size(), 1U);
+  EXPECT_EQ(peer.session.get_children().size(), 1U);
+}
+
+// See journal/widened-prefix-stopped-kernel-strongswan.md.
+TEST_F(PolicyEnforcementTest, KnownIssueEachWideningDuplicatesTheChildOfANarrowPeer) {
+  connect_peer();
+
+  for (const std::string_view prefix : {"10.1.0.0/23", "10.1.0.0/22"}) {
+    change_prefixes({prefix});
+    run_for(10s);
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 1U), "Which is: 3");
 }
 
 TEST_F(PolicyEnforcementTest, PeerCanRequestAWidenedPrefixJustAfterAMerge) {

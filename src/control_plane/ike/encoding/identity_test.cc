@@ -104,6 +104,10 @@ TEST(IdentityTest, PlusSignSeparatesAttributesOnlyBeforeAType) {
   }
 }
 
+TEST(IdentityTest, KnownIssueUnknownTypeAfterAPlusSignIsPartOfTheValue) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_key("CN=a+T=x"), get_key("CN=a+title=x")), "get_key");
+}
+
 TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {
   EXPECT_EQ(get_key("Office.Example.COM."), get_key("office.example.com"));
   EXPECT_EQ(get_key("keyid:Office.example.com"), get_key("office.example.com"));

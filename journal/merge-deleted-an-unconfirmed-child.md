@@ -1,0 +1,14 @@
+# A merge deleted a rekeyed child that the device did not have yet
+
+**Found by** an independent model tester of the fix for [widened prefixes](widened-prefix-stopped-kernel-strongswan.md).
+
+**Symptom.** A strongSwan with kernel ESP rekeyed the children of 20 tunnels while a route was widened. The old addresses stopped until the run ended on 5 of them, and on 1 of 21 in a second run.
+
+**Cause.** The merge's DELETE overtook the response to the rekey. The device ignored it, and then installed the narrow child, whose more specific policy stayed on an SA that the gateway had deleted.
+
+**Fix.** After a widening, `complete_merge` skips a narrower child whose rekey the device has not finished. The device's DELETE of the predecessor confirms that child, and `delete_covered_children` then deletes it.
+So `has_widened_prefix` stays set if any child awaits confirmation. With the fix, the old addresses resumed on all 20 tunnels, in both of two runs.
+
+**Cost.** The old addresses stop until the device finishes its rekey, so the overloaded, emulated device lost them for up to 11 s, against up to 10 s on the tunnels that recovered before.
+
+**Tests.** In `PolicyEnforcementTest`: `MergeDeletesARekeyedChildOnlyOnceThePeerHasIt` and `WiderChildReplacesARekeyedChildOnlyOnceThePeerHasIt`.
