@@ -32,6 +32,14 @@ The same comparison with commit 9d670a2, which has the later changes of the pack
 
 The second run of the new version has no result. It was stopped at a limit of 100 s, in which its CPUs had waited 82 s for the host. No other run lost a packet.
 
+Two more clock reads for each batch from a socket followed. The tree before and after that fix ran alternately, with `mixed,search=none` (400,000 packets/s) and
+`relay,search=none` (100,000, so the relay's figures do not compare with those above). No run lost a packet.
+
+| Case | CPU µs per packet, before | After |
+|---|---|---|
+| Direct, mixed | 9.75, 10.13, 9.98 | 9.87, 9.36, 9.60 |
+| Relay, mixed | 54.88, 55.35, 54.55 | 54.52, 55.67, 54.74 |
+
 ## At full scale
 
 One run of `full_scale` on the direct path for each version, on the same VM. The new scenario has a second round of moves before these events.
