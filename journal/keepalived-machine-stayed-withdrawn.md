@@ -34,4 +34,7 @@ Another tester restored an IPv6 address. During duplicate address detection, the
 **Still open.** The link is not identified if the front end started during the fault or as the holder, or if the route has a gateway. Only keepalived's configuration names the interface then.
 Refusing every route with a gateway would end the probes of a layout that works in 0.3.0.
 
+An independent model tester of the last fix deprecated a standby's IPv6 address, which also gives the route the internal link's source. The socket now follows at once, so `forwarding` stays true after a carrier loss, unlike in 0.3.0; `is_ready` is false and no packet is lost.
+An input fault after a deprecation goes undetected, as in 0.3.0. No fix was built. The one to try: accept only a source that belongs to the route's interface (`KnownIssueSocketFollowsASourceAddressOfAnotherLink`).
+
 **Tests.** `StandbySocketsTest`, in which `KnownIssueLinkThatNeverHadAnOnLinkRouteIsNotIdentified` is expected to fail.

@@ -18,5 +18,8 @@ Neither answer is now sent for a session that is over 30 s old.
 That happened in 2 of 6 rounds before this fix too. No fix was built. The one to try: a timeout above 165 s, which holds an abandoned sign-in's address and quota for longer
 (`RemoteAccessTest.KnownIssueReclaimsASessionWhoseSignInIsStillRetransmitted`).
 
+Also open: the age test covers nearly every session that reauthenticates. Another independent model tester ended 16 such sessions while their responses were held, and all 16 laptops got no answer and had new sessions 180 s later.
+No fix was built. The one to try: apply the test only to a session that has never had a stored IKE SA (`RemoteSignInTest.KnownIssueReauthenticationOfAnEndedSessionGetsNoResponse`).
+
 **Tests.** In `RemoteSignInTest`: `HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeItsInstallation` and `SignInIsRefusedIfItsSessionEndsBeforeTheHandover`,
 and for old sessions `HeldResponseIsDroppedIfTheSessionMayHaveTimedOut`. No test shows the refusal of an old session, which needs a paused controller.

@@ -6,6 +6,7 @@
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/session_pair.h"
 #include "proto/ike.pb.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -21,6 +22,18 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     gateway.policy.remote_prefixes = parse_prefixes(remote_prefixes);
     gateway.fail_over();
     gateway.run_step(&Session::apply_policy);
+  }
+  // Adds an IKE SA whose peer port differs from that of the existing one, as behind a NAT.
+  void connect_peer_from_another_port() {
+    gateway.run_step(&Session::set_peer_endpoint, Endpoint{peer.address, 61'000},
+                     gateway.session.get_children().at(0).sa_id());
+    connect_peer();
+  }
+  [[nodiscard]] std::ptrdiff_t count_children_ending_at(std::string_view last_address) const {
+    const std::string expected_bytes = to_proto(IpAddress::parse(last_address).value());
+    return std::ranges::count_if(gateway.session.get_children(), [&](const auto& child) {
+      return child.remote_selectors(0).last_address() == expected_bytes;
+    });
   }
   // The response to the peer's child rekey arrives after the exchanges that the change causes.
   void change_prefixes_during_peer_rekey(std::initializer_list<std::string_view> remote_prefixes) {
@@ -859,6 +872,35 @@ TEST_F(PolicyEnforcementTest, KnownIssueUnconfirmedWiderChildLeavesTheOldOneOnAn
   gateway.run_step(&Session::confirm_child, wider_id);
   run_for(10s);
   EXPECT_EQ(gateway.session.get_children().size(), 2U);
+}
+
+// See journal/widened-prefix-with-a-stale-ike-sa.md.
+TEST_F(PolicyEnforcementTest, KnownIssueWidenedPrefixIsDroppedWithAStaleIkeSa) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.policy.sends_initial_contact = peer.fails_over_before_each_message = false;
+  connect_peer();
+  const Session older_session = peer.session;
+  connect_peer_from_another_port();
+  peer.session = older_session;
+
+  change_prefixes({"10.1.0.0/23"});
+  gateway.fails_over_before_each_message = false;
+  run_for(10min);
+
+  ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_children_ending_at("10.1.1.255"), 1), "Which is: 0");
+}
+
+TEST_F(PolicyEnforcementTest, KnownIssueIkeSaOnAnotherPortKeepsItsNarrowChild) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+  peer.policy.sends_initial_contact = false;
+  connect_peer();
+  connect_peer_from_another_port();
+
+  change_prefixes({"10.1.0.0/23"});
+  run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_children_ending_at("10.1.1.255"), 2), "Which is: 1");
 }
 
 TEST_F(PolicyEnforcementTest, WiderChildReplacesARekeyedChildOnlyOnceThePeerHasIt) {

@@ -359,6 +359,18 @@ TEST_F(RemoteSignInTest, HeldResponseIsDroppedIfTheSessionMayHaveTimedOut) {
   EXPECT_THAT(send_request(last_request), IsEmpty());
 }
 
+// See journal/sign-in-of-an-ended-session-got-no-answer.md.
+TEST_F(RemoteSignInTest, KnownIssueReauthenticationOfAnEndedSessionGetsNoResponse) {
+  ASSERT_TRUE(request_same_address());
+  loop.run_for(45s);
+  nodes[0].is_paused = true;
+  ASSERT_FALSE(request_same_address());
+
+  delete_session();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(send_request(last_request).empty()), "send_request");
+}
+
 TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
   store_ended_predecessor();
   PasswordClient client = make_client();

@@ -119,6 +119,19 @@ TEST_F(StandbySocketsTest, SocketFollowsTheSourceAddressOfItsLink) {
   EXPECT_EQ(observe_tenant_endpoint("ip route delete 198.51.100.1/32"), "198.51.100.14:4789");
 }
 
+// The route of a link whose IPv6 address is deprecated has another link's source address too.
+TEST_F(StandbySocketsTest, KnownIssueSocketFollowsASourceAddressOfAnotherLink) {
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+  send_tenant_probe("198.51.100.14:4789");
+  EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
+
+  const std::string endpoint = observe_tenant_endpoint(R"(
+      ip address add 10.9.0.14/32 dev lo
+      ip route add 198.51.100.1/32 dev vtep0 src 10.9.0.14)");
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(endpoint, "198.51.100.14:4789"), "10.9.0.14:4789");
+}
+
 TEST_F(StandbySocketsTest, FormerHolderOpensItsSocketOnItsFailedLink) {
   EXPECT_EQ(observe_tenant_endpoint("true"), "198.51.100.14:4789");
   EXPECT_EQ(observe_tenant_endpoint("ip address add 192.0.2.1/32 dev wan0"), "none");
