@@ -15,7 +15,7 @@ The first version missed that a new session can time out too. After controllers 
 Neither answer is now sent for a session that is over 30 s old.
 
 **Open.** The scheduler reclaims a session without an IKE SA after 45 s, although a sign-in can last 165 s. After a pause of the store, that deletion can commit just after the shard's delayed write, so the laptop connects and gets a DELETE.
-That happened in 2 of 6 rounds before this fix too. No fix was built. The one to try: a timeout above 165 s, which holds an abandoned sign-in's address and quota for longer
+That happened in 2 of 6 rounds before this fix too. With the fix, another independent model tester saw the same symptom for one of 20 laptops in 2 of 12 pauses of every controller for 46 s. No fix was built. The one to try: a timeout above 165 s, which holds an abandoned sign-in's address and quota for longer
 (`RemoteAccessTest.KnownIssueReclaimsASessionWhoseSignInIsStillRetransmitted`).
 
 Also open: the age test covers nearly every session that reauthenticates. Another independent model tester ended 16 such sessions while their responses were held, and all 16 laptops got no answer and had new sessions 180 s later.

@@ -984,6 +984,21 @@ TEST_F(PolicyEnforcementTest, KnownIssueWiderOfTwoNestedChildrenTakesThePacketsO
       "Which is: 2");
 }
 
+// See journal/unanswered-ike-auth-delays-the-next-handshake.md.
+TEST_F(PolicyEnforcementTest, KnownIssueUnansweredIkeAuthDelaysTheNextHandshake) {
+  gateway.policy.initiates_handshakes = true;
+  gateway.fails_over_before_each_message = false;
+  start_handshake(gateway);
+  for (SessionHost* sender : {&gateway, &peer}) deliver_from(*sender);
+  is_partitioned = true;  // As if the peer had deleted its half-open IKE SA.
+
+  run_for(90s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gateway.session.needs_handshake()), "needs_handshake");
+  run_for(90s);
+  EXPECT_TRUE(gateway.session.needs_handshake());
+}
+
 // See journal/libreswan-loses-a-child-in-a-rekey-collision.md.
 TEST_F(PolicyEnforcementTest, KnownIssueSuccessorThatThePeerDiscardedIsNotReplaced) {
   connect_peer();
