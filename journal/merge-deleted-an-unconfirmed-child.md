@@ -11,4 +11,13 @@ So `has_widened_prefix` stays set if any child awaits confirmation. With the fix
 
 **Cost.** The old addresses stop until the device finishes its rekey, so the overloaded, emulated device lost them for up to 11 s, against up to 10 s on the tunnels that recovered before.
 
+**Open.** An independent model tester of the fix found two more cases. Release 0.3.0 loses the old addresses in both, and no fix has been applied to either.
+
+| Case | Cause | Test in `PolicyEnforcementTest` |
+|---|---|---|
+| The response that creates an additional child is lost, and the device keeps the deleted child | Only a rekey's successor is skipped. Another child may stay unconfirmed without limit, or count as confirmed at once | `KnownIssueWideningDeletesAnAdditionalChildBeforeThePeerHasIt` |
+| The device's DELETE of the predecessor is lost. The narrow child stays, and the next rekey lost 2 and 405 pings at 100 a second | A side effect of the fix: `resolve_overlaps` has made the skipped child's rekey due, and `delete_covered_children` ignores a child that is newer than the wider one. The fix to try: postpone that rekey | `KnownIssueChildWhoseDeletionIsDeferredIsRekeyedAndStays` |
+
+The fix stays despite that side effect, because the fault that it removes stopped the old addresses for the rest of each run.
+
 **Tests.** In `PolicyEnforcementTest`: `MergeDeletesARekeyedChildOnlyOnceThePeerHasIt` and `WiderChildReplacesARekeyedChildOnlyOnceThePeerHasIt`.

@@ -913,6 +913,42 @@ TEST_F(PolicyEnforcementTest, WiderChildReplacesARekeyedChildOnlyOnceThePeerHasI
   EXPECT_EQ(peer.session.get_children().size(), 1U);
 }
 
+// See journal/merge-deleted-an-unconfirmed-child.md.
+TEST_F(PolicyEnforcementTest, KnownIssueWideningDeletesAnAdditionalChildBeforeThePeerHasIt) {
+  connect_peer();
+  peer.fails_over_before_each_message = false;
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/25"});
+  peer.start_child_creation();
+  deliver_from(peer);
+  const Datagram delayed_response = take_datagram(gateway);
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
+
+  change_prefixes({"10.1.0.0/23"});
+  run_until_idle();
+  peer.receive_datagram(delayed_response);
+  run_for(10s);
+
+  ASSERT_THAT(gateway.session.get_children(), SizeIs(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(peer.session.get_children().size(), 1U), "Which is: 2");
+}
+
+TEST_F(PolicyEnforcementTest, KnownIssueChildWhoseDeletionIsDeferredIsRekeyedAndStays) {
+  peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  connect_peer();
+  peer.fails_over_before_each_message = false;
+  peer.start_child_rekey();
+  for (SessionHost* sender : {&peer, &gateway}) deliver_from(*sender);
+  peer.run_due_timeout();
+  ASSERT_THAT(peer.output_queue, SizeIs(1)) << "expected the DELETE of the predecessor";
+  peer.output_queue.clear();
+
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(1min);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.session.get_children().size(), 1U), "Which is: 2");
+}
+
 TEST_F(PolicyEnforcementTest, MergeDeletesARekeyedChildOnlyOnceThePeerHasIt) {
   peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/16"});
   change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
