@@ -37,7 +37,7 @@ the wait begins with the first load summary instead of the first report, and the
 
 **Cost.** The wait of up to 10 s for a silent node now also follows an outage in an idle hour.
 If every node has traffic at the scheduler's start, the last one's report is stored before the others repeat theirs: 62 writes for 60,000 tunnels, where the budget of a pass is 60.
-`TrafficTotalsTest.ReachTheStoreWithinItsBudgetAtFullScale` began in that state, and now begins after the wait, with the same limits.
+`TrafficBudgetTest` therefore allows 62 in that state, and still 60 after the wait. Its limits on bytes and time are the same in both.
 Refusing the last report too met the budget, but delayed the first totals of every small cluster, and was undone.
 
 **Tests.** `UsageTest.CountsTrafficOfAnOutageInAnHourWithoutUsage` and `NodeThatWasIdleAtTheSchedulersStartDelaysNoReport`. The tester's case on real processes passed in three of three runs.

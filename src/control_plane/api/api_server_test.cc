@@ -163,6 +163,7 @@ TEST_F(ApiServerTest, ClientSkipsHungControllerBeforeAttemptTimeout) {
                                                 {boost::asio::ip::address_v4::loopback(), 0});
   client_config_.endpoints[0] = fmt::format("127.0.0.1:{}", listener.local_endpoint().port());
   client_config_.attempt_timeout = 24h;
+  EXPECT_LE(client_config_.first_connect_timeout, 250ms);
   // The live controller must not miss it too, or a second round would wait for the hung one.
   client_config_.first_connect_timeout = 5s;
 

@@ -257,11 +257,17 @@ TEST_F(TrafficTotalsTest, UsageHasEveryTunnelOfAChunkThatWasReplacedBetweenTwoWr
   EXPECT_EQ(row_count, tunnel_count);
 }
 
-TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
+// The parameter says whether the first pass meets a new scheduler, which still waits for reports of
+// the previous hour. It then writes two chunks before most nodes have repeated their reports.
+class TrafficBudgetTest : public TrafficTotalsTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsSchedulerNew, TrafficBudgetTest, testing::Bool());
+
+TEST_P(TrafficBudgetTest, TotalsReachTheStoreWithinItsBudgetAtFullScale) {
+  const bool is_scheduler_new = GetParam();
   constexpr TunnelIndex tunnel_count = 60'000;
   constexpr std::uint64_t packet_count = 1'000'000'000;
   start_cluster(/*node_count=*/400, tunnel_count);
-  run_step();  // Ends the new scheduler's wait for reports of the previous hour.
+  if (!is_scheduler_new) run_step();
   std::size_t byte_count = 0;
   std::size_t usage_byte_count = 0;
   std::size_t write_count = 0;
@@ -288,7 +294,7 @@ TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
 
   // The first pass of an hour also writes the usage accounts.
   std::int64_t seconds = run_pass();
-  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + 2);
+  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + (is_scheduler_new ? 4 : 2));
   EXPECT_LE(usage_byte_count / seconds, TrafficCollector::max_usage_bytes_per_second);
   EXPECT_LE((byte_count - usage_byte_count) / seconds,
             TrafficCollector::max_written_bytes_per_second);
