@@ -83,3 +83,8 @@ The end-to-end tests ran at a load average of 80 to 200 on 20 to 32 cores. These
 | `test_keepalived_moves_addresses_until_the_repair` | 1 of 14 | On both front ends, the checks of their contact with controllers and nodes failed for a second. The [trial](outside-links.md) then reached its second phase, in which the faulty machine passes its check |
 
 The same runs revealed a [crash at exit](crash-at-exit.md), which could fail any test that requires an exit status of 0.
+
+## Tentative IPv6 addresses
+
+`test_field_case_12_large_packets_are_never_lost_silently[direct-6]` once could not bind an address that it had just added. Even on loopback, an IPv6 address is tentative until a kernel worker has run.
+While other processes created namespaces, 6 of 300 such binds failed, and none with `nodad`. The tests now add their IPv6 addresses with that flag.

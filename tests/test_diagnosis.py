@@ -37,7 +37,7 @@ def test_inside_addresses_answer_pings_and_admit_nothing_else(
                                    inside_address="FD00:10::1/126")
     assert tunnel["inside_addresses"] == ["169.254.10.1/30", "fd00:10::1/126"]
     site.office.run_commands("ip address add 169.254.10.2/32 dev lo",
-                             "ip address add fd00:10::2/128 dev lo")
+                             "ip address add fd00:10::2/128 dev lo nodad")
     office.connect_device()
 
     for arguments in ("-I 169.254.10.2 169.254.10.1", "-t 1 -s 1301 -I 169.254.10.2 169.254.10.1",

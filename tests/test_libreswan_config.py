@@ -75,7 +75,7 @@ def test_regenerated_file_replaces_the_loaded_connections(device: Device) -> Non
     guest.run_script("\n".join(f"ip address add {host} dev lo" for host in hosts))
     libreswan = Libreswan(guest, site.cluster, "acme/reload.1")
     libreswan.load_connection()
-    site.cloud.run_commands(f"ip address add {added_cloud_host} dev lo")
+    site.cloud.run_commands(f"ip address add {added_cloud_host} dev lo nodad")
     site.cluster.run_json("network add-route acme/prod", prefix="10.2.2.0/24", vtep=VTEP_ADDRESS,
                           router_mac=ROUTER_MAC)
     site.cluster.run_json("tunnel update acme/reload.1", remote_prefix=",".join(hosts))

@@ -44,7 +44,7 @@ def test_dual_stack_tunnel_lasts_through_rekeys_a_move_and_a_node_kill(
 
     with contextlib.ExitStack() as resources:
         site = RoutedSite(tmp_path, resources, ip_version=6, data_path=data_path)
-        site.outside.run_commands(*(f"ip address add {host} dev lo" for host in CLOUD_HOSTS))
+        site.outside.run_commands(*(f"ip address add {host} dev lo nodad" for host in CLOUD_HOSTS))
         site.create_tunnel(TUNNEL, peer_id=site.device_address, remote_prefix=",".join(CLOUD_HOSTS))
         config = site.cluster.run_text(f"tunnel device-config {TUNNEL}", device="strongswan")
         device = resources.enter_context(run_strongswan(site.outside, config, tmp_path))

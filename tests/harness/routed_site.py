@@ -62,7 +62,7 @@ class RoutedSite:
 
     def add_device_address(self, host: int) -> str:
         address = self.make_address(DEVICE_SUBNET, host)
-        self.outside.run_commands(f"ip address add {address} dev lo")
+        self.outside.run_commands(f"ip address add {address} dev lo nodad")
         self.gateway.run_commands(f"ip route add {address} via {self.make_address(WAN_SUBNET, 2)}")
         return address
 
