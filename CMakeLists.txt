@@ -18,6 +18,7 @@ option(IPSECGW_FUZZERS "Build the libFuzzer targets; needs clang and coverage in
 enable_testing()
 include(cmake/dependencies.cmake)
 include(cmake/precompiled_headers.cmake)
+include(cmake/unity.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS

@@ -1,10 +1,12 @@
 add_library(ipsecgw_options INTERFACE)
 target_include_directories(ipsecgw_options INTERFACE
                            ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
-# Designated initializers omit fields on purpose, so missing-field-initializers is off.
+# Designated initializers omit fields on purpose, so missing-field-initializers is off. GCC takes the
+# files of a batch for headers, so subobject-linkage is off.
 target_compile_options(ipsecgw_options INTERFACE
                        -Wall -Wextra -Wconversion -Wno-sign-conversion -Wnon-virtual-dtor
-                       -Wno-missing-field-initializers -Werror)
+                       -Wno-missing-field-initializers -Werror
+                       $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 
 add_custom_target(fuzzers)
 
@@ -62,21 +64,24 @@ function(ipsecgw_add_module name)
   endforeach()
   list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|_fuzzer|/main)\\.cc$")
 
-  add_library(ipsecgw_${name} STATIC ${sources})
+  add_library(ipsecgw_${name} STATIC)
+  ipsecgw_add_batched_sources(ipsecgw_${name} ${sources})
   set_target_properties(ipsecgw_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_link_libraries(ipsecgw_${name} PUBLIC ipsecgw_options ${module_DEPENDS})
   ipsecgw_use_precompiled_headers(ipsecgw_${name} library)
 
   set(test_libraries ipsecgw_${name} ${module_TEST_DEPENDS})
   if(testing_sources)
-    add_library(ipsecgw_${name}_testing STATIC ${testing_sources})
+    add_library(ipsecgw_${name}_testing STATIC)
+    ipsecgw_add_batched_sources(ipsecgw_${name}_testing ${testing_sources})
     set_target_properties(ipsecgw_${name}_testing PROPERTIES LINKER_LANGUAGE CXX)
     target_link_libraries(ipsecgw_${name}_testing PUBLIC ${test_libraries})
     ipsecgw_use_precompiled_headers(ipsecgw_${name}_testing library)
     set(test_libraries ipsecgw_${name}_testing)
   endif()
   if(test_sources)
-    add_executable(${name}_test ${test_sources})
+    add_executable(${name}_test)
+    ipsecgw_add_batched_sources(${name}_test ${test_sources})
     ipsecgw_use_precompiled_headers(${name}_test test)
     # Optimizing GoogleTest's macros takes longer than running them.
     target_compile_options(${name}_test PRIVATE -O0 -U_FORTIFY_SOURCE)

@@ -14,7 +14,7 @@ namespace {
 using peer::SimulatedTunnel;
 
 // It allows for a peer's fifth retransmission of an IKE request.
-constexpr Duration recovery_timeout = 45s;
+constexpr Duration chaos_recovery_timeout = 45s;
 constexpr Duration recovery_print_interval = 2s;
 // Moves start at even intervals in this time before a fault, so that it meets each of their steps.
 constexpr Duration move_lead_time = 30ms;
@@ -135,7 +135,7 @@ Expected<void> ActionExecutor::run_exempt_period(
 }
 
 Expected<void> ActionExecutor::wait_for_recovery() {
-  const TimePoint deadline = Clock::now() + recovery_timeout;
+  const TimePoint deadline = Clock::now() + chaos_recovery_timeout;
   TimePoint print_time = Clock::now() + recovery_print_interval;
   Expected<void> status;
   RETURN_IF_ERROR(wait_until(context_.stop_token, deadline, [&] {
@@ -149,7 +149,7 @@ Expected<void> ActionExecutor::wait_for_recovery() {
   }));
   if (status) return {};
   return make_error(ErrorCode::unavailable, "the cluster did not recover within {}: {}",
-                    format_duration(recovery_timeout), status.error().to_string());
+                    format_duration(chaos_recovery_timeout), status.error().to_string());
 }
 
 Expected<void> ActionExecutor::check_membership() {

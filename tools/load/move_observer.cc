@@ -5,7 +5,7 @@
 namespace ipsecgw::load {
 namespace {
 
-constexpr Duration poll_interval = 1s;
+constexpr Duration move_poll_interval = 1s;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ MoveObserver::MoveObserver(const RunContext& context)
           if (const Expected<void> status = poll_tunnel_nodes(); !status) {
             print_progress("Cannot observe moves: {}", status.error().to_string());
           }
-        } while (sleep_until(stop_token, Clock::now() + poll_interval));
+        } while (sleep_until(stop_token, Clock::now() + move_poll_interval));
       }) {}
 
 Expected<void> MoveObserver::poll_tunnel_nodes() {

@@ -11,7 +11,7 @@ namespace ipsecgw::load {
 namespace {
 
 // A batch's wait for the stage counts as the gateway's delay, which these keep short.
-constexpr Duration poll_interval = 50us;
+constexpr Duration pipeline_poll_interval = 50us;
 constexpr std::size_t max_queued_batch_count = 16;
 
 // A transport, and the only thread that uses it.
@@ -150,7 +150,7 @@ class PipelinedTransport final : public HostTransport {
 Expected<std::unique_ptr<HostTransport>> create_stage(
     const HostTransportFactory& create_transport) {
   ASSIGN_OR_RETURN(auto transport, create_transport());
-  ASSIGN_OR_RETURN(auto thread, PacketThread::create(poll_interval));
+  ASSIGN_OR_RETURN(auto thread, PacketThread::create(pipeline_poll_interval));
   return std::make_unique<TransportStage>(std::move(transport), std::move(thread));
 }
 

@@ -10,7 +10,7 @@
 namespace ipsecgw::load {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 std::string_view get_verdict_name(checker::Verdict verdict) {
   switch (verdict) {
@@ -25,14 +25,14 @@ std::string_view get_verdict_name(checker::Verdict verdict) {
 }
 
 // Whole numbers become JSON integers, so that counts read as counts.
-Json convert_figure(const std::optional<double>& value) {
+OrderedJson convert_figure(const std::optional<double>& value) {
   if (!value) return nullptr;
   if (*value == std::floor(*value)) return std::llround(*value);
   return *value;
 }
 
-Json convert_incidents(const checker::IncidentLog& log, TimePoint start_time) {
-  Json examples = Json::array();
+OrderedJson convert_incidents(const checker::IncidentLog& log, TimePoint start_time) {
+  OrderedJson examples = OrderedJson::array();
   for (const checker::Incident& incident : log.examples) {
     const bool is_inbound = incident.direction == checker::Direction::inbound;
     examples.push_back({{"time_s", to_seconds(incident.time - start_time)},
@@ -43,10 +43,10 @@ Json convert_incidents(const checker::IncidentLog& log, TimePoint start_time) {
   return {{"count", log.count}, {"first", examples}};
 }
 
-Json convert_diagnostics(const RunRecord& record) {
+OrderedJson convert_diagnostics(const RunRecord& record) {
   const checker::Findings& findings = record.generator.findings;
   const peer::GeneratorStatistics& statistics = record.generator.statistics;
-  Json diagnostics;
+  OrderedJson diagnostics;
   const auto add_incidents = [&](std::string_view name, const checker::IncidentLog& log) {
     if (log.count > 0) diagnostics[std::string(name)] = convert_incidents(log, record.start_time);
   };
@@ -75,18 +75,19 @@ Json convert_diagnostics(const RunRecord& record) {
   return diagnostics;
 }
 
-Json convert_faults(const RunRecord& record) {
+OrderedJson convert_faults(const RunRecord& record) {
   const auto& outages = record.generator.findings.outages;
   const auto& interruptions = record.generator.findings.interruptions;
-  Json faults = Json::array();
+  OrderedJson faults = OrderedJson::array();
   for (const FaultRecord& fault : record.faults) {
-    Json entry{{"time_s", to_seconds(fault.time - record.start_time)},
-               {"name", fault.name},
-               {"processes", fault.process_names},
-               {"peers", fault.peer_names},
-               {"duration_s", fault.duration ? Json(to_seconds(*fault.duration)) : Json()},
-               {"is_overlapping", fault.is_overlapping},
-               {"is_exempt", fault.is_exempt}};
+    OrderedJson entry{
+        {"time_s", to_seconds(fault.time - record.start_time)},
+        {"name", fault.name},
+        {"processes", fault.process_names},
+        {"peers", fault.peer_names},
+        {"duration_s", fault.duration ? OrderedJson(to_seconds(*fault.duration)) : OrderedJson()},
+        {"is_overlapping", fault.is_overlapping},
+        {"is_exempt", fault.is_exempt}};
     if (const auto outage = outages.find(fault.time); outage != outages.end()) {
       entry["outage_ms"] = to_milliseconds(outage->second.value.value_or(0s));
       entry["worst_tunnel"] = outage->second.tunnel;
@@ -102,8 +103,8 @@ Json convert_faults(const RunRecord& record) {
   return faults;
 }
 
-Json convert_memory(const MemoryHistory& history) {
-  Json processes = Json::object();
+OrderedJson convert_memory(const MemoryHistory& history) {
+  OrderedJson processes = OrderedJson::object();
   for (const auto& [name, samples] : history) {
     for (const MemorySample& sample : samples) {
       processes[name].push_back(
@@ -170,16 +171,16 @@ Report::Report(const scenario::Scenario& scenario, RunRecord record,
 }
 
 std::string Report::format_json() const {
-  Json report{{"has_passed", has_passed()},
-              {"is_valid", find_invalidity_reasons(record_, time_limits_).empty()},
-              {"is_timed", time_limits_ == checker::TimeLimits::enforced},
-              {"failures", failures_},
-              {"seed", record_.seed}};
+  OrderedJson report{{"has_passed", has_passed()},
+                     {"is_valid", find_invalidity_reasons(record_, time_limits_).empty()},
+                     {"is_timed", time_limits_ == checker::TimeLimits::enforced},
+                     {"failures", failures_},
+                     {"seed", record_.seed}};
   for (const Figure& figure : figures_) {
     report[std::string(figure.name)] = convert_figure(figure.value);
   }
   report["unmet_efficiency_conditions"] = find_unmet_efficiency_conditions(record_);
-  report["cpu_seconds"] = Json::object();
+  report["cpu_seconds"] = OrderedJson::object();
   for (const auto& [role, cpu_time] : record_.measured_cpu_times) {
     report["cpu_seconds"][role] = to_seconds(cpu_time);
   }
@@ -191,7 +192,7 @@ std::string Report::format_json() const {
   report["diagnostics"] = convert_diagnostics(record_);
   report["faults"] = convert_faults(record_);
   report["memory"] = convert_memory(record_.memory);
-  return report.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+  return report.dump(2, ' ', /*ensure_ascii=*/false, OrderedJson::error_handler_t::replace) + '\n';
 }
 
 std::string Report::format_html() const {

@@ -17,7 +17,7 @@ using Tunnel = proto::TunnelRecord;
 using enum FieldFlag;
 
 constexpr ListSizeRange pool_count_range{1, 16};
-constexpr ListSizeRange route_count_range{0, 64};
+constexpr ListSizeRange endpoint_route_count_range{0, 64};
 constexpr ListSizeRange dns_count_range{0, 8};
 
 Expected<std::string> parse_domain_name(std::string_view text) {
@@ -92,7 +92,7 @@ FieldTable<RemoteEndpoint> make_endpoint_fields() {
   fields.add_list_setting(
       {"routes", FieldType::text, "What clients may reach. If empty, the network's prefixes", none,
        "PREFIX", nullptr, "--route"},
-      "routes", route_count_range, IpPrefix::parse,
+      "routes", endpoint_route_count_range, IpPrefix::parse,
       [](RemoteEndpoint& endpoint, const std::vector<IpPrefix>& routes, FieldInput& input) {
         *endpoint.mutable_routes() = encode_disjoint_prefixes(routes, "routes", input.body);
       },
@@ -105,24 +105,25 @@ FieldTable<RemoteEndpoint> make_endpoint_fields() {
   return fields;
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& random) {
+RecordMessage* begin_endpoint_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                       RandomSource& random) {
   request.mutable_create_endpoint()->set_uid(random.generate_integer<std::uint64_t>());
   return set_resource_name(request.mutable_create_endpoint(), name);
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_endpoint_update(proto::AdminRequest& request,
+                                  const RecordMessage& current_record) {
   const auto& endpoint = static_cast<const RemoteEndpoint&>(current_record);
   proto::UpdateEndpointRequest& update = *request.mutable_update_endpoint();
   return {set_resource_name(update.mutable_endpoint(), {endpoint.tenant(), endpoint.name()}),
           update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_endpoint_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_endpoint(), name);
 }
 
-Expected<void> get_events(ApiCall& call) {
+Expected<void> get_endpoint_events(ApiCall& call) {
   ASSIGN_OR_RETURN(const RemoteEndpoint* endpoint, call.find_record<RemoteEndpoint>());
   return call.send_json(list_endpoint_events(call.backend.context.state, *endpoint));
 }
@@ -133,7 +134,7 @@ ResourceType make_endpoint_type() {
   const std::string example_name = "acme/prod";
   ResourceAction events_action = make_events_action(example_name);
   events_action.summary = "Show the latest sign-ins, why they failed, and what to change";
-  events_action.handler = get_events;
+  events_action.handler = get_endpoint_events;
   std::erase_if(events_action.result, [](const FieldSpec& spec) { return spec.name != "events"; });
   return {
       .noun = "endpoint",
@@ -141,9 +142,9 @@ ResourceType make_endpoint_type() {
       .namesake_noun = "network",
       .fields = make_endpoint_fields().get_fields(),
       .source = make_table_source(&ClusterState::endpoints, &ClusterState::get_endpoints_by_name),
-      .begin_creation = begin_creation,
-      .begin_update = begin_update,
-      .request_deletion = request_deletion,
+      .begin_creation = begin_endpoint_creation,
+      .begin_update = begin_endpoint_update,
+      .request_deletion = request_endpoint_deletion,
       .actions = {events_action},
       .columns = {"address_pools", "committed_rate", "gateway_id"},
       .example_name = example_name,

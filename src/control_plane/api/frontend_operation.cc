@@ -10,25 +10,25 @@ using Json = nlohmann::json;
 using enum FieldFlag;
 using enum FieldType;
 
-Json describe_rate(auto bits_per_second, auto packets_per_second) {
+Json describe_frontend_rate(auto bits_per_second, auto packets_per_second) {
   return {{"rate", std::llround(bits_per_second)},
           {"packet_rate", std::llround(packets_per_second)}};
 }
 
 Json describe_frontend(const FrontendUsage& usage, const char* state) {
   const proto::FrontendRecord& record = *usage.record;
-  return {
-      {"name", record.name()},
-      {"group", record.has_group() ? Json(record.group().name()) : Json()},
-      {"state", state},
-      {"failure_domain", record.failure_domain()},
-      {"capacity",
-       describe_rate(record.capacity().bits_per_second(), record.capacity().packets_per_second())},
-      {"committed",
-       describe_rate(usage.committed.bits_per_second, usage.committed.packets_per_second)},
-      {"load", describe_rate(usage.load.bits_per_second / 2, usage.load.packets_per_second / 2)},
-      {"committed_utilization", round_utilization(usage.committed_utilization)},
-      {"utilization", round_utilization(usage.utilization)}};
+  return {{"name", record.name()},
+          {"group", record.has_group() ? Json(record.group().name()) : Json()},
+          {"state", state},
+          {"failure_domain", record.failure_domain()},
+          {"capacity", describe_frontend_rate(record.capacity().bits_per_second(),
+                                              record.capacity().packets_per_second())},
+          {"committed", describe_frontend_rate(usage.committed.bits_per_second,
+                                               usage.committed.packets_per_second)},
+          {"load", describe_frontend_rate(usage.load.bits_per_second / 2,
+                                          usage.load.packets_per_second / 2)},
+          {"committed_utilization", round_utilization(usage.committed_utilization)},
+          {"utilization", round_utilization(usage.utilization)}};
 }
 
 Expected<void> list_frontends(ApiCall& call) {

@@ -150,20 +150,21 @@ void add_status_fields(FieldTable<Network>& fields) {
                      [](const Endpoint& endpoint) { return Json(endpoint.port); });
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& /*random*/) {
+RecordMessage* begin_network_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                      RandomSource& /*random*/) {
   request.mutable_create_network()->set_summarizes_host_routes(true);
   return set_resource_name(request.mutable_create_network(), name);
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_network_update(proto::AdminRequest& request,
+                                 const RecordMessage& current_record) {
   const auto& network = static_cast<const Network&>(current_record);
   proto::UpdateNetworkRequest& update = *request.mutable_update_network();
   return {set_resource_name(update.mutable_network(), {network.tenant(), network.name()}),
           update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_network_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_network(), name);
 }
 
@@ -228,9 +229,9 @@ ResourceType make_network_type() {
           .summary = "a tenant network that the gateway reaches by VXLAN",
           .fields = fields.get_fields(),
           .source = make_table_source(&ClusterState::networks, &ClusterState::get_networks_by_name),
-          .begin_creation = begin_creation,
-          .begin_update = begin_update,
-          .request_deletion = request_deletion,
+          .begin_creation = begin_network_creation,
+          .begin_update = begin_network_update,
+          .request_deletion = request_network_deletion,
           .actions = make_route_actions(next_hop),
           .lifecycle_access = OperationAccess::operator_only,
           .columns = {"vni", "routes"},

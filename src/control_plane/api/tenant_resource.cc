@@ -66,20 +66,20 @@ ResourceSource make_tenant_source() {
           }};
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& random) {
+RecordMessage* begin_tenant_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                     RandomSource& random) {
   request.mutable_create_tenant()->set_name(name.tenant);
   request.mutable_create_tenant()->set_uid(random.generate_integer<std::uint64_t>());
   return request.mutable_create_tenant();
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_tenant_update(proto::AdminRequest& request, const RecordMessage& current_record) {
   proto::UpdateTenantRequest& update = *request.mutable_update_tenant();
   update.mutable_tenant()->set_name(static_cast<const Tenant&>(current_record).name());
   return {update.mutable_tenant(), update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_tenant_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   request.set_delete_tenant(name.tenant);
 }
 
@@ -91,9 +91,9 @@ ResourceType make_tenant_type() {
           .scope = ResourceScope::tenant_itself,
           .fields = make_tenant_fields().get_fields(),
           .source = make_tenant_source(),
-          .begin_creation = begin_creation,
-          .begin_update = begin_update,
-          .request_deletion = request_deletion,
+          .begin_creation = begin_tenant_creation,
+          .begin_update = begin_tenant_update,
+          .request_deletion = request_tenant_deletion,
           .actions = {make_gateway_ca_action()},
           .lifecycle_access = OperationAccess::operator_only,
           .columns = {"max_tunnels", "max_committed_rate", "max_committed_packet_rate",

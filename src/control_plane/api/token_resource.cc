@@ -53,19 +53,19 @@ FieldTable<Token> make_token_fields() {
   return fields;
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& /*random*/) {
+RecordMessage* begin_token_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                    RandomSource& /*random*/) {
   return set_resource_name(request.mutable_create_token(), name);
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_token_update(proto::AdminRequest& request, const RecordMessage& current_record) {
   const auto& token = static_cast<const Token&>(current_record);
   proto::UpdateTokenRequest& update = *request.mutable_update_token();
   return {set_resource_name(update.mutable_token(), {token.tenant(), token.name()}),
           update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_token_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_token(), name);
 }
 
@@ -80,9 +80,9 @@ ResourceType make_tenant_token_type() {
           .summary = "an API token that is limited to one tenant",
           .fields = make_token_fields().get_fields(),
           .source = make_token_source([](const Token& token) { return !token.tenant().empty(); }),
-          .begin_creation = begin_creation,
-          .begin_update = begin_update,
-          .request_deletion = request_deletion,
+          .begin_creation = begin_token_creation,
+          .begin_update = begin_token_update,
+          .request_deletion = request_token_deletion,
           .check_creation_results = check_generated_token,
           .is_declarative = false,
           .columns = {"is_read_only", "creation_time", "description"},

@@ -74,14 +74,14 @@ FieldTable<Tunnel> make_tunnel_fields() {
   return fields;
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& random) {
+RecordMessage* begin_tunnel_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                     RandomSource& random) {
   Tunnel* tunnel = request.mutable_create_tunnel()->mutable_tunnel();
   tunnel->set_uid(random.generate_integer<std::uint64_t>());
   return set_resource_name(tunnel, name);
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_tunnel_update(proto::AdminRequest& request, const RecordMessage& current_record) {
   const auto& tunnel = static_cast<const Tunnel&>(current_record);
   proto::UpdateTunnelRequest& update = *request.mutable_update_tunnel();
   update.mutable_tunnel()->set_uid(tunnel.uid());
@@ -89,7 +89,7 @@ UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& curr
           update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_tunnel_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_tunnel(), name);
 }
 
@@ -208,9 +208,9 @@ ResourceType make_tunnel_type() {
           .source = make_table_source(&ClusterState::tunnels, &ClusterState::get_tunnels_by_name)
                         .filter_records<Tunnel>(
                             [](const Tunnel& tunnel) { return !tunnel.has_remote_session(); }),
-          .begin_creation = begin_creation,
-          .begin_update = begin_update,
-          .request_deletion = request_deletion,
+          .begin_creation = begin_tunnel_creation,
+          .begin_update = begin_tunnel_update,
+          .request_deletion = request_tunnel_deletion,
           .actions = {make_move_action(example_name), make_device_config_action(),
                       make_events_action(example_name), make_diagnose_action(example_name)},
           .columns = {"state", "node", "network", "committed_rate", "remote_prefixes"},

@@ -22,7 +22,7 @@ struct UsagePosition {
   auto operator<=>(const UsagePosition&) const = default;
 };
 
-Expected<UsagePosition> parse_page_token(std::string_view text) {
+Expected<UsagePosition> parse_usage_page_token(std::string_view text) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), '~');
   UnixHour hour = 0;
   if (parts.size() == 3 && parse_key(parts[0], hour))
@@ -48,7 +48,7 @@ class UsagePageBuilder {
     }
     position_ = std::max(
         UsagePosition{from ? to_unix_hour(*from) : get_first_retained_hour(context_.state)},
-        call.query.read_optional("page_token", parse_page_token).value_or(UsagePosition()));
+        call.query.read_optional("page_token", parse_usage_page_token).value_or(UsagePosition()));
   }
 
   // Returns false once it has responded.

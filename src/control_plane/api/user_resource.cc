@@ -105,20 +105,20 @@ FieldTable<User> make_user_fields() {
   return fields;
 }
 
-RecordMessage* begin_creation(proto::AdminRequest& request, const QualifiedName& name,
-                              RandomSource& random) {
+RecordMessage* begin_user_creation(proto::AdminRequest& request, const QualifiedName& name,
+                                   RandomSource& random) {
   request.mutable_create_user()->set_uid(random.generate_integer<std::uint64_t>());
   return set_resource_name(request.mutable_create_user(), name);
 }
 
-UpdateDraft begin_update(proto::AdminRequest& request, const RecordMessage& current_record) {
+UpdateDraft begin_user_update(proto::AdminRequest& request, const RecordMessage& current_record) {
   const auto& user = static_cast<const User&>(current_record);
   proto::UpdateUserRequest& update = *request.mutable_update_user();
   return {set_resource_name(update.mutable_user(), {user.tenant(), user.name()}),
           update.mutable_paths()};
 }
 
-void request_deletion(proto::AdminRequest& request, const QualifiedName& name) {
+void request_user_deletion(proto::AdminRequest& request, const QualifiedName& name) {
   set_resource_name(request.mutable_delete_user(), name);
 }
 
@@ -132,7 +132,7 @@ constexpr std::array<ClientDevice, 3> client_devices{
      {"apple", "mobileconfig", render_apple_profile},
      {"windows", "ps1", render_windows_profile}}};
 
-Expected<void> get_device_config(ApiCall& call) {
+Expected<void> get_client_profile(ApiCall& call) {
   const ClientDevice& device = client_devices.at(call.query.read_required(
       "device", EnumParser<std::size_t>{
                     {client_devices[0].name, client_devices[1].name, client_devices[2].name}}));
@@ -150,13 +150,13 @@ Expected<void> get_device_config(ApiCall& call) {
        {"content", content}});
 }
 
-ResourceAction make_device_config_action() {
+ResourceAction make_client_profile_action() {
   return {
       .name = "device-config",
       .method = "GET",
       .summary = "Print the profile for the user's laptop, which has no secret",
       .access = OperationAccess::tenant,
-      .handler = get_device_config,
+      .handler = get_client_profile,
       .parameters = {{"device", FieldType::text, "strongswan, apple or windows", required, "TYPE"},
                      {"network", FieldType::text, "Required if the user has several", none, "NAME"},
                      {"authentication", FieldType::text, "Default: password if the user has one",
@@ -174,10 +174,10 @@ ResourceType make_user_type() {
           .summary = "a user of remote access",
           .fields = make_user_fields().get_fields(),
           .source = make_table_source(&ClusterState::users),
-          .begin_creation = begin_creation,
-          .begin_update = begin_update,
-          .request_deletion = request_deletion,
-          .actions = {make_device_config_action()},
+          .begin_creation = begin_user_creation,
+          .begin_update = begin_user_update,
+          .request_deletion = request_user_deletion,
+          .actions = {make_client_profile_action()},
           .columns = {"networks", "has_password", "certificate_id", "is_revoked"},
           .example_name = "acme/alice",
           .creation_example = "--network prod --password-file alice.txt",

@@ -53,7 +53,7 @@ constexpr std::string_view psk_settings_template = R"(    authby=secret
     rightid=@{0}
 )";
 
-constexpr std::string_view certificate_notice_template =
+constexpr std::string_view libreswan_certificate_notice_template =
     R"(# The NSS database needs the device's certificate and key under the nickname {} (see `ipsec import`),
 # its authorities, and {}.
 # Libreswan does not select its signature by its key. If that key is ECDSA, replace each authby line with
@@ -177,24 +177,24 @@ std::string format_identity(const ike::Identity& identity) {
   }
 }
 
-LibreswanAuthentication format_psk_authentication(const proto::TunnelRecord& tunnel,
-                                                  const TunnelIdentities& identities,
-                                                  const std::string& connection, ByteSpan psk) {
+LibreswanAuthentication format_libreswan_psk(const proto::TunnelRecord& tunnel,
+                                             const TunnelIdentities& identities,
+                                             const std::string& connection, ByteSpan psk) {
   const std::string peer_id = format_identity(identities.device);
   return {"# It contains the pre-shared key: keep it private.\n",
           fmt::format(psk_commands_template, connection),
           fmt::format(psk_settings_template, tunnel.gateway_id(), fmt::join(psk, ""), peer_id)};
 }
 
-LibreswanAuthentication format_certificate_authentication(const proto::TenantRecord& tenant,
-                                                          const TunnelIdentities& identities,
-                                                          const std::string& connection) {
+LibreswanAuthentication format_libreswan_certificate(const proto::TenantRecord& tenant,
+                                                     const TunnelIdentities& identities,
+                                                     const std::string& connection) {
   const bool is_built_in = tenant.gateway_certificate().names().empty();
   const std::string gateway_authority =
       is_built_in ? fmt::format("the output of `ipsecgw tenant gateway-ca {}`", tenant.name())
                   : "the root authority of the tenant's gateway_certificate";
   const bool is_subject = identities.device.type == ike::IdentityType::distinguished_name;
-  return {fmt::format(certificate_notice_template, connection, gateway_authority), "",
+  return {fmt::format(libreswan_certificate_notice_template, connection, gateway_authority), "",
           fmt::format(certificate_settings_template, connection,
                       is_subject ? "%fromcert" : format_identity(identities.device),
                       format_identity(identities.gateway))};
@@ -251,7 +251,7 @@ Expected<std::vector<LibreswanConnection>> plan_connections(const std::string& n
       "the tunnel's remote_prefixes and its network have no address family in common");
 }
 
-std::string format_port_settings(const proto::FrontendGroupRecord& group) {
+std::string format_libreswan_ports(const proto::FrontendGroupRecord& group) {
   const std::uint32_t nat_t_port = group.nat_t_endpoint().port();
   if (group.ike_endpoint().port() == 500 && nat_t_port == 4500) return "";
   return fmt::format("    rightikeport={}\n", nat_t_port);
@@ -272,8 +272,8 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
   const std::string connection = fmt::format("{}-{}", tunnel.tenant(), tunnel.name());
   ASSIGN_OR_RETURN(const auto identities, TunnelIdentities::create(tenant, tunnel));
   const LibreswanAuthentication authentication =
-      tunnel.uses_certificates() ? format_certificate_authentication(tenant, identities, connection)
-                                 : format_psk_authentication(tunnel, identities, connection, psk);
+      tunnel.uses_certificates() ? format_libreswan_certificate(tenant, identities, connection)
+                                 : format_libreswan_psk(tunnel, identities, connection, psk);
 
   const std::uint32_t ike_lifetime = std::min(tunnel.ike_lifetime_seconds(), max_lifetime_seconds);
   const std::uint32_t child_lifetime =
@@ -294,7 +294,7 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
     sections.push_back(fmt::format(
         fmt::runtime(connection_template), fmt::arg("connection", section.name),
         fmt::arg("gateway_address", gateway_address.to_string()),
-        fmt::arg("port_settings", format_port_settings(group)),
+        fmt::arg("port_settings", format_libreswan_ports(group)),
         fmt::arg("device_subnets", format_subnets(section.device_prefixes)),
         fmt::arg("network_subnets", format_subnets(section.network_prefixes)),
         fmt::arg("ike_proposals", format_ike_proposals(ike_policy)),

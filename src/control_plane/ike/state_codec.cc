@@ -72,7 +72,7 @@ SelectorList decode_value(const StoredSelectors& messages) {
   return selectors;
 }
 
-void encode_selectors(const ChildSelectors& selectors, auto* message) {
+void encode_stored_selectors(const ChildSelectors& selectors, auto* message) {
   encode_value(selectors.local, message->mutable_local_selectors());
   encode_value(selectors.remote, message->mutable_remote_selectors());
 }
@@ -146,7 +146,7 @@ KeyShare decode_value(const stored::KeyShare& message) {
 
 void encode_value(const ChildOffer& offer, stored::ChildOffer* message) {
   message->set_inbound_spi(offer.inbound_spi);
-  encode_selectors(offer.selectors, message);
+  encode_stored_selectors(offer.selectors, message);
   message->set_is_optional(offer.is_optional);
   message->set_is_merge(offer.is_merge);
 }
@@ -397,7 +397,7 @@ void encode_child_parameters(const ChildSa& child, const ChildSelectors& selecto
   message.set_uses_esn(child.suite.esn == Esn::enabled);
   encode_value(child.keys.inbound, message.mutable_inbound_key());
   encode_value(child.keys.outbound, message.mutable_outbound_key());
-  encode_selectors(selectors, &message);
+  encode_stored_selectors(selectors, &message);
 }
 
 SecretBytes Session::serialize_state() const {
@@ -408,7 +408,7 @@ SecretBytes Session::serialize_state() const {
   for (const PlannedChild& planned : state_.planned_children) {
     stored::PlannedChild* element = message.add_planned_children();
     element->set_chain_id(planned.chain_id);
-    encode_selectors(planned.selectors, element);
+    encode_stored_selectors(planned.selectors, element);
     element->set_start_time(encode_time(planned.start_time));
     element->set_is_optional(planned.is_optional);
     element->set_is_merge(planned.is_merge);

@@ -9,7 +9,7 @@ namespace ipsecgw {
 namespace {
 
 using Vertex = ReachabilityGraph::Vertex;
-constexpr std::size_t scheduler_index = ReachabilityGraph::scheduler_index;
+constexpr std::size_t scheduler_vertex_index = ReachabilityGraph::scheduler_index;
 
 struct BrokenLink {
   std::size_t reporter = 0;
@@ -58,7 +58,7 @@ class ConnectedSetSearch {
     mark_cut_off_observers();
     const std::vector<BrokenLink> all_links = list_broken_links();
     for (const BrokenLink& link : all_links) {
-      if (link.reporter == scheduler_index) result_[link.subject] = Reachability::excluded;
+      if (link.reporter == scheduler_vertex_index) result_[link.subject] = Reachability::excluded;
     }
     for (auto links = list_broken_links(); !links.empty(); links = list_broken_links()) {
       const Exclusion exclusion = select_exclusion(links);
@@ -81,7 +81,7 @@ class ConnectedSetSearch {
       const Vertex& vertex = vertices_[index];
       if (vertex.role != Role::node || graph_.is_down(index, vertex.reporters)) continue;
       ++node_count;
-      if (vertex.is_status_overdue) ++missed_counts[scheduler_index];
+      if (vertex.is_status_overdue) ++missed_counts[scheduler_vertex_index];
       for (const std::size_t reporter : vertex.reporters) {
         if (vertices_[reporter].role == Role::frontend) ++missed_counts[reporter];
       }

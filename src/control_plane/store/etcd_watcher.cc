@@ -14,7 +14,7 @@ namespace etcd = proto::etcd;
 constexpr int max_failed_member_count = 2;
 constexpr int max_timeout_exponent = 7;
 constexpr std::size_t max_comparison_round_count = 3;
-constexpr Duration retry_delay = 20ms;
+constexpr Duration watch_retry_delay = 20ms;
 
 // As a first key it precedes every key, and as a range end it means no upper bound.
 const std::string zero_key(1, '\0');
@@ -112,7 +112,8 @@ void EtcdWatcher::select_intact_page(const std::string& first_key,
 
 void EtcdWatcher::retry_snapshot_page(const std::string& first_key) {
   ++member_index_;
-  retry_timer_.start_once(retry_delay, [this, first_key] { request_snapshot_page(first_key); });
+  retry_timer_.start_once(watch_retry_delay,
+                          [this, first_key] { request_snapshot_page(first_key); });
 }
 
 void EtcdWatcher::handle_snapshot_page(etcd::RangeResponse& response) {
@@ -156,7 +157,7 @@ void EtcdWatcher::start_stream() {
     if (response && response->compact_revision() != 0) return reload_snapshot("it is compacted");
     connection_.cancel_watch();
     ++member_index_;
-    retry_timer_.start_once(retry_delay, [this] { start_stream(); });
+    retry_timer_.start_once(watch_retry_delay, [this] { start_stream(); });
   });
 }
 

@@ -16,8 +16,8 @@ using testing::IsEmpty;
 constexpr std::uint64_t old_cluster_id = 7;
 
 // Every member answers in 1 ms for the old cluster. After a repair, member 0 names that as former.
-struct FakeConnection final : EtcdConnection {
-  explicit FakeConnection(EventLoop& loop) : loop(loop) {}
+struct FakeMemberConnection final : EtcdConnection {
+  explicit FakeMemberConnection(EventLoop& loop) : loop(loop) {}
 
   template <typename Response>
   void send_response(Callback<Response> callback, Response response = {}, Duration delay = 1ms) {
@@ -78,7 +78,7 @@ struct StallingLoop final : EventLoop {
 
 struct FormerClustersTest : testing::Test {
   FormerClustersTest() {
-    auto fake_connection = std::make_unique<FakeConnection>(loop);
+    auto fake_connection = std::make_unique<FakeMemberConnection>(loop);
     members = fake_connection.get();
     connection = exclude_former_clusters(stalling_loop, std::move(fake_connection), 3);
     loop.run_for(1500ms);
@@ -96,7 +96,7 @@ struct FormerClustersTest : testing::Test {
 
   VirtualEventLoop loop;
   StallingLoop stalling_loop{loop};
-  FakeConnection* members = nullptr;
+  FakeMemberConnection* members = nullptr;
   std::unique_ptr<EtcdConnection> connection;
   std::vector<bool> outcomes;
 };

@@ -14,7 +14,7 @@ namespace {
 constexpr int max_pass_count = 20;
 // A controller that has just stopped holds its leases until the others take them over.
 constexpr Duration takeover_timeout = 5s;
-constexpr Duration poll_interval = 250ms;
+constexpr Duration rotation_poll_interval = 250ms;
 
 Expected<void> check_controllers_have_key(const ClusterState& state, const StoreUpdate& snapshot,
                                           const MasterKey& master_key) {
@@ -66,7 +66,7 @@ Expected<std::size_t> rotate_master_key(StoreClient& client, const Endpoint& end
     ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
     ASSIGN_OR_RETURN(const RotationPass pass, plan_pass(state, snapshot, key_versions));
     if (!pass.precondition && Clock::now() < takeover_deadline) {
-      std::this_thread::sleep_for(poll_interval);
+      std::this_thread::sleep_for(rotation_poll_interval);
       continue;
     }
     RETURN_IF_ERROR(pass.precondition);

@@ -19,7 +19,7 @@ namespace {
 
 namespace etcd = proto::etcd;
 
-constexpr Duration poll_interval = 20ms;
+constexpr Duration join_poll_interval = 20ms;
 // A learner listens as soon as it starts, but answers only after it has called every other member.
 constexpr Duration learner_listen_timeout = 3s;
 constexpr Duration learner_answer_timeout = 60s;
@@ -80,7 +80,7 @@ Expected<void> check_learner_is_dead(const StoreConfig& config, StoreClient& cli
                                      const Endpoint& quorum_member, const etcd::Member& learner) {
   ASSIGN_OR_RETURN(const Endpoint endpoint, parse_store_url(learner.peer_urls(0)));
   const TimePoint start_time = Clock::now();
-  for (TimePoint listen_time = start_time;; std::this_thread::sleep_for(poll_interval)) {
+  for (TimePoint listen_time = start_time;; std::this_thread::sleep_for(join_poll_interval)) {
     const bool is_running = fetch_cluster_id(endpoint, config.tls.credentials).has_value();
     if (is_listening(endpoint)) listen_time = Clock::now();
     // The member has restarted if its client endpoint serves clients again.
@@ -214,7 +214,7 @@ class Learner {
         return make_error(ErrorCode::internal, "etcd exited as a learner");
       }
       RETURN_IF_ERROR(client_.check_quorum(source_.member));
-      std::this_thread::sleep_for(poll_interval);
+      std::this_thread::sleep_for(join_poll_interval);
     }
     return {};
   }

@@ -9,7 +9,7 @@ namespace {
 
 // A rekey of any one tunnel fails its whole batch, which then waits for the next pass.
 constexpr int max_batch_count = 32;
-constexpr std::size_t max_batch_size = 256'000;
+constexpr std::size_t max_rewrite_batch_size = 256'000;
 
 }  // namespace
 
@@ -40,7 +40,7 @@ Expected<std::size_t> commit_in_batches(StoreClient& client, const Endpoint& end
     add_revision_comparison(request, cluster_record_key,
                             state.cluster.get_condition("").mod_revision);
     for (; transaction != transactions.end() && request.success_size() < max_batch_count &&
-           request.ByteSizeLong() < max_batch_size;
+           request.ByteSizeLong() < max_rewrite_batch_size;
          ++transaction) {
       for (const StoreCondition& condition : transaction->conditions) {
         add_revision_comparison(request, condition.key, condition.mod_revision);

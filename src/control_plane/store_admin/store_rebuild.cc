@@ -21,10 +21,10 @@ namespace {
 
 namespace etcd = proto::etcd;
 
-constexpr Duration poll_interval = 20ms;
+constexpr Duration rebuild_poll_interval = 20ms;
 constexpr Duration start_timeout = 5min;
-constexpr int max_operation_count = 128;  // etcd's limit.
-constexpr std::size_t max_batch_size = 256'000;
+constexpr int max_rebuild_operation_count = 128;  // etcd's limit.
+constexpr std::size_t max_rebuild_batch_size = 256'000;
 
 // Returns the result of operation, which takes the client endpoint of an etcd on the staging
 // directory. Neither controllers nor other members find it there.
@@ -40,7 +40,8 @@ std::invoke_result_t<Operation, Endpoint> run_with_private_etcd(const StoreConfi
   overrides.push_back("--listen-client-urls=" + format_store_url(endpoint));
   const TimePoint deadline = Clock::now() + start_timeout;
   for (ChildProcess etcd(make_etcd_command(config, overrides));
-       etcd.is_running() && Clock::now() < deadline; std::this_thread::sleep_for(poll_interval)) {
+       etcd.is_running() && Clock::now() < deadline;
+       std::this_thread::sleep_for(rebuild_poll_interval)) {
     if (client.check_quorum(endpoint)) return operation(endpoint);
   }
   return make_error(ErrorCode::internal, "etcd did not start on the staged data");
@@ -76,8 +77,8 @@ Expected<void> write_entries(StoreClient& client, const Endpoint& endpoint,
   for (auto entry = entries.begin(); entry != entries.end();) {
     etcd::TxnRequest request;
     for (std::size_t size = 0;
-         entry != entries.end() && request.success_size() < max_operation_count &&
-         (size == 0 || size + entry->ByteSizeLong() < max_batch_size);
+         entry != entries.end() && request.success_size() < max_rebuild_operation_count &&
+         (size == 0 || size + entry->ByteSizeLong() < max_rebuild_batch_size);
          ++entry) {
       add_put_operation(request, entry->key(), entry->value());
       size += entry->ByteSizeLong();

@@ -9,7 +9,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr Duration failure_timeout = 300ms;
+constexpr Duration frontend_failure_timeout = 300ms;
 
 // The port of each front end is also the low half of its incarnation.
 class FrontendDirectoryTest : public testing::Test {
@@ -23,7 +23,7 @@ class FrontendDirectoryTest : public testing::Test {
     }
     directory_.set_frontends(directive);
     const UsableFrontends& frontends = directory_.monitor_group("");
-    count_probes(failure_timeout);
+    count_probes(frontend_failure_timeout);
     return frontends;
   }
 
@@ -50,30 +50,30 @@ class FrontendDirectoryTest : public testing::Test {
   RecordingOutput output_;
   DropCounters drops_;
   LinkPort link_{LinkMemberId{1}, default_link_mtu, output_, drops_};
-  FrontendDirectory directory_{link_, failure_timeout};
+  FrontendDirectory directory_{link_, frontend_failure_timeout};
 };
 
 TEST_F(FrontendDirectoryTest, ProbesFewFrontendsFourTimesPerTimeout) {
   add_frontends(2);
-  EXPECT_EQ(count_probes(10 * failure_timeout), 40);
+  EXPECT_EQ(count_probes(10 * frontend_failure_timeout), 40);
 }
 
 TEST_F(FrontendDirectoryTest, ProbesManyFrontendsRarelyOnlyWhileIdle) {
   add_frontends(8);
-  EXPECT_EQ(count_probes(10 * failure_timeout), 10);
-  EXPECT_NEAR(count_probes(10 * failure_timeout, /*packets_per_millisecond=*/1), 40, 1);
+  EXPECT_EQ(count_probes(10 * frontend_failure_timeout), 10);
+  EXPECT_NEAR(count_probes(10 * frontend_failure_timeout, /*packets_per_millisecond=*/1), 40, 1);
 }
 
 TEST_F(FrontendDirectoryTest, IdleWorkerLeavesSilentFrontendWithinTwoTimeouts) {
   const UsableFrontends& frontends = add_frontends(8);
   ASSERT_EQ(frontends.links.size(), 8);
   silent_port_ = 3;
-  count_probes(2 * failure_timeout);
+  count_probes(2 * frontend_failure_timeout);
   EXPECT_EQ(frontends.links.size(), 7);
-  EXPECT_EQ(count_probes(10 * failure_timeout), 10);
+  EXPECT_EQ(count_probes(10 * frontend_failure_timeout), 10);
 
   silent_port_ = 0;
-  count_probes(failure_timeout);
+  count_probes(frontend_failure_timeout);
   EXPECT_EQ(frontends.links.size(), 8);
 }
 

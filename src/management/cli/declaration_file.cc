@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t max_file_size = std::size_t{256} << 20U;
 
-Expected<QualifiedName> read_name(const ResourceType& type, const Json& body) {
+Expected<QualifiedName> read_declared_name(const ResourceType& type, const Json& body) {
   if (!body.is_object()) {
     return make_error(ErrorCode::invalid_argument, "expected an object with named fields");
   }
@@ -59,7 +59,7 @@ Expected<void> append_resources(const ResourceType& type, Json items,
   }
   absl::flat_hash_set<std::string> labels;
   const auto append_resource = [&](std::size_t index) -> Expected<void> {
-    ASSIGN_OR_RETURN(const QualifiedName name, read_name(type, items[index]));
+    ASSIGN_OR_RETURN(const QualifiedName name, read_declared_name(type, items[index]));
     RETURN_IF_ERROR(read_referenced_files(type, base_directory, items[index]));
     const std::string label = type.noun + " " + format_resource_name(name);
     if (!labels.insert(label).second) {

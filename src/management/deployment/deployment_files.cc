@@ -13,7 +13,7 @@
 namespace ipsecgw {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 using std::filesystem::path;
 
 // By ProcessRole. The store's block contains etcd's registered ports.
@@ -34,7 +34,8 @@ ProcessLayout make_process_layout(const InventoryMachine& machine, ProcessRole r
           .first_endpoint = {machine.address, first_ports.at(static_cast<std::size_t>(role))}};
 }
 
-void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address, Json& file) {
+void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_address,
+                     OrderedJson& file) {
   const bool is_translated = group.addressing == EdgeAddressing::load_balancer;
   set_edge_endpoints(is_translated
                          ? make_standard_edge_endpoints(machine_address, machine_address)
@@ -55,7 +56,7 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
 }
 
 // Checks what only the inventory knows that a valid front-end file needs.
-Expected<void> validate_frontend_addressing(const InventoryGroup& group, const Json& file) {
+Expected<void> validate_frontend_addressing(const InventoryGroup& group, const OrderedJson& file) {
   if (group.addressing != EdgeAddressing::bgp) return {};
   FieldReader reader(file);
   std::vector<std::string_view> names{"metrics_endpoint"};
@@ -69,7 +70,8 @@ Expected<void> validate_frontend_addressing(const InventoryGroup& group, const J
 }
 
 std::map<path, std::string> make_system_files(const InventoryMachine& machine, ProcessRole role,
-                                              const Json& file, const path& machine_directory) {
+                                              const OrderedJson& file,
+                                              const path& machine_directory) {
   std::map<path, std::string> files;
   for (auto& [drop_in_path, text] : make_unit_drop_ins(machine, role, file)) {
     files[machine_directory / "systemd" / drop_in_path] = std::move(text);
@@ -80,7 +82,7 @@ std::map<path, std::string> make_system_files(const InventoryMachine& machine, P
   return files;
 }
 
-path resolve_path(const path& config_path, const Json& relative_path) {
+path resolve_path(const path& config_path, const OrderedJson& relative_path) {
   return (config_path.parent_path() / relative_path.get<std::string>()).lexically_normal();
 }
 
@@ -90,19 +92,19 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
   const std::string_view role_name = get_process_role_name(role);
   const path machine_directory = output_directory / "machines" / machine.name;
   PlannedFile plan{get_config_path(machine_directory, role_name)};
-  Json file = make_role_file(cluster, make_process_layout(machine, role));
-  const Json generated_fields = file.flatten();
+  OrderedJson file = make_role_file(cluster, make_process_layout(machine, role));
+  const OrderedJson generated_fields = file.flatten();
   if (role == ProcessRole::frontend) {
     set_edge_fields(machine.frontend_group.value(), machine.address, file);
   }
-  for (const Json& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
+  for (const OrderedJson& fields : machine.overrides_by_role.at(role)) file.merge_patch(fields);
   if (role == ProcessRole::controller) set_failure_domain_size(cluster, file);
   ASSIGN_OR_RETURN(plan.text, format_yaml_document(file).map(prepend_checksum));
 
   for (const auto& field : generated_fields.items()) {
-    const Json::json_pointer pointer(field.key());
+    const OrderedJson::json_pointer pointer(field.key());
     if (!field.key().ends_with("_file") || !file.contains(pointer)) continue;
-    Json& value = file[pointer];
+    OrderedJson& value = file[pointer];
     if (value == field.value()) {
       plan.credential_paths.push_back(resolve_path(plan.config_path, value));
     }
@@ -124,7 +126,7 @@ std::vector<path> list_credential_paths(const ClusterLayout& cluster,
                                         const InventoryMachine& machine, ProcessRole role,
                                         const path& config_path) {
   std::vector<path> paths;
-  const Json fields = make_role_file(cluster, make_process_layout(machine, role)).flatten();
+  const OrderedJson fields = make_role_file(cluster, make_process_layout(machine, role)).flatten();
   for (const auto& field : fields.items()) {
     if (field.key().ends_with("_file")) paths.push_back(resolve_path(config_path, field.value()));
   }
@@ -138,7 +140,8 @@ std::vector<path> list_role_paths(const ClusterLayout& cluster, InventoryMachine
   const path config_path = get_config_path(machine_directory, get_process_role_name(role));
   std::vector<path> paths = list_credential_paths(cluster, machine, role, config_path);
   machine.frontend_group.emplace();
-  for (const auto& [drop_in_path, text] : make_unit_drop_ins(machine, role, Json::object())) {
+  for (const auto& [drop_in_path, text] :
+       make_unit_drop_ins(machine, role, OrderedJson::object())) {
     paths.push_back(machine_directory / "systemd" / drop_in_path);
   }
   if (role == ProcessRole::frontend) paths.push_back(machine_directory / "bird.conf");

@@ -9,10 +9,11 @@
 namespace ipsecgw {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 // The local provisioner is a pair of commands, like an operator's.
-void add_provisioner(const std::filesystem::path& directory, const Manifest& manifest, Json& file) {
+void add_provisioner(const std::filesystem::path& directory, const Manifest& manifest,
+                     OrderedJson& file) {
   if (manifest.options.get_pool_options().max_node_count == 0) return;
   for (const std::string action : {"start", "stop"}) {
     file["provisioner"][action + "_command"] = std::vector<std::string>{
@@ -21,9 +22,9 @@ void add_provisioner(const std::filesystem::path& directory, const Manifest& man
   set_failure_domain_size(manifest.get_cluster_layout(), file);
 }
 
-Json make_role_config(const std::filesystem::path& directory, const Manifest& manifest,
-                      const ProcessRecord& process) {
-  Json file = make_role_file(manifest.get_cluster_layout(), manifest.get_layout(process));
+OrderedJson make_role_config(const std::filesystem::path& directory, const Manifest& manifest,
+                             const ProcessRecord& process) {
+  OrderedJson file = make_role_file(manifest.get_cluster_layout(), manifest.get_layout(process));
   file.update(manifest.options.settings.make_role_fields(process.role));
   if (process.role == ProcessRole::controller) add_provisioner(directory, manifest, file);
   if (process.role == ProcessRole::frontend)

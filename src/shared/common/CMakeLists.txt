@@ -2,8 +2,7 @@ ipsecgw_add_module(common DEPENDS ipsecgw_proto
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::strings Boost::headers fmt::fmt
   nlohmann_json::nlohmann_json OpenSSL::Crypto spdlog::spdlog Threads::Threads tl::expected
   PkgConfig::yaml)
-set_source_files_properties(version.cc PROPERTIES
-                            COMPILE_DEFINITIONS IPSECGW_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(ipsecgw_common PRIVATE IPSECGW_VERSION="${PROJECT_VERSION}")
 
 # An executable that links this library overwrites freed memory. Sanitizers bring their own allocator.
 add_library(ipsecgw_wipe_on_free INTERFACE)

@@ -8,7 +8,7 @@
 namespace ipsecgw {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 class Emitter {
  public:
@@ -21,7 +21,7 @@ class Emitter {
   Emitter& operator=(const Emitter&) = delete;
   ~Emitter() { yaml_emitter_delete(&emitter_); }
 
-  Expected<std::string> format_document(const Json& document) && {
+  Expected<std::string> format_document(const OrderedJson& document) && {
     emit_event(yaml_stream_start_event_initialize, YAML_UTF8_ENCODING);
     emit_event(yaml_document_start_event_initialize, nullptr, nullptr, nullptr, implicit);
     emit_value(document, /*depth=*/0);
@@ -52,12 +52,12 @@ class Emitter {
                implicit, implicit, style);
   }
 
-  void emit_value(const Json& value, int depth) {
+  void emit_value(const OrderedJson& value, int depth) {
     if (value.is_array()) {
       const bool is_flow = value.empty() || value.front().is_primitive();
       emit_event(yaml_sequence_start_event_initialize, nullptr, nullptr, implicit,
                  is_flow ? YAML_FLOW_SEQUENCE_STYLE : YAML_BLOCK_SEQUENCE_STYLE);
-      for (const Json& element : value) emit_value(element, depth + 1);
+      for (const OrderedJson& element : value) emit_value(element, depth + 1);
       emit_event(yaml_sequence_end_event_initialize);
     } else if (value.is_object()) {
       const bool is_flow = depth >= min_flow_mapping_depth;
@@ -85,7 +85,7 @@ class Emitter {
 
 }  // namespace
 
-Expected<std::string> format_yaml_document(const Json& document) {
+Expected<std::string> format_yaml_document(const OrderedJson& document) {
   return Emitter().format_document(document);
 }
 

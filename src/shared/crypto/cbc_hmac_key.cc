@@ -13,7 +13,7 @@ struct HashFunctions {
   hash_one_block_t IMB_MGR::*hash_one_block;
 };
 
-const HashFunctions& get_functions(crypto::HashAlgorithm hash) {
+const HashFunctions& get_cbc_functions(crypto::HashAlgorithm hash) {
   static constexpr auto functions = std::to_array<HashFunctions>({
       {IMB_AUTH_HMAC_SHA_1, &IMB_MGR::sha1_one_block},
       {IMB_AUTH_HMAC_SHA_256, &IMB_MGR::sha256_one_block},
@@ -28,7 +28,7 @@ void hash_padded_key(crypto::HashAlgorithm hash, ByteSpan key, std::uint8_t pad,
                      MutableByteSpan state) {
   SecretBytes block(IMB_SHA_512_BLOCK_SIZE, pad);
   for (std::size_t index = 0; index < key.size(); ++index) block[index] ^= key[index];
-  (crypto::get_job_manager()->*get_functions(hash).hash_one_block)(block.data(), state.data());
+  (crypto::get_job_manager()->*get_cbc_functions(hash).hash_one_block)(block.data(), state.data());
 }
 
 void expand_aes_key(ByteSpan key, auto& schedule) {
@@ -102,7 +102,7 @@ void CbcHmacKey::run_jobs(std::span<const Job> jobs) {
       job.cipher_start_src_offset_in_bytes = plaintext.data() - message.data();
       job.msg_len_to_cipher_in_bytes = plaintext.size();
     }
-    job.hash_alg = get_functions(key->hash_).hmac;
+    job.hash_alg = get_cbc_functions(key->hash_).hmac;
     job.u.HMAC._hashed_auth_key_xor_ipad = key->secrets_.inner_hash.data();
     job.u.HMAC._hashed_auth_key_xor_opad = key->secrets_.outer_hash.data();
     job.msg_len_to_hash_in_bytes = message.size();

@@ -5,8 +5,8 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::uint8_t end_of_options = 0;
-constexpr std::uint8_t no_operation_option = 1;
+constexpr std::uint8_t tcp_end_of_options = 0;
+constexpr std::uint8_t tcp_no_operation_option = 1;
 constexpr std::uint8_t mss_option = 2;
 constexpr std::size_t option_header_size = 2;
 constexpr std::size_t mss_option_size = 4;
@@ -24,8 +24,8 @@ void clamp_tcp_mss(MutableByteSpan packet, const IpPacketInfo& info, std::size_t
   const std::uint16_t old_sum = sum_words(options);
 
   MutableByteSpan remaining = options;
-  while (remaining.size() >= mss_option_size && remaining[0] != end_of_options) {
-    if (remaining[0] == no_operation_option) {
+  while (remaining.size() >= mss_option_size && remaining[0] != tcp_end_of_options) {
+    if (remaining[0] == tcp_no_operation_option) {
       remaining = remaining.subspan(1);
       continue;
     }

@@ -23,8 +23,8 @@ proto::ControlMessage make_seal_request() {
 }
 
 // Sends a periodic status, as every role does.
-struct Process {
-  Process(EventLoop& loop, MemoryNetwork& network, const Member& member)
+struct RelayingProcess {
+  RelayingProcess(EventLoop& loop, MemoryNetwork& network, const Member& member)
       : id(member.incarnation),
         transport(loop, network.create_transport(loop, member), default_failure_timeout),
         timer(loop) {
@@ -66,10 +66,10 @@ class RelayingTransportTest : public testing::Test {
   std::set<std::string> broken_link_;
   bool is_network_down_ = false;
   std::size_t relayed_count_ = 0;
-  Process first_{loop_, network_, {{1, 1}, Role::controller, "first"}};
-  Process second_{loop_, network_, {{2, 2}, Role::controller, "second"}};
-  Process third_{loop_, network_, {{3, 3}, Role::controller, "third"}};
-  Process node_{loop_, network_, {{4, 4}, Role::node, "node", "rack-1"}};
+  RelayingProcess first_{loop_, network_, {{1, 1}, Role::controller, "first"}};
+  RelayingProcess second_{loop_, network_, {{2, 2}, Role::controller, "second"}};
+  RelayingProcess third_{loop_, network_, {{3, 3}, Role::controller, "third"}};
+  RelayingProcess node_{loop_, network_, {{4, 4}, Role::node, "node", "rack-1"}};
 };
 
 TEST_F(RelayingTransportTest, RelaysBothWaysAndLosesAtMostOneStatus) {
@@ -112,7 +112,7 @@ TEST_F(RelayingTransportTest, RelaysBetweenControllers) {
 
 TEST_F(RelayingTransportTest, ReachesProcessThatStartedBehindTheFault) {
   broken_link_ = {"first", "new"};
-  Process new_node(loop_, network_, {{5, 5}, Role::node, "new"});
+  RelayingProcess new_node(loop_, network_, {{5, 5}, Role::node, "new"});
   for (int attempt = 0; attempt < 2; ++attempt) {
     first_.transport.send_message(new_node.id, make_seal_request());
     loop_.run_for(100ms);
@@ -132,7 +132,7 @@ TEST_F(RelayingTransportTest, SendsNothingBeforeAFaultOrAfterItsEnd) {
 }
 
 TEST_F(RelayingTransportTest, NodeCannotClaimAnotherOriginOrRelayAForbiddenKind) {
-  for (const Process* recipient : {&first_, &second_}) {
+  for (const RelayingProcess* recipient : {&first_, &second_}) {
     proto::ControlMessage message;
     proto::RelayedMessage& relayed = *message.mutable_relayed_message();
     *relayed.mutable_recipient() = to_proto(recipient->id);

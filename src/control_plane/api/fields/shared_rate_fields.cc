@@ -11,7 +11,7 @@ using Tenant = proto::TenantRecord;
 
 constexpr FieldFlag flags = FieldFlag::nullable | FieldFlag::operator_write;
 
-void set_packet_rate(Tenant& tenant, std::uint64_t rate) {
+void set_shared_packet_rate(Tenant& tenant, std::uint64_t rate) {
   if (rate != 0) tenant.mutable_committed_rate()->set_packets_per_second(rate);
 }
 
@@ -51,12 +51,13 @@ void add_shared_rate_fields(FieldTable<Tenant>& fields) {
       {"committed_packet_rate", FieldType::packet_rate,
        "Shared packet rate. Follows the bit rate if omitted, initially with 500-byte packets",
        flags},
-      "committed_rate.packets_per_second", parse_committed_packet_rate, set_packet_rate,
+      "committed_rate.packets_per_second", parse_committed_packet_rate, set_shared_packet_rate,
       [](const Tenant& tenant) {
         return make_null_if_zero(tenant.committed_rate().packets_per_second());
       });
   fields.set_computed_default([](Tenant& tenant, FieldInput& /*input*/) {
-    set_packet_rate(tenant, get_default_packet_rate(tenant.committed_rate().bits_per_second()));
+    set_shared_packet_rate(tenant,
+                           get_default_packet_rate(tenant.committed_rate().bits_per_second()));
   });
   add_outbound_rate_fields(fields, flags);
   fields.add_setting(

@@ -22,7 +22,7 @@ Json find_node_name(const ClusterState& state, const std::optional<WorkerId>& wo
   return record == nullptr ? Json() : Json(record->node().name());
 }
 
-Json get_node(const ClusterState& state, TunnelIndex index) {
+Json get_tunnel_node(const ClusterState& state, TunnelIndex index) {
   return find_node_name(state, find_worker(state, index));
 }
 
@@ -86,7 +86,7 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
                       return get_tunnel_state(context, tunnel.index());
                     });
   add_field({"node", FieldType::text, "The node that holds it", placement | filter, "NODE"},
-            get_node);
+            get_tunnel_node);
   add_field({"worker", FieldType::integer, "The worker's index in that node", placement},
             get_worker_index);
   add_field({"target_node", FieldType::text, "Where a placement or move takes it", placement},

@@ -24,7 +24,7 @@ using Tcp = asio::ip::tcp;
 constexpr std::uint16_t default_port = 443;
 constexpr std::uint64_t max_response_size = std::uint64_t{64} << 20U;
 
-Expected<void, TransportError> check_operation(const beast::error_code& error) {
+Expected<void, TransportError> check_socket_operation(const beast::error_code& error) {
   if (!error) return {};
   const bool is_timeout = error == beast::error::timeout;
   return make_unexpected(TransportError{is_timeout ? "timed out" : error.message(), is_timeout});
@@ -98,14 +98,14 @@ class BeastClient final : public HttpsClient {
     start_operation([&result](const beast::error_code& error, const auto&...) { result = error; });
     io_context_.restart();
     io_context_.run();
-    return check_operation(result);
+    return check_socket_operation(result);
   }
 
   Expected<void, TransportError> open_connection(const HttpsOrigin& origin) {
     beast::error_code error;
     const auto endpoints =
         Tcp::resolver(io_context_).resolve(origin.host, std::to_string(origin.port), error);
-    RETURN_IF_ERROR(check_operation(error));
+    RETURN_IF_ERROR(check_socket_operation(error));
     stream_.emplace(io_context_, tls_context_);
     stream_->set_verify_callback(asio::ssl::host_name_verification(origin.host));
     // RFC 6066, section 3: a server name is never an IP address.
@@ -115,7 +115,8 @@ class BeastClient final : public HttpsClient {
     beast::tcp_stream& tcp_stream = beast::get_lowest_layer(*stream_);
     RETURN_IF_ERROR(
         run_operation([&](auto handler) { tcp_stream.async_connect(endpoints, handler); }));
-    RETURN_IF_ERROR(check_operation(tcp_stream.socket().set_option(Tcp::no_delay(true), error)));
+    RETURN_IF_ERROR(
+        check_socket_operation(tcp_stream.socket().set_option(Tcp::no_delay(true), error)));
     return run_operation(
         [&](auto handler) { stream_->async_handshake(asio::ssl::stream_base::client, handler); });
   }

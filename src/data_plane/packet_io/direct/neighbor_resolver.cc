@@ -8,7 +8,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::chrono::milliseconds expiry_check_interval = 10s;
+constexpr std::chrono::milliseconds neighbor_expiry_check_interval = 10s;
 
 }  // namespace
 
@@ -39,7 +39,8 @@ void NeighborResolver::run_until_stopped(const std::stop_token& stop_token) {
   std::array descriptors{pollfd{wake_event_.get_value(), POLLIN},
                          pollfd{netlink_.get_change_descriptor(), POLLIN}};
   while (!stop_token.stop_requested()) {
-    poll(descriptors.data(), descriptors.size(), static_cast<int>(expiry_check_interval.count()));
+    poll(descriptors.data(), descriptors.size(),
+         static_cast<int>(neighbor_expiry_check_interval.count()));
     eventfd_t event_count = 0;
     eventfd_read(wake_event_.get_value(), &event_count);
     const Updates updates = collect_updates();
@@ -72,7 +73,7 @@ NeighborResolver::Updates NeighborResolver::collect_updates() {
     if (const auto& link = watches_[key].link) updates.links[key] = link;
   }
   if (current_time >= expiry_check_time_) {
-    expiry_check_time_ = current_time + expiry_check_interval;
+    expiry_check_time_ = current_time + neighbor_expiry_check_interval;
     interfaces_.clear();  // rtnetlink reports no change of an interface's XDP features.
     std::erase_if(watches_, [&](const auto& entry) {
       const bool has_expired = entry.second.expiry_time <= current_time;

@@ -18,7 +18,7 @@ namespace ipsecgw {
 namespace {
 
 // A batch ends at about this size, so that it stays in the cache while it is processed.
-constexpr std::size_t max_batch_byte_count = std::size_t{256} << 10U;
+constexpr std::size_t max_ring_batch_byte_count = std::size_t{256} << 10U;
 
 // The reader of one ring. libbpf's frees each record before it returns the next, so it cannot
 // return a batch without copying it.
@@ -52,7 +52,7 @@ class RingInput final : public DatagramInput {
         writable_(std::move(writable)),
         readable_(std::move(readable)),
         data_(readable_.get_values<std::uint8_t>().last(2 * std::size_t{options.size})) {
-    copies_.reserve(max_batch_byte_count + max_ring_payload_size);
+    copies_.reserve(max_ring_batch_byte_count + max_ring_payload_size);
   }
 
   int get_descriptor() const override { return map_.get_value(); }
@@ -80,7 +80,7 @@ class RingInput final : public DatagramInput {
     const std::uint64_t end_position = load_value(readable_.get_values<std::uint64_t>().front());
     const TimePoint read_time = Clock::now();
     std::size_t byte_count = 0;
-    while (position_ < end_position && byte_count < max_batch_byte_count) {
+    while (position_ < end_position && byte_count < max_ring_batch_byte_count) {
       std::uint8_t* entry = &data_[position_ & (options_.size - 1)];
       const std::uint32_t size = load_value(*reinterpret_cast<std::uint32_t*>(entry));
       if ((size & BPF_RINGBUF_BUSY_BIT) != 0) break;
@@ -90,7 +90,7 @@ class RingInput final : public DatagramInput {
                        read_time);
     }
     return {.datagrams = datagrams_,
-            .is_full = byte_count >= max_batch_byte_count,
+            .is_full = byte_count >= max_ring_batch_byte_count,
             .read_time = read_time};
   }
 
