@@ -17,7 +17,7 @@ PYTEST := $(AS_ROOT) $(PYTHON) -B -m pytest --numprocesses $$(($$(nproc) / 3))
 .PHONY: acceptance audit bench bench-build interop interop-build
 .PHONY: installable-files install package previous-release
 .PHONY: quick-lint clang-tidy release-build release-test asan-build asan-test end-to-end-build
-.PHONY: main-steps side-steps
+.PHONY: tsan-build guest-image
 ifndef ALLOW_PARALLEL
 .NOTPARALLEL:
 endif
@@ -41,27 +41,30 @@ package: installable-files
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-# Some ASan tests take minutes on one core, so they start early and run beside the other steps.
+# The steps that only need CPU time run at once. The end-to-end tests then have the machine alone.
 test:
 	scripts/install-packages.sh build test package interop
 	@mkdir -p build && rm -f $(STEP_DURATIONS)
-	@$(MAKE) step-asan-build
-	@$(MAKE) --jobs=2 ALLOW_PARALLEL=1 main-steps side-steps; \
+	@$(MAKE) --jobs ALLOW_PARALLEL=1 $(PARALLEL_CHAINS) && $(MAKE) step-end-to-end-test; \
 	  status=$$?; cat $(STEP_DURATIONS); exit $$status
 
-CPU_BOUND_STEPS := $(addprefix step-,release-build clang-tidy simulation-test simulation-mutants \
-  end-to-end-build)
-$(CPU_BOUND_STEPS): STEP_PREFIX := nice
+# Each chain is a series of steps that share a build directory.
+PARALLEL_CHAINS := release-chain asan-chain tsan-chain
+.PHONY: $(PARALLEL_CHAINS)
 
-main-steps:
-	@$(MAKE) ALLOW_PARALLEL= $(CPU_BOUND_STEPS) step-release-test step-end-to-end-test
+release-chain:
+	@$(MAKE) ALLOW_PARALLEL= $(addprefix step-,release-build package simulation-mutants \
+	  simulation-test clang-tidy release-test)
 
-side-steps:
-	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-asan-test
+asan-chain:
+	@$(MAKE) ALLOW_PARALLEL= step-asan-build step-asan-test
+
+tsan-chain:
+	@$(MAKE) ALLOW_PARALLEL= step-quick-lint step-tsan-build step-guest-image
 
 # Makes one target, and prints its duration.
 step-%:
-	@start_time=$$(date +%s); $(STEP_PREFIX) $(MAKE) $* && result=passed || result=FAILED; \
+	@start_time=$$(date +%s); $(MAKE) $* && result=passed || result=FAILED; \
 	  printf 'Step %-20s %s in %4d s\n' $* $$result $$(($$(date +%s) - start_time)) \
 	  | tee --append $(STEP_DURATIONS); [ $$result = passed ]
 
@@ -79,7 +82,8 @@ quick-lint: test-packages
 	tsc --project src/control_plane/dashboard
 
 clang-tidy: test-packages build $(TIDY_PLUGIN)
-	find src tools -name '*.cc' | xargs --max-args=1 --max-procs=$$(nproc) clang-tidy -quiet \
+	grep -oP '"file": "\K.*(?<!\.pb)\.cc' build/release/compile_commands.json | sort -u \
+	  | xargs --max-args=1 --max-procs=$$(nproc) clang-tidy -quiet --config-file=.clang-tidy \
 	  -p build/release -load=$(CURDIR)/$(TIDY_PLUGIN) -checks='ipsecgw-*' > build/clang-tidy.log 2>&1 \
 	  || { grep -vE 'warnings? generated' build/clang-tidy.log; exit 1; }
 
@@ -126,16 +130,20 @@ pin-mutants: simulator
 previous-release: build
 	scripts/build-commit.sh previous $(PREVIOUS_RELEASE) ipsecgw ipsecgw-load
 
-end-to-end-build: package interop-build
+tsan-build: test-packages
 	cmake --preset tsan
 	cmake --build --preset tsan --target ipsecgw
+
+end-to-end-build: package interop-build tsan-build
 
 # Some tests create network namespaces and TUN devices, which needs root.
 end-to-end-test: end-to-end-build
 	$(PYTEST) -m "not exclusive and not acceptance"
 	$(PYTEST) -m "exclusive and not acceptance" --numprocesses 0
 
-interop-build: test-packages build $(GUEST_IMAGE)
+interop-build: test-packages build guest-image
+
+guest-image: $(GUEST_IMAGE)
 	scripts/install-packages.sh interop
 
 $(GUEST_IMAGE): scripts/build-guest-image.sh scripts/guest-init.sh

@@ -1,7 +1,7 @@
 """Shows that the simulator finds each defect in tools/simulator/mutants.
 
-Each patch is applied to a copy of the source files that it names. The copies are compiled as the
-build compiles the originals, and linked ahead of the libraries, whose objects they thus replace.
+Each patch is applied to a copy of the source files that it names. The batches that include them are
+compiled again with the copies, and linked ahead of the libraries, whose objects they thus replace.
 A patch may therefore change only .cc files.
 
 Each mutant first runs on its pinned seed. Any change of the simulated code can alter what a seed
@@ -27,10 +27,13 @@ PINNED_SEEDS_PATH = ROOT / "tools/simulator/mutant_seeds.json"
 SEED_COUNT = 50_000
 
 
-def find_compile_command(source: Path) -> list[str]:
+def find_batch_command(source: str) -> str:
+    """Return the command that compiles the batch which includes source, such as src/a/b.cc."""
     entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
-    return next(shlex.split(entry["command"]) for entry in entries
-                if Path(entry["file"]).resolve() == source)
+    directive = f'#include "{source.partition("/")[2]}"'
+    [command] = [entry["command"] for entry in entries
+                 if "_batch_" in entry["file"] and directive in Path(entry["file"]).read_text()]
+    return str(command)
 
 
 def find_link_command() -> list[str]:
@@ -39,10 +42,10 @@ def find_link_command() -> list[str]:
     return [word for word in shlex.split(line) if word not in (":", "&&")]
 
 
-def run_compiler(command: list[str], paths_by_option: dict[str, Path]) -> None:
-    for option, path in paths_by_option.items():
-        command[command.index(option) + 1] = str(path)
-    subprocess.run(["ccache", *command], cwd=BUILD_DIRECTORY, check=True)
+def run_compiler(command: list[str], output: Path) -> None:
+    command[command.index("-o") + 1] = str(output)
+    subprocess.run(["ccache", *command], cwd=BUILD_DIRECTORY, check=True,
+                   env=os.environ | {"CCACHE_BASEDIR": str(ROOT), "CCACHE_NOHASHDIR": "1"})
 
 
 def build_mutant(patch: Path) -> Path:
@@ -55,12 +58,14 @@ def build_mutant(patch: Path) -> Path:
     command = ["patch", "--strip=1", "--force", "--silent", f"--input={patch}"]
     if subprocess.run(command, cwd=directory).returncode != 0:
         sys.exit(f"{patch} no longer applies: update it to the present source")
-    objects = [directory / f"{source}.o" for source in sources]
-    for source, output in zip(sources, objects):
-        run_compiler(find_compile_command(ROOT / source), {"-c": directory / source, "-o": output})
+    batch_commands = sorted(set(map(find_batch_command, sources)))
+    objects = [directory / f"batch_{index}.o" for index in range(len(batch_commands))]
+    for batch_command, output in zip(batch_commands, objects):
+        compiler, *arguments = shlex.split(batch_command)
+        run_compiler([compiler, f"-I{directory}/src", f"-I{directory}/tools", *arguments], output)
     linker, *arguments = find_link_command()
     simulator = directory / "ipsecgw-sim"
-    run_compiler([linker, *map(str, objects), *arguments], {"-o": simulator})
+    run_compiler([linker, *map(str, objects), *arguments], simulator)
     return simulator
 
 
