@@ -6,7 +6,9 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import DATA_PATHS, Cluster, manage_cluster  # noqa: E402
+from harness.cluster import (DATA_PATHS, FRONTEND_CAPACITY_OPTIONS,  # noqa: E402
+                             LONG_FAILURE_TIMEOUT, NODE_CAPACITY_OPTIONS, Cluster, default_options,
+                             manage_cluster)
 from harness.office import CLOUD_HOSTS, Office, OfficeSite  # noqa: E402
 from harness.timing import Timing  # noqa: E402
 
@@ -22,6 +24,17 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
         if metafunc.definition.get_closest_marker("one_data_path"):
             data_paths = data_paths[:1]
         metafunc.parametrize("data_path", data_paths, scope="module")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    """Make the clusters that item or its fixtures start independent of the machine's speed."""
+    default_options.clear()
+    default_options.update(FRONTEND_CAPACITY_OPTIONS)
+    if item.get_closest_marker("acceptance"):
+        return
+    default_options.update(NODE_CAPACITY_OPTIONS)
+    if not item.get_closest_marker("failure_detection"):
+        default_options["failure_timeout"] = LONG_FAILURE_TIMEOUT
 
 
 @pytest.fixture(params=["untimed", pytest.param("timed", marks=pytest.mark.acceptance)])

@@ -89,6 +89,7 @@ def test_front_ends_run_on_the_machines_of_nodes(namespace: NetworkNamespace,
             site.check_round_trip()
 
 
+@pytest.mark.failure_detection
 def test_steering_resumes_after_a_stall_although_the_relay_cannot_catch_up(
         namespace: NetworkNamespace, cluster: Cluster) -> None:
     def count_steered_packets() -> float:
@@ -133,6 +134,7 @@ def test_unusable_options_are_refused(namespace: NetworkNamespace, cluster: Clus
     assert describe_network(namespace) == expected_network
 
 
+@pytest.mark.failure_detection
 def test_link_faults_affect_steered_and_directly_sent_packets(namespace: NetworkNamespace,
                                                               cluster: Cluster) -> None:
     def impair_links(**options: object) -> contextlib.AbstractContextManager[None]:

@@ -9,7 +9,7 @@ import pytest
 from harness.process import run_command
 from harness.routed_site import RoutedSite
 
-pytestmark = pytest.mark.interop
+pytestmark = [pytest.mark.interop, pytest.mark.failure_detection]
 
 FAILOVER_TIMEOUT_SECONDS = 10
 

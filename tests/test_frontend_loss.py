@@ -21,6 +21,8 @@ from harness.strongswan import run_strongswan
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 from harness.traffic_history import Exchange, IkeRequest
 
+pytestmark = pytest.mark.failure_detection
+
 # Longer than the watchdog's timeout, and than keepalived needs to react to any check.
 LONG_FAULT_SECONDS = 3
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207

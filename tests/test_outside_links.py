@@ -16,6 +16,8 @@ from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
 from test_frontend_loss import check_tunnel_survives
 
+pytestmark = pytest.mark.failure_detection
+
 PEER_INPUT = ("input", "ip daddr {0} udp dport {{ 500, 4500 }}")
 PEER_OUTPUT = ("output", "ip saddr {0} udp sport {{ 500, 4500 }}")
 VXLAN_INPUT = ("input", "ip daddr {0} udp dport 4789")

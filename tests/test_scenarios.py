@@ -13,7 +13,7 @@ from xml.etree import ElementTree
 import pytest
 import yaml
 
-from harness.cluster import Cluster, Resource
+from harness.cluster import Cluster, Resource, default_options
 from harness.process import BINARY_DIRECTORY, IN_NEW_SESSION, wait_until
 from harness.timing import OUTAGE_LIMIT_SECONDS, Timing
 
@@ -21,6 +21,7 @@ TESTS_DIRECTORY = Path(__file__).resolve().parent
 SMALL_SCENARIOS = sorted(TESTS_DIRECTORY.glob("scenarios/*.yaml"))
 LARGE_SCENARIOS = sorted(TESTS_DIRECTORY.parent.glob("scenarios/*.yaml"))
 RUN_TIMEOUT_SECONDS = 180
+SILENT_FAULTS = ("chaos", "elect", "impair", "partition", "pause", "starve")
 GROUP = "groups: [{name: a, count: 8, committed_rate: 2M, traffic: {packet_rate: 400}}]\n"
 
 INTERFACE_FIELDS = """
@@ -141,19 +142,26 @@ events:
 
 def list_scenario_marks(path: Path) -> list[pytest.MarkDecorator]:
     """Under a flood, a relay that waits for a core cannot spare the committed packets."""
-    is_flood = yaml.safe_load(path.read_text()).get("expect_overload")
-    return [pytest.mark.exclusive] if is_flood else []
+    scenario = yaml.safe_load(path.read_text())
+    if scenario.get("expect_overload"):
+        return [pytest.mark.exclusive]
+    has_silent_fault = any(event["action"] in SILENT_FAULTS for event in scenario["events"])
+    return [pytest.mark.failure_detection] if has_silent_fault else []
 
 
 @pytest.mark.parametrize("path", [pytest.param(path, id=path.stem, marks=list_scenario_marks(path))
                                   for path in SMALL_SCENARIOS])
 def test_small_scenario_passes(load_tool: LoadTool, path: Path, data_path: str,
                                timing: Timing) -> None:
-    load_tool.run_command("run", path, "--data-path", data_path, *timing.get_arguments())
+    scenario = yaml.safe_load(path.read_text())
+    if not timing.has_limits:
+        scenario["cluster"] = default_options | scenario["cluster"]
+    load_tool.run_command("run", load_tool.write_scenario(yaml.safe_dump(scenario)),
+                          "--data-path", data_path, *timing.get_arguments())
     report = load_tool.read_report()
     assert report["failures"] == []
     # Without time limits, ipsecgw-load waives this minimum if its generator was too slow.
-    minimums = yaml.safe_load(path.read_text()).get("minimums", {})
+    minimums = scenario.get("minimums", {})
     if "loss_ratio" in minimums and report["loss_ratio"] < minimums["loss_ratio"]:
         pytest.skip(f"no overload: generator_sent_ratio is {report['generator_sent_ratio']}")
 

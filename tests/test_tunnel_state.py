@@ -3,11 +3,14 @@
 import os
 import signal
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import wait_until
 
 
+@pytest.mark.failure_detection
 def test_tunnel_is_not_up_after_every_front_end_and_node_died(new_cluster: Cluster) -> None:
     new_cluster.run_json("cluster up", controllers=1)
     with LoopbackSite(new_cluster) as site:

@@ -27,6 +27,11 @@ DATA_PATHS = ["relay", "direct"]
 FRONTEND_CAPACITY = {"rate": "400M", "packet_rate": "100k"}
 FRONTEND_CAPACITY_OPTIONS: dict[str, object] = {
     f"frontend_{name}": value for name, value in FRONTEND_CAPACITY.items()}
+NODE_CAPACITY_OPTIONS: dict[str, object] = {"node_rate": "1G", "node_packet_rate": "250k"}
+# By default, a node that gets no core for 150 ms is evicted, which loses packets.
+LONG_FAILURE_TIMEOUT = "2s"
+# The options of each new cluster. tests/conftest.py sets them before each test.
+default_options = dict(FRONTEND_CAPACITY_OPTIONS)
 
 Resource = dict[str, Any]
 
@@ -40,14 +45,14 @@ def format_options(options: dict[str, object]) -> list[str]:
 class Cluster:
     """Methods take a command such as "tunnel show acme/office", and its options as keywords.
 
-    The first `cluster up` also gets first_start_options. Clear them to test calibrated front ends.
+    The first `cluster up` also gets first_start_options. Clear them to test calibration.
     """
 
     def __init__(self, state_directory: Path, command_prefix: Sequence[str] = (),
                  executable: Path | str = IPSECGW) -> None:
         self.state_directory = state_directory
         self.credentials_directory = state_directory / "credentials"
-        self.first_start_options = dict(FRONTEND_CAPACITY_OPTIONS)
+        self.first_start_options = dict(default_options)
         self._executable = [*command_prefix, "/usr/bin/env",
                             f"IPSECGW_STATE_DIR={state_directory}", str(executable)]
 
