@@ -36,6 +36,21 @@ def test_document_is_valid_openapi(cluster: Cluster, api: CheckedConnection) -> 
     assert cluster.run_json("openapi") == api.document
 
 
+def test_document_gives_generated_clients_no_default_to_send(api: CheckedConnection) -> None:
+    """A sent default such as is_revoked=false would overwrite the stored value."""
+    def count_defaults(value: object) -> int:
+        if isinstance(value, dict):
+            return ("default" in value) + count_defaults(list(value.values()))
+        return sum(map(count_defaults, value)) if isinstance(value, list) else 0
+
+    for operation in list_operations(api.document):
+        assert count_defaults(operation.get("requestBody")) == 0, operation["operationId"]
+    assert count_defaults(api.document["components"]["schemas"]) == 0
+    apply_body = api.find_operation("POST", "/v1/apply")["requestBody"]
+    users = apply_body["content"]["application/json"]["schema"]["properties"]["users"]
+    assert "Default: false." in users["items"]["properties"]["is_revoked"]["description"]
+
+
 def test_every_operation_conforms_on_any_controller(cluster: Cluster) -> None:
     connections = [CheckedConnection(cluster, controller_index=index) for index in range(3)]
     calls = make_call_sequence("globex", vni=200, node="node-4")

@@ -34,6 +34,11 @@ std::string describe_field(const FieldSpec& spec, MessageKind kind) {
     text +=
         fmt::format(" In {}{}.", unit, kind == MessageKind::request ? ", or text with a unit" : "");
   }
+  // Generated clients send the value of the keyword "default" for a field that their user omits,
+  // which would overwrite the stored value in an update. So only the text states it.
+  if (kind == MessageKind::request && !spec.default_value.is_null()) {
+    text += fmt::format(" Default: {}.", spec.default_value.dump());
+  }
   if (spec.has_flag(FieldFlag::operator_write)) text += " Only an operator can change it.";
   if (spec.has_flag(FieldFlag::operator_read)) text += " Only an operator sees it.";
   return text;
@@ -102,9 +107,6 @@ class DocumentBuilder {
       schema["nullable"] = true;
     }
     if (!spec.description.empty()) schema["description"] = describe_field(spec, kind);
-    if (kind == MessageKind::request && !spec.default_value.is_null()) {
-      schema["default"] = spec.default_value;
-    }
     return schema;
   }
 
