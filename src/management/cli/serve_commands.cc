@@ -1,6 +1,4 @@
 // The commands that run one role in the foreground.
-#include <sys/resource.h>
-
 #include <csignal>
 
 #include "control_plane/api/api_server.h"
@@ -49,8 +47,6 @@ Expected<void> serve_store(FieldReader& file) {
 
 Expected<void> configure_server_process() {
   std::signal(SIGPIPE, SIG_IGN);
-  const rlimit core_limit{};  // A core file would contain keys.
-  if (setrlimit(RLIMIT_CORE, &core_limit) != 0) return make_system_error("setrlimit");
   return raise_open_file_limit();  // A controller has a socket for every member.
 }
 

@@ -27,9 +27,9 @@ Expected<void> run_after_entering(const std::function<int()>& enter_namespace,
   return status;
 }
 
-// Returns a path by which a child process can open file.
+// Returns a path by which this process, or a child before its execve(), can open file.
 std::string get_descriptor_path(const FileDescriptor& file) {
-  return fmt::format("/proc/{}/fd/{}", getpid(), file.get_value());
+  return fmt::format("/proc/self/fd/{}", file.get_value());
 }
 
 }  // namespace
@@ -51,8 +51,9 @@ Expected<void> run_ip_commands(const std::string& commands) {
   if (!(std::ofstream(get_descriptor_path(input)) << commands << '\n' << std::flush)) {
     return make_system_error("cannot buffer the commands for ip");
   }
-  ASSIGN_OR_RETURN(const pid_t pid, spawn_session({"ip", "-batch", get_descriptor_path(input)},
-                                                  environ, get_descriptor_path(output)));
+  ASSIGN_OR_RETURN(const pid_t pid,
+                   spawn_session({"ip", "-batch", "-"}, environ, get_descriptor_path(output),
+                                 get_descriptor_path(input)));
   int status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) < 0) return make_system_error("waitpid");
   if (status == 0) return {};

@@ -4,6 +4,7 @@
 #include <jemalloc/jemalloc.h>
 #include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -39,10 +40,10 @@ tl::unexpected<Error> execute_command(std::vector<std::string> command) {
 }
 
 Expected<pid_t> spawn_session(std::vector<std::string> command, char* const* environment,
-                              const std::string& log_path) {
+                              const std::string& log_path, const std::string& input_path) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, input_path.c_str(), O_RDONLY, 0);
   if (!log_path.empty()) {
     posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
                                      O_WRONLY | O_CREAT | O_APPEND, 0600);
@@ -71,6 +72,20 @@ Expected<pid_t> spawn_session(std::vector<std::string> command, char* const* env
     return make_system_error("cannot run " + command.front());
   }
   return pid;
+}
+
+// execve() resets PR_SET_DUMPABLE, so a program such as etcd has only the first two protections.
+// See journal/core-dumps.md.
+Expected<void> disable_core_dumps() {
+  // The kernel ignores the limit for a pipe in core_pattern, unless it is exactly 1.
+  rlimit limit{};
+  getrlimit(RLIMIT_CORE, &limit);
+  limit.rlim_cur = std::min<rlim_t>(1, limit.rlim_max);
+  if (setrlimit(RLIMIT_CORE, &limit) != 0) return make_system_error("cannot set RLIMIT_CORE");
+  // The file is absent if the kernel has no core dumps or /proc is not mounted.
+  std::ofstream("/proc/self/coredump_filter") << 0;
+  if (prctl(PR_SET_DUMPABLE, 0) != 0) return make_system_error("cannot clear PR_SET_DUMPABLE");
+  return {};
 }
 
 void restart_process(std::string_view reason) {

@@ -21,7 +21,12 @@ namespace ipsecgw {
 // Its output is appended to log_path, or is inherited if that is empty.
 [[nodiscard]] Expected<pid_t> spawn_session(std::vector<std::string> command,
                                             char* const* environment,
-                                            const std::string& log_path = "");
+                                            const std::string& log_path = "",
+                                            const std::string& input_path = "/dev/null");
+
+// Keeps the memory of this process, and of every program that it runs, out of core dumps. Parts of
+// /proc/PID of this process, such as fd/, are then readable only with CAP_SYS_PTRACE.
+[[nodiscard]] Expected<void> disable_core_dumps();
 
 // Runs this process's command line again, as a new incarnation that keeps no state and no key.
 [[noreturn]] void restart_process(std::string_view reason);
