@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "control_plane/store/feature_level.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/simulation.h"
@@ -109,24 +108,6 @@ TEST_F(StandbyTest, DeletedTunnelIsNotActivated) {
   const OwnerId owner = to_owner_id(get_placement().worker().owner());
   EXPECT_EQ(state.nodes.find_record(owner)->state(), proto::OWNER_STATE_SEALED);
   EXPECT_EQ(activation_count, 0);
-}
-
-TEST_F(StandbyTest, MemberOfThePreviousReleaseMakesEachAcquireAStoredOne) {
-  control_network.set_message_rewriter([](proto::ControlMessage& message) {
-    if (message.frontend_status().frontend().name() == "frontend0") {
-      message.mutable_frontend_status()->mutable_frontend()->clear_feature_level();
-    }
-  });
-  cluster.frontends[0].crash_process();
-  cluster.frontends[0].start_process();
-  connect_tunnels(1);
-  ASSERT_EQ(get_feature_level(state), 0);
-
-  crash_node(get_placement().worker());
-
-  expect_traffic_within(50ms);
-  EXPECT_EQ(activation_count, 0);
-  EXPECT_EQ(placement_write_count, 2);
 }
 
 TEST_F(StandbyTest, ClosedConnectionOfARunningNodeEvictsNobody) {

@@ -356,22 +356,5 @@ TEST_F(ApiServiceTest, DeviceConfigHasAGeneratedPskAndNonstandardPorts) {
               AllOf(ContainsRegex("secret = 0x[0-9]{128}\n"), HasSubstr("remote_port = 34500\n")));
 }
 
-TEST_F(ApiServiceTest, RefusesTransitAndInsideAddressesUntilEveryProcessIsUpgraded) {
-  post_json(tunnels_path, make_tunnel());
-  const std::map<std::string, nlohmann::json> patches{
-      {networks_path + "/lan", {{"transit", true}}},
-      {office_path, {{"inside_addresses", {"169.254.10.1/30"}}}}};
-  for (const std::uint32_t feature_level : {0, 1}) {
-    proto::LeaseRecord lease;
-    lease.set_feature_level(feature_level);
-    control_plane.put_record(&ClusterState::leases, 0, lease);
-    for (const auto& [path, patch] : patches) {
-      const HttpResponse response = send_request("PATCH", path, patch);
-      EXPECT_EQ(response.status == HttpStatus::ok, feature_level > 0) << response.body;
-      EXPECT_EQ(response.body.find("release 0.2.0") == std::string::npos, feature_level > 0);
-    }
-  }
-}
-
 }  // namespace
 }  // namespace ipsecgw

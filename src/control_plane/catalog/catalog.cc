@@ -6,7 +6,6 @@
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/catalog/record_rules.h"
 #include "control_plane/ike/encoding/identity.h"
-#include "control_plane/store/feature_level.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/verified_identities.h"
 #include "shared/common/nested_prefixes.h"
@@ -53,21 +52,6 @@ Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
   return make_field_error(ErrorCode::failed_precondition, "gateway_certificate",
                           "its name {} must be in verified_identities, which an operator sets",
                           names[0]);
-}
-
-using PrefixMessages = google::protobuf::RepeatedPtrField<proto::IpPrefix>;
-
-bool has_prefix(const PrefixMessages& messages, const IpPrefix& prefix) {
-  return std::ranges::any_of(messages,
-                             [&](const auto& message) { return to_ip_prefix(message) == prefix; });
-}
-
-// A node of release 0.2.0 lets the office with the shorter prefix send from the longer one.
-Expected<void> make_nesting_error(const char* field, const IpPrefix& prefix,
-                                  const IpPrefix& other) {
-  return make_field_error(ErrorCode::failed_precondition, field,
-                          "{} cannot overlap {} while a process of the cluster runs release 0.2.0",
-                          prefix.to_string(), other.to_string());
 }
 
 }  // namespace
@@ -242,7 +226,6 @@ Expected<proto::TunnelRecord> Catalog::prepare_tunnel(const proto::CreateTunnelR
   }
   tunnel.set_vni(vni);
   RETURN_IF_ERROR(check_tunnel(tunnel));
-  RETURN_IF_ERROR(check_nesting(tunnel, /*original=*/{}));
   const std::optional<TunnelIndex> index = indexes_.select_index(tunnel.tenant());
   if (!index) {
     return make_error(ErrorCode::resource_exhausted, "the cluster has its maximum of {} tunnels",
@@ -281,8 +264,7 @@ Expected<proto::TunnelRecord> Catalog::prepare_update(const proto::UpdateTunnelR
 
 Expected<void> Catalog::check_replacement(const proto::TunnelRecord& tunnel) {
   const proto::TunnelRecord original = extract_tunnel({tunnel.tenant(), tunnel.name()});
-  Expected<void> status =
-      check_tunnel(tunnel).and_then([&] { return check_nesting(tunnel, original); });
+  Expected<void> status = check_tunnel(tunnel);
   insert_tunnel(original);
   return status;
 }
@@ -336,51 +318,6 @@ Expected<void> Catalog::check_remote_prefix(const Network& network,
   return {};
 }
 
-std::optional<IpPrefix> Catalog::find_nested_prefix(const Network& network,
-                                                    const IpPrefix& prefix) {
-  const auto& tunnels = network.tunnels_by_remote_prefix;
-  for (std::uint8_t length = 0; length < prefix.length; ++length) {
-    const IpPrefix outer{prefix.address.fill_host_bits(length, false), length};
-    if (tunnels.contains(outer)) return outer;
-  }
-  const auto next = tunnels.upper_bound(prefix);
-  if (next != tunnels.end() && is_prefix_within(next->first, prefix)) return next->first;
-  return std::nullopt;
-}
-
-Expected<void> Catalog::check_nesting(const proto::TunnelRecord& tunnel,
-                                      const proto::TunnelRecord& original) const {
-  if (tunnel.has_remote_session() || get_feature_level(state_) > 0) return {};
-  const proto::RemoteEndpointRecord* endpoint = state_.endpoints.find_record(tunnel.vni());
-  for (const proto::IpPrefix& message : tunnel.remote_prefixes()) {
-    const IpPrefix prefix = to_ip_prefix(message);
-    if (has_prefix(original.remote_prefixes(), prefix)) continue;
-    if (const auto other = find_nested_prefix(networks_.at(tunnel.vni()), prefix)) {
-      return make_nesting_error("remote_prefixes", prefix, *other);
-    }
-    if (endpoint == nullptr) continue;
-    for (const proto::IpPrefix& pool : endpoint->address_pools()) {
-      if (!is_prefix_within(to_ip_prefix(pool), prefix)) continue;
-      return make_nesting_error("remote_prefixes", prefix, to_ip_prefix(pool));
-    }
-  }
-  return {};
-}
-
-Expected<void> Catalog::check_nesting(const proto::RemoteEndpointRecord& endpoint) const {
-  if (get_feature_level(state_) > 0) return {};
-  const proto::RemoteEndpointRecord* original = state_.endpoints.find_record(endpoint.vni());
-  for (const proto::IpPrefix& message : endpoint.address_pools()) {
-    const IpPrefix pool = to_ip_prefix(message);
-    if (original != nullptr && has_prefix(original->address_pools(), pool)) continue;
-    // Only the addresses of sessions can be within a pool.
-    const auto other = find_nested_prefix(networks_.at(endpoint.vni()), pool);
-    if (other && other->length < pool.length)
-      return make_nesting_error("address_pools", pool, *other);
-  }
-  return {};
-}
-
 Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoint) const {
   RETURN_IF_ERROR(check_tenant_exists(endpoint.tenant()));
   const Network& network = networks_.at(endpoint.vni());
@@ -403,7 +340,6 @@ Expected<void> Catalog::check_endpoint(const proto::RemoteEndpointRecord& endpoi
                               tunnel->name());
     }
   }
-  RETURN_IF_ERROR(check_nesting(endpoint));
   return check_peak_rate(tenants_.at(endpoint.tenant()).record, endpoint.tunnel_template(),
                          endpoint.name());
 }

@@ -103,13 +103,6 @@ class Catalog {
   [[nodiscard]] static Expected<void> check_remote_prefix(const Network& network,
                                                           const proto::TunnelRecord& tunnel,
                                                           const IpPrefix& prefix);
-  // Returns a remote prefix of the network that contains prefix or is within it, and is not equal.
-  [[nodiscard]] static std::optional<IpPrefix> find_nested_prefix(const Network& network,
-                                                                  const IpPrefix& prefix);
-  // Refuses nested prefixes that tunnel adds to those of original while a node may not check them.
-  [[nodiscard]] Expected<void> check_nesting(const proto::TunnelRecord& tunnel,
-                                             const proto::TunnelRecord& original) const;
-  [[nodiscard]] Expected<void> check_nesting(const proto::RemoteEndpointRecord& endpoint) const;
   // A damaged network may be created again, by the tenant of its tunnels and endpoint.
   [[nodiscard]] bool is_vni_available(Vni vni, const std::string& tenant) const;
   // Checks a tunnel that is not in the model against those that are.

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "control_plane/store/feature_level.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -87,8 +86,6 @@ std::vector<Metric> Controller::collect_metrics() const {
             context_.state.count_damaged_records());
   metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
   metrics.push_back(make_active_frontend_metric(context_.state, admin_client_));
-  add_gauge("ipsecgw_cluster_feature_level", "The lowest feature level among the members.",
-            get_feature_level(context_.state));
   return metrics;
 }
 

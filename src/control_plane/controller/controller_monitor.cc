@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "shared/common/proto_conversion.h"
-#include "shared/common/version.h"
 
 namespace ipsecgw {
 namespace {
@@ -50,7 +49,6 @@ void ControllerMonitor::handle_heartbeat(const IncarnationId& sender,
   const Duration current_time = liveness_.get_observed_time();
   Peer& peer = peers_[sender];
   peer.last_heartbeat_time = current_time;
-  peer.feature_level = heartbeat.feature_level();
   if (std::none_of(heartbeat.heard_controllers().begin(), heartbeat.heard_controllers().end(),
                    [&](const proto::Id128& id) { return to_incarnation_id(id) == incarnation_; })) {
     peer.connection_start_time.reset();
@@ -80,10 +78,6 @@ Duration ControllerMonitor::get_silence_duration(const IncarnationId& controller
   return liveness_.get_silence(std::max(evidence_time, observation_start_time_));
 }
 
-std::uint32_t ControllerMonitor::get_feature_level(const IncarnationId& controller) const {
-  return controller == incarnation_ ? program_feature_level : peers_.at(controller).feature_level;
-}
-
 void ControllerMonitor::check_store() {
   store_check_start_time_ = liveness_.get_observed_time();
   context_.store.probe_watch(scope_.bind_callback([this](bool is_synchronized) {
@@ -108,7 +102,6 @@ void ControllerMonitor::expire_peers() {
 void ControllerMonitor::send_heartbeat() {
   proto::ControlMessage message;
   proto::ControllerHeartbeat& heartbeat = *message.mutable_controller_heartbeat();
-  heartbeat.set_feature_level(program_feature_level);
   for (const auto& [incarnation, peer] : peers_) {
     if (!peer.last_heartbeat_time) continue;
     *heartbeat.add_heard_controllers() = to_proto(incarnation);

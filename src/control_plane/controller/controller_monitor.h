@@ -33,8 +33,6 @@ class ControllerMonitor {
 
   // Counts only time in which this controller ran and reached the store.
   [[nodiscard]] Duration get_silence_duration(const IncarnationId& controller) const;
-  // controller is connected.
-  [[nodiscard]] std::uint32_t get_feature_level(const IncarnationId& controller) const;
 
  private:
   // Values of liveness_.
@@ -42,7 +40,6 @@ class ControllerMonitor {
     std::optional<Duration> last_heartbeat_time;
     std::optional<Duration> connection_start_time;
     Duration last_evidence_time{};
-    std::uint32_t feature_level = 0;
   };
 
   void check_store();

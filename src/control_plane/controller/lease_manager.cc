@@ -69,11 +69,7 @@ void LeaseManager::handle_tick() {
     if (pending_writes_.contains(index)) continue;
     if (holder == incarnation_) {
       const IncarnationId preferred = *select_by_rendezvous_hash(index, stable);
-      if (preferred != holder && index != scheduler_lease_index) {
-        write_lease(index, preferred);
-      } else if (lease->feature_level() != monitor_.get_feature_level(holder)) {
-        write_lease(index, holder);  // Release 0.2.0 hands a lease over without the level.
-      }
+      if (preferred != holder && index != scheduler_lease_index) write_lease(index, preferred);
     } else if (takeover_timeout &&
                monitor_.get_silence_duration(holder) >=
                    std::max(*takeover_timeout,
@@ -104,7 +100,6 @@ void LeaseManager::write_lease(std::uint32_t lease_index, const IncarnationId& h
   proto::LeaseRecord lease;
   *lease.mutable_holder() = to_proto(holder);
   lease.set_epoch(previous ? previous->epoch() + 1 : 1);
-  lease.set_feature_level(monitor_.get_feature_level(holder));
   Transaction transaction{.priority = CommitPriority::membership};
   context_.state.leases.add_put(transaction, lease_index, lease);
   pending_writes_.insert(lease_index);

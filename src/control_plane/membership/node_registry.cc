@@ -1,6 +1,5 @@
 #include "control_plane/membership/node_registry.h"
 
-#include "control_plane/store/feature_level.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -109,7 +108,7 @@ void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) 
     return;
   }
   record.set_state(proto::OWNER_STATE_FAILED);
-  record.set_activates_standbys(get_feature_level(state_) >= standby_feature_level);
+  record.set_activates_standbys(true);
   record.clear_proposed_witness_set();
   state_.nodes.add_put(transaction, owner, record);
 }

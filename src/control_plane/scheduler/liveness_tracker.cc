@@ -50,8 +50,7 @@ void LivenessTracker::record_message(const Member& sender) {
              entry.first != sender.incarnation && entry.first != local_incarnation_;
     });
   }
-  // A relay of release 0.2.0 omits the version.
-  if (is_new || iterator->second.member.version.empty()) iterator->second.member = sender;
+  if (is_new) iterator->second.member = sender;
   iterator->second.last_message_time = current_time;
 }
 

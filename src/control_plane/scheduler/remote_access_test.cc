@@ -168,28 +168,6 @@ TEST_F(RemoteAccessTest, PoolsContainNoRemotePrefixAndNoRoute) {
   EXPECT_EQ(get_outcome(make_create_tunnel({.number = 1, .remote_prefix = "0.0.0.0/0"})), "ok");
 }
 
-TEST_F(RemoteAccessTest, NoPrefixOrPoolBecomesNestedWhileANodeCannotCheckSources) {
-  const auto create_tunnel = [&](std::uint32_t number, const char* prefix) {
-    return get_outcome(make_create_tunnel({.number = number, .remote_prefix = prefix}));
-  };
-  const auto is_refused = HasSubstr("while a process of the cluster runs release 0.2.0");
-  ASSERT_EQ(create_tunnel(0, "10.1.0.0/16"), "ok");
-  ASSERT_EQ(create_tunnel(1, "10.1.1.0/24"), "ok");
-  add_nodes(1, {.feature_level = 0});
-
-  EXPECT_THAT(create_tunnel(2, "10.1.2.0/24"), is_refused);
-  EXPECT_THAT(create_tunnel(2, "10.0.0.0/15"), is_refused);
-  EXPECT_THAT(create_endpoint({"10.1.9.0/24"}), is_refused);
-  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  EXPECT_THAT(create_tunnel(2, "10.9.0.0/16"), is_refused);
-  EXPECT_EQ(create_tunnel(2, "10.8.0.0/16"), "ok");
-  EXPECT_EQ(get_outcome(make_update_commitment({"acme", "t1"}, {2'000'000, 200})), "ok");
-
-  control_plane.remove_node(owners.back());
-  loop.run_for(1s);
-  EXPECT_EQ(create_tunnel(3, "10.0.0.0/8"), "ok");
-}
-
 TEST_F(RemoteAccessTest, RefusesDuplicatesAndDanglingReferences) {
   ASSERT_EQ(create_user("alice", 1, "alice@acme.example"), "ok");
   EXPECT_EQ(create_user("alice"), "name: user 'acme/alice' already exists");

@@ -2,14 +2,12 @@
 
 #include "control_plane/shard/node_commands.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/common/version.h"
 
 namespace ipsecgw {
 
 TimePoint TunnelStandby::reconcile_records(const TunnelContext& context) {
   const proto::NodeDescriptor* node = context.find_standby_node();
-  const bool needs_copy = node != nullptr && node->feature_level() >= standby_feature_level &&
-                          context.session.sa_set_version() != 0 &&
+  const bool needs_copy = node != nullptr && context.session.sa_set_version() != 0 &&
                           !context.tunnel.record.is_deleted();
   const WorkerId worker = needs_copy ? to_worker_id(context.placement->standby()) : WorkerId{};
   const Epoch epoch = needs_copy ? get_standby_epoch(*context.placement) : 0;

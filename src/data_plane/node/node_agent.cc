@@ -6,7 +6,6 @@
 #include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/common/version.h"
 
 namespace ipsecgw {
 namespace {
@@ -20,11 +19,6 @@ constexpr Duration departure_report_interval = 100ms;
 constexpr Duration demand_report_delay = 10ms;
 // A worker that hangs must not keep the node in its generation.
 constexpr Duration worker_stop_timeout = 500ms;
-
-// Such a scheduler leaves the former owners listed, so its successor would count reports twice.
-bool erases_former_cursors(const Member& scheduler) {
-  return scheduler.version.empty() || scheduler.version.starts_with("0.3.");
-}
 
 }  // namespace
 
@@ -106,7 +100,6 @@ void NodeAgent::replace_failed_owner() {
 void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (is_stopping_) return;  // A directive would start the stopped owner again.
   if (message.has_node_directive()) {
-    if (erases_former_cursors(sender)) traffic_.drop_former_owners();
     handle_directive(sender.incarnation, message.node_directive());
   } else if (message.has_tunnel_commands()) {
     handle_commands(sender.incarnation, message.tunnel_commands());
@@ -246,7 +239,6 @@ void NodeAgent::send_node_status() {
   proto::NodeStatus& status = *message.mutable_node_status();
   *status.mutable_node() = descriptor_;
   status.mutable_node()->set_fetches_route_tables(true);
-  status.mutable_node()->set_feature_level(program_feature_level);
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);

@@ -20,7 +20,6 @@ class UnstoredTraffic {
   // Returns the answer, which may have no reports.
   [[nodiscard]] proto::TrafficResponse handle_request(const proto::TrafficRequest& request);
   [[nodiscard]] std::vector<OwnerId> list_former_owners() const;
-  void drop_former_owners() { outboxes_.erase(outboxes_.begin(), std::prev(outboxes_.end())); }
 
   // Removes all counts, and returns them for load_counts() in the process's next incarnation.
   [[nodiscard]] std::string take_counts();

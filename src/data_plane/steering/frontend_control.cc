@@ -2,7 +2,6 @@
 
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/common/version.h"
 #include "shared/packet/rendezvous_hash.h"
 
 namespace ipsecgw {
@@ -140,7 +139,6 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
   proto::ControlMessage message;
   proto::FrontendStatus& status = *message.mutable_frontend_status();
   *status.mutable_frontend() = frontend_;
-  status.mutable_frontend()->set_feature_level(program_feature_level);
   status.set_sequence_number(++status_count_);
   status.set_is_unready(loop_.get_time() < unready_end_time_);
   status.set_steered_packet_count(received_count.packet_count);

@@ -8,6 +8,7 @@
 #include "shared/common/log.h"
 #include "shared/common/process.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/text.h"
 #include "shared/common/version.h"
 #include "shared/rpc/control_stream.h"
 #include "shared/rpc/grpc_channel.h"
@@ -18,7 +19,7 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::uint32_t protocol_version = 1;
+constexpr std::uint32_t protocol_version = 2;
 constexpr int keepalive_interval_ms = 2000;
 // A node's statuses already reveal a broken connection, by staying unacknowledged. Each ping costs
 // an idle node more CPU time than a status.
@@ -184,8 +185,12 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
 
   Expected<void> accept_envelope(Connection& connection, const proto::Envelope& envelope) {
     if (envelope.protocol_version() != protocol_version) {
-      return make_error(ErrorCode::failed_precondition, "protocol_version is {}, expected {}",
-                        envelope.protocol_version(), protocol_version);
+      return make_error(
+          ErrorCode::failed_precondition,
+          "it runs release {} with protocol_version {}, but this process runs release {} with "
+          "protocol_version {}; stop every process of the older release and upgrade it",
+          quote_text(envelope.hello().version()), envelope.protocol_version(),
+          local_member_.version, protocol_version);
     }
     if (cluster_generation_ == 0) cluster_generation_ = envelope.cluster_generation();
     if (envelope.cluster_generation() != 0 &&

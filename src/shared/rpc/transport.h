@@ -17,7 +17,7 @@ struct Member {
   Role role = Role::node;  // Of a sender: taken from its certificate.
   std::string name;
   std::string failure_domain;
-  std::string version;  // Of its program. Empty if it is unknown, as for release 0.2.0.
+  std::string version;  // Of its program.
 };
 
 // Messages are authenticated, confidential and one-way. Any may be lost, delayed, duplicated or

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "control_plane/store/feature_level.h"
 #include "shared/common/inside_address.h"
 
 namespace ipsecgw {
@@ -36,22 +35,12 @@ Expected<InsideAddress> parse_inside_address(std::string_view text) {
   return InsideAddress{*address, subnet};
 }
 
-// A front end of release 0.2.0 discards the rest of a link segment after a transit packet, and such
-// a node forwards packets from an inside subnet.
-void require_upgraded_cluster(std::string_view field, FieldInput& input) {
-  if (get_feature_level(input.context.state) > 0) return;
-  input.body.reject_field(field,
-                          "cannot be used while a process of the cluster runs release 0.2.0");
-}
-
-void set_transit(proto::NetworkRecord& network, bool allows_transit, FieldInput& input) {
-  if (allows_transit) require_upgraded_cluster("transit", input);
+void set_transit(proto::NetworkRecord& network, bool allows_transit, FieldInput& /*input*/) {
   network.set_allows_transit(allows_transit);
 }
 
 void set_inside_addresses(proto::TunnelRecord& tunnel, const std::vector<InsideAddress>& addresses,
                           FieldInput& input) {
-  if (!addresses.empty()) require_upgraded_cluster("inside_addresses", input);
   if (addresses.size() == 2 && addresses[0].address.is_ipv4() == addresses[1].address.is_ipv4()) {
     input.body.reject_field("inside_addresses", "expected at most one address of each family");
   }

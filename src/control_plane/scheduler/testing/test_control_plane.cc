@@ -54,7 +54,6 @@ void TestControlPlane::elect_scheduler(std::size_t controller_index) {
   proto::LeaseRecord lease;
   *lease.mutable_holder() = to_proto(member.incarnation);
   lease.set_epoch(++lease_epoch_);
-  lease.set_feature_level(program_feature_level);
   put_record(&ClusterState::leases, scheduler_lease_index, lease);
 }
 
@@ -65,7 +64,6 @@ OwnerId TestControlPlane::add_node(const TestNodeOptions& options) {
   proto::NodeDescriptor& node = *record.mutable_node();
   *node.mutable_incarnation() = to_proto(IncarnationId::generate(observer_.random));
   node.set_name(options.name);
-  node.set_feature_level(options.feature_level);
   node.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
   node.mutable_capacity()->set_bits_per_second(options.capacity.bits_per_second);
   node.mutable_capacity()->set_packets_per_second(options.capacity.packets_per_second);
@@ -98,7 +96,6 @@ void TestControlPlane::add_frontend(const std::string& group, const Rate& capaci
   proto::FrontendRecord record;
   *record.mutable_incarnation() = to_proto(incarnation);
   record.set_name(incarnation.to_string());
-  record.set_feature_level(program_feature_level);
   record.set_failure_domain(record.name());
   if (node != nullptr) {
     record.set_name("frontend" + node->name().substr(node->name().find('-')));

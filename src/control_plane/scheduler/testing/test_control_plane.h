@@ -8,7 +8,6 @@
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/store/testing/test_controller.h"
-#include "shared/common/version.h"
 
 namespace ipsecgw {
 
@@ -18,7 +17,6 @@ struct TestNodeOptions {
   Rate capacity{1'000'000'000, 1'000'000};
   int worker_count = 1;
   std::optional<Rate> frontend_capacity;  // Adds a front end to the machine of "node-N".
-  std::uint32_t feature_level = program_feature_level;
 };
 
 class TestControlPlane {
