@@ -10,7 +10,9 @@ SIMULATOR := build/release/bin/ipsecgw-sim
 TIDY_PLUGIN := build/skip_system_headers.so
 STEP_DURATIONS := build/test-durations.txt
 DATA_PATH_OPTION := $(if $(DATA_PATH),--data-path=$(DATA_PATH))
-PYTEST := $(AS_ROOT) $(PYTHON) -B -m pytest --numprocesses $$(($$(nproc) / 3))
+# The stores of the tests are in memory, because a busy disk stalls etcd for seconds.
+PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm $(PYTHON) -B -m pytest \
+  --numprocesses $$(($$(nproc) / 3)) --dist loadscope
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants pin-mutants
@@ -175,8 +177,8 @@ bench: bench-build
 	$(AS_ROOT) scripts/bench.sh --runs 3 --summary build/bench/summary.json
 
 fuzz: test-packages
-	cmake --preset asan
-	cmake --build --preset asan --target fuzzers
+	cmake --preset fuzz
+	cmake --build --preset fuzz --target fuzzers
 	scripts/run-fuzzers.sh $(FUZZ_SECONDS)
 
 format:

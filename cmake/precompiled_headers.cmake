@@ -1,7 +1,7 @@
 # Library headers take two thirds of the time of an unoptimized compilation. The release build does
 # not precompile them, so it and clang-tidy still report a missing #include. See
 # journal/test-reliability.md.
-option(IPSECGW_PRECOMPILE_HEADERS "Precompile library headers; needs clang and -O0")
+option(IPSECGW_PRECOMPILE_HEADERS "Precompile library headers; needs clang")
 
 if(IPSECGW_PRECOMPILE_HEADERS)
   file(CONFIGURE OUTPUT empty.cc CONTENT "")
@@ -18,6 +18,7 @@ if(IPSECGW_PRECOMPILE_HEADERS)
       <nlohmann/json.hpp> <tl/expected.hpp>)
   endforeach()
   target_link_libraries(test_headers PRIVATE GTest::gmock)
+  target_compile_options(test_headers PRIVATE -O0)
   target_precompile_headers(test_headers PRIVATE <gmock/gmock.h>)
 endif()
 

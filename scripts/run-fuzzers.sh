@@ -1,11 +1,11 @@
 #!/bin/sh
 # Usage: run-fuzzers.sh SECONDS
-# Runs every fuzzer of the asan build at once. Corpora, logs and failing inputs stay in build/fuzz.
+# Runs every fuzzer of the fuzz build at once. Corpora, logs and failing inputs stay in build/corpora.
 set -u
 
 pids=
-for fuzzer in build/asan/bin/*_fuzzer; do
-  directory=build/fuzz/$(basename "$fuzzer")
+for fuzzer in build/fuzz/bin/*_fuzzer; do
+  directory=build/corpora/$(basename "$fuzzer")
   mkdir -p "$directory/corpus"
   (
     "$fuzzer" -max_total_time="$1" -timeout=60 -artifact_prefix="$directory/" "$directory/corpus" \
