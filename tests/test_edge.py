@@ -42,6 +42,7 @@ def test_raw_esp_survives_move_and_failures(
         tmp_path: Path, resources: contextlib.ExitStack, data_path: str, ip_version: int,
         timing: Timing) -> None:
     site = RoutedSite(tmp_path, resources, ip_version, data_path=data_path, raw_esp="on")
+    site.remove_tunnel_mtu()
     site.connect_peer(uses_raw_esp=True)
     for payload_size in (0, 1, 500, 1372, FRAGMENTED_PAYLOAD_SIZE):
         site.check_round_trip(payload_size)
@@ -79,6 +80,7 @@ def test_direct_path_follows_routes_and_neighbors(tmp_path: Path, resources: con
                                                   ip_version: int, timing: Timing) -> None:
     site = RoutedSite(tmp_path, resources, ip_version, data_path="direct", raw_esp="on")
     router, other_router = (site.make_address(WAN_SUBNET, host) for host in (2, 3))
+    site.remove_tunnel_mtu()
     site.connect_peer()
     site.check_round_trip(FRAGMENTED_PAYLOAD_SIZE)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 from pathlib import Path
@@ -13,10 +14,9 @@ from scapy.layers.inet6 import (ICMPv6PacketTooBig, ICMPv6TimeExceeded, IPv6, IP
                                 fragment6)
 
 from harness.cluster import CLOUD_HOST
-from harness.process import wait_until
+from harness.process import TIMEOUT_SECONDS, wait_until
 from harness.routed_site import CLOUD_IPV6_HOST, WAN_SUBNET, RoutedSite
-from harness.scapy_endpoints import (VXLAN_INNER_MTU, ScapyPeer, ScapyVtep, parse_ip_packet,
-                                     reassemble_packet)
+from harness.scapy_endpoints import ScapyPeer, ScapyVtep, parse_ip_packet, reassemble_packet
 
 pytestmark = pytest.mark.interop
 
@@ -133,7 +133,7 @@ class Direction:
         self._sender.endpoint.send_packet(packet)
         received = self._sender.endpoint.receive_packet()
         ip_header = make_header(self._receiver.host, self._sender.host)
-        quote = packet[:(1280 if self._is_ipv6 else 502) - len(ip_header / icmp_header)]
+        quote = packet[:(1280 if self._is_ipv6 else 576) - len(ip_header / icmp_header)]
         assert received[len(ip_header):] == bytes(ip_header / icmp_header / quote)[len(ip_header):]
         parsed = parse_ip_packet(received)
         assert (parsed.src, parsed.dst) == (ip_header.src, ip_header.dst)
@@ -164,6 +164,16 @@ class ScapyTunnel:
         assert self.outbound.measure_tcp_mtu() == tcp_mtu
         self.inbound.check_sizes(inbound_mtu)
         self.outbound.check_sizes(outbound_mtu)
+
+    def passes_jumbo_packet(self) -> bool:
+        packet = self.outbound.make_packet(9000)
+        self._site.vtep.send_packet(packet)
+        [ready_socket, *_] = select.select([self._site.vtep_socket, self._peer.esp_socket], [], [],
+                                           TIMEOUT_SECONDS)[0]
+        if ready_socket is self._site.vtep_socket:
+            self._site.vtep.receive_packet()  # The ICMP error.
+            return False
+        return self._peer.receive_packet() == packet
 
     def report_path_mtu(self) -> int:
         """Send what a router would for too large an ESP packet, and return the inner MTU."""
@@ -196,7 +206,10 @@ def test_field_case_12_large_packets_are_never_lost_silently(tmp_path: Path, dat
         tunnels = [ScapyTunnel(site, inner_version, uses_raw_esp)
                    for inner_version in (4, 6) for uses_raw_esp in (False, True)]
         for tunnel in tunnels:
-            tunnel.check_sizes(VXLAN_INNER_MTU if outer_version == 4 else 9000, outbound_mtu=9000)
+            tunnel.check_sizes(site.vtep.inner_mtu, outbound_mtu=DEFAULT_TCP_MTU)
+            site.cluster.run_json(f"tunnel update {tunnel.name}", mtu="unlimited")
+            wait_until(tunnel.passes_jumbo_packet, "the node has the new mtu")
+            tunnel.check_sizes(site.vtep.inner_mtu, outbound_mtu=9000)
             site.cluster.run_json(f"tunnel update {tunnel.name}", mtu=TUNNEL_MTU)
             tunnel.check_sizes(TUNNEL_MTU, TUNNEL_MTU)
             for direction in (tunnel.inbound, tunnel.outbound):

@@ -69,6 +69,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A witness of the node is slow, or the internal network loses packets.
+      - alert: IpsecgwLinkBelowUnderlayMtu
+        expr: rate(ipsecgw_dropped_packets_total{reason="above_link_mtu"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The machine's link toward the VTEPs has an MTU below underlay_mtu, so it drops large packets.
       - alert: IpsecgwDamagedRecords
         expr: ipsecgw_controller_damaged_records > 0
         for: 1m

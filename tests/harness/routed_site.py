@@ -15,7 +15,7 @@ from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, Resource, ma
 from harness.ike_initiator import InitiatorConfig
 from harness.namespace import NetworkNamespace
 from harness.process import TIMEOUT_SECONDS, wait_until
-from harness.scapy_endpoints import VXLAN_INNER_MTU, ScapyPeer, ScapyVtep, build_udp_packet
+from harness.scapy_endpoints import ScapyPeer, ScapyVtep, build_udp_packet
 
 PROBE_TIMEOUT_SECONDS = 0.1
 CLOUD_IPV6_PREFIX, CLOUD_IPV6_HOST = "fd00:2::/64", "fd00:2::1"
@@ -47,8 +47,6 @@ class RoutedSite:
             vtep=vtep_address, prefix=f"{CLOUD_PREFIX},{CLOUD_IPV6_PREFIX}"))
         self.vtep_socket = self.open_socket(vtep_address, 4789)
         self.vtep = ScapyVtep(self.vtep_socket, network)
-        if ip_version == 4:
-            self.vtep.inner_mtu = VXLAN_INNER_MTU
         self._psk_path = directory / "psk"
         self._psk_path.write_text(secrets.token_urlsafe())
         self._tunnel = self.create_tunnel("acme/office")
@@ -56,6 +54,10 @@ class RoutedSite:
     def create_tunnel(self, name: str, **options: object) -> Resource:
         return self.cluster.run_json(f"tunnel create {name}",
                                      **make_tunnel_options(psk_file=self._psk_path, **options))
+
+    def remove_tunnel_mtu(self) -> None:
+        """Call it before connect_peer(), whose handshake waits for the node."""
+        self._tunnel = self.cluster.run_json("tunnel update acme/office", mtu="unlimited")
 
     def make_address(self, subnet: int, host: int) -> str:
         return f"198.18.{subnet}.{host}" if self._ip_version == 4 else f"2001:db8:{subnet}::{host}"

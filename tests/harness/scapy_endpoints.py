@@ -24,6 +24,7 @@ from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 MAX_DATAGRAM_SIZE = 65535
 VXLAN_INNER_MTU = 1450  # Over IPv4 and Ethernet.
+IPV6_VXLAN_INNER_MTU = 1430
 
 
 def open_loopback_socket() -> socket.socket:
@@ -62,6 +63,7 @@ class ScapyPeer:
     def __init__(self, udp_socket: socket.socket, tunnel: Resource,
                  config: InitiatorConfig, raw_socket: socket.socket | None = None) -> None:
         self.socket = udp_socket
+        self.inner_mtu = tunnel.get("mtu") or MAX_DATAGRAM_SIZE
         self._responses: set[bytes] = set()
         self.esp_socket = raw_socket or udp_socket
         self._ike_prefix = b"" if raw_socket else NON_ESP_MARKER
@@ -113,7 +115,8 @@ class ScapyPeer:
                            else reassemble_packet(vtep, max_fragment_size=vtep.inner_mtu))
         response = build_udp_packet(cloud_host, office_host, os.urandom(payload_size))
         vtep.send_packet(response)
-        assert self.receive_packet() == response
+        assert response == (self.receive_packet() if len(response) <= self.inner_mtu
+                            else reassemble_packet(self, max_fragment_size=self.inner_mtu))
 
     def _send_ike_request(self, request: bytes) -> bytes:
         self.socket.send(self._ike_prefix + request)
@@ -136,7 +139,9 @@ class ScapyVtep:
     def __init__(self, udp_socket: socket.socket, network: Resource) -> None:
         self.socket = udp_socket
         self._network = network
-        self.inner_mtu = MAX_DATAGRAM_SIZE  # The gateway must fragment a larger inner packet.
+        # The gateway must fragment a larger inner packet.
+        self.inner_mtu = (IPV6_VXLAN_INNER_MTU if udp_socket.family == socket.AF_INET6
+                          else VXLAN_INNER_MTU)
 
     def encapsulate_packet(self, inner_packet: bytes) -> bytes:
         return bytes(VXLAN(flags="Instance", vni=self._network["vni"])

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "shared/common/field_reader.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw::load {
 namespace {
@@ -199,6 +200,7 @@ Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
             {"committed_packet_rate", config.commitment.packets_per_second},
             {"child_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.child).count()},
             {"ike_lifetime", std::chrono::ceil<std::chrono::seconds>(lifetimes.ike).count()}};
+  if (config.shape.get_max_size() > default_tunnel_mtu) body["mtu"] = "unlimited";
   // The commitment is charged for the costliest allowed cipher.
   if (!allows_default_ciphers_) {
     body["esp_ciphers"] = Json::array({ike::to_string(config.profile.esp_cipher)});

@@ -26,6 +26,12 @@ double TrafficShape::get_mean_size() const {
   return weighted_sum / sum_weights(sizes);
 }
 
+unsigned TrafficShape::get_max_size() const {
+  unsigned max_size = 0;
+  for (const SizeClass& size_class : sizes) max_size = std::max(max_size, size_class.max_size);
+  return max_size;
+}
+
 std::size_t TrafficShape::sample_size(RandomEngine& engine) const {
   auto size_class = sizes.begin();
   for (std::uint64_t rest = engine() % sum_weights(sizes); rest >= size_class->weight;) {

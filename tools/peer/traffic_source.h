@@ -30,6 +30,7 @@ struct TrafficShape {
   std::optional<BurstPattern> burst;
 
   [[nodiscard]] double get_mean_size() const;
+  [[nodiscard]] unsigned get_max_size() const;
   [[nodiscard]] std::size_t sample_size(RandomEngine& engine) const;
 };
 

@@ -5,6 +5,7 @@
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "scenario/event_reader.h"
 #include "scenario/field_parsers.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw::scenario {
 namespace {
@@ -199,6 +200,19 @@ MeasurementWindow read_measurement(FieldReader& reader, Duration duration) {
   return {reader.read_optional("from", DurationParser{0s, end - 1ms}).value_or(0s), end};
 }
 
+// The simulated VTEPs reassemble nothing, so the underlay must carry the largest packet whole.
+void set_default_underlay_mtu(Scenario& scenario) {
+  std::size_t mtu = 0;
+  for (const auto& group : scenario.groups) {
+    mtu =
+        std::max(mtu, group.traffic.shape.get_max_size() + get_vxlan_overhead(AddressFamily::ipv4));
+  }
+  SettingValues& settings = scenario.cluster.settings;
+  if (mtu <= ethernet_mtu || settings.get_texts().contains("underlay_mtu")) return;
+  FieldReader reader(nlohmann::json{{"underlay_mtu", mtu}});
+  settings.read_field(reader, "underlay_mtu", "underlay_mtu");
+}
+
 }  // namespace
 
 Expected<Scenario> read_scenario(FieldReader& reader,
@@ -219,6 +233,7 @@ Expected<Scenario> read_scenario(FieldReader& reader,
   scenario.minimums = read_figure_bounds(reader, "minimums", figure_names);
   scenario.maximums = read_figure_bounds(reader, "maximums", figure_names);
   RETURN_IF_ERROR(reader.finish_reading());
+  set_default_underlay_mtu(scenario);
   return scenario;
 }
 

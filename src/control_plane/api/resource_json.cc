@@ -43,6 +43,10 @@ Json& ResourceFormatter::describe_resource(const QualifiedName& name, const Reco
     Json value = field->get_value(record, context_);
     const bool is_redundant = !std::exchange(is_previous_null, value.is_null()) &&
                               field->spec.has_flag(FieldFlag::alternative);
+    // A request treats null as omitted, which would select the default instead of no limit.
+    if (omits_defaults_ && value.is_null() && field->spec.default_value.is_number()) {
+      value = "unlimited";
+    }
     if (is_redundant || (omits_defaults_ && is_default(*field, record, value))) {
       result_.erase(field->spec.name);
     } else {

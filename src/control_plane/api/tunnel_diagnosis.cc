@@ -4,6 +4,7 @@
 
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
+#include "control_plane/api/mtu_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
 #include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
@@ -15,11 +16,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t max_probed_vtep_count = 64;
 constexpr std::uint64_t max_drop_age_milliseconds = 60'000;
-
-struct Finding {
-  std::string_view status;  // "ok", "failed" or "unknown".
-  std::string detail;
-};
 
 // Has one route of each VTEP.
 proto::PathCheckRequest make_check_request(const proto::TunnelRecord& tunnel,
@@ -46,7 +42,9 @@ class Diagnosis {
         network_(*state_.networks.find_record(tunnel.vni())),
         totals_(get_traffic_totals(state_, tunnel)),
         is_operator_(call.principal.is_operator()),
-        frontend_count_(responses.size()) {
+        frontend_count_(responses.size()),
+        device_mtu_(check_device_mtu(context_, tunnel, request, responses)),
+        vtep_mtu_(check_vtep_mtu(request, responses)) {
     for (const auto& route : request.probe_routes()) macs_by_vtep_[route.vtep().address()];
     for (const auto& [frontend, response] : responses) {
       if (response) add_response(*response);
@@ -65,6 +63,8 @@ class Diagnosis {
     add_check("device", check_device());
     add_check("vtep", check_vteps());
     add_check("router_mac", check_router_macs());
+    add_check("device_mtu", device_mtu_);
+    add_check("vtep_mtu", vtep_mtu_);
     const auto add_drops = [&](const char* scope, const std::string& reason, std::uint64_t count) {
       result["drops"].push_back({{"scope", scope}, {"reason", reason}, {"packets", count}});
     };
@@ -174,6 +174,8 @@ class Diagnosis {
   const proto::TunnelTraffic& totals_;
   bool is_operator_;
   std::size_t frontend_count_;
+  Finding device_mtu_;
+  Finding vtep_mtu_;
   std::size_t response_count_ = 0;
   std::size_t disconnected_count_ = 0;
   std::map<std::string, std::set<MacAddress>> macs_by_vtep_;  // By the address of each probed one.
@@ -185,7 +187,8 @@ Expected<void> diagnose_tunnel(ApiCall& call) {
   RETURN_IF_ERROR(call.finish_reading());
   ASSIGN_OR_RETURN(const auto* tunnel, call.find_record<proto::TunnelRecord>());
   const auto& network = *call.backend.context.state.networks.find_record(tunnel->vni());
-  const proto::PathCheckRequest request = make_check_request(*tunnel, network);
+  proto::PathCheckRequest request = make_check_request(*tunnel, network);
+  add_mtu_probes(call.backend.context, *tunnel, request);
   const auto send_result = [request, uid = tunnel->uid()](const PathChecker::Responses& responses,
                                                           ApiCall& check) -> Expected<void> {
     ASSIGN_OR_RETURN(const auto* current, check.find_record<proto::TunnelRecord>());
@@ -213,10 +216,12 @@ ResourceAction make_diagnose_action(const std::string& example_name) {
           .access = OperationAccess::tenant,
           .handler = diagnose_tunnel,
           .result = {{"failed_leg", text, "The first leg that has failed", FieldFlag::nullable},
-                     make_object_spec("checks", "One for each leg", FieldFlag::list,
-                                      {{"leg", text, "node, frontends, device, vtep or router_mac"},
-                                       {"status", text, "ok, failed or unknown"},
-                                       {"detail", text, "What was found, and what to change"}}),
+                     make_object_spec(
+                         "checks", "One for each leg", FieldFlag::list,
+                         {{"leg", text,
+                           "node, frontends, device, vtep, router_mac, device_mtu or vtep_mtu"},
+                          {"status", text, "ok, failed or unknown"},
+                          {"detail", text, "What was found, and what to change"}}),
                      make_object_spec("drops", "Packets that the gateway dropped", FieldFlag::list,
                                       {{"scope", text, "tunnel or network"},
                                        {"reason", text, "Such as no_route or unknown_vtep"},

@@ -51,7 +51,7 @@ Expected<void> ForwarderThread::start_thread(const FrontendConfig& config,
   };
   if (config.data_path == DataPath::direct) RETURN_IF_ERROR(start_steering(config, incarnation));
   forwarder_.emplace(ForwarderConfig{incarnation, config.mtu, config.member.failure_timeout,
-                                     read_busy_time, steering_.get()},
+                                     read_busy_time, steering_.get(), config.underlay_mtu},
                      *link_socket_, counters_, Clock::now());
   thread_->add_input(*link_socket_, [this](auto datagrams, TimePoint) {
     forwarder_->get_packet_router().handle_link_segments(datagrams);

@@ -94,6 +94,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
           reader.read_optional("forwarder_core", IntegerParser<int>{0, max_core_index}),
       .mtu = reader.read_optional("mtu", IntegerParser<std::size_t>{min_link_mtu, max_link_mtu})
                  .value_or(default_link_mtu),
+      .underlay_mtu = settings::underlay_mtu.read_value(reader),
       .edge = read_edge_config(reader),
       .capacity = read_capacity_override(reader),
       .advertised_gateway_address = read_advertised_address(reader, "advertised_gateway_address"),

@@ -6,6 +6,7 @@
 #include "data_plane/packet_io/packet_thread.h"
 #include "data_plane/steering/edge_probes.h"
 #include "shared/capacity/capacity_override.h"
+#include "shared/packet/mtu_limits.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
@@ -44,6 +45,7 @@ struct FrontendConfig {
   Duration batch_interval = default_batch_interval;
   std::optional<int> forwarder_core;   // The only core on which the packet thread runs.
   std::size_t mtu = default_link_mtu;  // Of the internal network.
+  std::size_t underlay_mtu = ethernet_mtu;
   EdgeConfig edge;
   CapacityOverride capacity;
   // The group's addresses, if a NAT or a load balancer translates them to those of edge. The front

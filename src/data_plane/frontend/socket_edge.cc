@@ -15,6 +15,7 @@ Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
   // would be read as a VXLAN header. See journal/kernel-vxlan-offloads.md.
   UdpSocketOptions vxlan_options = edge->make_options(config.vxlan_endpoint, /*uses_gro=*/false);
   vxlan_options.accepts_zero_checksum = true;  // RFC 7348, section 5.
+  vxlan_options.ignores_path_mtu = true;
   ASSIGN_OR_RETURN(edge->vxlan_, UdpSocket::open(vxlan_options, drops));
   const auto open_socket = [&](const Endpoint& endpoint) {
     return UdpSocket::open(edge->make_options(endpoint, /*uses_gro=*/true), drops);
@@ -33,9 +34,6 @@ Expected<std::unique_ptr<SocketEdge>> SocketEdge::open(const EdgeConfig& config,
       edge->make_options(config.nat_t_endpoint, /*uses_gro=*/false), drops);
   if (too_big_receiver) {
     edge->too_big_receiver_ = std::move(*too_big_receiver);
-    ASSIGN_OR_RETURN(edge->vtep_too_big_receiver_,
-                     UdpSocket::open_too_big_receiver(
-                         edge->make_options(config.vxlan_endpoint, /*uses_gro=*/false), drops));
   } else {
     log_info("ESP above a path MTU will be fragmented: {}", too_big_receiver.error().to_string());
   }
@@ -51,16 +49,9 @@ void SocketEdge::add_inputs(PacketThread& thread, PacketRouter& router) {
   thread.add_input(*nat_t_, std::bind_front(&PacketRouter::handle_nat_t_datagrams, &router));
   thread.add_input(
       *vxlan_, [&router](auto datagrams, TimePoint) { router.handle_vxlan_datagrams(datagrams); });
-  if (vxlan_->get_local_endpoint().address.is_ipv4()) {
-    vxlan_->set_oversize_handler([&router](const OutgoingDatagram& datagram, std::uint16_t mtu) {
-      router.handle_oversized_vxlan(datagram, mtu, Clock::now());
-    });
-  }
   if (too_big_receiver_) {
     thread.add_input(*too_big_receiver_,
                      std::bind_front(&PacketRouter::handle_icmp_messages, &router));
-    thread.add_input(*vtep_too_big_receiver_,
-                     std::bind_front(&PacketRouter::handle_vtep_icmp_messages, &router));
   }
 }
 

@@ -48,8 +48,7 @@ class SocketEdge {
   // The kernel does not divide packets between raw sockets, so only the lock's holder receives.
   std::optional<FileDescriptor> raw_esp_lock_;
   std::unique_ptr<UdpSocket> raw_esp_receiver_;
-  std::unique_ptr<UdpSocket> too_big_receiver_;       // Null without CAP_NET_RAW.
-  std::unique_ptr<UdpSocket> vtep_too_big_receiver_;  // Likewise.
+  std::unique_ptr<UdpSocket> too_big_receiver_;  // Null without CAP_NET_RAW.
   std::vector<std::pair<UdpSocket*, IngressSide>> filtered_sockets_;
 };
 

@@ -2,13 +2,12 @@
 
 #include "data_plane/node/tenant_routes.h"
 #include "shared/common/nested_prefixes.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
 
 // What a worker keeps of a tunnel's TunnelSpec. A newer spec replaces all of it.
 struct HostedTunnelSettings {
-  static constexpr std::uint16_t unlimited_mtu = UINT16_MAX;
-
   // Whether a packet to destination goes to a front end, which finds its tunnel or drops it.
   [[nodiscard]] bool is_transit(const IpAddress& destination) const {
     return allows_transit && !routes.is_behind_vtep(destination);
@@ -24,7 +23,7 @@ struct HostedTunnelSettings {
 
   Vni vni = 0;
   MacAddress gateway_mac;
-  std::uint16_t mtu = unlimited_mtu;  // Of inner packets, in both directions.
+  TunnelMtus mtus;
   bool allows_transit = false;
   bool has_inside_addresses = false;
   bool has_selectors = false;

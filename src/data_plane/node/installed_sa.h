@@ -75,12 +75,6 @@ class InstalledSa {
   }
   // Whether an outbound packet matches the selectors only because of its ports.
   [[nodiscard]] bool requires_ports(const IpPacketInfo& packet) const;
-  // Whether ICMP of any type may pass between the addresses of an inbound packet.
-  [[nodiscard]] bool allows_icmp(IpPacketInfo packet) const {
-    packet.protocol = packet.source.is_ipv4() ? ip_protocol_icmp : ip_protocol_icmpv6;
-    packet.has_ports = false;
-    return selectors_.matches_inbound(packet);
-  }
   // For a packet that decrypt_packet() has returned: whether it is an ICMP error that matches the
   // selectors only by its quote.
   [[nodiscard]] bool is_admitted_by_quote(const IpPacketInfo& packet) const {

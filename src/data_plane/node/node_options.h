@@ -3,7 +3,7 @@
 #include "data_plane/packet_io/link/link_port.h"
 #include "shared/capacity/capacity_model.h"
 #include "shared/ledger/ledger_replicator.h"
-#include "shared/packet/ip_packet.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
 
@@ -18,6 +18,7 @@ struct NodeOptions {
   // As calibrated, whatever capacity the operator has set. Without it a worker never finds itself
   // overloaded.
   CapacityModel measured_capacity;
+  std::size_t underlay_mtu = ethernet_mtu;
 
   // Fits the MTU in either address family.
   [[nodiscard]] std::size_t get_max_datagram_size() const {

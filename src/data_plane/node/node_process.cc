@@ -260,6 +260,7 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
       reader.read_optional_list("egress_check_addresses", IpAddress::parse);
   config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
+  config.underlay_mtu = settings::underlay_mtu.read_value(reader);
   config.cpu_limit = settings::cpu_limit.read_value(reader);
   config.batch_interval = settings::batch_interval.read_optional(reader).value_or(
       config.data_path == DataPath::direct ? direct_batch_interval : default_batch_interval);
@@ -282,7 +283,8 @@ Expected<void> run_node(const NodeConfig& config) {
   DataPlane data_plane({.incarnation = incarnation,
                         .mtu = config.mtu,
                         .ledger = config.ledger,
-                        .measured_capacity = CapacityModel(cost_model)});
+                        .measured_capacity = CapacityModel(cost_model),
+                        .underlay_mtu = config.underlay_mtu});
   RETURN_IF_ERROR(data_plane.open_sockets(config));
 
   ASSIGN_OR_RETURN(const std::string saved_counts, take_restart_state());

@@ -9,6 +9,7 @@
 #include "shared/common/address.h"
 #include "shared/common/error.h"
 #include "shared/ledger/ledger_replicator.h"
+#include "shared/packet/mtu_limits.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
@@ -26,6 +27,7 @@ struct NodeConfig {
   bool uses_af_xdp = true;
   CapacityOverride capacity;
   std::size_t mtu = 1500;  // Of the internal network.
+  std::size_t underlay_mtu = ethernet_mtu;
   Duration batch_interval = default_batch_interval;
   ReplicatorOptions ledger;  // ledger_interval
 };

@@ -4,7 +4,6 @@
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/reserved_entries.h"
-#include "shared/packet/icmp_error.h"
 
 namespace ipsecgw {
 namespace {
@@ -16,12 +15,9 @@ std::vector<IpPrefix> read_outermost_prefixes(const PrefixMessages& messages) {
 }
 
 HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRoutes& routes) {
-  constexpr std::size_t max_mtu = HostedTunnelSettings::unlimited_mtu;
-  const std::size_t mtu =
-      spec.mtu() == 0 ? max_mtu : std::clamp<std::size_t>(spec.mtu(), min_ipv4_mtu, max_mtu);
   return {.vni = spec.network().vni(),
           .gateway_mac = to_mac_address(spec.network().gateway_mac()),
-          .mtu = static_cast<std::uint16_t>(mtu),
+          .mtus = TunnelMtus::from_setting(spec.mtu()),
           .allows_transit = spec.network().allows_transit(),
           .has_inside_addresses = !spec.inside_addresses().empty(),
           .has_selectors = !spec.network().selectors().empty(),

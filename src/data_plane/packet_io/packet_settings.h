@@ -3,6 +3,7 @@
 #include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/packet_thread.h"
 #include "shared/common/setting.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw::settings {
 
@@ -26,5 +27,12 @@ inline constexpr Setting<Duration> batch_interval{
         "Time between a packet thread's wake-ups under load. A direct node's default is 400 us",
     .default_value = default_batch_interval,
     .range = {{10us, 1ms}}};
+
+inline constexpr Setting<std::uint32_t> underlay_mtu{
+    .path = "underlay_mtu",
+    .type = setting_types::count,
+    .description = "MTU of every path from the gateway to a VTEP",
+    .default_value = ethernet_mtu,
+    .range = {{min_underlay_mtu, UINT16_MAX}}};
 
 }  // namespace ipsecgw::settings

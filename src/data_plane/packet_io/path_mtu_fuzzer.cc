@@ -14,6 +14,7 @@ std::vector<Bytes> make_seeds() {
 
 void run_input(ByteSpan input) {
   for (const AddressFamily family : {AddressFamily::ipv4, AddressFamily::ipv6}) {
+    std::ignore = find_quoted_udp_payload(input, family);
     const std::optional<PathMtuReport> report = parse_too_big_message(input, family);
     if (!report) continue;
     Bytes encoding;

@@ -86,9 +86,10 @@ std::size_t get_gso_run_length(std::span<const OutgoingDatagram> datagrams) {
   return run_length;
 }
 
-UdpSender::UdpSender(int descriptor, bool uses_gso, DropCounters& drops)
+UdpSender::UdpSender(int descriptor, bool uses_gso, bool ignores_path_mtu, DropCounters& drops)
     : socket_{descriptor},
       uses_gso_(uses_gso),
+      ignores_path_mtu_(ignores_path_mtu),
       drops_(drops),
       headers_(max_message_count),
       messages_(max_message_count),
@@ -97,10 +98,9 @@ UdpSender::UdpSender(int descriptor, bool uses_gso, DropCounters& drops)
 std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagram> datagrams) {
   const std::size_t total_count = datagrams.size();
   std::size_t single_count = uses_gso_ ? 0 : datagrams.size();
-  const int df_mode = oversize_handler_ ? IP_PMTUDISC_DO : IP_PMTUDISC_WANT;
   while (!datagrams.empty()) {
-    const int mode = datagrams.front().allows_fragmentation ? IP_PMTUDISC_DONT : df_mode;
-    if (std::exchange(socket.discovery_mode, mode) != mode) {
+    const int mode = datagrams.front().allows_fragmentation ? IP_PMTUDISC_DONT : IP_PMTUDISC_WANT;
+    if (!ignores_path_mtu_ && std::exchange(socket.discovery_mode, mode) != mode) {
       setsockopt(socket.descriptor, IPPROTO_IP, IP_MTU_DISCOVER, &mode, sizeof(mode));
     }
     const unsigned message_count = prepare_messages(datagrams, single_count);
@@ -115,11 +115,8 @@ std::size_t UdpSender::send_batch(Socket& socket, std::span<const OutgoingDatagr
         single_count = handled_count;
         continue;
       }
-      if (errno == EMSGSIZE && mode == IP_PMTUDISC_DO) {
-        oversize_handler_(datagrams.front());
-      } else {
-        drops_.count_drop(DropReason::send_failed);
-      }
+      drops_.count_drop(errno == EMSGSIZE && ignores_path_mtu_ ? DropReason::above_link_mtu
+                                                               : DropReason::send_failed);
     }
     datagrams = datagrams.subspan(handled_count);
     single_count -= std::min(single_count, handled_count);

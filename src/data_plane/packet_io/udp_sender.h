@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <functional>
 #include <vector>
 
 #include "data_plane/packet_io/socket_address.h"
@@ -17,7 +16,8 @@ namespace ipsecgw {
 // The sending half of a UdpSocket: turns datagrams into sendmmsg() calls.
 class UdpSender {
  public:
-  UdpSender(int descriptor, bool uses_gso, DropCounters& drops);
+  // With ignores_path_mtu, it leaves the DF option of each socket as it is.
+  UdpSender(int descriptor, bool uses_gso, bool ignores_path_mtu, DropCounters& drops);
 
   // Stops when the send buffer is full. Returns the number of datagrams that it sent or dropped.
   [[nodiscard]] std::size_t send_batch(std::span<const OutgoingDatagram> datagrams) {
@@ -28,12 +28,6 @@ class UdpSender {
                                             std::span<const OutgoingDatagram> datagrams) {
     Socket socket{descriptor};
     return send_batch(socket, datagrams);
-  }
-
-  // From now on the kernel fragments no IPv4 datagram with DF. handler gets those above the path
-  // MTU, and may call send_batch().
-  void set_oversize_handler(std::function<void(const OutgoingDatagram&)> handler) {
-    oversize_handler_ = std::move(handler);
   }
 
  private:
@@ -58,8 +52,8 @@ class UdpSender {
 
   Socket socket_;
   bool uses_gso_;
+  bool ignores_path_mtu_;
   DropCounters& drops_;
-  std::function<void(const OutgoingDatagram&)> oversize_handler_;
   std::vector<mmsghdr> headers_;
   std::vector<Message> messages_;
   std::vector<iovec> io_vectors_;

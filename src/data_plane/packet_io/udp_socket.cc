@@ -11,7 +11,6 @@
 #include "shared/common/file_descriptor.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ip_packet.h"
-#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -56,6 +55,12 @@ Expected<void> configure_socket(int descriptor, const UdpSocketOptions& options)
   if (options.accepts_zero_checksum && !address.is_ipv4()) {
     RETURN_IF_ERROR(set_option(descriptor, SOL_UDP, UDP_NO_CHECK6_RX, "UDP_NO_CHECK6_RX"));
   }
+  if (options.ignores_path_mtu) {
+    RETURN_IF_ERROR(address.is_ipv4() ? set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER,
+                                                   "IP_MTU_DISCOVER", IP_PMTUDISC_PROBE)
+                                      : set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER,
+                                                   "IPV6_MTU_DISCOVER", IPV6_PMTUDISC_PROBE));
+  }
   if (options.reads_ds_field) {
     RETURN_IF_ERROR(address.is_ipv4()
                         ? set_option(descriptor, IPPROTO_IP, IP_RECVTOS, "IP_RECVTOS")
@@ -94,22 +99,6 @@ Expected<FileDescriptor> open_overflow_socket(const Endpoint& local_endpoint,
   return open_temporary_socket(options, is_raw);
 }
 
-// For IPv4. Only a connected socket reports it.
-Expected<std::uint16_t> query_path_mtu(const Endpoint& destination, UdpSocketOptions options) {
-  options.local_endpoint.port = 0;
-  options.is_port_shared = false;
-  ASSIGN_OR_RETURN(const FileDescriptor descriptor,
-                   open_temporary_socket(options, /*is_raw=*/false));
-  const SocketAddress address = SocketAddress::from_endpoint(destination);
-  int mtu = 0;
-  socklen_t size = sizeof(mtu);
-  if (connect(descriptor.get_value(), &address.generic, address.get_size()) != 0 ||
-      getsockopt(descriptor.get_value(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
-    return make_system_error(fmt::format("query the path MTU to {}", destination.to_string()));
-  }
-  return static_cast<std::uint16_t>(std::min(mtu, UINT16_MAX));
-}
-
 class KernelUdpSocket : public UdpSocket {
  public:
   KernelUdpSocket(FileDescriptor descriptor, const Endpoint& local_endpoint,
@@ -119,7 +108,7 @@ class KernelUdpSocket : public UdpSocket {
         options_(options),
         drops_(drops),
         receiver_(descriptor_.get_value(), local_endpoint, options, drops),
-        sender_(descriptor_.get_value(), options.uses_gso, drops) {}
+        sender_(descriptor_.get_value(), options.uses_gso, options.ignores_path_mtu, drops) {}
 
   int get_descriptor() const override { return descriptor_.get_value(); }
   const Endpoint& get_local_endpoint() const override { return local_endpoint_; }
@@ -128,18 +117,6 @@ class KernelUdpSocket : public UdpSocket {
 
   Expected<void> set_ingress_rules(const IngressRules& rules, IngressSide side) override {
     return receiver_.set_filter(compile_ingress_rules(rules, side, local_endpoint_));
-  }
-
-  void set_oversize_handler(OversizeHandler handler) override {
-    sender_.set_oversize_handler(
-        [this, handler = std::move(handler)](const OutgoingDatagram& datagram) {
-          const std::uint16_t mtu = query_path_mtu(datagram.destination, options_).value_or(0);
-          if (mtu < min_vtep_path_mtu ||
-              ipv4_header_size + udp_header_size + datagram.get_size() <= mtu) {
-            return drops_.count_drop(DropReason::send_failed);
-          }
-          handler(datagram, mtu);
-        });
   }
 
   void send_batch(std::span<const OutgoingDatagram> datagrams) override {

@@ -1,7 +1,6 @@
 // A non-blocking UDP socket that moves a batch of datagrams per system call.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 
@@ -37,6 +36,9 @@ struct UdpSocketOptions {
   bool accepts_steered_datagrams = false;  // See split_aggregate().
   bool reads_ds_field = false;
   bool accepts_zero_checksum = false;  // With IPv6. IPv4 always does.
+  // Sends every datagram whole and with DF, whatever a route or an ICMP error says. One above the
+  // MTU of its interface is dropped.
+  bool ignores_path_mtu = false;
 };
 
 // Consecutive datagrams with the same addresses and size (the last may be shorter) are sent as one
@@ -64,11 +66,6 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
   // "packet too big". It needs CAP_NET_RAW.
   [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_too_big_receiver(
       UdpSocketOptions options, DropCounters& drops);
-
-  // For an IPv4 socket, which then fragments no datagram with DF. send_batch() passes each one
-  // above path_mtu to handler, which may send others in its place.
-  using OversizeHandler = std::function<void(const OutgoingDatagram&, std::uint16_t path_mtu)>;
-  virtual void set_oversize_handler(OversizeHandler handler) = 0;
 
   // Has the port that the kernel selected.
   [[nodiscard]] virtual const Endpoint& get_local_endpoint() const = 0;

@@ -12,7 +12,7 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
       table_(node_links_, config.mirror),
       edge_inputs_(config.incarnation),
       packet_router_(table_, port_, node_links_, ike_queue_, edge_inputs_, config.read_busy_time,
-                     counters) {}
+                     config.underlay_mtu, counters) {}
 
 void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage message,
                                TimePoint current_time) {

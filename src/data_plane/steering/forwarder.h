@@ -6,6 +6,7 @@
 #include "data_plane/steering/node_links.h"
 #include "data_plane/steering/packet_router.h"
 #include "proto/control.pb.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
 
@@ -16,6 +17,7 @@ struct ForwarderConfig {
   // With the default, a front end never finds itself congested.
   BusyTimeReader read_busy_time = [] { return Duration(); };
   SteeringMirror* mirror = nullptr;  // It must outlive the Forwarder.
+  std::size_t underlay_mtu = ethernet_mtu;
 };
 
 // Everything that runs on a front end's packet thread. Sans-I/O, and not thread-safe. The caller

@@ -1,17 +1,9 @@
 #include "data_plane/steering/ike_queue.h"
 
+#include "data_plane/steering/ike_header.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
-namespace {
-
-// RFC 7296, section 3.1. Controllers validate the rest, because some errors have a response.
-constexpr std::size_t ike_header_size = 28;
-constexpr std::size_t responder_spi_offset = 8;
-constexpr std::size_t first_payload_type_offset = 16;
-constexpr std::uint8_t notify_payload_type = 41;
-
-}  // namespace
 
 Expected<void, DropReason> IkeQueue::add_datagram(const ReceivedDatagram& datagram,
                                                   bool is_nat_t_port, TimePoint current_time) {

@@ -4,7 +4,6 @@
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/ip_forwarding.h"
 #include "shared/packet/offload.h"
-#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -49,7 +48,8 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
                            IkeQueue& ike_queue, EdgeInputLog& edge_inputs,
-                           BusyTimeReader read_busy_time, PacketCounters& counters)
+                           BusyTimeReader read_busy_time, std::size_t underlay_mtu,
+                           PacketCounters& counters)
     : table_(table),
       port_(port),
       node_links_(node_links),
@@ -57,7 +57,8 @@ PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks
       edge_inputs_(edge_inputs),
       counters_(counters),
       policers_(table),
-      congestion_(port, std::move(read_busy_time)) {}
+      congestion_(port, std::move(read_busy_time)),
+      vtep_prober_(underlay_mtu) {}
 
 template <typename Handler>
 void PacketRouter::handle_edge_batch(IngressSide side, std::span<const ReceivedDatagram> datagrams,
@@ -76,6 +77,7 @@ void PacketRouter::handle_ike_datagrams(std::span<const ReceivedDatagram> datagr
   counters_.received_from_peers.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
+    if (device_prober_.record_reply(datagram.payload, current_time)) return Verdict();
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/false, current_time);
   });
 }
@@ -102,36 +104,12 @@ void PacketRouter::handle_vxlan_datagrams(std::span<const ReceivedDatagram> data
 void PacketRouter::handle_icmp_messages(std::span<const ReceivedDatagram> messages,
                                         TimePoint current_time) {
   for (const ReceivedDatagram& message : messages) {
-    const auto report = parse_too_big_message(message.payload, message.source.address.get_family());
-    if (report) path_mtus_.add_report(*report, current_time);
-  }
-}
-
-void PacketRouter::handle_vtep_icmp_messages(std::span<const ReceivedDatagram> messages,
-                                             TimePoint current_time) {
-  for (const ReceivedDatagram& message : messages) {
     const AddressFamily family = message.source.address.get_family();
-    if (const auto report = parse_vtep_too_big_message(message.payload, family)) {
+    if (const auto report = parse_too_big_message(message.payload, family)) {
       path_mtus_.add_report(*report, current_time);
     }
+    device_prober_.record_quote(find_quoted_udp_payload(message.payload, family), current_time);
   }
-}
-
-void PacketRouter::handle_oversized_vxlan(const OutgoingDatagram& datagram, std::uint16_t path_mtu,
-                                          TimePoint current_time) {
-  path_mtus_.add_report({datagram.destination.address, vtep_report_spi, path_mtu}, current_time);
-  const std::vector<Bytes> fragments = fragment_inner_packet(datagram.payload, path_mtu);
-  for (const Bytes& payload : fragments) {
-    OutgoingDatagram fragment = datagram;
-    fragment.payload = payload;
-    edge_->vxlan.send_batch({&fragment, 1});
-  }
-  if (!fragments.empty()) return;
-  counters_.drops.count_drop(DropReason::above_tunnel_mtu);
-  Bytes error = build_too_big_datagram(datagram.payload, path_mtu);
-  if (error.empty()) return;
-  const Verdict verdict = handle_vxlan_datagram({.source = datagram.destination, .payload = error});
-  if (!verdict) counters_.drops.count_drop(verdict.error());
 }
 
 void PacketRouter::handle_link_segments(std::span<const ReceivedDatagram> datagrams) {
@@ -175,7 +153,10 @@ void PacketRouter::send_edge_probes(std::span<const EdgeProbe> probes) {
 std::optional<proto::PathCheckResponse> PacketRouter::check_path(
     const proto::PathCheckRequest& request) {
   if (!request.probe_routes().empty()) {
-    if (edge_) VtepProber::send_probes(table_, request, edge_->vxlan);
+    if (!edge_) return std::nullopt;
+    vtep_prober_.send_probes(table_, request, edge_->vxlan);
+    DeviceProber::send_probes(request,
+                              request.device_probe().is_nat_t_port() ? edge_->nat_t : edge_->ike);
     return std::nullopt;
   }
   proto::PathCheckResponse response;
@@ -184,6 +165,7 @@ std::optional<proto::PathCheckResponse> PacketRouter::check_path(
   response.set_reaches_worker(worker && node_links_.is_responsive(*worker));
   drop_accounts_.add_network_drops(request.vni(), response);
   vtep_prober_.add_replies(request.vni(), response);
+  response.set_device_probe_size(device_prober_.get_largest_size(request.request_id()));
   return response;
 }
 
@@ -209,6 +191,8 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
   if (is_udp && payload.size() == 1 && payload[0] == nat_keepalive) return {};
   if (is_udp && payload.size() >= non_esp_marker.size() &&
       read_big_endian<Spi>(payload.data()) == 0) {
+    if (device_prober_.record_reply(payload.subspan(non_esp_marker.size()), current_time))
+      return {};
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/true, current_time);
   }
   return steer_esp_packet({{.type = LinkRecordType::esp_packet,

@@ -2,6 +2,7 @@
 
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/congestion_notifier.h"
+#include "data_plane/steering/device_prober.h"
 #include "data_plane/steering/drop_accounts.h"
 #include "data_plane/steering/edge_probes.h"
 #include "data_plane/steering/flood_limiter.h"
@@ -40,10 +41,10 @@ struct EdgeOutputs {
 // and datagrams for the edge leave before the method returns. Forwarding allocates no memory.
 class PacketRouter {
  public:
-  // Every argument but read_busy_time must outlive this object.
+  // Every reference must outlive this object.
   PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
                IkeQueue& ike_queue, EdgeInputLog& edge_inputs, BusyTimeReader read_busy_time,
-               PacketCounters& counters);
+               std::size_t underlay_mtu, PacketCounters& counters);
 
   // Until this call, only handle_link_segments() and send_ike_datagram() may be called.
   void open_edge(const EdgeOutputs& outputs) { edge_.emplace(outputs); }
@@ -61,13 +62,6 @@ class PacketRouter {
   void handle_vxlan_datagrams(std::span<const ReceivedDatagram> datagrams);
   // Each payload starts at the ICMP or ICMPv6 header.
   void handle_icmp_messages(std::span<const ReceivedDatagram> messages, TimePoint current_time);
-  // The same for messages to the VXLAN address.
-  void handle_vtep_icmp_messages(std::span<const ReceivedDatagram> messages,
-                                 TimePoint current_time);
-  // Sends inner fragments or an ICMP error in place of a datagram to an IPv4 VTEP, and reports
-  // path_mtu, so that workers do the same for later ones.
-  void handle_oversized_vxlan(const OutgoingDatagram& datagram, std::uint16_t path_mtu,
-                              TimePoint current_time);
   void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
 
   void send_ike_datagram(const proto::IkeDatagram& message);
@@ -116,6 +110,7 @@ class PacketRouter {
   PathMtuLog path_mtus_;
   DropAccounts drop_accounts_{table_, port_, node_links_};
   VtepProber vtep_prober_;
+  DeviceProber device_prober_;
   std::optional<EdgeOutputs> edge_;
   FloodLimiter* flood_limiter_ = nullptr;
   bool is_standby_ = false;

@@ -48,6 +48,7 @@ const std::vector<RoleSetting>& get_role_settings() {
       bind_setting(settings::failure_timeout, {controller, frontend, node}),
       bind_setting(settings::data_path, {frontend, node}),
       bind_setting(settings::node_mtu, {frontend, node}),
+      bind_setting(settings::underlay_mtu, {frontend, node}),
       bind_setting(settings::batch_interval, {frontend, node}),
       bind_setting(settings::batch_interval, {node}, "node_"),
       bind_setting(settings::workers, {node}),

@@ -13,6 +13,7 @@
   X(receive_buffer_full)                \
   X(send_buffer_full)                   \
   X(send_failed)                        \
+  X(above_link_mtu)                     \
   X(no_next_hop)                        \
   X(thread_stalled)                     \
   /* Links. */                          \

@@ -1,11 +1,8 @@
 // The interface through which a worker on the direct path sends to peers and VTEPs.
 #pragma once
 
-#include <vector>
-
 #include "shared/common/address.h"
 #include "shared/common/bytes.h"
-#include "shared/packet/path_mtu_report.h"
 
 namespace ipsecgw {
 
@@ -16,16 +13,9 @@ struct EdgeHeader {
   std::uint8_t ds_field = 0;          // DSCP and ECN.
   bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
   std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
-  TunnelIndex vxlan_tunnel = 0;  // The tunnel that a VXLAN payload is from. Zero for any other.
+  bool is_vxlan = false;  // It is dropped above the MTU of its link, and never fragmented.
 
   bool operator==(const EdgeHeader&) const = default;
-};
-
-// VXLAN over IPv4 with DF that has exceeded an MTU.
-struct OversizedDatagram {
-  PathMtuReport report;
-  TunnelIndex tunnel_index = 0;
-  Bytes error;  // From build_too_big_datagram(), if it was dropped.
 };
 
 // Datagrams with the same source address and destination leave in the order of these calls.
@@ -49,8 +39,6 @@ class EdgeOutput {
   // Hands the queued datagrams to the interfaces. No other method sends. Returns false if a busy
   // interface has left some queued, for which the caller must call it again soon.
   virtual bool flush_datagrams() = 0;
-  // Returns those that flush_datagrams() has found since the last call.
-  [[nodiscard]] virtual std::vector<OversizedDatagram> take_oversized_datagrams() { return {}; }
   // Returns false while the machine has no outward link.
   [[nodiscard]] virtual bool is_operational() const { return true; }
 };

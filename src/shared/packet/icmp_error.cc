@@ -3,7 +3,6 @@
 #include "shared/packet/checksum.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/ip_forwarding.h"
-#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -42,10 +41,8 @@ MutableByteSpan write_icmp_error(const IcmpError& error, ByteSpan packet, const 
   const AddressFamily family = info.source.get_family();
   const bool is_ipv4 = info.source.is_ipv4();
   const std::size_t headers_size = get_ip_header_size(family) + icmp_header_size;
-  // An IPv4 error has DF and causes no further error, so it must fit the path to any VTEP.
-  const std::size_t max_size = is_ipv4 ? get_vxlan_inner_mtu(min_vtep_path_mtu) : min_ipv6_mtu;
   const MutableByteSpan output =
-      std::span(buffer).first(std::min(headers_size + packet.size(), max_size));
+      std::span(buffer).first(std::min(headers_size + packet.size(), get_min_mtu(family)));
   const std::uint8_t protocol = is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6;
   write_ip_header(output, {info.destination, info.source, protocol});
 

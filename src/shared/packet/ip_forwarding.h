@@ -52,16 +52,6 @@ inline void decrement_hop_limit(MutableByteSpan packet) {
   }
 }
 
-// Reverses decrement_hop_limit().
-inline void increment_hop_limit(MutableByteSpan packet) {
-  if (is_ipv4_packet(packet)) {
-    ++packet[ipv4_ttl_offset];
-    update_checksum(&packet[ipv4_checksum_offset], /*old_word=*/0, /*new_word=*/0x0100);
-  } else {
-    ++packet[ipv6_hop_limit_offset];
-  }
-}
-
 [[nodiscard]] constexpr bool can_change_inner_ecn(unsigned outer_ecn) {
   return outer_ecn != ecn_not_ect && outer_ecn != ecn_ect_0;
 }

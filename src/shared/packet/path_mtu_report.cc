@@ -2,7 +2,6 @@
 
 #include "shared/packet/checksum.h"
 #include "shared/packet/icmp_error.h"
-#include "shared/packet/vxlan_mtu.h"
 
 namespace ipsecgw {
 namespace {
@@ -12,9 +11,9 @@ constexpr std::size_t address_size_offset = 6;
 constexpr std::size_t report_header_size = 7;
 
 struct TooBigMessage {
-  PathMtuReport report;                     // Without its SPI.
-  std::uint16_t source_port = 0;            // Zero for raw ESP.
-  std::optional<std::uint32_t> first_word;  // Of the quoted payload.
+  PathMtuReport report;  // Without its SPI.
+  bool is_udp = false;
+  ByteSpan quoted_payload;
 };
 
 std::optional<TooBigMessage> parse_message(ByteSpan message, AddressFamily family) {
@@ -38,35 +37,26 @@ std::optional<TooBigMessage> parse_message(ByteSpan message, AddressFamily famil
   const bool is_udp = protocol == ip_protocol_udp;
   const std::size_t payload_offset = header_size + (is_udp ? udp_header_size : 0);
   if (quote.size() < payload_offset) return std::nullopt;
-  TooBigMessage result{
+  return TooBigMessage{
       {.peer = is_ipv4 ? IpAddress::read_ipv4(&quote[16]) : IpAddress::read_ipv6(&quote[24]),
-       .mtu = static_cast<std::uint16_t>(mtu)}};
-  if (is_udp) result.source_port = read_big_endian<std::uint16_t>(&quote[header_size]);
-  if (quote.size() >= payload_offset + sizeof(std::uint32_t)) {
-    result.first_word = read_big_endian<std::uint32_t>(&quote[payload_offset]);
-  }
-  return result;
+       .mtu = static_cast<std::uint16_t>(mtu)},
+      is_udp,
+      quote.subspan(payload_offset)};
 }
 
 }  // namespace
 
 std::optional<PathMtuReport> parse_too_big_message(ByteSpan message, AddressFamily family) {
   const std::optional<TooBigMessage> parsed = parse_message(message, family);
-  if (!parsed) return std::nullopt;
-  const Spi spi = parsed->first_word.value_or(0);
+  if (!parsed || parsed->quoted_payload.size() < sizeof(Spi)) return std::nullopt;
+  const auto spi = read_big_endian<Spi>(parsed->quoted_payload.data());
   if (spi == 0) return std::nullopt;  // It is also the non-ESP marker of an IKE message.
   return PathMtuReport{parsed->report.peer, spi, parsed->report.mtu};
 }
 
-std::optional<PathMtuReport> parse_vtep_too_big_message(ByteSpan message, AddressFamily family) {
-  constexpr std::uint32_t vxlan_flags = 0x0800'0000;
+ByteSpan find_quoted_udp_payload(ByteSpan message, AddressFamily family) {
   const std::optional<TooBigMessage> parsed = parse_message(message, family);
-  if (!parsed) return std::nullopt;
-  // A quote may end with the UDP header (RFC 792). The kernel handles that for the relay's port.
-  const bool is_vxlan = parsed->first_word ? parsed->first_word == vxlan_flags
-                                           : parsed->source_port >= vxlan_source_port_prefix;
-  if (!is_vxlan) return std::nullopt;
-  return PathMtuReport{parsed->report.peer, vtep_report_spi, parsed->report.mtu};
+  return parsed && parsed->is_udp ? parsed->quoted_payload : ByteSpan();
 }
 
 void append_path_mtu_report(const PathMtuReport& report, Bytes& output) {
@@ -88,9 +78,7 @@ std::optional<PathMtuReport> read_path_mtu_report(ByteSpan& input) {
   const PathMtuReport report{.peer = *peer,
                              .outbound_spi = read_big_endian<Spi>(input.data()),
                              .mtu = read_big_endian<std::uint16_t>(&input[mtu_offset])};
-  const bool is_ipv4_vtep = report.outbound_spi == vtep_report_spi && peer->is_ipv4();
-  const std::size_t min_mtu = is_ipv4_vtep ? min_vtep_path_mtu : get_min_mtu(peer->get_family());
-  if (report.mtu < min_mtu) return std::nullopt;
+  if (report.mtu < get_min_mtu(peer->get_family())) return std::nullopt;
   input = input.subspan(size);
   return report;
 }

@@ -14,9 +14,6 @@ namespace ipsecgw {
 // RFC 1191, section 6.3, and RFC 8201, section 4.
 inline constexpr std::chrono::minutes path_mtu_report_lifetime{10};
 
-// No SA has this SPI. A report with it is about the path to a VTEP.
-inline constexpr Spi vtep_report_spi = 0;
-
 struct PathMtuReport {
   IpAddress peer;
   Spi outbound_spi = 0;   // A sender that is not on the path must guess it.
@@ -29,9 +26,8 @@ struct PathMtuReport {
 // with a plausible MTU that quotes ESP, raw or in UDP, as far as the SPI.
 [[nodiscard]] std::optional<PathMtuReport> parse_too_big_message(ByteSpan message,
                                                                  AddressFamily family);
-// The same for a message that quotes VXLAN.
-[[nodiscard]] std::optional<PathMtuReport> parse_vtep_too_big_message(ByteSpan message,
-                                                                      AddressFamily family);
+// The same for a message that quotes UDP. Returns the part of the UDP payload that it has.
+[[nodiscard]] ByteSpan find_quoted_udp_payload(ByteSpan message, AddressFamily family);
 
 void append_path_mtu_report(const PathMtuReport& report, Bytes& output);
 // Removes the first report from input. Returns nullopt if input is empty or malformed.

@@ -10,6 +10,9 @@ namespace ipsecgw {
 // The VXLAN header and the Ethernet header.
 inline constexpr std::size_t vxlan_headers_size = 22;
 
+// RFC 7348, section 5, recommends a hash of the inner packet within the dynamic ports.
+inline constexpr std::uint16_t vxlan_source_port_prefix = 0xc000;
+
 // A parsed value may be any other number too.
 enum class EtherType : std::uint16_t { ipv4 = 0x0800, arp = 0x0806, ipv6 = 0x86dd };
 

@@ -5,7 +5,7 @@
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"
 #include "control_plane/placement/shared_commitment.h"
-#include "shared/packet/icmp_error.h"
+#include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
 namespace {
@@ -87,7 +87,7 @@ void add_tunnel_policy_fields(FieldTable<Tunnel>& fields,
   add_rate_fields(fields);
   fields.add_setting(
       {"mtu", FieldType::integer, "Largest inner packet in bytes, from 576 to 9000, or unlimited",
-       FieldFlag::nullable},
+       FieldFlag::nullable, "", default_tunnel_mtu},
       "mtu", parse_limit<parse_mtu>,
       [](Tunnel& tunnel, std::optional<std::uint64_t> mtu) {
         tunnel.set_mtu(static_cast<std::uint32_t>(mtu.value_or(0)));

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "shared/packet/vxlan_mtu.h"
+#include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
 namespace {
@@ -20,7 +20,7 @@ EdgeHeader make_edge_header(const OutputHeader& header) {
                     .ds_field = header.ds_field,
                     .allows_fragmentation = header.allows_fragmentation,
                     .path_mtu = header.path_mtu,
-                    .vxlan_tunnel = header.vxlan_tunnel};
+                    .is_vxlan = is_vxlan};
   if (is_vxlan) result.source.port = vxlan_source_port_prefix | header.flow_hash;
   if (header.destination.port == raw_esp_port) result.source.port = raw_esp_port;
   return result;
@@ -51,8 +51,7 @@ bool DirectAdapter::write_barrier(const Egress& egress, const OutputBarrier& bar
 }
 
 PacketOutput::FlushResult DirectAdapter::flush_output() {
-  FlushResult result{.has_unsent_output = !edge_.flush_datagrams(),
-                     .oversized_datagrams = edge_.take_oversized_datagrams()};
+  FlushResult result{.has_unsent_output = !edge_.flush_datagrams()};
   if (!result.has_unsent_output) {
     for (const auto& [egress, barrier] : std::exchange(barriers_, {})) {
       if (barrier.follows_transit && relay_.write_barrier(egress, barrier)) continue;

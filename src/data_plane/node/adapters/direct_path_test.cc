@@ -302,16 +302,6 @@ TEST_F(DirectPathTest, PassesAReportedPathMtuToTheOutput) {
   EXPECT_EQ(edge.direct_headers[0].path_mtu, 1300);
 }
 
-TEST_F(DirectPathTest, VxlanHasNoDfIfSelectorsAllowNoIcmpError) {
-  sa.mutable_parameters()->mutable_local_selectors(0)->set_ip_protocol(ip_protocol_udp);
-  place_tunnel(worker);
-  frontends[0].steer_packet(
-      make_esp_record(), make_esp_packet(sa, 1, make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1472)));
-  loop.run_for(settle_time);
-  ASSERT_THAT(edge.direct_headers, SizeIs(1));
-  EXPECT_TRUE(edge.direct_headers[0].allows_fragmentation);
-}
-
 TEST_F(DirectPathTest, ReleaseWaitsForABusyInterface) {
   place_tunnel(worker);
   edge_interfaces[0]->is_busy = true;

@@ -29,19 +29,6 @@ Expected<void, DropReason> check_router_error(const HostedTunnelSettings& settin
   return replace_router_address(error);
 }
 
-// The result is empty unless an SA can carry it.
-ByteSpan write_error_for_peer(HostedTunnel& tunnel, const IcmpError& error,
-                              const esp::InnerPacket& cause, IcmpErrorBuffer& buffer) {
-  const ByteSpan reply = write_icmp_error(error, cause.bytes, cause.info, buffer);
-  if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) return {};
-  return reply;
-}
-
-bool can_send_too_big(HostedTunnel& tunnel, const esp::InnerPacket& cause) {
-  IcmpErrorBuffer buffer;
-  return !write_error_for_peer(tunnel, {IcmpErrorKind::too_big}, cause, buffer).empty();
-}
-
 }  // namespace
 
 PacketResult DecryptionStage::decrypt_packet(HostedTunnel& tunnel, Packet& packet) {
@@ -104,17 +91,14 @@ PacketResult DecryptionStage::open_packet(HostedTunnel& tunnel, InstalledSa& sa,
   if (is_tcp_syn(bytes, info)) [[unlikely]] {
     clamp_tcp_mss(bytes, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.destination));
   }
-  if (get_hop_limit(bytes) <= 1 ||
-      bytes.size() > context_.path_mtus.get_inbound_mtu(tunnel, info.destination)) [[unlikely]] {
+  if (get_hop_limit(bytes) <= 1 || context_.path_mtus.may_exceed_inbound_mtu(tunnel, bytes.size()))
+      [[unlikely]] {
     if (const auto result = enforce_limits(tunnel, inner_packet)) return *result;
   }
   // The other tunnel's encryption decrements the hop limit of a transit packet.
   const bool is_transit = tunnel.settings.is_transit(info.destination);
   if (!is_transit) decrement_hop_limit(bytes);
-  const bool is_refusable = bytes.size() <= get_vxlan_inner_mtu(min_vtep_path_mtu) ||
-                            sa.allows_icmp(info) || can_fragment_packet(bytes, info) ||
-                            can_send_too_big(tunnel, inner_packet);
-  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit, is_refusable));
+  RETURN_IF_ERROR(delivery_.commit_packet(tunnel, info, is_transit));
   count_packet(tunnel, bytes.size());
   return bytes.size();
 }
@@ -143,7 +127,7 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
       packet.info, context_.path_mtus.get_inbound_mtu(tunnel, packet.info.destination));
   if (packet.bytes.size() <= mtu) return std::nullopt;
   if (!can_fragment_packet(packet.bytes, packet.info)) {
-    // A packet whose sender cannot be told is delivered rather than lost silently.
+    // A packet whose sender cannot be told is delivered if it fits the underlay.
     if (!send_error_to_peer(tunnel, {IcmpErrorKind::too_big, mtu}, packet)) return std::nullopt;
     return make_unexpected(DropReason::above_tunnel_mtu);
   }
@@ -163,8 +147,10 @@ std::optional<PacketResult> DecryptionStage::enforce_limits(HostedTunnel& tunnel
 bool DecryptionStage::send_error_to_peer(HostedTunnel& tunnel, const IcmpError& error,
                                          const esp::InnerPacket& cause) {
   IcmpErrorBuffer buffer;
-  const ByteSpan reply = write_error_for_peer(tunnel, error, cause, buffer);
-  if (reply.empty()) return false;
+  const ByteSpan reply = write_icmp_error(error, cause.bytes, cause.info, buffer);
+  if (reply.empty() || tunnel.sas.find_outbound_sa(*parse_ip_packet(reply)) == nullptr) {
+    return false;
+  }
   queue_reply(tunnel, reply);
   return true;
 }

@@ -36,16 +36,12 @@ MutableByteSpan DeliveryStage::reserve_packet(const HostedTunnel& tunnel, std::s
 }
 
 Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunnel,
-                                                        const IpPacketInfo& info, bool is_transit,
-                                                        bool is_refusable) {
+                                                        const IpPacketInfo& info, bool is_transit) {
   static constexpr NextHop transit_next_hop;
   const NextHop* next_hop =
       is_transit ? &transit_next_hop : tunnel.settings.routes.find_next_hop(info.destination);
   if (next_hop == nullptr) return make_unexpected(DropReason::no_route);
-  const bool allows_fragmentation =
-      !is_refusable || (!info.source.is_ipv4() && info.total_size <= min_ipv6_mtu);
-  if (info.total_size > context_.path_mtus.get_vtep_inner_mtu(next_hop->vtep.address) &&
-      !allows_fragmentation) [[unlikely]] {
+  if (!is_transit && info.total_size > context_.path_mtus.get_vtep_mtu(*next_hop)) [[unlikely]] {
     return make_unexpected(DropReason::above_tunnel_mtu);
   }
   open_batch_.skip_bytes(reserved_headroom_size_);
@@ -64,10 +60,7 @@ Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunn
   header.source_port = GatewayPort::vxlan;
   // A tenant's DSCP must not select a class of the provider's network.
   header.ds_field = get_ds_field(packet) & ecn_mask;
-  header.allows_fragmentation = allows_fragmentation;
-  header.path_mtu = context_.path_mtus.get_vtep_mtu(next_hop->vtep.address);
   header.flow_hash = hash_inner_flow(info);
-  header.vxlan_tunnel = tunnel.index;
   header.transit_source = is_transit ? tunnel.index : 0;
   return {};
 }

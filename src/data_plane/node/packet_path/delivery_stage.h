@@ -18,11 +18,9 @@ class DeliveryStage {
   }
   // Returns space for an IP packet, which is valid until the next call of any method.
   [[nodiscard]] MutableByteSpan reserve_packet(const HostedTunnel& tunnel, std::size_t max_size);
-  // Delivers the packet at the start of the reserved space, which info describes. Unless
-  // is_refusable, it gets outer fragments in place of an ICMP error (vxlan_mtu.h).
+  // Delivers the packet at the start of the reserved space, which info describes.
   [[nodiscard]] Expected<void, DropReason> commit_packet(const HostedTunnel& tunnel,
-                                                         const IpPacketInfo& info, bool is_transit,
-                                                         bool is_refusable = true);
+                                                         const IpPacketInfo& info, bool is_transit);
   // Delivers a packet that the worker has made, or counts its drop.
   void deliver_generated_packet(HostedTunnel& tunnel, ByteSpan packet);
   // Writes barrier to the output after every packet that has been committed so far.

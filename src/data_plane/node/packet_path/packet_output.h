@@ -1,6 +1,8 @@
 // Where a worker's packets leave. adapters/ has one implementation for each data path.
 #pragma once
 
+#include <vector>
+
 #include "data_plane/node/packet_path/packet.h"
 #include "shared/packet/drop_reason.h"
 #include "shared/packet/edge_output.h"
@@ -31,7 +33,6 @@ struct OutputHeader {
   bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
   std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
   std::uint16_t flow_hash = 0;        // Of the inner packet of VXLAN.
-  TunnelIndex vxlan_tunnel = 0;       // As in EdgeHeader.
   // If nonzero, the VXLAN payload is from this tunnel, and egress.frontend steers it to another.
   TunnelIndex transit_source = 0;
 };
@@ -49,7 +50,6 @@ class PacketOutput {
   struct FlushResult {
     std::vector<OutputBarrier> completed_barriers;
     bool has_unsent_output = false;  // flush_output() must be called again soon.
-    std::vector<OversizedDatagram> oversized_datagrams;
   };
 
   virtual ~PacketOutput() = default;

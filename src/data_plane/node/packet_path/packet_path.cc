@@ -219,24 +219,6 @@ void PacketPath::handle_commit() {
   }
 }
 
-PacketOutput::FlushResult PacketPath::flush_output() {
-  PacketOutput::FlushResult result = delivery_.flush_output();
-  for (const auto& [report, tunnel_index, error] : result.oversized_datagrams) {
-    context_.path_mtus.add_report(report);
-    HostedTunnel* tunnel = tunnels_.find_tunnel(tunnel_index);
-    const auto headers = parse_vxlan_headers(error);
-    if (tunnel == nullptr || !headers || headers->vni != tunnel->settings.vni ||
-        !tunnel->icmp_error_limiter.take_tokens(context_.current_time)) {
-      continue;
-    }
-    const Packet packet =
-        make_generated_packet(*tunnel, ByteSpan(error).subspan(vxlan_headers_size));
-    readmit_packets(tunnel_index, {&packet, 1});
-    result.has_unsent_output = true;
-  }
-  return result;
-}
-
 void PacketPath::finish_egress_switch(TunnelIndex index) {
   if (egress_switches_.finish_switch(index)) resume_unless_acquiring(index);
 }

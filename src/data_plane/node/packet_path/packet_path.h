@@ -24,10 +24,12 @@ namespace ipsecgw {
 
 class PacketPath {
  public:
-  // Every argument must outlive this object.
+  // Every reference must outlive this object.
   PacketPath(TunnelTable& tunnels, LedgerReplicator& ledger, PacketOutput& output,
-             RateEnforcer& enforcer, WorkerCounters& counters)
-      : tunnels_(tunnels), enforcer_(enforcer), context_{ledger, output, enforcer, counters} {}
+             RateEnforcer& enforcer, WorkerCounters& counters, std::size_t underlay_mtu)
+      : tunnels_(tunnels),
+        enforcer_(enforcer),
+        context_{ledger, output, enforcer, counters, PathMtuTable(underlay_mtu)} {}
   PacketPath(const PacketPath&) = delete;
   PacketPath& operator=(const PacketPath&) = delete;
   // Counts the packets that still wait as dropped.
@@ -46,7 +48,7 @@ class PacketPath {
   // further packet is processed, or that packet could overtake them.
   void handle_commit();
   // Sends all output but the plaintext whose marks have yet to commit.
-  [[nodiscard]] PacketOutput::FlushResult flush_output();
+  [[nodiscard]] PacketOutput::FlushResult flush_output() { return delivery_.flush_output(); }
   // A barrier with egress_switch_epoch has completed.
   void finish_egress_switch(TunnelIndex index);
   // Call it in each iteration, and by get_deadline(), which may be in the past.

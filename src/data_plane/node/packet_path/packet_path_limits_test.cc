@@ -1,12 +1,11 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "data_plane/node/testing/node_cluster.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/checksum.h"
 #include "shared/packet/icmp_error.h"
 #include "shared/packet/ipv4_fragmentation.h"
-#include "shared/packet/path_mtu_report.h"
+#include "shared/packet/mtu_limits.h"
 #include "shared/packet/testing/test_packets.h"
 #include "shared/packet/vxlan.h"
 
@@ -80,7 +79,7 @@ TEST_P(PacketPathLimitsTest, LaterFragmentsPassPortSelectorsOnlyAfterMatchingFir
 TEST_P(PacketPathLimitsTest, SaWithPortSelectorsCarriesLargePacketsWhole) {
   restrict_selectors_to_dns();
   place_tunnel(worker);
-  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 3000));
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 1400));
   send_from_tenant(make_fragmentable(make_udp_packet("10.2.0.1:53", "10.1.0.1:9", 3000), 1));
   EXPECT_THAT(collect_sent_packets(), SizeIs(1));
   EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
@@ -254,14 +253,14 @@ TEST(IcmpQuoteTest, ReversesATruncatedIpv6Packet) {
   EXPECT_EQ(reply.source_port, 53);
 }
 
+// The underlay has the default MTU.
 class VtepMtuTest : public PacketPathLimitsTest {
  public:
-  void start_tunnel(std::uint16_t vtep_mtu) {
-    command.mutable_spec()->clear_mtu();
+  static constexpr std::size_t max_payload_size = 1450 - 28;
+
+  void start_tunnel(std::uint32_t tunnel_mtu = 0) {
+    command.mutable_spec()->set_mtu(tunnel_mtu);
     place_tunnel(worker);
-    Bytes reports;
-    append_path_mtu_report({make_endpoint(test_vtep).address, vtep_report_spi, vtep_mtu}, reports);
-    frontends[0].send_record(worker, {.type = LinkRecordType::probe_response}, reports);
   }
 };
 
@@ -269,8 +268,8 @@ INSTANTIATE_TEST_SUITE_P(DataPaths, VtepMtuTest,
                          testing::Values(DataPaths::relay, DataPaths::direct));
 
 TEST_P(VtepMtuTest, FragmentsOrRefusesTheInnerPacket) {
-  start_tunnel(1400);
-  const Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1351 - 28);
+  start_tunnel();
+  const Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", max_payload_size + 1);
   send_from_peer(make_fragmentable(packet, 1));
   send_from_peer(packet);
   loop.run_for(settle_time);
@@ -279,36 +278,34 @@ TEST_P(VtepMtuTest, FragmentsOrRefusesTheInnerPacket) {
   EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
 }
 
-TEST_P(VtepMtuTest, FollowsTheLowestMtuOfTheKernel) {
-  start_tunnel(552);
-  send_from_peer(make_fragmentable(make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 503 - 28), 1));
-  loop.run_for(settle_time);
-  EXPECT_THAT(edge.vtep_datagrams, SizeIs(2));
-}
-
-TEST_P(VtepMtuTest, ErrorToTheCloudFitsTheLowestMtu) {
-  start_tunnel(552);
-  send_from_tenant(make_ip_packet(
-      {make_address("10.2.0.1"), make_address("10.1.0.1"), ip_protocol_udp, /*hop_limit=*/1},
-      make_payload(1000)));
+TEST_P(VtepMtuTest, DefaultTunnelMtuLimitsOnlyPacketsToTheDevice) {
+  start_tunnel(default_tunnel_mtu);
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:9", max_payload_size));
   loop.run_for(settle_time);
   EXPECT_THAT(edge.vtep_datagrams, SizeIs(1));
+  EXPECT_THAT(edge.peer_datagrams, IsEmpty());
+
+  send_from_tenant(make_udp_packet("10.2.0.1:9", "10.1.0.1:9", default_tunnel_mtu - 28));
+  send_from_tenant(make_udp_packet("10.2.0.1:9", "10.1.0.1:9", default_tunnel_mtu - 27));
+  loop.run_for(settle_time);
+  EXPECT_THAT(edge.peer_datagrams, SizeIs(1));
+  EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
 }
 
 TEST_P(VtepMtuTest, LowersTheMss) {
-  start_tunnel(1400);
+  start_tunnel(/*tunnel_mtu=*/9000);
   send_from_peer(make_ip_packet(
       {make_address("10.1.0.1"), make_address("10.2.0.1"), ip_protocol_tcp, /*hop_limit=*/64},
       decode_hex("0001 0002 00000001 00000000 6002 ffff 0000 0000 0204 05b4")));
   loop.run_for(settle_time);
   ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
   EXPECT_EQ(read_big_endian<std::uint16_t>(ByteSpan(edge.vtep_datagrams[0].payload).last(2).data()),
-            1310);
+            1410);
 }
 
 TEST_P(VtepMtuTest, DropsALaterFragmentThatForbidsFragmentation) {
-  start_tunnel(1400);
-  Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", 1400);
+  start_tunnel();
+  Bytes packet = make_udp_packet("10.1.0.1:9", "10.2.0.1:9", max_payload_size + 1);
   write_big_endian<std::uint16_t>(&packet[ipv4_fragment_field_offset],
                                   ipv4_dont_fragment_flag | 200U);
   send_from_peer(packet);
@@ -317,13 +314,15 @@ TEST_P(VtepMtuTest, DropsALaterFragmentThatForbidsFragmentation) {
   EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
 }
 
-TEST_P(VtepMtuTest, KnownIssuePacketThatCannotBeRefusedNeedsOuterFragments) {
+TEST_P(VtepMtuTest, PacketThatCannotBeRefusedIsDroppedAndCounted) {
   restrict_selectors_to_dns();
-  start_tunnel(1400);
-  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", 1400));
+  start_tunnel();
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", max_payload_size));
+  send_from_peer(make_udp_packet("10.1.0.1:9", "10.2.0.1:53", max_payload_size + 1));
   loop.run_for(settle_time);
   ASSERT_THAT(edge.vtep_datagrams, SizeIs(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(edge.vtep_datagrams[0].payload.size(), 1400 - 28), "payload");
+  EXPECT_EQ(edge.vtep_datagrams[0].payload.size(), ethernet_mtu - 28);
+  EXPECT_EQ(get_drop_count(worker, DropReason::above_tunnel_mtu), 1);
 }
 
 }  // namespace

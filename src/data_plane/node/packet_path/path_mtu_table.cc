@@ -8,7 +8,6 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::size_t max_report_count = 16'384;
-constexpr std::size_t ethernet_mtu = 1500;
 
 }  // namespace
 
@@ -31,7 +30,6 @@ void PathMtuTable::add_report(const PathMtuReport& report) {
   if (report.mtu > entry.mtu) return;  // Only its expiry raises a path MTU (RFC 1191).
   entry = {report.mtu, current_time_ + path_mtu_report_lifetime};
   expiry_queue_.emplace_back(entry.expiry_time, key);
-  if (report.outbound_spi == vtep_report_spi) vtep_expiry_time_ = entry.expiry_time;
   ++version_;
   if (expiry_queue_.size() > max_report_count) remove_oldest_report();
 }
@@ -39,7 +37,9 @@ void PathMtuTable::add_report(const PathMtuReport& report) {
 std::size_t PathMtuTable::get_tcp_mtu(HostedTunnel& tunnel, const InstalledSa& sa,
                                       const IpAddress& host) const {
   const std::size_t mtu = std::min(get_outbound_mtu(tunnel, sa), get_inbound_mtu(tunnel, host));
-  if (tunnel.settings.mtu != HostedTunnelSettings::unlimited_mtu) return mtu;
+  // Any other value states what the path carries.
+  const std::uint16_t limit = tunnel.settings.mtus.outbound;
+  if (limit != default_tunnel_mtu && limit != TunnelMtus::unlimited) return mtu;
   return std::min({mtu, segmented_packet_size, get_inner_mtu(sa, ethernet_mtu)});
 }
 
@@ -50,17 +50,12 @@ std::size_t PathMtuTable::get_inner_mtu(const InstalledSa& sa, std::size_t path_
   return sa.get_max_inner_size(max_esp_size);
 }
 
-std::uint16_t PathMtuTable::find_vtep_mtu(const IpAddress& vtep) const {
-  const auto entry = entries_.find(Key{vtep, vtep_report_spi});
-  return entry != entries_.end() ? entry->second.mtu : 0;
-}
-
-std::size_t PathMtuTable::find_inbound_mtu(const HostedTunnelSettings& settings,
-                                           const IpAddress& host) const {
+std::size_t PathMtuTable::get_inbound_mtu(const HostedTunnel& tunnel, const IpAddress& host) const {
+  const HostedTunnelSettings& settings = tunnel.settings;
   const NextHop* next_hop =
       settings.is_transit(host) ? nullptr : settings.routes.find_next_hop(host);
-  if (next_hop == nullptr) return settings.mtu;
-  return std::min<std::size_t>(settings.mtu, get_vtep_inner_mtu(next_hop->vtep.address));
+  if (next_hop == nullptr) return settings.mtus.inbound;
+  return std::min<std::size_t>(settings.mtus.inbound, get_vtep_mtu(*next_hop));
 }
 
 void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {

@@ -66,8 +66,8 @@ struct StageContext {
   PacketOutput& output;
   const RateEnforcer& enforcer;
   WorkerCounters& counters;
-  TunnelQueues queues;
   PathMtuTable path_mtus;
+  TunnelQueues queues;
   // AES-CBC and its HMAC are fast only on several packets at once.
   esp::JobBatch cbc_jobs;
   TimePoint current_time;  // Of the latest batch.

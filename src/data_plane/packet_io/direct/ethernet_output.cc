@@ -1,8 +1,7 @@
 #include "data_plane/packet_io/direct/ethernet_output.h"
 
 #include "shared/packet/datagram.h"
-#include "shared/packet/icmp_error.h"
-#include "shared/packet/vxlan_mtu.h"
+#include "shared/packet/ip_packet.h"
 
 namespace ipsecgw {
 namespace {
@@ -95,41 +94,16 @@ const CachedNeighbor* EthernetOutput::route_run(const DatagramRun& run) {
   if (sender == nullptr) return drop_run(DropReason::send_failed);
 
   EthernetLink link = *route.next_hop->link;
-  link.mtu = std::min<std::uint32_t>(link.mtu, route.mtu);
-  if (header.path_mtu != 0) link.mtu = std::min<std::uint32_t>(link.mtu, header.path_mtu);
-  const auto queue_frame = [sender](const OutgoingFrame& frame) { sender->queue_frame(frame); };
-  if (ipv4_header_size + udp_header_size + run.segment_size > link.mtu &&
-      header.vxlan_tunnel != 0 && !header.allows_fragmentation && header.source.address.is_ipv4())
-      [[unlikely]] {
-    if (link.mtu < min_vtep_path_mtu) return drop_run(DropReason::send_failed);
-    write_oversized_vxlan(run, link, route.packet_id, queue_frame);
-  } else {
-    writer_.write_frames(run, link, sender->accepts_gso(), route.packet_id, queue_frame);
+  if (!header.is_vxlan) {
+    link.mtu = std::min<std::uint32_t>(link.mtu, route.mtu);
+    if (header.path_mtu != 0) link.mtu = std::min<std::uint32_t>(link.mtu, header.path_mtu);
+  } else if (run.segment_size >
+             get_udp_payload_capacity(header.source.address.get_family(), link.mtu)) [[unlikely]] {
+    return drop_run(DropReason::above_link_mtu);
   }
+  writer_.write_frames(run, link, sender->accepts_gso(), route.packet_id,
+                       [sender](const OutgoingFrame& frame) { sender->queue_frame(frame); });
   return nullptr;
-}
-
-void EthernetOutput::write_oversized_vxlan(const DatagramRun& run, const EthernetLink& link,
-                                           std::uint32_t& packet_id,
-                                           FrameWriter::FrameHandler handle_frame) {
-  const PathMtuReport report{run.header.destination.address, vtep_report_spi,
-                             static_cast<std::uint16_t>(link.mtu)};
-  const auto write_datagram = [&](ByteSpan payload) {
-    writer_.write_datagram(run.header, payload, link, packet_id, handle_frame);
-  };
-  for (std::size_t index = 0; index < run.datagram_count; ++index) {
-    const ByteSpan payload = run.get_payload(index);
-    if (payload.size() <= vxlan_headers_size + get_vxlan_inner_mtu(link.mtu)) {
-      write_datagram(payload);
-      continue;
-    }
-    const std::vector<Bytes> fragments = fragment_inner_packet(payload, link.mtu);
-    if (fragments.empty()) drops_.count_drop(DropReason::above_tunnel_mtu);
-    std::ranges::for_each(fragments, write_datagram);
-    oversized_datagrams_.push_back(
-        {report, run.header.vxlan_tunnel,
-         fragments.empty() ? build_too_big_datagram(payload, link.mtu) : Bytes()});
-  }
 }
 
 InterfaceSender* EthernetOutput::find_sender(int interface_index) {

@@ -10,8 +10,8 @@
 namespace ipsecgw {
 
 // Sends through the Ethernet interfaces that the kernel's routes select. A datagram above the MTU
-// of its interface, route or path leaves in fragments, whatever allows_fragmentation says. Of
-// VXLAN over IPv4 with DF, the inner packet is fragmented or dropped instead (vxlan_mtu.h).
+// of its interface, route or path leaves in fragments, whatever allows_fragmentation says.
+// VXLAN is the exception: only its interface limits it, and a larger datagram is dropped.
 class EthernetOutput final : public EdgeOutput {
  public:
   // A datagram waits this long for its next hop to be resolved, which allows one lost ARP request.
@@ -31,9 +31,6 @@ class EthernetOutput final : public EdgeOutput {
   void queue_datagram(const EdgeHeader& header, MutableByteSpan payload,
                       bool has_headroom) override;
   bool flush_datagrams() override;
-  std::vector<OversizedDatagram> take_oversized_datagrams() override {
-    return std::exchange(oversized_datagrams_, {});
-  }
   // The first packets of a fast tunnel could overflow while the kernel is slow to resolve a router.
   void set_pinned_destinations(std::vector<IpAddress> destinations) {
     next_hops_.set_pinned_destinations(std::move(destinations));
@@ -62,8 +59,6 @@ class EthernetOutput final : public EdgeOutput {
   void prefetch_new_route(const EdgeHeader& header);
   // Queues or drops run, or else returns its unresolved next hop.
   const CachedNeighbor* route_run(const DatagramRun& run);
-  void write_oversized_vxlan(const DatagramRun& run, const EthernetLink& link,
-                             std::uint32_t& packet_id, FrameWriter::FrameHandler handle_frame);
   InterfaceSender* find_sender(int interface_index);
   void hold_run(const NeighborKey& neighbor, const DatagramRun& run, TimePoint expiry_time);
   void retry_unresolved_runs(TimePoint current_time);
@@ -80,7 +75,6 @@ class EthernetOutput final : public EdgeOutput {
   TimePoint retry_time_;
   Duration stall_timeout_ = Duration::max();
   TimePoint flush_time_;
-  std::vector<OversizedDatagram> oversized_datagrams_;
   std::vector<Bytes> resolved_storage_;  // What frames refer to until the flush ends.
 };
 
