@@ -28,3 +28,9 @@ each end, either one requires the other and the CRC-32. The cost is 15 bytes a r
 empty record, and at first passed as one: a tenant without quotas, or a sealed ledger without counters. The writers of 0.2.0 can leave only
 three types empty, so that value is now damaged for every other type. Of the three, an empty assignment equals the substitute of a damaged
 one, and the pool's load is rewritten every 2 s. A chunk of traffic totals that is cut to exactly one byte still reads as empty.
+
+## Store format 3
+
+Release 0.5.0 converts every record once ([one-migration.md](one-migration.md)), so the padded fields and the values without a checksum are gone.
+A value is a signature, the CRC-32, the format and the record: 8 bytes of framing. The CRC covers the format, so damage is never taken for a later
+release. A value counts as a damaged record if exactly one of its signature and its CRC matches, which needs no list of the keys that hold records.

@@ -1,19 +1,16 @@
 """The procedures of docs/operations.md, each on a deployment that is under checked load."""
 
-import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import IPSECGW, Cluster, Resource, manage_cluster
+from harness.cluster import IPSECGW, Resource
 from harness.deployment import Deployment, manage_deployment
-from harness.loopback_site import LoopbackSite
-from harness.procedures import (PREVIOUS_IPSECGW, ROLES, restart_in_turn, retire_process,
-                                run_store_command, run_under_load)
+from harness.procedures import (ROLES, restart_in_turn, retire_process, run_store_command,
+                                run_under_load)
 from harness.process import wait_until
-from harness.scapy_endpoints import ScapyPeer, open_loopback_socket
 from harness.timing import Timing
 
 
@@ -27,52 +24,17 @@ MACHINES = [*(make_machine(number, "store", "controller", "node") for number in 
 
 
 @pytest.fixture
-def executable() -> Path:
-    return IPSECGW
-
-
-@pytest.fixture
-def deployment(tmp_path: Path, executable: Path) -> Iterator[Deployment]:
+def deployment(tmp_path: Path) -> Iterator[Deployment]:
     with manage_deployment(tmp_path) as managed_deployment:
-        managed_deployment.executable = executable
         managed_deployment.generate_files(MACHINES).check_returncode()
         managed_deployment.start_roles()
         yield managed_deployment
-
-
-def add_routes(deployment: Deployment, subnet_index: int) -> None:
-    """Give every network more routes than a tunnel's command carries."""
-    networks = deployment.read_api("export")["networks"]
-    for network in networks:
-        network["routes"] += [{**network["routes"][0], "prefix": f"172.16.{subnet_index}.{index}"}
-                              for index in range(10)]
-    (deployment.directory / "networks.json").write_text(json.dumps({"networks": networks}))
-    deployment.run_json("apply", "-f", "networks.json", *deployment.api_options)
 
 
 def change_credentials(deployment: Deployment, step: str, *roles: str) -> None:
     deployment.run_json("credentials", step, "--state-dir", "out")
     deployment.generate_files(MACHINES).check_returncode()
     restart_in_turn(deployment, *roles)
-
-
-@pytest.mark.acceptance
-@pytest.mark.parametrize("executable", [PREVIOUS_IPSECGW], ids=["previous"])
-def test_release_is_upgraded_and_rolled_back(deployment: Deployment) -> None:
-    with run_under_load(deployment, Timing(has_limits=True)):
-        add_routes(deployment, subnet_index=0)
-        deployment.executable = IPSECGW
-        for index, role in enumerate(ROLES, 1):
-            restart_in_turn(deployment, role)
-            add_routes(deployment, index)
-
-        expected_routes = [network["routes"]
-                           for network in deployment.read_api("export")["networks"]]
-        deployment.executable = PREVIOUS_IPSECGW
-        restart_in_turn(deployment, "node", "frontend", "controller", "store")
-        assert [network["routes"]
-                for network in deployment.read_api("export")["networks"]] == expected_routes
-        add_routes(deployment, len(ROLES) + 1)
 
 
 def test_each_role_is_added_and_replaced(deployment: Deployment, timing: Timing) -> None:
@@ -127,27 +89,3 @@ def test_master_key_is_rotated(deployment: Deployment, timing: Timing) -> None:
         restart_in_turn(deployment, "node")  # Those that never had the old key join the others.
 
     assert "the key differs" in run_with_controller_file("restore", "old.backup").stderr
-
-
-@pytest.mark.acceptance
-def test_store_of_previous_release_opens_whole(tmp_path: Path) -> None:
-    commands = ("tenant list", "network list", "tunnel list")
-    placement_fields = {"state", "node", "worker", "target_node", "fallback_node", "child_sa_count"}
-    old_cluster = Cluster(tmp_path / "cluster", executable=PREVIOUS_IPSECGW)
-    with manage_cluster(old_cluster.state_directory) as cluster:
-        old_cluster.run_json("cluster up")
-        with LoopbackSite(old_cluster) as site, open_loopback_socket() as new_socket:
-            old_lists = [old_cluster.run_json(command) for command in commands]
-            old_cluster.run_json("cluster down")
-
-            cluster.run_json("cluster up")
-
-            for command, old_list in zip(commands, old_lists):
-                [(kind, [old_resource])] = old_list.items()
-                [resource] = cluster.run_json(command)[kind]
-                for field in old_resource.keys() - placement_fields:
-                    assert resource[field] == old_resource[field], field
-            # The stored IKE SA still works: the gateway uses it to replace the child SA.
-            assert site.peer.receive_ike_request()[:8] == site.peer.ike._spi_i
-            site.peer = ScapyPeer(new_socket, site.tunnel, site.config)
-            site.check_round_trip()

@@ -10,15 +10,14 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 import yaml
 
 from bench.api_calls import ROUTE, ApiConnection
 from harness.api import CheckedConnection
-from harness.cluster import IPSECGW, Cluster, manage_cluster, scrape_metrics
-from harness.process import REPOSITORY_DIRECTORY, run_command, run_in_background, wait_until
+from harness.cluster import IPSECGW, Cluster, scrape_metrics
+from harness.process import run_command, run_in_background, wait_until
 from harness.store import kill_processes, make_etcdctl_command
 
 # etcd queues 128 responses for a watcher, besides those in the transport's buffers.
@@ -133,22 +132,3 @@ def test_changed_value_that_still_parses_is_damaged(new_cluster: Cluster) -> Non
     assert metrics["ipsecgw_controller_damaged_records"] == 1
     with contextlib.closing(api):
         assert api.send_request("GET", "/v1/tenants").status == 401
-
-
-@pytest.mark.acceptance
-def test_previous_release_changes_checksummed_records_after_a_rollback(tmp_path: Path) -> None:
-    previous_executable = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
-    with manage_cluster(tmp_path / "cluster", executable=previous_executable) as cluster:
-        cluster.run_json("cluster up", nodes=1, frontends=1, controllers=1)
-        cluster.run_json("tenant create acme", max_tunnels=1)
-        process = cluster.list_processes()["controller-1"]
-        kill_processes(cluster, "controller-1")
-        path = cluster.state_directory / "config/controller-1.yaml"
-
-        for count, executable in enumerate([IPSECGW, previous_executable, IPSECGW], start=1):
-            with run_in_background([executable, "serve", "controller", "--config", path],
-                                   tmp_path / f"controller-{count}.log"):
-                wait_until(lambda: cluster.try_command(f"tenant create t{count}"), "it has started")
-                assert cluster.run_json("tenant show acme")["max_tunnels"] == count
-                cluster.run_json("tenant update acme", max_tunnels=count + 1)
-                assert scrape_metrics(process)["ipsecgw_controller_damaged_records"] == 0

@@ -53,8 +53,11 @@ class Cluster:
         self.state_directory = state_directory
         self.credentials_directory = state_directory / "credentials"
         self.first_start_options = dict(default_options)
+        self.set_executable(executable, command_prefix)
+
+    def set_executable(self, executable: Path | str, command_prefix: Sequence[str] = ()) -> None:
         self._executable = [*command_prefix, "/usr/bin/env",
-                            f"IPSECGW_STATE_DIR={state_directory}", str(executable)]
+                            f"IPSECGW_STATE_DIR={self.state_directory}", str(executable)]
 
     def run_text(self, command: str, **options: object) -> str:
         return run_command(self._make_arguments(command, options)).stdout

@@ -4,7 +4,9 @@ import contextlib
 import json
 import os
 import signal
+import subprocess
 import threading
+import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -40,6 +42,17 @@ def make_etcdctl_command(cluster: Cluster) -> list[object]:
     return ["etcdctl", "--endpoints", "https://" + get_members(cluster)["store-1"]["endpoint"],
             "--cacert", credentials / "store-ca.pem", "--cert", credentials / "store.pem",
             "--key", credentials / "store.key"]
+
+
+def encode_record(key: str, serialized_record: bytes) -> bytes:
+    """Return the stored value of a record. key includes "ipsecgw/"."""
+    content = b"\3" + serialized_record
+    return b"\2gw" + zlib.crc32(key.encode() + content).to_bytes(4, "big") + content
+
+
+def put_stored_value(cluster: Cluster, key: str, value: bytes) -> None:
+    subprocess.run([*map(str, make_etcdctl_command(cluster)), "put", key], input=value, check=True,
+                   stdout=subprocess.DEVNULL)
 
 
 def list_tenant_names(cluster: Cluster) -> set[str]:

@@ -1,3 +1,3 @@
 ipsecgw_add_module(controller
-  DEPENDS ipsecgw_scheduler ipsecgw_shard ipsecgw_store
+  DEPENDS ipsecgw_scheduler ipsecgw_shard ipsecgw_store ipsecgw_store_admin
   TEST_DEPENDS ipsecgw_store_testing)

@@ -1,5 +1,8 @@
 #include "control_plane/controller/cluster_bootstrap.h"
 
+#include <algorithm>
+
+#include "control_plane/migration/store_migration.h"
 #include "control_plane/store/cluster_record.h"
 #include "shared/common/log.h"
 
@@ -10,22 +13,32 @@ std::uint64_t get_usable_generation(const proto::ClusterRecord& cluster) {
   return cluster.is_restoring() ? 0 : cluster.generation();
 }
 
+bool has_earlier_format(const StoreUpdate& update) {
+  return std::ranges::any_of(update.events, [](const StoreEvent& event) {
+    return event.key == cluster_record_key && migration::needs_migration(event.value.value_or(""));
+  });
+}
+
 }  // namespace
 
 ClusterBootstrap::ClusterBootstrap(EventLoop& loop, RandomSource& random, Store& store,
                                    ClusterState& state, MasterKey& master_key, Callback callback,
-                                   Task on_new_generation)
+                                   Task on_new_generation, Task on_earlier_format)
     : random_(random),
       store_(store),
       state_(state),
       master_key_(master_key),
       callback_(std::move(callback)),
-      on_new_generation_(std::move(on_new_generation)) {
+      on_new_generation_(std::move(on_new_generation)),
+      on_earlier_format_(std::move(on_earlier_format)) {
   store.start_watch(scope_.bind_callback([this, &loop](const StoreUpdate& update) {
     const bool is_first_update = state_.get_revision() == 0;
     if (ends_generation(update)) {
       scope_.cancel_callbacks();
       on_new_generation_();
+    } else if (has_earlier_format(update)) {
+      scope_.cancel_callbacks();
+      on_earlier_format_();
     } else if (const auto result = state_.apply_update(update); !result) {
       scope_.cancel_callbacks();
       callback_(make_unexpected(result.error()));

@@ -16,9 +16,11 @@ class ClusterBootstrap {
 
   // Starts the watch of store. Every argument must outlive this object. When a restore starts or
   // ends, state stops changing and on_new_generation is called, which must end the controller.
+  // If the store needs the migration, state stays empty and only on_earlier_format is called.
   ClusterBootstrap(
       EventLoop& loop, RandomSource& random, Store& store, ClusterState& state,
-      MasterKey& master_key, Callback callback, Task on_new_generation = [] {});
+      MasterKey& master_key, Callback callback, Task on_new_generation = [] {},
+      Task on_earlier_format = [] {});
 
  private:
   [[nodiscard]] bool ends_generation(const StoreUpdate& update) const;
@@ -31,6 +33,7 @@ class ClusterBootstrap {
   MasterKey& master_key_;
   Callback callback_;
   Task on_new_generation_;
+  Task on_earlier_format_;
   std::optional<std::uint64_t> generation_;  // Zero during a restore.
   Subscription key_subscription_;
   CallbackScope scope_;

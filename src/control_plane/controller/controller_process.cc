@@ -7,6 +7,7 @@
 #include "control_plane/controller/controller.h"
 #include "control_plane/controller/gateway_authority_creator.h"
 #include "control_plane/controller/huge_page_heap.h"
+#include "control_plane/controller/store_migrator.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/etcd_store.h"
 #include "shared/common/asio_event_loop.h"
@@ -63,7 +64,14 @@ class ControllerProcess {
           status = generation.and_then(std::bind_front(&ControllerProcess::start_controller, this));
           if (!status) loop_.stop();
         },
-        [] { restart_process("the store has a new cluster generation"); });
+        [] { restart_process("the store has a new cluster generation"); },
+        [&] {
+          migrator_.emplace(loop_, config_, [&](const Expected<void>& result) {
+            if (result) restart_process("the store is migrated");
+            status = result;
+            loop_.stop();
+          });
+        });
     ASSIGN_OR_RETURN(
         const auto monitor,
         start_process_monitor(loop_, config_.member.metrics_endpoint,
@@ -123,6 +131,7 @@ class ControllerProcess {
   }
 
   void check_readiness(const CheckCallback& callback) {
+    if (migrator_) return callback(migrator_->get_status_text());
     if (!controller_) return callback("the store is not loaded");
     store_->synchronize_watch([callback](bool is_synchronized) {
       callback(is_synchronized ? "" : "the store does not answer");
@@ -145,6 +154,7 @@ class ControllerProcess {
   ClusterState state_;
   Revision reported_revision_ = 0;
   std::unique_ptr<Store> store_;
+  std::optional<StoreMigrator> migrator_;
   std::unique_ptr<Transport> transport_;
   std::optional<ControllerContext> context_;
   CommandProvisioner provisioner_{loop_, config_.provisioner};

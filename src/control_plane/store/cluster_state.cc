@@ -49,9 +49,10 @@ auto Table<Key, Record>::read_entry(const Key& key, const StoreEvent& event)
   Entry entry{Record(), event.create_revision, event.mod_revision};
   const RecordStatus status = decode_record(event.key, *event.value, entry.record);
   if (status == RecordStatus::intact && is_usable_record(key, entry.record)) return entry;
-  if (status == RecordStatus::next_format) {
-    return make_error(ErrorCode::internal, "record '{}' has format version {:d}, expected {:d}",
-                      event.key, event.value->front(), record_format_version);
+  if (status == RecordStatus::later_format) {
+    return make_error(ErrorCode::internal,
+                      "record '{}' has a store format after {:d}; upgrade this process", event.key,
+                      store_format);
   }
   if (event.key == cluster_record_key) {
     return make_error(ErrorCode::internal, "record '{}' is damaged; run `ipsecgw store restore`",

@@ -51,7 +51,7 @@ class ClusterState {
 
   // Applies every event and then calls the listeners. Ignores keys of unknown tables, which a later
   // release may add. It fails, and the state is then unusable, only if the cluster record is
-  // damaged or a record has the next format version.
+  // damaged or a record has a later store format.
   [[nodiscard]] Expected<void> apply_update(const StoreUpdate& update);
 
   // Returns one transaction for each damaged record, which deletes it or stores its substitute.

@@ -10,7 +10,8 @@ StoreEvent make_tunnel_event(TunnelIndex index, const std::string& name) {
   tunnel.set_index(index);
   tunnel.set_tenant("acme");
   tunnel.set_name(name);
-  return {fmt::format("ipsecgw/tunnels/{}", index), '\1' + tunnel.SerializeAsString()};
+  const std::string key = fmt::format("ipsecgw/tunnels/{}", index);
+  return {key, encode_record(key, tunnel)};
 }
 
 TEST(ClusterStateTest, ListenerSeesWholeUpdateUntilItUnsubscribes) {
@@ -21,8 +22,9 @@ TEST(ClusterStateTest, ListenerSeesWholeUpdateUntilItUnsubscribes) {
     ++call_count;
   });
 
-  ASSERT_TRUE(
-      state.apply_update({2, {make_tunnel_event(1, "a"), {"ipsecgw/assignments/1", "\1"}}}));
+  const std::string key = "ipsecgw/assignments/1";
+  ASSERT_TRUE(state.apply_update(
+      {2, {make_tunnel_event(1, "a"), {key, encode_record(key, proto::AssignmentRecord())}}}));
   subscription.reset();
   ASSERT_TRUE(state.apply_update({3, {make_tunnel_event(2, "b")}}));
 
@@ -66,10 +68,12 @@ TEST(ClusterStateTest, IgnoresUnknownTableButRefusesUnknownFormat) {
   ClusterState state;
   EXPECT_TRUE(state.apply_update({2, {{"ipsecgw/later_table/1", "\2"}}}));
 
-  const auto result = state.apply_update({3, {{"ipsecgw/tunnels/1", "\2"}}});
+  const std::string key = "ipsecgw/tunnels/1";
+  const auto result =
+      state.apply_update({3, {{key, encode_serialized_record(key, "", store_format + 1)}}});
 
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("format version 2, expected 1"));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("has a store format after 3"));
 }
 
 }  // namespace

@@ -10,21 +10,24 @@ class Message;
 
 namespace ipsecgw {
 
-// The first byte of a stored value.
-inline constexpr char record_format_version = 1;
+// A release that adds only fields and tables keeps it. Any other change needs a migration.
+inline constexpr char store_format = 3;
 
-enum class RecordStatus { intact, damaged, next_format };
+enum class RecordStatus { intact, damaged, later_format };
 
 // The checksum in the result covers store_key too.
 [[nodiscard]] std::string encode_record(std::string_view store_key,
                                         const google::protobuf::Message& record);
+[[nodiscard]] std::string encode_serialized_record(std::string_view store_key,
+                                                   std::string_view serialized_record,
+                                                   char format = store_format);
 
-// Also accepts a value that release 0.2.0 wrote, which has no checksum. record is unspecified
-// unless the result is intact.
+// record is unspecified unless the result is intact. It keeps fields that its type lacks.
 [[nodiscard]] RecordStatus decode_record(std::string_view store_key, std::string_view value,
                                          google::protobuf::Message& record);
 
-// Whether value was written with a checksum that no longer matches. It needs no record type.
+// Whether value is a record whose signature or checksum has changed. It needs no record type, and
+// is false for a value that is no record.
 [[nodiscard]] bool has_invalid_checksum(std::string_view store_key, std::string_view value);
 
 }  // namespace ipsecgw

@@ -1,6 +1,5 @@
 #include "control_plane/store/record_codec.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control_plane/store/cluster_state.h"
@@ -29,33 +28,21 @@ void expect_decoded_record(std::string_view value, const proto::PlacementRecord&
   EXPECT_EQ(placement.SerializeAsString(), expected.SerializeAsString());
 }
 
-TEST(RecordCodecTest, DecodesValuesWithAndWithoutChecksum) {
+TEST(RecordCodecTest, DecodesWhatItEncodes) {
   for (const auto& placement : {make_placement(5), proto::PlacementRecord()}) {
     expect_decoded_record(encode_record(store_key, placement), placement);
+    EXPECT_FALSE(has_invalid_checksum(store_key, encode_record(store_key, placement)));
   }
-  expect_decoded_record('\1' + make_placement(5).SerializeAsString(), make_placement(5));
 }
 
-TEST(RecordCodecTest, AcceptsTheVersionAloneOnlyForTypesThatThePreviousReleaseStoresEmpty) {
-  const auto decode_version = [](auto record) { return decode_record(store_key, "\1", record); };
-  EXPECT_EQ(decode_version(proto::AssignmentRecord()), RecordStatus::intact);
-  EXPECT_EQ(decode_version(proto::PoolLoadRecord()), RecordStatus::intact);
-  EXPECT_EQ(decode_version(proto::TrafficRecord()), RecordStatus::intact);
-  EXPECT_EQ(decode_version(proto::TenantRecord()), RecordStatus::damaged);
-  EXPECT_EQ(decode_version(proto::SealedLedgerRecord()), RecordStatus::damaged);
-}
-
-TEST(RecordCodecTest, KnownIssueDetectsDamageThatThePreviousReleaseCouldHaveWritten) {
-  std::string changed_value = '\1' + make_placement(5).SerializeAsString();
-  changed_value[changed_value.find('\5')] = '\4';
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(changed_value), RecordStatus::damaged), "damaged");
+TEST(RecordCodecTest, ValueWithoutAChecksumIsDamaged) {
+  EXPECT_EQ(get_status('\1' + make_placement(5).SerializeAsString()), RecordStatus::damaged);
 
   proto::TrafficRecord totals;
   totals.add_tunnels()->set_inbound_packets(1);
   const std::string truncated_value = encode_record(store_key, totals).substr(0, 1);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(decode_record(store_key, truncated_value, totals), RecordStatus::damaged),
-      "damaged");
+  EXPECT_EQ(decode_record(store_key, truncated_value, totals), RecordStatus::damaged);
+  EXPECT_EQ(decode_record(store_key, "\1", totals), RecordStatus::damaged);
 }
 
 TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {
@@ -65,19 +52,8 @@ TEST(RecordCodecTest, DetectsEveryChangeOfOneByte) {
       std::string changed_value = value;
       changed_value[index] = static_cast<char>(value[index] ^ mask);
       ASSERT_EQ(get_status(changed_value), RecordStatus::damaged) << index << " " << mask;
+      ASSERT_TRUE(has_invalid_checksum(store_key, changed_value)) << index << " " << mask;
     }
-  }
-}
-
-TEST(RecordCodecTest, PreviousReleaseCannotReadAFailureThatActivatesStandbys) {
-  for (const bool activates_standbys : {false, true}) {
-    proto::NodeRecord node;
-    node.set_activates_standbys(activates_standbys);
-    const std::string value = encode_record(store_key, node);
-    EXPECT_EQ(value.front(), activates_standbys ? 2 : 1);
-    node.Clear();
-    ASSERT_EQ(decode_record(store_key, value, node), RecordStatus::intact);
-    EXPECT_EQ(node.activates_standbys(), activates_standbys);
   }
 }
 
@@ -95,18 +71,22 @@ TEST(RecordCodecTest, DetectsTheValueOfAnotherKey) {
   }
 }
 
-TEST(RecordCodecTest, AcceptsARewriteThatPreservedTheChecksumAsAnUnknownField) {
+TEST(RecordCodecTest, ChangeOfARecordKeepsTheFieldsOfALaterRelease) {
+  const std::string later_field = "\xf8\x7f\x01";  // The number 2047, with the value 1.
+  const std::string value =
+      encode_serialized_record(store_key, make_placement(5).SerializeAsString() + later_field);
   proto::PlacementRecord placement;
-  ASSERT_TRUE(placement.ParseFromString(encode_record(store_key, make_placement(5)).substr(1)));
-  EXPECT_EQ(placement.epoch(), 5);
+  ASSERT_EQ(decode_record(store_key, value, placement), RecordStatus::intact);
 
   placement.set_epoch(6);
-  expect_decoded_record('\1' + placement.SerializeAsString(), make_placement(6));
 
-  placement.clear_epoch();
-  placement.clear_predecessors();
-  placement.clear_is_active();
-  expect_decoded_record('\1' + placement.SerializeAsString(), {});
+  EXPECT_TRUE(encode_record(store_key, placement).ends_with(later_field));
+}
+
+TEST(RecordCodecTest, LaterFormatIsNoDamage) {
+  const std::string value = encode_serialized_record(store_key, "\xff", store_format + 1);
+  EXPECT_EQ(get_status(value), RecordStatus::later_format);
+  EXPECT_FALSE(has_invalid_checksum(store_key, value));
 }
 
 }  // namespace

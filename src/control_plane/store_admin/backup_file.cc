@@ -1,5 +1,6 @@
 #include "control_plane/store_admin/backup_file.h"
 
+#include "control_plane/migration/backup_migration.h"
 #include "shared/common/file.h"
 #include "shared/common/text.h"
 #include "shared/crypto/hash.h"
@@ -8,7 +9,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::string_view signature = "ipsecgw backup ";
-constexpr std::string_view version = "1";
+constexpr std::string_view version = "2";
 constexpr std::size_t header_size = signature.size() + version.size() + 1;
 constexpr std::size_t checksum_size = 32;
 constexpr std::size_t max_file_size = std::size_t{1} << 30U;
@@ -36,7 +37,8 @@ Expected<proto::Backup> read_backup_file(const std::filesystem::path& path) {
   const std::string_view content(file.data(), file.size() - checksum_size);
   const std::string_view file_version =
       content.substr(0, content.find('\n')).substr(signature.size());
-  if (file_version != version) {
+  const bool needs_migration = file_version == migration::legacy_backup_version;
+  if (file_version != version && !needs_migration) {
     return make_error(ErrorCode::invalid_argument, "{} has backup version {}, expected {}",
                       path.string(), quote_text(file_version), version);
   }
@@ -46,6 +48,7 @@ Expected<proto::Backup> read_backup_file(const std::filesystem::path& path) {
       !backup.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     return make_error(ErrorCode::invalid_argument, "{} is truncated or corrupt", path.string());
   }
+  if (needs_migration) migration::migrate_backup(backup);
   return backup;
 }
 

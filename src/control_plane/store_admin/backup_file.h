@@ -12,7 +12,8 @@ namespace ipsecgw {
 [[nodiscard]] Expected<void> write_backup_file(const std::filesystem::path& path,
                                                const proto::Backup& backup);
 
-// Fails if the file is no backup, has another version, or is truncated or corrupt.
+// Converts the backup of an earlier release. Fails if the file is no backup, has a later version,
+// or is truncated or corrupt.
 [[nodiscard]] Expected<proto::Backup> read_backup_file(const std::filesystem::path& path);
 
 }  // namespace ipsecgw

@@ -5,6 +5,7 @@
 
 #include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
+#include "control_plane/store_admin/etcd_migration.h"
 #include "control_plane/store_admin/key_range.h"
 #include "shared/common/log.h"
 #include "shared/common/text.h"
@@ -167,6 +168,7 @@ Expected<Endpoint> find_intact_member(StoreClient& client, const std::vector<End
   for (const Endpoint& member : comparison.corrupt_members) {
     log_warning("store member {}: {}", member.to_string(), corrupt_member_message);
   }
+  RETURN_IF_ERROR(check_store_format(client, comparison.intact_members.front()));
   return comparison.intact_members.front();
 }
 

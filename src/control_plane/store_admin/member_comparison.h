@@ -49,6 +49,7 @@ struct MemberComparison {
     const EarlierDigestReader& read_earlier_digest = {});
 
 // Returns a member from which a command may read, and logs a warning for each corrupt one.
+// Fails if the store is not migrated yet.
 [[nodiscard]] Expected<Endpoint> find_intact_member(StoreClient& client,
                                                     const std::vector<Endpoint>& endpoints);
 

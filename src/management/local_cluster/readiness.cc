@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "control_plane/migration/store_migration.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store_admin/key_range.h"
@@ -149,7 +150,7 @@ Expected<bool> needs_restore(const LocalCluster& cluster, const Manifest& manife
   ASSIGN_OR_RETURN(const Endpoint endpoint, client.find_quorum_member(endpoints));
   ASSIGN_OR_RETURN(const auto entries,
                    read_key_range(client, endpoint, get_prefix_range(cluster_record_key)));
-  if (entries.empty()) return false;
+  if (entries.empty() || migration::needs_migration(entries.front().value())) return false;
   const auto record = decode_cluster_record(entries.front().value());
   return !record || record->is_restoring();
 }

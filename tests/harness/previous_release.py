@@ -1,0 +1,27 @@
+"""A site whose gateway starts with the program of an earlier release."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.office import OfficeSite
+from harness.procedures import PREVIOUS_IPSECGW
+
+
+class PreviousReleaseSite(OfficeSite):
+    """Commands run executable, after command_prefix, until use_executable() is called."""
+
+    def __init__(self, directory: Path, resources: contextlib.ExitStack,
+                 executable: Path = PREVIOUS_IPSECGW, command_prefix: Sequence[str] = (),
+                 **cluster_options: str) -> None:
+        self._executable = executable
+        self._command_prefix = command_prefix
+        super().__init__(directory, resources, **cluster_options)
+
+    def use_executable(self, executable: Path) -> None:
+        self.cluster.set_executable(executable,
+                                    [*self.gateway.command_prefix, *self._command_prefix])
+
+    def _start_gateway(self) -> None:
+        self.use_executable(self._executable)
+        super()._start_gateway()
