@@ -42,7 +42,7 @@ struct Environment {
   std::uint64_t salt = 0;  // See checker::TunnelIdentity.
   RandomSource& key_random;
   RandomEngine engine;
-  ike::IvAllocator iv_allocator{1};
+  ike::IvAllocator iv_allocator{key_random};
   checker::Findings findings;
   GeneratorStatistics statistics;
 };

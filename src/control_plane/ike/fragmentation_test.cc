@@ -86,7 +86,7 @@ TEST_P(FragmentationTest, ExchangeCompletesAfterBothEndsFailOverBetweenFragments
 
 TEST_P(FragmentationTest, PeerWithoutTheNotificationGetsWholeMessages) {
   const IkeSaKeys& keys = gateway.half_open_sas.back().get_keys();
-  IvAllocator iv_allocator(1);
+  IvAllocator iv_allocator(gateway.random);
   const EncryptedMessage message =
       encrypt_fragments(keys, {}, {.certificates = {Bytes(5000)}}, negotiate_max_message_size({}),
                         iv_allocator, gateway.random);

@@ -236,13 +236,12 @@ bool HalfOpenSa::verify_psk(const AuthRequest& request, ByteSpan psk) const {
                                                    request.payloads.initiator_id_body, psk));
 }
 
-// The plaintext is constant, so repeating the IV with it reveals nothing.
 Bytes HalfOpenSa::make_auth_failure(RandomSource& random, const Notify& error) const {
   const Header header =
       make_header(keys_, ExchangeType::ike_auth, auth_message_id, /*is_response=*/true);
   const Payloads response{.notifies = {error}};
   return encrypt_message(keys_, header, encode_payloads(response, header.exchange_type),
-                         IvAllocator(iv_epoch_).get_reserved_iv(), random);
+                         IvAllocator(random).allocate_iv(), random);
 }
 
 }  // namespace ipsecgw::ike

@@ -88,8 +88,7 @@ class HalfOpenSa {
   // Returns why an IKE_AUTH request under this SA's keys fails whatever its credentials: it is
   // malformed (RFC 7296, section 2.21.2) or has crossed a NAT that it prohibits.
   [[nodiscard]] std::optional<Failure> find_request_error(const Datagram& request) const;
-  // Returns the IKE_AUTH response that has only error. Its IV is constant, so every call for one SA
-  // and IV epoch must have the same error.
+  // Returns the IKE_AUTH response that has only error.
   [[nodiscard]] Bytes make_auth_failure(RandomSource& random,
                                         const Notify& error = {
                                             NotifyType::authentication_failed}) const;
@@ -104,9 +103,6 @@ class HalfOpenSa {
   // See negotiate_max_message_size() and adapt_max_message_size().
   [[nodiscard]] std::size_t get_max_message_size() const { return max_message_size_; }
   void adapt_to_fragment(ByteSpan authenticated_fragment);
-  // See IvAllocator. It is not serialized: each holder that encrypts needs its own.
-  [[nodiscard]] Epoch get_iv_epoch() const { return iv_epoch_; }
-  void set_iv_epoch(Epoch epoch) { iv_epoch_ = epoch; }
 
  private:
   HalfOpenSa() = default;
@@ -119,7 +115,6 @@ class HalfOpenSa {
   Revision store_revision_ = 0;
   bool uses_encapsulation_ = false;
   std::size_t max_message_size_ = 0;
-  Epoch iv_epoch_ = 0;  // The epochs of shards start at 1.
 };
 
 }  // namespace ipsecgw::ike

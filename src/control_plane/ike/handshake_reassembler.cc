@@ -1,5 +1,7 @@
 #include "control_plane/ike/handshake_reassembler.h"
 
+#include "control_plane/ike/step.h"
+
 namespace ipsecgw::ike {
 
 Expected<std::optional<Bytes>> HandshakeReassembler::add_fragment(HalfOpenSa& sa, ByteSpan fragment,
@@ -14,7 +16,7 @@ Expected<std::optional<Bytes>> HandshakeReassembler::add_fragment(HalfOpenSa& sa
   if (whole) {
     IkeSaKeys peer_keys = sa.get_keys();
     peer_keys.local_role = Role::initiator;
-    return encrypt_message(peer_keys, header, *whole, /*aead_iv=*/0, random);
+    return encrypt_message(peer_keys, header, *whole, IvAllocator(random).allocate_iv(), random);
   }
   if (requests_.size() == max_request_count) std::ignore = extract_buffer(requests_.front().first);
   requests_by_spi_[sa.get_local_spi()] =

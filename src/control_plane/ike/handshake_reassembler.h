@@ -14,8 +14,7 @@ class HandshakeReassembler {
   static constexpr std::size_t max_request_count = 1'024;
 
   // Returns nullopt while fragments are missing, and then the request as the peer would have sent
-  // it without fragmentation. That message repeats an IV, so it must be shown only to holders of
-  // the SA's keys. Also adapts the size of the fragments that sa sends.
+  // it without fragmentation. Also adapts the size of the fragments that sa sends.
   [[nodiscard]] Expected<std::optional<Bytes>> add_fragment(HalfOpenSa& sa, ByteSpan fragment,
                                                             TimePoint current_time,
                                                             RandomSource& random);

@@ -21,7 +21,7 @@ void measure_handshake(benchmark::State& state, DhGroup group) {
   pair.gateway.receive_datagram(sa_init);
   pair.deliver_from(pair.gateway);
   const Datagram auth = SessionPair::take_datagram(pair.peer);
-  IvAllocator iv_allocator(1);
+  IvAllocator iv_allocator(pair.gateway.random);
   for ([[maybe_unused]] auto iteration : state) {
     SeededRandom random = initial_random;
     SaInitRequest request = screen_sa_init(sa_init, pair.gateway.policy.ike, std::nullopt).value();
@@ -97,7 +97,7 @@ void measure_liveness_response(benchmark::State& state) {
   pair.connect_peer();
   pair.peer.run_step(&Session::check_liveness);
   const Datagram request = SessionPair::take_datagram(pair.peer);
-  IvAllocator iv_allocator(1);
+  IvAllocator iv_allocator(pair.gateway.random);
   const StepContext context = make_context(pair.gateway, pair.gateway.random, iv_allocator);
   for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(Session(pair.gateway.session).handle_datagram(context, request));

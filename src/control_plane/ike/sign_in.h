@@ -56,7 +56,7 @@ class SignIn {
   HalfOpenSa half_open_sa_;
   AuthRequest first_request_;
   RandomSource& random_;
-  IvAllocator iv_allocator_{half_open_sa_.get_iv_epoch()};
+  IvAllocator iv_allocator_{random_};
 
   Stage stage_ = Stage::first_request;
   MessageId message_id_;  // Of the latest request.

@@ -13,20 +13,17 @@
 
 namespace ipsecgw::ike {
 
-// Allocates the AEAD IVs of IKE messages: the low 32 bits of an epoch, then a 32-bit counter. It is
-// not part of a Session, so rolling one back repeats no IV. One allocator may serve many sessions,
-// but the allocators that serve one session over time must have different epochs. Thread-safe.
+// Allocates the AEAD IVs of IKE messages, consecutively from a random 64-bit value. Nothing stored
+// contributes to them, so no restart or rollback repeats one: two allocators that each give n IVs
+// to one key overlap with a probability below n / 2^63. Thread-safe.
 class IvAllocator {
  public:
-  explicit IvAllocator(Epoch epoch) : epoch_bits_(epoch << 32U) {}
+  explicit IvAllocator(RandomSource& random) : next_iv_(random.generate_integer<std::uint64_t>()) {}
 
-  [[nodiscard]] std::uint64_t allocate_iv() { return epoch_bits_ | ++counter_; }
-  // For the one message that a half-open SA can encrypt. allocate_iv() never returns it.
-  [[nodiscard]] std::uint64_t get_reserved_iv() const { return epoch_bits_; }
+  [[nodiscard]] std::uint64_t allocate_iv() { return next_iv_++; }
 
  private:
-  const std::uint64_t epoch_bits_;
-  std::atomic<std::uint32_t> counter_ = 0;
+  std::atomic<std::uint64_t> next_iv_;
 };
 
 struct StepContext {

@@ -96,7 +96,6 @@ std::optional<ReplicatedHandshake> HandshakeCopies::take_over_handshake(ike::Ike
   const ReplicatedHandshake& copy = entries_.at(id->second).handshake;
   if (!copy.is_origin_deposed(context_.state)) return std::nullopt;
   ReplicatedHandshake handshake = copy;
-  handshake.half_open_sa.set_iv_epoch(next_iv_epoch_--);
   remove_entry(id->second);
   return handshake;
 }

@@ -88,8 +88,6 @@ class HandshakeCopies {
   absl::flat_hash_map<ike::IkeSpi, EntryId> ids_by_local_spi_;
   EntryId last_id_ = 0;
   HandshakeSources sources_;
-  // It descends, so it differs from the origin's epoch of 0 and from the epochs of shards.
-  std::uint32_t next_iv_epoch_ = std::numeric_limits<std::uint32_t>::max();
 };
 
 }  // namespace ipsecgw

@@ -321,7 +321,7 @@ TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) cons
 }
 
 void TunnelSession::restore_session(const TunnelContext& context) {
-  iv_allocator_ = std::make_shared<ike::IvAllocator>(context.lease.epoch);
+  iv_allocator_ = std::make_shared<ike::IvAllocator>(context.services.controller.random);
   auto session = decrypt_session(context.services.controller.master_key, context);
   if (!session) {
     report_discarded_session(context, session.error());

@@ -17,8 +17,6 @@ namespace ipsecgw {
 // The session in memory runs ahead of the stored one, and its datagrams are held until the mirror
 // has caught up. Under one lease nobody else writes the record, so the session is never rolled
 // back: a write that conflicts or has an unknown outcome is repeated with the latest state.
-//
-// At most one object may exist for a tunnel during one lease, because it counts the IKE IVs.
 class TunnelSession {
  public:
   // Input is dropped while this many steps and datagrams wait. Its sender repeats it.

@@ -83,7 +83,7 @@ bool SessionHost::run_due_timeout() {
 
 void SessionHost::fail_over() {
   session = Session::restore_state(stored_state_).value();
-  iv_allocator_ = std::make_unique<IvAllocator>(++epoch_);
+  iv_allocator_ = std::make_unique<IvAllocator>(random);
 }
 
 void SessionHost::start_child_rekey() {

@@ -32,7 +32,7 @@ class SessionHost {
   Effects receive_datagram(const Datagram& datagram);
   // Calls handle_timeout() if the deadline is due, and returns whether it was.
   bool run_due_timeout();
-  // Continues from the stored state under a new epoch, as another controller would.
+  // Continues from the stored state, as another controller would.
   void fail_over();
 
   // Each sends the request at once if the IKE SA is idle.
@@ -72,8 +72,7 @@ class SessionHost {
 
   HandshakeReassembler reassembler_;
   SecretBytes stored_state_ = Session().serialize_state();
-  Epoch epoch_ = 1;
-  std::unique_ptr<IvAllocator> iv_allocator_ = std::make_unique<IvAllocator>(epoch_);
+  std::unique_ptr<IvAllocator> iv_allocator_ = std::make_unique<IvAllocator>(random);
 };
 
 // The hosts begin with matching policies, no lifetimes, and no SA.
