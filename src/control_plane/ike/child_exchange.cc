@@ -12,6 +12,7 @@ namespace {
 void send_child_request(Transition& transition, IkeSa& sa, ChildOffer offer,
                         const ChildSa* rekeyed_child, DhGroup group, unsigned retry_count) {
   CreateChildTask task{KeyShare::generate(group, transition.context.random), std::move(offer)};
+  sa.requested_child_origin = transition.context.child_origin;
   Payloads request;
   task.key_share.add_to_payloads(request);
   EspPolicy policy = transition.policy.esp;

@@ -179,17 +179,20 @@ ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& te
   constexpr Duration partial_confirmation_timeout = 10s;
   Lifecycle lifecycle = transition.start_lifecycle(transition.policy.child_lifetime);
   lifecycle.phase_end_time = transition.context.wall_time + partial_confirmation_timeout;
-  return transition.state.children.emplace_back(
-      ChildSa{.id = generate_nonzero_id(transition.context.random),
-              .chain_id = sa.chain_id,
-              .lifecycle = lifecycle,
-              .inbound_spi = inbound_spi,
-              .outbound_spi = static_cast<Spi>(terms.selection.proposal.spi),
-              .suite = suite,
-              .keys = derive_child_keys(sa.keys, agreement.local_role, suite,
-                                        agreement.shared_secret, agreement.nonces),
-              .selectors = terms.selectors,
-              .awaits_confirmation = agreement.local_role == Role::responder});
+  const bool is_responder = agreement.local_role == Role::responder;
+  ChildKeys keys = derive_child_keys(sa.keys, agreement.local_role, suite, agreement.shared_secret,
+                                     agreement.nonces);
+  return transition.state.children.emplace_back(ChildSa{
+      .id = derive_child_id(keys, agreement.local_role),
+      .chain_id = sa.chain_id,
+      .lifecycle = lifecycle,
+      .inbound_spi = inbound_spi,
+      .outbound_spi = static_cast<Spi>(terms.selection.proposal.spi),
+      .suite = suite,
+      .keys = std::move(keys),
+      .selectors = terms.selectors,
+      .awaits_confirmation = is_responder,
+      .origin = is_responder ? transition.context.child_origin : sa.requested_child_origin});
 }
 
 void report_child(Transition& transition, EventKind kind, Side initiator, const ChildSa& child) {

@@ -267,6 +267,7 @@ void start_sa_init(Transition& transition, const Path& ike_path, const Path& nat
   sa.chain_id = sa.keys.initiator_spi;
   sa.path = ike_path;
   sa.next_local_message_id = auth_message_id;
+  sa.requested_child_origin = transition.context.child_origin;
   send_sa_init(transition, sa,
                {.key_share = KeyShare::generate(transition.policy.ike.groups.front(), random),
                 .nat_t_path = nat_t_path},

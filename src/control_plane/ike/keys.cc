@@ -105,6 +105,16 @@ ChildKeys derive_child_keys(const IkeSaKeys& keys, Role local_role, const EspSui
           .outbound = copy_to_secret(select_key(material, 0, key_size, local_role))};
 }
 
+SaId derive_child_id(const ChildKeys& keys, Role local_role) {
+  // Every suite takes at least these bytes from the start of the keying material.
+  constexpr std::size_t min_key_size = 16;
+  const ByteSpan first_key = local_role == Role::initiator ? keys.outbound : keys.inbound;
+  const SecretBytes digest =
+      crypto::compute_hmac(crypto::HashAlgorithm::sha256, first_key.first(min_key_size),
+                           {as_byte_span("ipsecgw SA ID")});
+  return std::max<SaId>(read_big_endian<SaId>(digest.data()), 1);
+}
+
 SecretBytes compute_signed_octets(const IkeSaKeys& keys, const Transcript& transcript, Role signer,
                                   ByteSpan id_body) {
   const bool is_initiator = signer == Role::initiator;

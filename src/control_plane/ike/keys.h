@@ -5,6 +5,7 @@
 
 #include "control_plane/ike/encoding/algorithms.h"
 #include "control_plane/ike/encoding/datagram.h"
+#include "shared/common/identifiers.h"
 #include "shared/common/secret.h"
 
 namespace ipsecgw::ike {
@@ -66,6 +67,8 @@ struct ChildKeys {
 [[nodiscard]] ChildKeys derive_child_keys(const IkeSaKeys& keys, Role local_role,
                                           const EspSuite& suite, ByteSpan shared_secret,
                                           const Nonces& nonces);
+// Returns a nonzero ID. Keys that a repeated response yields again get the same one.
+[[nodiscard]] SaId derive_child_id(const ChildKeys& keys, Role local_role);
 
 // The IKE_SA_INIT exchange, which IKE_AUTH authenticates.
 struct Transcript {

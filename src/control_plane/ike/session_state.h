@@ -12,6 +12,7 @@
 #include "control_plane/ike/fragmentation.h"
 #include "control_plane/ike/key_agreement.h"
 #include "shared/common/identifiers.h"
+#include "shared/common/tenure.h"
 #include "shared/common/time.h"
 
 namespace ipsecgw::proto {
@@ -63,6 +64,7 @@ struct ChildSa {
   // carry all or some of its traffic meanwhile.
   bool awaits_confirmation = false;
   bool has_reached_soft_limit = false;  // Not stored, because ESP repeats its report.
+  SaOrigin origin;
 
   // A discarded child remains only so that it can be named in its rekey and its deletion.
   [[nodiscard]] bool is_discarded() const { return keys.inbound.empty(); }
@@ -194,6 +196,8 @@ struct IkeSa {
   bool uses_mobike = false;
   std::size_t max_message_size = 0;  // A larger message is fragmented. Zero means never.
   std::shared_ptr<const proto::CertificatePath> peer_certificates;  // Null without a certificate.
+
+  SaOrigin requested_child_origin;  // Set with the nonce of each request that can create a child.
 
   FragmentBuffer request_fragments;
   FragmentBuffer response_fragments;

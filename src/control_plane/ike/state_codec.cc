@@ -218,7 +218,17 @@ Task decode_task(const stored::PendingRequest& message) {
   }
 }
 
+void encode_value(const SaOrigin& origin, proto::SaOrigin* message) {
+  message->set_lineage(origin.lineage);
+  message->set_serial_number(origin.serial_number);
+}
+
+SaOrigin decode_value(const proto::SaOrigin& message) {
+  return {message.lineage(), message.serial_number()};
+}
+
 void encode_value(const IkeSa& sa, stored::IkeSa* message) {
+  encode_value(sa.requested_child_origin, message->mutable_requested_child_origin());
   message->set_chain_id(sa.chain_id);
   encode_value(sa.lifecycle, message->mutable_lifecycle());
   encode_value(sa.keys, message->mutable_keys());
@@ -275,6 +285,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
            .last_response = decode_bytes(message.last_response()),
            .later_response_fragments = decode_value(message.later_response_fragments()),
            .is_last_response_for_liveness = message.is_last_response_for_liveness()};
+  sa.requested_child_origin = decode_value(message.requested_child_origin());
   sa.uses_mobike = message.uses_mobike();
   sa.max_message_size = message.max_message_size();
   if (message.has_peer_certificates()) {
@@ -337,7 +348,8 @@ ChildSa decode_value(const stored::ChildSa& message) {
       .keys = {decode_secret(parameters.inbound_key()), decode_secret(parameters.outbound_key())},
       .selectors = decode_selectors(parameters),
       .successor_id = message.successor_id(),
-      .awaits_confirmation = message.awaits_confirmation()};
+      .awaits_confirmation = message.awaits_confirmation(),
+      .origin = decode_value(parameters.origin())};
 }
 
 void wipe_secrets(stored::HalfOpenSa& message) {
@@ -391,6 +403,7 @@ struct StoredState {
 void encode_child_parameters(const ChildSa& child, const ChildSelectors& selectors,
                              proto::ChildSaParameters& message) {
   message.set_sa_id(child.id);
+  encode_value(child.origin, message.mutable_origin());
   message.set_inbound_spi(child.inbound_spi);
   message.set_outbound_spi(child.outbound_spi);
   message.set_cipher(child.suite.get_esp_cipher());

@@ -9,6 +9,7 @@
 #include "control_plane/ike/policy.h"
 #include "shared/common/identifiers.h"
 #include "shared/common/random.h"
+#include "shared/common/tenure.h"
 #include "shared/common/time.h"
 
 namespace ipsecgw::ike {
@@ -33,6 +34,8 @@ struct StepContext {
   RandomSource& random;
   IvAllocator& iv_allocator;
   WallTime system_time = wall_time;  // Certificates expire by it.
+  // For each child whose local nonce this step chooses, or whose half-open SA it accepts.
+  SaOrigin child_origin;
 };
 
 enum class Side : std::uint8_t { local, peer };

@@ -25,7 +25,8 @@ class SessionHost {
   // Calls a step of the session, as in run_step(&Session::rekey_child, child_id).
   template <typename Method, typename... Args>
   Effects run_step(Method method, const Args&... args) {
-    const StepContext context{policy, current_time, wall_time, random, *iv_allocator_};
+    const StepContext context{policy,         current_time, wall_time,   random,
+                              *iv_allocator_, wall_time,    child_origin};
     return apply_effects((session.*method)(context, args...));
   }
   // datagram.path is as this host sees it.
@@ -54,6 +55,7 @@ class SessionHost {
   SeededRandom random;
   TimePoint current_time{};
   WallTime wall_time{std::chrono::years(57)};
+  SaOrigin child_origin;
   // On by default, so that every test depends on must_store and on the stored form.
   bool fails_over_before_each_message = true;
   bool requires_cookie = false;
