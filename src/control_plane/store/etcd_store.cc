@@ -8,6 +8,7 @@
 #include "control_plane/store/etcd_member_monitor.h"
 #include "control_plane/store/etcd_watcher.h"
 #include "control_plane/store/former_clusters.h"
+#include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
 #include "control_plane/store/transaction_batch.h"
 #include "shared/common/log.h"
@@ -97,6 +98,10 @@ class EtcdStore final : public Store {
     schedule_flush();
   }
 
+  void read_value(const std::string& key, ReadCallback callback) override {
+    read_from_member(key, watcher_->get_member_index(), member_count_, callback);
+  }
+
   [[nodiscard]] HistoryMark get_history_mark() const override {
     return rollback_fence_.get_history_mark();
   }
@@ -148,6 +153,28 @@ class EtcdStore final : public Store {
                                is_full_ = status && has_space_alarm(*status);
                                on_refresh();
                              });
+  }
+
+  // Damage may be on one member's disk only, so it is another reason to ask the next member.
+  void read_from_member(const std::string& key, std::size_t member_index,
+                        std::size_t remaining_count, const ReadCallback& callback,
+                        const std::optional<std::string>& damaged_value = {}) {
+    const auto report_timeout = [callback] {
+      callback(make_error(ErrorCode::unavailable, "the store does not answer"));
+    };
+    if (remaining_count == 0) return damaged_value ? callback(damaged_value) : report_timeout();
+    proto::etcd::RangeRequest request;
+    request.set_key(key);
+    connection_->call_range(member_index, request, [=, this](const auto& response) {
+      if (response && response->kvs().empty()) {
+        return synchronize_watch([=](bool is_synchronized) {
+          is_synchronized ? callback(std::nullopt) : report_timeout();
+        });
+      }
+      const auto value = response ? response->kvs(0).value() : damaged_value;
+      if (response && !has_invalid_checksum(key, *value)) return callback(value);
+      read_from_member(key, member_index + 1, remaining_count - 1, callback, value);
+    });
   }
 
   void schedule_flush() {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "control_plane/store/etcd_connection.h"
+#include "control_plane/store/record_key.h"
 #include "control_plane/store/transaction_batch.h"
 #include "shared/common/testing/temporary_directory.h"
 #include "shared/rpc/testing/loopback.h"
@@ -71,7 +72,8 @@ class EtcdStoreTest : public testing::Test {
       revision_ = update.revision;
       for (const StoreEvent& event : update.events) {
         values_.erase(event.key);
-        if (event.value && event.key.starts_with("key")) values_[event.key] = *event.value;
+        if (event.value && event.key.find("Key") != std::string::npos)
+          values_[event.key] = *event.value;
       }
     });
     synchronize_watch();
@@ -112,22 +114,39 @@ class EtcdStoreTest : public testing::Test {
 
 TEST_F(EtcdStoreTest, ReportsOutcomeOfEachConcurrentTransaction) {
   using enum CommitOutcome;
-  EXPECT_THAT(commit_transactions({make_creation("key1"),
-                                   {.conditions = {{"key2", 99}}, .writes = {{"key2", "value"}}},
-                                   {.conditions = {{"key3", 0}}}}),
+  EXPECT_THAT(commit_transactions({make_creation("Key1"),
+                                   {.conditions = {{"Key2", 99}}, .writes = {{"Key2", "value"}}},
+                                   {.conditions = {{"Key3", 0}}}}),
               ElementsAre(committed, conflict, committed));
-  EXPECT_THAT(commit_transactions({make_creation("key4"), make_creation("key4")}),
+  EXPECT_THAT(commit_transactions({make_creation("Key4"), make_creation("Key4")}),
               testing::UnorderedElementsAre(committed, conflict));
-  EXPECT_THAT(commit_transactions({{.writes = {{"key1", std::nullopt}}}}), ElementsAre(committed));
-  EXPECT_THAT(values_, ElementsAre(testing::Key("key4")));
+  EXPECT_THAT(commit_transactions({{.writes = {{"Key1", std::nullopt}}}}), ElementsAre(committed));
+  EXPECT_THAT(values_, ElementsAre(testing::Key("Key4")));
+}
+
+TEST_F(EtcdStoreTest, SnapshotOmitsAnUnmirroredValueThatAReadFinds) {
+  const auto read_value = [this](const std::string& key) {
+    std::optional<Expected<std::optional<std::string>>> result;
+    store_->read_value(key, [&](const auto& value) { result.emplace(value); });
+    EXPECT_TRUE(run_until(loop_, [&] { return result.has_value(); }));
+    return result.value().value();
+  };
+  const std::string key = fmt::format("{}Key", first_unmirrored_key);
+  commit_transactions({make_creation(key, "usage"), make_creation("Key1")});
+
+  connect_store();
+
+  EXPECT_THAT(values_, ElementsAre(testing::Key("Key1")));
+  EXPECT_EQ(read_value(key), "usage");
+  EXPECT_EQ(read_value(key + "2"), std::nullopt);
 }
 
 TEST_F(EtcdStoreTest, TransactionWithPriorityOvertakesTheBacklog) {
   std::vector<Transaction> transactions(1000);
   for (std::size_t index = 0; index < transactions.size(); ++index) {
-    transactions[index] = make_creation(fmt::format("key{}", index));
+    transactions[index] = make_creation(fmt::format("Key{}", index));
   }
-  transactions.emplace_back(make_creation("key600")).priority = CommitPriority::failover;
+  transactions.emplace_back(make_creation("Key600")).priority = CommitPriority::failover;
 
   const std::vector<CommitOutcome> outcomes = commit_transactions(transactions);
 
@@ -140,11 +159,11 @@ TEST_F(EtcdStoreTest, LargestTransactionsFitDefaultLimitsAndLoadInPages) {
   std::size_t key_count = 0;
   for (Transaction& transaction : transactions) {
     while (transaction.writes.size() < Transaction::max_operation_count) {
-      transaction.conditions.push_back({fmt::format("key{}", ++key_count), 0});
+      transaction.conditions.push_back({fmt::format("Key{}", ++key_count), 0});
       transaction.writes.push_back({transaction.conditions.back().key, "value"});
     }
   }
-  transactions.push_back(make_creation("key", std::string(Transaction::max_byte_count - 6, 'x')));
+  transactions.push_back(make_creation("Key", std::string(Transaction::max_byte_count - 6, 'x')));
   // A starved member can exceed the commit timeout. An exceeded limit fails every attempt.
   for (int attempt_count = 0; !transactions.empty(); ++attempt_count) {
     ASSERT_LT(attempt_count, 10);
@@ -166,7 +185,7 @@ TEST_F(EtcdStoreTest, CommitsWhileAnyOneMemberIsPaused) {
   for (const pid_t pid : pids_) {
     kill(pid, SIGSTOP);
     synchronize_watch();
-    EXPECT_THAT(commit_transactions({make_creation(fmt::format("key{}", pid))}),
+    EXPECT_THAT(commit_transactions({make_creation(fmt::format("Key{}", pid))}),
                 ElementsAre(CommitOutcome::committed));
     kill(pid, SIGCONT);
   }
@@ -177,22 +196,22 @@ TEST_F(EtcdStoreTest, ReportsUnknownOutcomeWithoutQuorumAndRecovers) {
     kill(pid, SIGSTOP);
     waitpid(pid, nullptr, WUNTRACED);
   }
-  EXPECT_THAT(commit_transactions({make_creation("key1")}), ElementsAre(CommitOutcome::unknown));
+  EXPECT_THAT(commit_transactions({make_creation("Key1")}), ElementsAre(CommitOutcome::unknown));
 
   kill(pids_[0], SIGCONT);
   synchronize_watch();
 
-  EXPECT_THAT(commit_transactions({make_creation("key2")}), ElementsAre(CommitOutcome::committed));
+  EXPECT_THAT(commit_transactions({make_creation("Key2")}), ElementsAre(CommitOutcome::committed));
 }
 
 TEST_F(EtcdStoreTest, EndsTheGenerationOnlyForAMarkOfAnotherHistory) {
   bool has_lost_history = false;
   options_.on_history_lost = [&] { has_lost_history = true; };
   connect_store();
-  commit_transactions({make_creation("key1")});
+  commit_transactions({make_creation("Key1")});
   HistoryMark mark = store_->get_history_mark();
   ASSERT_EQ(mark.revision, revision_);
-  commit_transactions({make_creation("key2")});
+  commit_transactions({make_creation("Key2")});
   const auto is_accepted = [&] {
     const auto is_verified = std::make_shared<bool>(false);
     EXPECT_TRUE(run_until(loop_, [&] {
@@ -210,7 +229,7 @@ TEST_F(EtcdStoreTest, EndsTheGenerationOnlyForAMarkOfAnotherHistory) {
 
 TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
   TransactionBatch batch("slot", "batch-1");
-  ASSERT_TRUE(batch.add_transaction(make_creation("key1")));
+  ASSERT_TRUE(batch.add_transaction(make_creation("Key1")));
   const proto::etcd::TxnRequest request = batch.prepare_request(revision_);
   const auto connection = EtcdConnection::create(loop_, options_);
   const auto send_request = [&] {
@@ -222,12 +241,12 @@ TEST_F(EtcdStoreTest, LateCopyOfBatchDoesNotRecreateDeletedKey) {
     synchronize_watch();
   };
   send_request();
-  ASSERT_TRUE(values_.contains("key1"));
-  commit_transactions({{.writes = {{"key1", std::nullopt}}}});
+  ASSERT_TRUE(values_.contains("Key1"));
+  commit_transactions({{.writes = {{"Key1", std::nullopt}}}});
 
   send_request();
 
-  EXPECT_FALSE(values_.contains("key1"));
+  EXPECT_FALSE(values_.contains("Key1"));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control_plane/store/record_codec.h"
+#include "control_plane/store/record_key.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -66,7 +67,7 @@ void EtcdWatcher::request_snapshot_page(const std::string& first_key) {
   if (first_key == zero_key && !page_comparison_) partial_snapshot_.emplace();
   etcd::RangeRequest request;
   request.set_key(first_key);
-  request.set_range_end(zero_key);
+  request.set_range_end(std::string(first_unmirrored_key));
   request.set_limit(page_size_.get_key_count());
   request.set_revision(partial_snapshot_->revision);
   connection_.call_range(member_index_, request,
@@ -204,7 +205,7 @@ void EtcdWatcher::verify_events(std::size_t member_index, Task on_success) {
 void EtcdWatcher::compare_key_count(std::size_t member_index, Task on_success) {
   etcd::RangeRequest request;
   request.set_key(zero_key);
-  request.set_range_end(zero_key);
+  request.set_range_end(std::string(first_unmirrored_key));
   request.set_revision(revision_);
   request.set_count_only(true);
   const auto handle_response = [this, on_success = std::move(on_success), revision = revision_,
@@ -222,7 +223,7 @@ void EtcdWatcher::compare_key_count(std::size_t member_index, Task on_success) {
 
 void EtcdWatcher::deliver_update(const StoreUpdate& update, bool is_snapshot) {
   for (const StoreEvent& event : update.events) {
-    if (event.value) {
+    if (event.value && event.key < first_unmirrored_key) {
       mod_revisions_[event.key] = event.mod_revision;
     } else {
       mod_revisions_.erase(event.key);

@@ -64,7 +64,7 @@ class EtcdWatcher {
   std::size_t member_count_;
   Handler handler_;
   Revision revision_ = 0;
-  absl::btree_map<std::string, Revision> mod_revisions_;  // Of every key that exists at revision_.
+  absl::btree_map<std::string, Revision> mod_revisions_;  // Of every mirrored key at revision_.
   std::optional<StoreUpdate> partial_snapshot_;
   std::optional<PageComparison> page_comparison_;
   RangePageSize page_size_;

@@ -55,13 +55,13 @@ TEST(EtcdWatcherTest, DeliversOnlyDifferenceAfterCompaction) {
       changes.push_back((event.value ? "put " : "delete ") + event.key);
     }
   });
-  connection.answer_range(5, {{"changed", 2}, {"deleted", 3}, {"unchanged", 4}});
+  connection.answer_range(5, {{"changed", 2}, {"deleted", 3}, {"constant", 4}});
 
   etcd::WatchResponse compaction;
   compaction.set_canceled(true);
   compaction.set_compact_revision(8);
   connection.watch_callback(compaction);
-  connection.answer_range(9, {{"changed", 6}, {"created", 7}, {"unchanged", 4}});
+  connection.answer_range(9, {{"changed", 6}, {"created", 7}, {"constant", 4}});
 
   EXPECT_THAT(changes, testing::ElementsAre("put changed", "put created", "delete deleted"));
   EXPECT_EQ(watcher.get_revision(), 9);
@@ -103,11 +103,11 @@ TEST(EtcdWatcherTest, AcceptsDamagedRecordOnlyIfOtherMembersLackIntactOne) {
   EXPECT_EQ(load_value({&damaged, nullptr, nullptr}), damaged);
 }
 
-// The watcher has loaded the keys "tenant" and "token" at revision 5.
+// The watcher has loaded the keys "ipsecgw/tenant" and "ipsecgw/token" at revision 5.
 class OmittedEventsTest : public testing::Test {
  protected:
   OmittedEventsTest() {
-    connection_.answer_range(5, {{"tenant", 2}, {"token", 3}});
+    connection_.answer_range(5, {{"ipsecgw/tenant", 2}, {"ipsecgw/token", 3}});
     changes_.clear();
   }
 
@@ -115,7 +115,7 @@ class OmittedEventsTest : public testing::Test {
     etcd::WatchResponse response;
     for (const Revision revision : revisions) {
       etcd::KeyValue& entry = *response.add_events()->mutable_kv();
-      entry.set_key("tenant");
+      entry.set_key("ipsecgw/tenant");
       entry.set_mod_revision(revision);
     }
     connection_.watch_callback(response);
@@ -151,9 +151,10 @@ TEST_F(OmittedEventsTest, ReloadsInsteadOfDeliveringTheRevisionAfterAGap) {
   EXPECT_EQ(watcher_.get_revision(), 6);
 
   ASSERT_TRUE(connection_.range_callback);
-  connection_.answer_range(9, {{"tenant", 8}});
+  connection_.answer_range(9, {{"ipsecgw/tenant", 8}});
 
-  EXPECT_THAT(changes_, testing::ElementsAre("6 put tenant", "9 put tenant", "9 delete token"));
+  EXPECT_THAT(changes_, testing::ElementsAre("6 put ipsecgw/tenant", "9 put ipsecgw/tenant",
+                                             "9 delete ipsecgw/token"));
 }
 
 TEST_F(OmittedEventsTest, ReloadsIfTheCompactedRevisionLacksADeletion) {
@@ -163,9 +164,9 @@ TEST_F(OmittedEventsTest, ReloadsIfTheCompactedRevisionLacksADeletion) {
   EXPECT_EQ(watcher_.get_verified_revision(), 5);
 
   ASSERT_TRUE(connection_.range_callback);
-  connection_.answer_range(6, {{"tenant", 6}});
+  connection_.answer_range(6, {{"ipsecgw/tenant", 6}});
 
-  EXPECT_THAT(changes_, testing::ElementsAre("6 put tenant", "6 delete token"));
+  EXPECT_THAT(changes_, testing::ElementsAre("6 put ipsecgw/tenant", "6 delete ipsecgw/token"));
   EXPECT_EQ(watcher_.get_verified_revision(), 6);
 }
 

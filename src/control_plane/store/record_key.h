@@ -11,6 +11,8 @@ namespace ipsecgw {
 
 inline constexpr std::string_view store_key_prefix = "ipsecgw/";
 inline constexpr std::string_view cluster_record_key = "ipsecgw/cluster/";
+// No snapshot of a watch has this key or a later one. Controllers read those records on demand.
+inline constexpr std::string_view first_unmirrored_key = "ipsecgw/~";
 
 [[nodiscard]] std::string get_table_prefix(std::string_view table_name);
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "shared/common/error.h"
 #include "shared/common/identifiers.h"
 
 namespace ipsecgw {
@@ -81,10 +82,12 @@ class Store {
   using WatchHandler = std::function<void(const StoreUpdate&)>;
   using CommitCallback = std::function<void(CommitOutcome)>;
   using SynchronizeCallback = std::function<void(bool is_synchronized)>;
+  using ReadCallback = std::function<void(Expected<std::optional<std::string>> value)>;
 
   virtual ~Store() = default;
 
-  // Delivers the whole store as the first update, and then every change in order. Call it once.
+  // Delivers the whole store as the first update, and then every change in order. Call it once. It
+  // may omit the keys from first_unmirrored_key on.
   virtual void start_watch(WatchHandler handler) = 0;
 
   // Transactions may be applied in any order. Concurrent ones are batched into one request.
@@ -95,6 +98,10 @@ class Store {
   virtual void synchronize_watch(SynchronizeCallback callback) = 0;
   // The same in one round trip less, for a caller that reads nothing: a deletion may be missing.
   virtual void probe_watch(SynchronizeCallback callback) { synchronize_watch(std::move(callback)); }
+
+  // Reads the current value of key. If it is absent, the watch handler has seen every write that
+  // preceded its deletion or accompanied it.
+  virtual void read_value(const std::string& key, ReadCallback callback) = 0;
 
   // Returns the latest mark that the watch handler has seen.
   [[nodiscard]] virtual HistoryMark get_history_mark() const { return {}; }

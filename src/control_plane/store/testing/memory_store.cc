@@ -84,6 +84,17 @@ void MemoryStoreClient::synchronize_watch(SynchronizeCallback callback) {
   });
 }
 
+void MemoryStoreClient::read_value(const std::string& key, ReadCallback callback) {
+  synchronize_watch([this, key, callback = std::move(callback)](bool is_synchronized) {
+    if (!is_synchronized) {
+      return callback(make_error(ErrorCode::unavailable, "the store does not answer"));
+    }
+    deliver_updates(store_.revision_);
+    const auto entry = store_.entries_.find(key);
+    callback(entry == store_.entries_.end() ? std::nullopt : entry->second.value);
+  });
+}
+
 void MemoryStoreClient::verify_history_mark(const HistoryMark& mark, Task on_success) {
   if (mark.value == history_mark_.value) loop_.post_task(scope_.bind_callback(on_success));
 }

@@ -62,6 +62,7 @@ class MemoryStoreClient final : public Store {
   void start_watch(WatchHandler handler) override;
   void commit_transaction(Transaction transaction, CommitCallback callback) override;
   void synchronize_watch(SynchronizeCallback callback) override;
+  void read_value(const std::string& key, ReadCallback callback) override;
   [[nodiscard]] HistoryMark get_history_mark() const override { return history_mark_; }
   void verify_history_mark(const HistoryMark& mark, Task on_success) override;
   [[nodiscard]] StoreDiagnosis get_diagnosis() const override { return diagnosis_; }
