@@ -15,7 +15,6 @@ from harness.fragment_relay import run_fragment_relay
 from harness.namespace_site import DEVICE_ADDRESS
 from harness.office import RESPONDER_ONLY, OfficeSite
 from harness.pki import Credential, create_authority, issue_credential
-from harness.store import wait_for_new_generation
 from harness.traffic_history import Exchange
 
 pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
@@ -265,7 +264,6 @@ def test_backup_has_the_encrypted_keys(office: CertificateOffice) -> None:
 
     cluster.run_json(f"store restore {path}", revive="all")
 
-    wait_for_new_generation(cluster)
     for config in (built_in_config, office.get_device_config()):
         office.start_device(config)
         office.wait_for_paths()

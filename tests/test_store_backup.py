@@ -10,20 +10,45 @@ import yaml
 
 from bench.api_calls import ENDPOINT, ROUTE, USER, make_tunnel
 from harness.api import CheckedConnection
-from harness.cluster import Cluster, make_network_options
+from harness.cluster import Cluster, make_network_options, make_tunnel_options
 from harness.loopback_site import LoopbackSite
 from harness.pki import create_authority, issue_credential
 from harness.process import run_command, wait_until
-from harness.store import (STORE_MEMBERS, get_members, kill_processes, list_tenant_names,
-                           make_etcdctl_command, read_log, reconnect_in_new_generation,
-                           require_lossless_tunnel, serve_members, wait_for_new_generation,
+from harness.scapy_endpoints import ScapyPeer
+from harness.store import (STORE_MEMBERS, encode_record, get_members, kill_processes,
+                           list_tenant_names, make_etcdctl_command, put_stored_value, read_log,
+                           reconnect_in_new_generation, require_lossless_tunnel, serve_members,
                            wait_for_voters)
 
 INVALID_IKE_SPI = 4
-RESTORING_CLUSTER_RECORD = "\x01\x18\x01"  # Format version 1, and is_restoring.
+CLUSTER_KEY = "ipsecgw/cluster/"
+RESTORING_CLUSTER_RECORD = encode_record(CLUSTER_KEY, b"\x18\x01")  # Has only is_restoring.
 
 
-def test_restore_keeps_configuration_and_discards_sas(new_cluster: Cluster, tmp_path: Path) -> None:
+def test_restore_of_a_live_store_loses_no_packet(new_cluster: Cluster, tmp_path: Path) -> None:
+    processes = new_cluster.run_json("cluster up")["processes"]
+    with require_lossless_tunnel(new_cluster) as site:
+        tenant = site.tunnel["tenant"]
+        for index, name in enumerate(("changed", "deleted")):
+            new_cluster.run_json(f"tunnel create {tenant}/{name}", **make_tunnel_options(
+                peer_id=f"{name}.example", remote_prefix=f"10.7.{index}.0/24"))
+        expected_export = new_cluster.run_json("export --secrets")
+        new_cluster.run_json(f"store backup {tmp_path}/backup")
+        new_cluster.run_json(f"tunnel update {tenant}/changed", mtu=1300)
+        new_cluster.run_json(f"tunnel delete {tenant}/deleted")
+        new_cluster.run_json(f"tenant update {tenant}", max_tunnels=2)
+        new_cluster.run_json("tenant create later")
+
+        for revive in ("tunnels", "all"):
+            new_cluster.run_json(f"store restore {tmp_path}/backup", revive=revive)
+            assert new_cluster.run_json("export --secrets") == expected_export
+
+    assert list(new_cluster.list_processes().values()) == processes
+    assert not any("restarting, because" in read_log(new_cluster, process["name"])
+                   for process in processes)
+
+
+def test_replacing_restore_discards_sas(new_cluster: Cluster, tmp_path: Path) -> None:
     path = tmp_path / "backup"
     processes = new_cluster.run_json("cluster up")["processes"]
     with LoopbackSite(new_cluster) as site:
@@ -32,7 +57,7 @@ def test_restore_keeps_configuration_and_discards_sas(new_cluster: Cluster, tmp_
         assert site.config.psk.encode() not in path.read_bytes()
         new_cluster.run_json("tenant create later")
 
-        new_cluster.run_json(f"store restore {path}")
+        new_cluster.run_json(f"store restore {path} --replace", revive="all")
 
         reconnect_in_new_generation(new_cluster, site)
         with pytest.raises(ConnectionResetError, match=f"notify_type={INVALID_IKE_SPI}$"):
@@ -69,7 +94,6 @@ def test_restore_keeps_later_revocations(new_cluster: Cluster, tmp_path: Path) -
 
     new_cluster.run_json(f"store restore {tmp_path}/backup", revive="tunnels")
 
-    wait_for_new_generation(new_cluster)
     assert new_cluster.run_json("export --secrets") == expected_export
     api = CheckedConnection(new_cluster)
     for api.token, expected_status in zip(tokens, (200, 403, 401, 401)):
@@ -98,7 +122,6 @@ def test_restore_gives_no_tenant_what_is_now_anothers(new_cluster: Cluster, tmp_
 
     new_cluster.run_json(restore_command, revive="tunnels")
 
-    wait_for_new_generation(new_cluster)
     assert new_cluster.run_json("export") == expected_export
 
 
@@ -113,22 +136,26 @@ def test_restore_keeps_master_key_and_audit_log(new_cluster: Cluster, tmp_path: 
             kill_processes(new_cluster, "controller-1")
             new_cluster.run_json("cluster up")
             new_cluster.run_json("store rotate-key")
+        site.peer.ike.delete_ike_sa()
+        new_cluster.run_json(f"tunnel delete {site.tunnel_name}")
         new_cluster.run_json("tenant create later")
         expected_entries = new_cluster.run_json("audit list")["entries"]
         new_key = key_path.read_text()
         key_path.write_text(new_key + old_key)
 
-        new_cluster.run_json(f"store restore {tmp_path}/backup")
+        new_cluster.run_json(f"store restore {tmp_path}/backup", revive="tunnels")
 
         for command in ("store rotate-key", "credentials remove-old-master-keys"):
             assert "make it the first" in new_cluster.run_expecting_error(command)
         key_path.write_text(new_key)
         kill_processes(new_cluster, "controller-1")
         new_cluster.run_json("cluster up")
-        reconnect_in_new_generation(new_cluster, site)
+        site.peer = ScapyPeer(site.peer.socket, site.tunnel, site.config)
+        site.check_round_trip()
     entries = new_cluster.run_json("audit list")["entries"]
-    assert [entry["operation"] for entry in entries[:2]] == ["delete_tenant", "restore_backup"]
-    assert entries[2:] == expected_entries
+    assert [entry["operation"] for entry in entries[:3]] == [
+        "create_tunnel", "delete_tenant", "restore_backup"]
+    assert entries[3:] == expected_entries
 
 
 def test_restore_after_loss_of_every_disk(new_cluster: Cluster, tmp_path: Path) -> None:
@@ -231,7 +258,7 @@ def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Clus
     start_count = count_node_starts()
     new_cluster.signal_process("controller-3", signal.SIGSTOP)
     try:
-        new_cluster.run_json(f"store restore {tmp_path}/backup")
+        new_cluster.run_json(f"store restore {tmp_path}/backup --replace")
 
         try:
             wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
@@ -245,30 +272,29 @@ def test_controllers_wait_for_interrupted_restore(new_cluster: Cluster, tmp_path
     new_cluster.run_json("cluster up")
     with LoopbackSite(new_cluster) as site:
         new_cluster.run_json(f"store backup {tmp_path}/backup")
-        run_command([*make_etcdctl_command(new_cluster), "put", "ipsecgw/cluster/",
-                     RESTORING_CLUSTER_RECORD])
+        put_stored_value(new_cluster, CLUSTER_KEY, RESTORING_CLUSTER_RECORD)
         wait_until(lambda: "waiting until" in read_log(new_cluster, "controller-1"), "it waits")
         assert "not finished" in new_cluster.run_expecting_error(f"store backup {tmp_path}/backup")
 
-        new_cluster.run_json(f"store restore {tmp_path}/backup")
+        new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
 
         reconnect_in_new_generation(new_cluster, site)
 
 
-@pytest.mark.parametrize("cluster_record", [RESTORING_CLUSTER_RECORD, "damaged"],
+@pytest.mark.parametrize("cluster_record", [RESTORING_CLUSTER_RECORD, b"damaged"],
                          ids=["restoring", "damaged"])
 def test_stopped_cluster_that_needs_a_restore_starts_its_store(
-        new_cluster: Cluster, tmp_path: Path, cluster_record: str) -> None:
+        new_cluster: Cluster, tmp_path: Path, cluster_record: bytes) -> None:
     new_cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
     new_cluster.run_json("tenant create acme")
     new_cluster.run_json(f"store backup {tmp_path}/backup")
-    run_command([*make_etcdctl_command(new_cluster), "put", "ipsecgw/cluster/", cluster_record])
+    put_stored_value(new_cluster, CLUSTER_KEY, cluster_record)
     new_cluster.run_json("cluster down")
 
     assert "run `store restore`" in new_cluster.run_expecting_error("cluster up")
 
     assert new_cluster.list_processes().keys() == set(STORE_MEMBERS)
-    new_cluster.run_json(f"store restore {tmp_path}/backup")
+    new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
     new_cluster.run_json("cluster up")
     assert list_tenant_names(new_cluster) == {"acme"}
 
@@ -302,7 +328,7 @@ def test_refused_restore_changes_nothing(cluster: Cluster, tmp_path: Path) -> No
                 (b"", "is not a file of"),
                 (content[:-1], "truncated or corrupt"),
                 (content.replace(b"default", b"Default"), "truncated or corrupt"),
-                (content.replace(b"backup 1", b"backup 2"), 'version "2", expected 1')]:
+                (content.replace(b"backup 2", b"backup 3"), 'version "3", expected 2')]:
             path.write_bytes(invalid_content)
             assert expected_error in cluster.run_expecting_error(f"store restore {path}")
     assert list_tenant_names(cluster) == {site.tunnel["tenant"]}

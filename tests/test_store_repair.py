@@ -12,7 +12,7 @@ import pytest
 
 from bench.api_calls import ROUTE
 from harness.api import CheckedConnection
-from harness.cluster import IPSECGW, Cluster
+from harness.cluster import IPSECGW, Cluster, make_tunnel_options
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.served_store import FAILURE_TIMEOUT_SECONDS, CrashPoint, ServedStore
@@ -80,13 +80,18 @@ def test_restore_is_killed_at_every_request(new_cluster: Cluster, resources: con
     store = ServedStore(new_cluster, resources, member_count)
     site = resources.enter_context(LoopbackSite(new_cluster))
     record = WireRecord(new_cluster, site)
+    for index in range(8):  # Each further tunnel of one peer_id takes a request of the restore.
+        new_cluster.run_json(f"tunnel create {site.tunnel['tenant']}/t{index}",
+                             **make_tunnel_options(remote_prefix=f"10.7.{index}.0/24",
+                                                   committed_rate="100kbit"))
     new_cluster.run_json(f"store backup {tmp_path / 'backup'}")
     record.require_traffic()
     unfinished_count = 0
     for call_number in itertools.count(1):
         result = run_command(
             [*CrashPoint("sendmsg", call_number).make_command_prefix(), IPSECGW, "store", "restore",
-             tmp_path / "backup", "--state-dir", new_cluster.state_directory], check=False)
+             tmp_path / "backup", "--replace", "--revive", "all",
+             "--state-dir", new_cluster.state_directory], check=False)
         if result.returncode == 0:
             break
         if unfinished_count or not new_cluster.try_command(f"store backup {tmp_path / 'other'}"):

@@ -256,12 +256,11 @@ def test_backup_has_token_digests_and_audit_log(new_cluster: Cluster, tmp_path: 
     new_cluster.run_json("token delete acme/admin")
 
     new_cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
-    new_cluster.run_json("cluster up")
 
     assert token.removeprefix("ipsecgw_").encode() not in (tmp_path / "backup").read_bytes()
     new_cluster.run_json("token create acme/second", token_file=tmp_path / "token")
     assert [entry["resource"] for entry in new_cluster.run_json("audit list")["entries"]] == [
-        "acme/second", None, "acme/admin", "acme/admin", "acme"]
+        "acme/second", "acme/admin", None, "acme/admin", "acme/admin", "acme"]
 
 
 def test_commands_of_tenant_guide_succeed(new_cluster: Cluster, tmp_path: Path) -> None:

@@ -43,7 +43,7 @@ def test_usage_outlives_move_takeover_deletion_and_restore(new_cluster: Cluster,
     tenant, expected_sums = site.tunnel["tenant"], [15, 15 * PACKET_SIZE] * 2
     wait_until(lambda: sum_usage(new_cluster, tenant) == expected_sums, "every packet is counted")
     new_cluster.run_json(f"store backup {tmp_path}/backup")
-    new_cluster.run_json(f"store restore {tmp_path}/backup")
+    new_cluster.run_json(f"store restore {tmp_path}/backup --replace", revive="all")
     wait_for_new_generation(new_cluster)
 
     assert sum_usage(new_cluster, tenant, **{"from": start_time.isoformat()}) == expected_sums

@@ -9,6 +9,7 @@
 #include "control_plane/controller/recovery_meter.h"
 #include "control_plane/controller/steering_publisher.h"
 #include "control_plane/scheduler/admin_client.h"
+#include "control_plane/scheduler/request_batch_runner.h"
 #include "control_plane/scheduler/scheduler.h"
 #include "control_plane/shard/shard_host.h"
 
@@ -42,6 +43,7 @@ class Controller final : private LeaseManager::Listener {
   ShardHost shard_host_;
   SteeringPublisher steering_publisher_;
   AdminClient admin_client_;
+  RequestBatchRunner request_batch_runner_{context_, admin_client_};
   MemberContacts member_contacts_{context_, failure_timeout_};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
   DeletedTunnels deleted_tunnels_{context_.loop, context_.state};

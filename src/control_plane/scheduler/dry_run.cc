@@ -5,7 +5,7 @@
 
 namespace ipsecgw {
 
-DryRun::DryRun(ControllerContext& context, const PoolOptions& options, const std::string& tenant)
+DryRun::DryRun(const ModelContext& context, const PoolOptions& options, const std::string& tenant)
     : state_(context.state),
       model_(context, options,
              {.on_tunnel_load = std::bind_front(&DryRun::load_tunnel, this),
@@ -34,6 +34,11 @@ void DryRun::exclude_withdrawn_frontends(const FrontendUsageTracker& frontends) 
   for (const auto& [incarnation, entry] : state_.frontends.get_entries()) {
     reservations_->set_frontend_withdrawn(entry.record, !frontends.is_ready(incarnation));
   }
+}
+
+void DryRun::ignore_capacity() {
+  planner_.reset();
+  reservations_.reset();
 }
 
 bool DryRun::load_next_record() {

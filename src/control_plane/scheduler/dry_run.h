@@ -11,9 +11,11 @@ class DryRun {
  public:
   // If tenant is not empty, only its resources are loaded and capacity is not checked, so that
   // neither results nor their timing depend on other tenants.
-  DryRun(ControllerContext& context, const PoolOptions& options, const std::string& tenant);
+  DryRun(const ModelContext& context, const PoolOptions& options, const std::string& tenant);
 
   void exclude_withdrawn_frontends(const FrontendUsageTracker& frontends);
+  // Call it before load_next_record().
+  void ignore_capacity();
 
   // Loads one record of the mirror. Call it until it returns false.
   [[nodiscard]] bool load_next_record();

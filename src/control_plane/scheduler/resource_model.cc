@@ -74,7 +74,7 @@ QualifiedName to_qualified_name(const proto::ResourceName& name) {
   return {name.tenant(), name.name()};
 }
 
-ResourceModel::ResourceModel(ControllerContext& context, const PoolOptions& options,
+ResourceModel::ResourceModel(const ModelContext& context, const PoolOptions& options,
                              Callbacks callbacks)
     : state_(context.state),
       callbacks_(std::move(callbacks)),

@@ -7,6 +7,7 @@
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/scheduler/admission.h"
 #include "control_plane/scheduler/incremental_job.h"
+#include "control_plane/scheduler/model_context.h"
 #include "control_plane/store/peer_address_filter.h"
 
 namespace ipsecgw {
@@ -36,7 +37,7 @@ class ResourceModel {
     std::function<void(Change)> on_implied_change;
   };
 
-  ResourceModel(ControllerContext& context, const PoolOptions& options, Callbacks callbacks);
+  ResourceModel(const ModelContext& context, const PoolOptions& options, Callbacks callbacks);
 
   // These must have run before any other call. They load every tenant if tenant is empty.
   [[nodiscard]] std::vector<IncrementalJob::Phase> list_load_phases(const std::string& tenant);

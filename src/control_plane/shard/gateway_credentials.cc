@@ -96,14 +96,17 @@ std::shared_ptr<const ike::TrustPolicy> GatewayCredentials::share_trust_policy(
 }
 
 Expected<void> GatewayCredentials::load_authority() {
-  if (authority_) return {};
+  const Revision revision = context_.state.gateway_authority.get_condition("").mod_revision;
+  if (authority_ && revision == authority_revision_) return {};
   const proto::GatewayAuthorityRecord* record = context_.state.gateway_authority.find_record("");
+  if (record == nullptr && authority_) return {};  // The record has since been damaged.
   if (record == nullptr) {
     return make_error(ErrorCode::unavailable,
                       "the gateway's certificate authority is not stored yet");
   }
   ASSIGN_OR_RETURN(auto authority, decrypt_gateway_authority(context_.master_key, *record));
   authority_ = std::make_shared<GatewayAuthority>(std::move(authority));
+  authority_revision_ = revision;
   return {};
 }
 

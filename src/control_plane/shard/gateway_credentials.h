@@ -41,7 +41,8 @@ class GatewayCredentials {
   [[nodiscard]] Expected<void> load_authority();
 
   const ControllerContext& context_;
-  std::shared_ptr<const GatewayAuthority> authority_;  // Constant within a cluster generation.
+  std::shared_ptr<const GatewayAuthority> authority_;
+  Revision authority_revision_ = 0;  // Of its record, which a restore can replace.
   // By the tenant's name and the revision of its record.
   std::map<std::pair<std::string, Revision>, std::weak_ptr<const ike::TrustPolicy>> trust_policies_;
 };

@@ -131,6 +131,7 @@ ClusterState::ClusterState()
              &users,
              &password_throttles,
              &scheduler_commits,
+             &request_batch,
              &tokens,
              &audit_log,
              &traffic,

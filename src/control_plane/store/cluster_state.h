@@ -38,8 +38,8 @@ struct QualifiedName {
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
     {"clients", "deleted_owners", "endpoint_events", "frontends", "handshake_claims", "leases",
-     "nodes", "password_throttles", "placements", "pool_load", "sealed_ledgers", "sessions",
-     "transfer_groups", "tunnel_events"});
+     "nodes", "password_throttles", "placements", "pool_load", "request_batch", "sealed_ledgers",
+     "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -106,6 +106,7 @@ class ClusterState {
   Table<QualifiedName, proto::UserRecord> users{"users"};
   Table<std::string, proto::PasswordThrottleRecord> password_throttles{"password_throttles"};
   Table<std::uint32_t, proto::SchedulerCommitRecord> scheduler_commits{"scheduler_commits"};
+  Table<std::string, proto::RequestBatchRecord> request_batch{"request_batch"};  // An empty key.
   Table<QualifiedName, proto::TokenRecord> tokens{"tokens"};
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
   Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};

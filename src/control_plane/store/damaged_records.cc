@@ -22,9 +22,10 @@ bool fill_substitute(std::uint32_t /*index*/, Revision revision, proto::LeaseRec
   return true;
 }
 
-// The tenant trusts no authority and can add no tunnel.
-bool fill_substitute(const std::string& name, Revision /*revision*/, proto::TenantRecord& tenant) {
+// The tenant trusts no authority and can add no tunnel. No other tenant of its name has that uid.
+bool fill_substitute(const std::string& name, Revision revision, proto::TenantRecord& tenant) {
   tenant.set_name(name);
+  tenant.set_uid(revision);
   tenant.set_max_tunnels(0);
   return true;
 }

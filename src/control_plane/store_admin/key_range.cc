@@ -1,8 +1,10 @@
 #include "control_plane/store_admin/key_range.h"
 
 #include <algorithm>
+#include <set>
 
 #include "control_plane/store/range_page_size.h"
+#include "control_plane/store/record_key.h"
 
 namespace ipsecgw {
 
@@ -12,6 +14,18 @@ KeyRange get_prefix_range(std::string_view prefix) {
   KeyRange range{std::string(prefix), std::string(prefix)};
   ++range.end_key.back();
   return range;
+}
+
+std::vector<KeyRange> list_ranges_except(std::span<const std::string_view> table_names) {
+  std::set<KeyRange> omitted_ranges;
+  for (const std::string_view table_name : table_names) {
+    omitted_ranges.insert(get_prefix_range(get_table_prefix(table_name)));
+  }
+  std::vector<KeyRange> ranges{get_prefix_range(store_key_prefix)};
+  for (const KeyRange& omitted : omitted_ranges) {
+    ranges.push_back({omitted.end_key, std::exchange(ranges.back().end_key, omitted.first_key)});
+  }
+  return ranges;
 }
 
 Expected<std::vector<etcd::KeyValue>> read_key_range(StoreClient& client, const Endpoint& endpoint,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "control_plane/store_admin/store_client.h"
 #include "shared/common/identifiers.h"
@@ -16,6 +17,9 @@ struct KeyRange {
 };
 
 [[nodiscard]] KeyRange get_prefix_range(std::string_view prefix);
+// Returns the ranges of all the gateway's keys that are outside the tables.
+[[nodiscard]] std::vector<KeyRange> list_ranges_except(
+    std::span<const std::string_view> table_names);
 
 // Returns the keys of range as they were at revision, or at the first read if that is zero.
 [[nodiscard]] Expected<std::vector<proto::etcd::KeyValue>> read_key_range(StoreClient& client,

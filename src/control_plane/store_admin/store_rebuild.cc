@@ -23,8 +23,6 @@ namespace etcd = proto::etcd;
 
 constexpr Duration rebuild_poll_interval = 20ms;
 constexpr Duration start_timeout = 5min;
-constexpr int max_rebuild_operation_count = 128;  // etcd's limit.
-constexpr std::size_t max_rebuild_batch_size = 256'000;
 
 // Returns the result of operation, which takes the client endpoint of an etcd on the staging
 // directory. Neither controllers nor other members find it there.
@@ -72,32 +70,10 @@ void reserve_unknown_vnis(std::vector<etcd::KeyValue>& entries) {
   entries.back().set_value(record.second);
 }
 
-Expected<void> write_entries(StoreClient& client, const Endpoint& endpoint,
-                             const std::vector<etcd::KeyValue>& entries) {
-  for (auto entry = entries.begin(); entry != entries.end();) {
-    etcd::TxnRequest request;
-    for (std::size_t size = 0;
-         entry != entries.end() && request.success_size() < max_rebuild_operation_count &&
-         (size == 0 || size + entry->ByteSizeLong() < max_rebuild_batch_size);
-         ++entry) {
-      add_put_operation(request, entry->key(), entry->value());
-      size += entry->ByteSizeLong();
-    }
-    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
-  }
-  return {};
-}
-
 Expected<void> write_entries_by_age(StoreClient& client, const Endpoint& endpoint,
-                                    std::vector<etcd::KeyValue> entries) {
-  TunnelRanker ranker;
-  std::map<std::size_t, std::vector<etcd::KeyValue>> entries_by_rank;
-  for (etcd::KeyValue& entry : entries) {
-    const std::size_t rank = ranker.assign_rank(entry.key(), entry.value());
-    entries_by_rank[rank].push_back(std::move(entry));
-  }
-  for (const auto& [rank, ranked_entries] : entries_by_rank) {
-    RETURN_IF_ERROR(write_entries(client, endpoint, ranked_entries));
+                                    const std::vector<etcd::KeyValue>& entries) {
+  for (const etcd::TxnRequest& request : plan_puts_by_age(entries)) {
+    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
   }
   return {};
 }
@@ -130,9 +106,7 @@ Expected<void> stage_rebuilt_store(const StoreConfig& config, StoreClient& clien
       {fmt::format("--initial-cluster={}={}", config.local_member.name,
                    format_store_url(config.local_member.peer_endpoint)),
        fmt::format("--initial-cluster-token={}", SecureRandom().generate_integer<std::uint64_t>())},
-      [&](const Endpoint& endpoint) {
-        return write_entries_by_age(client, endpoint, std::move(entries));
-      });
+      [&](const Endpoint& endpoint) { return write_entries_by_age(client, endpoint, entries); });
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 #include "control_plane/store_admin/tunnel_order.h"
 
 #include <algorithm>
+#include <map>
 
 #include "control_plane/ike/encoding/identity.h"
 #include "control_plane/store/cluster_state.h"
@@ -11,10 +12,32 @@ namespace {
 // Each rank costs a transaction. Controllers try only the 32 oldest tunnels of a peer_id, so the
 // order beyond this rank matters only after 224 older ones were deleted.
 constexpr std::size_t max_rank = 256;
+constexpr int max_put_count = 127;  // etcd's limit is 128 operations.
+constexpr std::size_t max_request_size = 256'000;
 
 bool is_tunnel_key(std::string_view store_key) {
   return store_key.starts_with(get_table_prefix("tunnels"));
 }
+
+// A record must be written at a later revision than every record with a lower rank.
+class TunnelRanker {
+ public:
+  // Takes tunnel records oldest first. Returns zero for any other record.
+  std::size_t assign_rank(const proto::etcd::KeyValue& entry) {
+    proto::TunnelRecord tunnel;
+    if (!is_tunnel_key(entry.key()) ||
+        decode_record(entry.key(), entry.value(), tunnel) != RecordStatus::intact ||
+        tunnel.has_remote_session()) {
+      return 0;
+    }
+    const std::string peer_key =
+        ike::Identity::parse(tunnel.peer_id()).map(&ike::Identity::get_lookup_key).value_or("");
+    return std::min(counts_[{tunnel.tenant(), peer_key}]++, max_rank);
+  }
+
+ private:
+  std::map<std::pair<std::string, std::string>, std::size_t> counts_;
+};
 
 }  // namespace
 
@@ -28,19 +51,25 @@ void sort_tunnels_by_age(std::vector<proto::etcd::KeyValue>& entries) {
                            });
 }
 
-TunnelGroup get_tunnel_group(const proto::TunnelRecord& tunnel) {
-  return {tunnel.tenant(),
-          ike::Identity::parse(tunnel.peer_id()).map(&ike::Identity::get_lookup_key).value_or("")};
-}
-
-std::size_t TunnelRanker::assign_rank(std::string_view store_key, std::string_view value) {
-  proto::TunnelRecord tunnel;
-  if (!is_tunnel_key(store_key) ||
-      decode_record(store_key, value, tunnel) != RecordStatus::intact ||
-      tunnel.has_remote_session()) {
-    return 0;
+std::vector<proto::etcd::TxnRequest> plan_puts_by_age(
+    const std::vector<proto::etcd::KeyValue>& entries) {
+  TunnelRanker ranker;
+  std::map<std::size_t, std::vector<const proto::etcd::KeyValue*>> entries_by_rank;
+  for (const auto& entry : entries) entries_by_rank[ranker.assign_rank(entry)].push_back(&entry);
+  std::vector<proto::etcd::TxnRequest> requests;
+  for (const auto& [rank, ranked_entries] : entries_by_rank) {
+    std::size_t size = 0;
+    for (const proto::etcd::KeyValue* entry : ranked_entries) {
+      if (size == 0 || size + entry->ByteSizeLong() > max_request_size ||
+          requests.back().success_size() == max_put_count) {
+        requests.emplace_back();
+        size = 0;
+      }
+      add_put_operation(requests.back(), entry->key(), entry->value());
+      size += entry->ByteSizeLong();
+    }
   }
-  return std::min(counts_[get_tunnel_group(tunnel)]++, max_rank);
+  return requests;
 }
 
 }  // namespace ipsecgw

@@ -7,20 +7,27 @@
 namespace ipsecgw {
 namespace {
 
-TEST(TunnelRankerTest, LargeGroupTakesFewTransactionsAndKeepsItsOldestInOrder) {
+TEST(TunnelOrderTest, LargeGroupTakesFewTransactionsAndKeepsItsOldestInOrder) {
   proto::TunnelRecord tunnel;
   tunnel.set_tenant("acme");
   tunnel.set_peer_id("router.example");
-  TunnelRanker ranker;
-  std::vector<std::size_t> ranks;
-  for (int index = 0; index < 20'000; ++index) {
-    const std::string key = get_table_prefix("tunnels") + std::to_string(index);
-    ranks.push_back(ranker.assign_rank(key, encode_record(key, tunnel)));
+  std::vector<proto::etcd::KeyValue> entries(20'000);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    entries[index].set_key(get_table_prefix("tunnels") + std::to_string(index));
+    entries[index].set_value(encode_record(entries[index].key(), tunnel));
   }
 
-  EXPECT_TRUE(std::ranges::is_sorted(ranks));
-  EXPECT_EQ(ranks[255], 255);
-  EXPECT_LT(ranks.back(), 1000);
+  const std::vector<proto::etcd::TxnRequest> requests = plan_puts_by_age(entries);
+
+  std::size_t index = 0;
+  for (const proto::etcd::TxnRequest& request : requests) {
+    EXPECT_LE(request.success_size(), index < 256 ? 1 : 127);
+    for (const auto& operation : request.success()) {
+      ASSERT_EQ(operation.put().key(), entries.at(index++).key());
+    }
+  }
+  EXPECT_EQ(index, entries.size());
+  EXPECT_LT(requests.size(), 1000);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The commands that act on etcd directly, so that they work while no controller does.
 #include "control_plane/controller/controller_process.h"
+#include "control_plane/restore/restore.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store_admin/backup.h"
 #include "control_plane/store_admin/backup_file.h"
@@ -90,10 +91,19 @@ Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
   RETURN_IF_ERROR(find_key_version(backup.cluster(), MasterKey(store.config.master_key)));
   ASSIGN_OR_RETURN(const auto member,
                    find_intact_member(store.client, store.config.store_endpoints));
-  const RestoreOptions options{revived.value_or(RevivedCredentials::none), store.config.master_key,
-                               std::chrono::system_clock::now()};
-  RETURN_IF_ERROR(restore_backup(store.client, member, backup, options));
-  fmt::print(stderr, "Restored. Every SA is discarded, so the devices must connect again.\n");
+  const RestoreOptions options{.revived = revived.value_or(RevivedCredentials::none),
+                               .replaces_store = arguments.has_field("replace"),
+                               .key_versions = store.config.master_key,
+                               .pool = store.config.pool,
+                               .peer_address_rules = store.config.peer_address_rules};
+  ASSIGN_OR_RETURN(const RestoreResult result,
+                   restore_backup(store.client, member, backup, options));
+  if (result.has_discarded_sas) {
+    fmt::print(stderr, "Restored. Every SA is discarded, so the devices must connect again.\n");
+  } else {
+    fmt::print(stderr, "Restored with {} changes, which `audit list` shows.\n",
+               result.change_count);
+  }
   return describe_backup(path, backup);
 }
 
@@ -171,6 +181,8 @@ CommandGroup make_store_commands() {
   const Parameter file{"FILE", "", "The backup", Arity::required};
   const Parameter revive{"--revive", "none|tunnels|all",
                          "Accept the credentials of deleted tunnels, or all, from the backup"};
+  const Parameter replace{"--replace", "", "Discard the store's history and every SA first",
+                          Arity::flag};
   const Parameter lost{"--lost", "MEMBER", "Regain a quorum without the data of these members",
                        Arity::optional_list};
   return {"store",
@@ -182,8 +194,8 @@ CommandGroup make_store_commands() {
             bind_store(back_up_store),
             "monday.backup"},
            {"restore",
-            "Replace the configuration with a backup, and discard every SA",
-            {file, revive, config},
+            "Return to the configuration of a backup, or fill an empty store with it",
+            {file, revive, replace, config},
             bind_store(restore_store),
             "monday.backup"},
            {"rotate-key",

@@ -1,4 +1,4 @@
-#include "control_plane/store_admin/restored_master_key.h"
+#include "control_plane/restore/restore_keys.h"
 
 #include <algorithm>
 
@@ -29,13 +29,6 @@ std::optional<proto::ClusterRecord> find_stored_keys(const ClusterState& stored,
   return std::nullopt;
 }
 
-// Whether the store remembers request IDs under its own first key. See derive_permanent_key().
-bool has_own_request_ids(const ClusterState& stored) {
-  const proto::ClusterRecord* cluster = stored.cluster.find_record("");
-  return cluster != nullptr && !cluster->master_key_check().empty() &&
-         !stored.tenants.get_entries().empty();
-}
-
 // Returns each of the keys once, in order, except current_key.
 std::vector<SecretBytes> merge_retired_keys(std::vector<SecretBytes> first_keys,
                                             const std::vector<SecretBytes>& second_keys,
@@ -49,9 +42,8 @@ std::vector<SecretBytes> merge_retired_keys(std::vector<SecretBytes> first_keys,
 
 }  // namespace
 
-Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecord& backup_cluster,
-                                                       const ClusterState& stored,
-                                                       const SecretBytes& versions) {
+Expected<RestoreKeys> select_restore_keys(const proto::ClusterRecord& backup_cluster,
+                                          const ClusterState& stored, const SecretBytes& versions) {
   const MasterKey master_key(versions);
   ASSIGN_OR_RETURN(const std::size_t backup_index, find_key_version(backup_cluster, master_key));
   const std::optional<proto::ClusterRecord> stored_keys = find_stored_keys(stored, master_key);
@@ -63,28 +55,27 @@ Expected<RestoredMasterKey> select_restored_master_key(const proto::ClusterRecor
   const proto::ClusterRecord& keys = stored_keys ? *stored_keys : backup_cluster;
   ASSIGN_OR_RETURN(const std::size_t index, find_key_version(keys, master_key));
   const ByteSpan current_key = master_key.get_version(index);
-  RestoredMasterKey result{.cluster = {}, .key = MasterKey(copy_to_secret(current_key))};
+  RestoreKeys result{.cluster = {}, .master_key = MasterKey(copy_to_secret(current_key))};
   ASSIGN_OR_RETURN(auto backup_keys, decrypt_retired_keys(backup_cluster, master_key));
   for (const SecretBytes& key : backup_keys) {
-    result.key.add_retired_key(key);
+    result.master_key.add_retired_key(key);
     if (!stored_keys || !std::ranges::equal(key, current_key)) continue;
     return make_field_error(ErrorCode::failed_precondition, "master_key_file",
                             "the store's key was retired before the backup; make the backup's key "
                             "the last line, and run `store rotate-key` first");
   }
   ASSIGN_OR_RETURN(const auto retired_keys, decrypt_retired_keys(keys, master_key));
-  for (const SecretBytes& key : retired_keys) result.key.add_retired_key(key);
+  for (const SecretBytes& key : retired_keys) result.master_key.add_retired_key(key);
   for (std::size_t other = 0; other < master_key.get_version_count(); ++other) {
-    result.key.add_retired_key(master_key.get_version(other));
+    result.master_key.add_retired_key(master_key.get_version(other));
   }
   result.cluster.set_master_key_check(keys.master_key_check());
   backup_keys.push_back(copy_to_secret(master_key.get_version(backup_index)));
   SecureRandom random;
+  // The backup's first key comes first, because its request IDs derive from that.
   set_retired_keys(result.cluster,
-                   has_own_request_ids(stored)
-                       ? retired_keys
-                       : merge_retired_keys(std::move(backup_keys), retired_keys, current_key),
-                   result.key, random);
+                   merge_retired_keys(std::move(backup_keys), retired_keys, current_key),
+                   result.master_key, random);
   return result;
 }
 

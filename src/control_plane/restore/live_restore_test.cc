@@ -1,0 +1,444 @@
+#include "control_plane/restore/live_restore.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "control_plane/ike/encoding/identity.h"
+#include "control_plane/restore/restore_requests.h"
+#include "control_plane/scheduler/request_batch_runner.h"
+#include "control_plane/scheduler/testing/admin_harness.h"
+#include "control_plane/store/certificate_secrets.h"
+#include "control_plane/store/cluster_record.h"
+#include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/proto_conversion.h"
+
+namespace ipsecgw {
+namespace {
+
+using enum RevivedCredentials;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class LiveRestoreTest : public testing::Test, public AdminHarness {
+ protected:
+  LiveRestoreTest() {
+    for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
+      TestControlPlane::Controller& controller = control_plane.get_controller(index);
+      runners_.emplace_back(controller.context, controller.client);
+    }
+    proto::ClusterRecord cluster;
+    set_master_key(cluster, master_key_, random);
+    control_plane.put_record(&ClusterState::cluster, "", cluster);
+    add_nodes(3);
+    confirmation_timer_.start_periodic(10ms, [this] { confirm_steering_tables(); });
+  }
+
+  // The VNI of a deleted network is reserved until the front ends have done this.
+  void confirm_steering_tables() {
+    proto::SteeringSubscription subscription;
+    subscription.set_complete_revision(state.get_revision());
+    for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
+      std::optional<AdminService>& service = control_plane.get_controller(index).service;
+      for (const auto& [frontend, entry] : state.frontends.get_entries()) {
+        if (service) service->get_retired_vnis().handle_subscription(frontend, subscription);
+      }
+    }
+  }
+
+  void apply_request(proto::AdminRequest request) {
+    request.mutable_audit_entry()->set_unix_milliseconds(++audit_time_);
+    ASSERT_EQ(format_outcome(run_request(request)), "ok");
+    loop.run_for(100ms);
+  }
+
+  void create_tenant(const std::string& name, std::uint64_t uid, Vni vni,
+                     const std::string& identity = "") {
+    proto::AdminRequest request = make_create_tenant(name);
+    proto::TenantRecord& tenant = *request.mutable_create_tenant();
+    tenant.set_uid(uid);
+    tenant.mutable_ca_bundle()->add_certificates(fmt::format("authority of VNI {}", vni));
+    if (!identity.empty()) {
+      tenant.mutable_verified_identities()->add_texts(identity);
+      tenant.mutable_verified_identities()->add_lookup_keys(
+          ike::Identity::parse(identity)->get_lookup_key());
+    }
+    apply_request(request);
+    apply_request(make_create_network({name, "prod"}, vni));
+  }
+
+  void delete_tenant(const std::string& name) {
+    apply_request(make_delete_network({name, "prod"}));
+    apply_request(make_delete_tenant(name));
+  }
+
+  void create_tunnel(const TestTunnelOptions& options, std::string_view psk) {
+    proto::AdminRequest request = make_create_tunnel(options);
+    proto::TunnelRecord& tunnel = *request.mutable_create_tunnel()->mutable_tunnel();
+    tunnel.set_uid(random.generate_integer<std::uint64_t>());
+    tunnel.set_peer_id("office.example");
+    encrypt_psk(master_key_, random, as_byte_span(psk), tunnel);
+    apply_request(request);
+  }
+
+  void update_tunnel(std::uint32_t number, const std::string& path, const auto& change_record) {
+    proto::AdminRequest request;
+    *request.mutable_update_tunnel()->mutable_tunnel() = get_tunnel(number);
+    change_record(*request.mutable_update_tunnel()->mutable_tunnel());
+    request.mutable_update_tunnel()->add_paths(path);
+    apply_request(request);
+  }
+
+  void set_prefix(std::uint32_t number, std::string_view prefix) {
+    update_tunnel(number, "remote_prefixes", [&](proto::TunnelRecord& tunnel) {
+      *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse(prefix).value());
+    });
+  }
+
+  void set_psk(std::uint32_t number, std::string_view psk) {
+    update_tunnel(number, "encrypted_psk", [&](proto::TunnelRecord& tunnel) {
+      encrypt_psk(master_key_, random, as_byte_span(psk), tunnel);
+    });
+  }
+
+  void set_max_tunnels(std::uint64_t count) {
+    proto::AdminRequest request;
+    request.mutable_update_tenant()->mutable_tenant()->set_name("acme");
+    request.mutable_update_tenant()->mutable_tenant()->set_max_tunnels(count);
+    request.mutable_update_tenant()->add_paths("max_tunnels");
+    apply_request(request);
+  }
+
+  void create_user(const std::string& name, const std::string& certificate_id) {
+    proto::AdminRequest request;
+    proto::UserRecord& user = *request.mutable_create_user();
+    user.set_tenant("acme");
+    user.set_name(name);
+    user.set_uid(random.generate_integer<std::uint64_t>());
+    user.add_networks("prod");
+    user.set_certificate_id(certificate_id);
+    apply_request(request);
+  }
+
+  void put_authority(const std::string& certificate) {
+    proto::GatewayAuthorityRecord authority;
+    authority.set_certificate(certificate);
+    authority.set_encrypted_authority_key(
+        master_key_.encrypt_secret(authority_key_context, as_byte_span(certificate), random));
+    control_plane.put_record(&ClusterState::gateway_authority, "", authority);
+    loop.run_for(100ms);
+  }
+
+  [[nodiscard]] const proto::TunnelRecord& get_tunnel(std::uint32_t number) const {
+    return *state.tunnels.find_record(get_index(number));
+  }
+  [[nodiscard]] std::string get_psk(std::uint32_t number) const {
+    return copy_to_string(decrypt_psk(master_key_, get_tunnel(number)).value());
+  }
+
+  void take_backup() {
+    backup_.Clear();
+    *backup_.mutable_cluster() = *state.cluster.find_record("");
+    std::vector<StoreEvent> events = control_plane.get_snapshot().events;
+    std::ranges::stable_sort(events, {}, &StoreEvent::create_revision);
+    for (const StoreEvent& event : events) {
+      if (event.key == cluster_record_key ||
+          std::ranges::any_of(generation_table_names, [&](std::string_view name) {
+            return event.key.starts_with(get_table_prefix(name));
+          })) {
+        continue;
+      }
+      proto::Backup::Record& record = *backup_.add_records();
+      record.set_key(event.key);
+      record.set_value(*event.value);
+    }
+  }
+
+  [[nodiscard]] OpenedBackup open_saved_backup() const {
+    return open_backup(backup_, state, key_versions_).value();
+  }
+
+  // Returns the number of changes, or the error.
+  std::string restore(RevivedCredentials revived = none) {
+    const LiveStoreAccess access{[this] { return &state; },
+                                 std::bind_front(&LiveRestoreTest::run_batch, this)};
+    const Expected<std::size_t> count =
+        apply_backup_configuration(loop, access, open_saved_backup(), {.revived = revived});
+    return count ? std::to_string(*count) : count.error().message;
+  }
+
+  Expected<proto::RequestBatchRecord> run_batch(const proto::RequestBatchRecord& batch) {
+    RETURN_IF_ERROR(before_batch_(batch));
+    control_plane.put_record(&ClusterState::request_batch, "", batch);
+    loop.run_for(100ms);
+    const auto get_result = [this] { return *state.request_batch.find_record(""); };
+    EXPECT_TRUE(loop.run_until([&] { return get_result().requests().empty(); }, 1min));
+    return get_result();
+  }
+
+  const SecretBytes key_versions_ = SecretBytes(MasterKey::key_size, 0x4d);
+  const MasterKey master_key_{key_versions_};
+  std::deque<RequestBatchRunner> runners_;
+  Timer confirmation_timer_{loop};
+  proto::Backup backup_;
+  std::int64_t audit_time_ = 0;
+  std::function<Expected<void>(const proto::RequestBatchRecord&)> before_batch_ =
+      [](const auto& /*batch*/) { return Expected<void>(); };
+};
+
+TEST_F(LiveRestoreTest, WritesOnlyTheRecordsThatDiffer) {
+  for (const std::uint32_t number : {0, 1}) create_tunnel({number}, fmt::format("key {}", number));
+  take_backup();
+  const std::string expected_record = get_tunnel(1).SerializeAsString();
+  const Revision expected_revision = state.tunnels.find_entry(get_index(0))->mod_revision;
+  update_tunnel(1, "mtu", [](auto& tunnel) { tunnel.set_mtu(1300); });
+  create_tunnel({2}, "key 2");
+  create_tenant("later", 7, 70);
+
+  EXPECT_EQ(restore(), "4");
+
+  EXPECT_EQ(state.tunnels.find_entry(get_index(0))->mod_revision, expected_revision);
+  EXPECT_EQ(get_tunnel(1).SerializeAsString(), expected_record);
+  EXPECT_EQ(state.get_tunnels_by_name().size(), 2);
+  EXPECT_EQ(state.tenants.find_entry("later"), nullptr);
+  EXPECT_EQ(restore(all), "0");
+}
+
+TEST_F(LiveRestoreTest, RestoresAKeyOnlyWithReviveAll) {
+  create_tunnel({0}, "first key");
+  take_backup();
+  set_psk(0, "second key");
+
+  EXPECT_EQ(restore(tunnels), "0");
+  EXPECT_EQ(get_psk(0), "second key");
+  EXPECT_EQ(restore(all), "1");
+  EXPECT_EQ(get_psk(0), "first key");
+  set_psk(0, "first key");
+  EXPECT_EQ(restore(all), "0") << "only the ciphertext differs";
+}
+
+TEST_F(LiveRestoreTest, RevivedTunnelHasItsGatewayIdAndKey) {
+  for (const std::uint32_t number : {0, 1}) create_tunnel({number}, fmt::format("key {}", number));
+  take_backup();
+  const proto::TunnelRecord original = get_tunnel(0);
+  apply_request(make_delete_tunnel({"acme", "t0"}));
+
+  EXPECT_THAT(restore(), HasSubstr("tunnel 'acme/t0'"));
+  EXPECT_EQ(restore(tunnels), "1");
+
+  EXPECT_EQ(get_tunnel(0).gateway_id(), original.gateway_id());
+  EXPECT_NE(get_tunnel(0).uid(), original.uid());
+  EXPECT_EQ(get_psk(0), "key 0");
+  EXPECT_EQ(restore(), "0");
+}
+
+TEST_F(LiveRestoreTest, OrdersChangesThatDependOnEachOther) {
+  create_tunnel({.number = 0, .remote_prefix = "10.0.0.0/24"}, "key 0");
+  create_tunnel({.number = 1, .remote_prefix = "10.0.1.0/24"}, "key 1");
+  take_backup();
+  set_prefix(0, "10.0.2.0/24");
+  set_prefix(1, "10.0.0.0/24");
+
+  EXPECT_EQ(restore(), "2");
+
+  EXPECT_EQ(to_ip_prefix(get_tunnel(0).remote_prefixes(0)).to_string(), "10.0.0.0/24");
+}
+
+TEST_F(LiveRestoreTest, RestoresAQuotaAndTheTunnelThatNeedsIt) {
+  for (const std::uint32_t number : {0, 1}) create_tunnel({number}, fmt::format("key {}", number));
+  take_backup();
+  apply_request(make_delete_tunnel({"acme", "t1"}));
+  set_max_tunnels(1);
+
+  EXPECT_EQ(restore(tunnels), "2");
+
+  EXPECT_FALSE(state.tenants.find_record("acme")->has_max_tunnels());
+  EXPECT_EQ(get_psk(1), "key 1");
+}
+
+TEST_F(LiveRestoreTest, RefusalByTheSchedulersRulesChangesNothing) {
+  create_tunnel({.number = 0, .remote_prefix = "10.0.0.0/24"}, "key 0");
+  create_tunnel({.number = 1, .remote_prefix = "10.0.1.0/24"}, "key 1");
+  take_backup();
+  set_prefix(0, "10.0.2.0/24");
+  set_prefix(1, "10.0.0.0/24");
+  set_prefix(0, "10.0.1.0/24");
+  create_tenant("later", 7, 70);
+  const Revision expected_revision = state.get_revision();
+
+  EXPECT_THAT(restore(), HasSubstr("10.0.0.0/24 is also a prefix of tunnel 't1'"));
+
+  EXPECT_EQ(state.get_revision(), expected_revision);
+}
+
+TEST_F(LiveRestoreTest, LaterTenantGetsNothingOfAnEarlierOneWithItsName) {
+  create_tenant("shop", 1, 10);
+  take_backup();
+  delete_tenant("shop");
+  create_tenant("shop", 2, 20);
+  bool has_mixed_tenants = false;
+  const Subscription subscription = state.networks.add_listener([&](const auto&... /*change*/) {
+    has_mixed_tenants |=
+        state.networks.find_entry(10) != nullptr &&
+        state.tenants.find_record("shop")->ca_bundle().certificates(0) != "authority of VNI 10";
+  });
+
+  EXPECT_THAT(restore(), HasSubstr("tenant 'shop'"));
+  EXPECT_EQ(restore(tunnels), "4");
+
+  EXPECT_FALSE(has_mixed_tenants);
+  EXPECT_EQ(state.get_networks_by_name().at({"shop", "prod"}), 10);
+}
+
+TEST_F(LiveRestoreTest, RefusesVniOfAnotherTenant) {
+  create_tenant("shop", 1, 10);
+  take_backup();
+  delete_tenant("shop");
+  create_tenant("other", 2, 10);
+  EXPECT_THAT(restore(all), HasSubstr("VNI 10 now belongs to 'other'"));
+
+  delete_tenant("other");
+  create_tenant("shop", 3, 10);
+  EXPECT_THAT(restore(all), HasSubstr("'shop (created after the backup)'"));
+}
+
+TEST_F(LiveRestoreTest, RefusesIdentityOrKeyOfAnotherTenant) {
+  create_tenant("shop", 1, 10, "vpn.example");
+  create_tunnel({0}, "the key");
+  take_backup();
+  delete_tenant("shop");
+  create_tenant("other", 2, 20, "vpn.example");
+  EXPECT_THAT(restore(all), HasSubstr("is a verified identity of tenant 'other'"));
+
+  delete_tenant("other");
+  create_tenant("other", 3, 20);
+  set_psk(0, "another key");
+  create_tunnel({.number = 1, .network = {"other", "prod"}}, "the key");
+  EXPECT_THAT(restore(all), HasSubstr("its pre-shared key is in use"));
+}
+
+TEST_F(LiveRestoreTest, DeletedUserIsRevokedAndLeavesItsCertificateIdToTheCurrentHolder) {
+  create_user("ada", "laptop.example");
+  create_user("bob", "other.example");
+  take_backup();
+  proto::AdminRequest request;
+  request.mutable_delete_user()->set_tenant("acme");
+  request.mutable_delete_user()->set_name("ada");
+  apply_request(request);
+  *request.mutable_update_user()->mutable_user() = *state.users.find_record({"acme", "bob"});
+  request.mutable_update_user()->mutable_user()->set_certificate_id("laptop.example");
+  request.mutable_update_user()->add_paths("certificate_id");
+  apply_request(request);
+
+  EXPECT_EQ(restore(), "1");
+
+  EXPECT_TRUE(state.users.find_record({"acme", "ada"})->is_revoked());
+  EXPECT_EQ(state.users.find_record({"acme", "ada"})->certificate_id(), "");
+  EXPECT_EQ(state.users.find_record({"acme", "bob"})->certificate_id(), "laptop.example");
+}
+
+TEST_F(LiveRestoreTest, ConcurrentDeletionIsNotUndone) {
+  create_tunnel({0}, "key 0");
+  take_backup();
+  set_prefix(0, "10.0.2.0/24");
+  before_batch_ = [&](const proto::RequestBatchRecord& batch) {
+    if (batch.requests(0).has_conditional()) {
+      apply_request(make_delete_tunnel({"acme", "t0"}));
+      create_tunnel({.number = 0, .remote_prefix = "10.0.3.0/24"}, "another key");
+    }
+    return Expected<void>();
+  };
+
+  EXPECT_THAT(restore(), HasSubstr("tunnel 'acme/t0'"));
+
+  EXPECT_EQ(to_ip_prefix(get_tunnel(0).remote_prefixes(0)).to_string(), "10.0.3.0/24");
+}
+
+TEST_F(LiveRestoreTest, RepeatFinishesARestoreThatWasInterruptedAfterEachBatch) {
+  create_tenant("shop", 1, 10);
+  create_tunnel({.number = 5, .network = {"shop", "prod"}}, "key 5");
+  take_backup();
+  apply_request(make_delete_tunnel({"shop", "t5"}));
+  delete_tenant("shop");
+  create_tenant("shop", 2, 20);
+  int batch_count = 0;
+  before_batch_ = [&](const auto& /*batch*/) -> Expected<void> {
+    if (++batch_count % 3 == 0) return make_error(ErrorCode::unavailable, "interrupted");
+    return {};
+  };
+
+  for (int index = 0; index < 4; ++index) EXPECT_THAT(restore(tunnels), HasSubstr("run it again"));
+  EXPECT_EQ(restore(tunnels), "1");
+
+  EXPECT_EQ(state.tenants.find_record("shop")->uid(), 1);
+  EXPECT_TRUE(state.get_tunnels_by_name().contains({"shop", "t5"}));
+}
+
+TEST_F(LiveRestoreTest, NextSchedulerFinishesABatch) {
+  take_backup();
+  create_tenant("later", 7, 70);
+  std::size_t scheduler_index = 0;
+  const Subscription subscription =
+      state.scheduler_commits.add_listener([&](const auto&... /*change*/) {
+        loop.post_task([&] {
+          control_plane.elect_scheduler(++scheduler_index % TestControlPlane::controller_count);
+        });
+      });
+
+  EXPECT_EQ(restore(), "2");
+
+  EXPECT_GE(scheduler_index, 3);
+}
+
+TEST_F(LiveRestoreTest, DamagedRecordsOfTheBackupLeaveTheStoresAlone) {
+  create_tunnel({0}, "key 0");
+  create_tenant("shop", 1, 10);
+  take_backup();
+  for (proto::Backup::Record& record : *backup_.mutable_records()) {
+    for (const char* table : {"tenants", "networks", "tunnels"}) {
+      if (record.key().starts_with(get_table_prefix(table))) record.set_value("damaged");
+    }
+  }
+
+  EXPECT_EQ(restore(all), "0");
+}
+
+TEST_F(LiveRestoreTest, ReplacesTheAuthorityOnlyIfItIsDamagedOrWithReviveAll) {
+  put_authority("first");
+  take_backup();
+  const auto is_restored = [&](RevivedCredentials revived) {
+    return find_restored_authority(open_saved_backup(), state, revived) != nullptr;
+  };
+  EXPECT_FALSE(is_restored(all));
+  put_authority("second");
+  EXPECT_FALSE(is_restored(tunnels));
+  EXPECT_TRUE(is_restored(all));
+  control_plane.put_raw_value(state.gateway_authority.get_prefix(), "damaged");
+  loop.run_for(100ms);
+  EXPECT_TRUE(is_restored(none));
+}
+
+TEST_F(LiveRestoreTest, StoreContinuesOnlyABackupWhoseLastChangeItHas) {
+  create_tenant("shop", 1, 10);
+  take_backup();
+  const OpenedBackup earlier = open_saved_backup();
+  create_tunnel({0}, "key 0");
+  take_backup();
+  const OpenedBackup later = open_saved_backup();
+  const std::uint32_t last_key = state.audit_log.get_entries().rbegin()->first;
+  proto::AuditRecord other_record;
+  other_record.add_entries()->set_operation("another history");
+  control_plane.put_record(&ClusterState::audit_log, last_key, other_record);
+  loop.run_for(100ms);
+
+  EXPECT_THAT(
+      (std::array{
+          is_continuation(*earlier.state, *later.state), is_continuation(*earlier.state, state),
+          is_continuation(*later.state, *earlier.state), is_continuation(*later.state, state),
+          is_continuation(*later.state, ClusterState())}),
+      ElementsAre(true, true, false, false, false));
+}
+
+}  // namespace
+}  // namespace ipsecgw
