@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 from harness.cluster import CLOUD_HOST, Resource
+from harness.namespace import NetworkNamespace
 from harness.namespace_site import NamespaceSite
 from harness.office import probe_path
 from harness.pki import Credential, create_authority, issue_credential, write_file
@@ -42,6 +43,7 @@ connections {{
 secrets {{
   eap {{
     id = "fqdn:{name}"
+    id-typed = "{typed_name}"
     id-realm = {name}@{gateway_id}
     secret = 0x{password}
   }}
@@ -64,35 +66,43 @@ class RemoteEndpoint:
         self.cluster.run_json(f"endpoint create {ENDPOINT}", address_pool=ADDRESS_POOL,
                               committed_rate="5mbit", **options)
         resources.callback(self.cluster.run_json, f"endpoint delete {ENDPOINT}")
+        self.user_names: set[str] = set()
         self.gateway_id = self.cluster.run_json(f"endpoint show {ENDPOINT}")["gateway_id"]
 
     def list_sessions(self) -> list[Resource]:
         sessions: list[Resource] = self.cluster.run_json("session list")["sessions"]
         return sessions
 
+    def list_events(self) -> list[Resource]:
+        events: list[Resource] = self.cluster.run_json(f"endpoint events {ENDPOINT}")["events"]
+        return events
+
     def wait_for_event(self, kind: str) -> Resource:
         def find_event() -> Resource | None:
-            events = self.cluster.run_json(f"endpoint events {ENDPOINT}")["events"]
-            return next((event for event in events if event["kind"] == kind), None)
+            return next((event for event in self.list_events() if event["kind"] == kind), None)
 
         return wait_until(find_event, f"{ENDPOINT} has the event {kind}")
 
 
 class Laptop:
-    """Creates the user acme/NAME, with a password and a certificate."""
+    """Creates the user acme/NAME, with a password and a certificate, unless it exists."""
 
     def __init__(self, endpoint: RemoteEndpoint, authentication: str, name: str = "alice",
-                 common_name: str = "") -> None:
+                 common_name: str = "", namespace: NetworkNamespace | None = None) -> None:
         self.user = f"acme/{name}"
         self._endpoint = endpoint
         self._authentication = authentication
         self._directory = Path(tempfile.mkdtemp(prefix=name, dir=endpoint.site.directory))
         self._name = name
+        self._namespace = namespace or endpoint.site.office
         cluster = endpoint.cluster
         password_file = write_file(self._directory / "password", f"\ufeff{PASSWORD}\r\n")
-        cluster.run_json(f"user create {self.user}", network="prod", password_file=password_file,
-                         certificate_id=f"CN={common_name or name}, O=Acme, C=KE")
-        endpoint.resources.callback(cluster.run_json, f"user delete {self.user}")
+        if name not in endpoint.user_names:
+            endpoint.user_names.add(name)
+            cluster.run_json(f"user create {self.user}", network="prod",
+                             password_file=password_file,
+                             certificate_id=f"CN={common_name or name}, O=Acme, C=KE")
+            endpoint.resources.callback(cluster.run_json, f"user delete {self.user}")
         write_file(self._directory / "swanctl/x509ca/gateway-ca.pem",
                    cluster.run_text("tenant gateway-ca acme"))
         self.install_credential(issue_credential(common_name or name, endpoint.authority))
@@ -105,8 +115,12 @@ class Laptop:
         write_file(directory / "private" / f"{self._name}.pem", credential.encode_key())
 
     def start_daemon(self, connection_settings: str = "", child_settings: str = "",
-                     password: str = PASSWORD, daemon_settings: str = "") -> None:
+                     password: str = PASSWORD, daemon_settings: str = "",
+                     typed_name: str = "") -> None:
         """Start strongSwan with the user's device-config, which the settings override."""
+        if typed_name:
+            typed_name = "fqdn:" + typed_name.replace("\\", "\\\\")
+            connection_settings += f'\nlocal {{\n eap_id = "{typed_name}"\n }}'
         self.kill_daemon()
         config = self._endpoint.cluster.run_text(
             f"user device-config {self.user}", device="strongswan",
@@ -114,9 +128,9 @@ class Laptop:
         config += OVERRIDES_TEMPLATE.format(
             connection="acme-prod", connection_settings=connection_settings,
             child_settings=child_settings, password=password.encode().hex(), name=self._name,
-            gateway_id=self._endpoint.gateway_id)
+            gateway_id=self._endpoint.gateway_id, typed_name=typed_name or self._name)
         self.daemon = self._daemon_resources.enter_context(run_strongswan(
-            self._endpoint.site.office, config, self._directory, DAEMON_SETTINGS + daemon_settings))
+            self._namespace, config, self._directory, DAEMON_SETTINGS + daemon_settings))
 
     def kill_daemon(self) -> None:
         self._daemon_resources.close()
@@ -150,5 +164,5 @@ class Laptop:
     def probe_paths(self) -> list[bool]:
         """Return whether a datagram passes in each direction."""
         site, address = self._endpoint.site, self.get_address()
-        return [probe_path(site.office, address, site.cloud, CLOUD_HOST),
-                probe_path(site.cloud, CLOUD_HOST, site.office, address)]
+        return [probe_path(self._namespace, address, site.cloud, CLOUD_HOST),
+                probe_path(site.cloud, CLOUD_HOST, self._namespace, address)]

@@ -26,9 +26,7 @@ Expected<void> check_may_write(const Principal& principal) {
 
 Error redact_error(const Principal& principal, Error error) {
   if (principal.is_operator()) return error;
-  // A message about one of the tenant's own limits starts with its name.
-  if (error.code == ErrorCode::resource_exhausted &&
-      !error.message.starts_with(fmt::format("tenant '{}' ", principal.tenant))) {
+  if (error.code == ErrorCode::resource_exhausted) {
     return {error.code, "",
             "the service has no capacity for this commitment at present; retry later, or ask for "
             "a lower committed_rate or committed_packet_rate"};

@@ -5,9 +5,13 @@
 namespace ipsecgw {
 namespace {
 
-bool is_childless(const Stored<proto::SessionRecord>* session) {
-  return session != nullptr && session->record.child_sa_count() == 0 &&
-         !session->record.local_ike_spis().empty();
+// A remote user's session without a peer has ended.
+bool is_childless(const ClusterState& state, TunnelIndex index) {
+  const proto::SessionRecord* session = state.sessions.find_record(index);
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
+  return session != nullptr && session->child_sa_count() == 0 &&
+         !session->local_ike_spis().empty() &&
+         (session->has_peer() || tunnel == nullptr || !tunnel->has_remote_session());
 }
 
 }  // namespace
@@ -16,17 +20,15 @@ InterruptionTracker::InterruptionTracker(EventLoop& loop, const ClusterState& st
     : loop_(loop), state_(state), last_progress_time_(loop.get_time()) {
   for (const auto& [index, session] : state.sessions.get_entries()) {
     // A recovery may be under way, and the record does not say why it has no child SA.
-    if (is_childless(&session)) childless_write_counts_[index] = 1;
+    if (is_childless(state, index)) childless_write_counts_[index] = 1;
     update_owner(index);
   }
   subscriptions_ = {
       state.sessions.add_listener(
-          [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
-            handle_session_change(index, current);
-          }),
+          [this](TunnelIndex index, const auto*... /*entries*/) { handle_session_change(index); }),
       state.placements.add_listener([this](TunnelIndex index, const auto*... /*entries*/) {
         // If the same update removes the child SA, handle_session_change() needs the old owner.
-        if (!is_childless(state_.sessions.find_entry(index))) update_owner(index);
+        if (!is_childless(state_, index)) update_owner(index);
       })};
   expiry_timer_.start_periodic(peer_timeout / 10, [this] { expire_childless_tunnels(); });
 }
@@ -35,10 +37,9 @@ std::size_t InterruptionTracker::count_tunnels() const {
   return count_unplaced_tunnels() + childless_write_counts_.size();
 }
 
-void InterruptionTracker::handle_session_change(TunnelIndex index,
-                                                const Stored<proto::SessionRecord>* current) {
+void InterruptionTracker::handle_session_change(TunnelIndex index) {
   const auto owner = owners_.find(index);
-  if (!is_childless(current)) {
+  if (!is_childless(state_, index)) {
     if (childless_write_counts_.erase(index) > 0) last_progress_time_ = loop_.get_time();
   } else if (childless_write_counts_.contains(index) ||
              (owner != owners_.end() && !state_.is_owner_active(owner->second))) {

@@ -23,7 +23,7 @@ class InterruptionTracker {
   // Further writes without a child SA are refusals, which are no progress.
   static constexpr int max_progress_write_count = 2;
 
-  void handle_session_change(TunnelIndex index, const Stored<proto::SessionRecord>* current);
+  void handle_session_change(TunnelIndex index);
   void update_owner(TunnelIndex index);
   [[nodiscard]] std::size_t count_unplaced_tunnels() const;
   void expire_childless_tunnels();

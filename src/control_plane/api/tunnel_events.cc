@@ -73,6 +73,9 @@ constexpr auto sign_in_advice_table = std::to_array<Advice>({
     {"eap_failed", "Make the laptop use EAP-MSCHAPv2, as `user device-config` does."},
     {"address_not_requested", "Make the laptop request a virtual IP address."},
     {"no_address", "Add to the endpoint's address_pools, or end a session with `session delete`."},
+    {"too_many_sessions",
+     "Disconnect another device of the user, end its session with `session delete`, or raise the "
+     "user's max_sessions."},
     {"session_refused",
      "Lower the endpoint's committed_rate, end a session, or ask the operator for a higher quota."},
     {"certificate_mismatch",

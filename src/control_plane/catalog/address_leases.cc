@@ -1,100 +1,167 @@
 #include "control_plane/catalog/address_leases.h"
 
+#include <algorithm>
+
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
+constexpr unsigned offset_bit_count = 24;
+
+IpAddress get_block(const IpAddress& address) {
+  return address.fill_host_bits(address.get_bit_count() - offset_bit_count, false);
+}
+
+std::uint32_t get_offset(const IpAddress& address) {
+  return read_big_endian<std::uint32_t>(address.get_bytes().last<sizeof(std::uint32_t)>().data()) %
+         (1U << offset_bit_count);
+}
+
 // The assignable addresses of a pool. They exclude the subnet's own address and IPv4's broadcast
-// address, and differ only in their last 24 bits.
-class HostRange {
- public:
-  explicit HostRange(const IpPrefix& pool) : base_(pool.address) {
-    constexpr unsigned max_host_bit_count = 24;
-    size_ = 1U << std::min(base_.get_bit_count() - pool.length, max_host_bit_count);
-    if (size_ <= 2) return;
-    first_offset_ = 1;
-    size_ -= base_.is_ipv4() ? 2 : 1;
+// address, and lie in one block.
+struct HostRange {
+  explicit HostRange(const IpPrefix& pool)
+      : block(get_block(pool.address)),
+        first_offset(get_offset(pool.address)),
+        size(1U << std::min(block.get_bit_count() - pool.length, offset_bit_count)) {
+    if (size <= 2) return;
+    ++first_offset;
+    size -= block.is_ipv4() ? 2 : 1;
   }
 
-  [[nodiscard]] std::uint32_t get_size() const { return size_; }
-
   [[nodiscard]] IpAddress get_address(std::uint64_t index) const {
-    Bytes bytes(base_.get_bytes().begin(), base_.get_bytes().end());
+    Bytes bytes(block.get_bytes().begin(), block.get_bytes().end());
     std::uint8_t* last_word = &bytes[bytes.size() - sizeof(std::uint32_t)];
-    const auto offset = static_cast<std::uint32_t>(first_offset_ + index % size_);
+    const auto offset = static_cast<std::uint32_t>(first_offset + index);
     write_big_endian(last_word, read_big_endian<std::uint32_t>(last_word) + offset);
     return IpAddress::from_bytes(bytes).value();
   }
 
   [[nodiscard]] bool contains(const IpAddress& address) const {
-    return get_address(0) <= address && address <= get_address(size_ - 1);
+    return get_address(0) <= address && address <= get_address(size - 1);
   }
 
- private:
-  IpAddress base_;
-  std::uint32_t first_offset_ = 0;
-  std::uint32_t size_ = 0;
+  IpAddress block;
+  std::uint32_t first_offset;
+  std::uint32_t size;
 };
+
+std::vector<HostRange> list_host_ranges(const proto::RemoteEndpointRecord& endpoint,
+                                        AddressFamily family) {
+  std::vector<HostRange> ranges;
+  for (const proto::IpPrefix& message : endpoint.address_pools()) {
+    const IpPrefix pool = to_ip_prefix(message);
+    if (pool.address.get_family() == family) ranges.emplace_back(pool);
+  }
+  return ranges;
+}
 
 }  // namespace
 
-AddressLeases::AddressLeases(const ClusterState& state) {
-  subscription_ = state.tunnels.add_listener(
-      [this](TunnelIndex /*index*/, const auto* previous, const auto* current) {
-        if (previous != nullptr && previous->record.has_remote_session() &&
-            (current == nullptr || current->record.uid() != previous->record.uid())) {
-          release_addresses(previous->record);
-        }
-      });
+AddressLeases::AddressLeases(const ClusterState& state) : state_(state) {
+  subscriptions_ = {
+      state.tunnels.add_listener(
+          [this](TunnelIndex index, const auto* previous, const auto* current) {
+            if (previous != nullptr &&
+                (current == nullptr || current->record.uid() != previous->record.uid())) {
+              release_addresses(previous->record);
+            }
+            release_if_wiped(index);
+          }),
+      state.assignments.add_listener(
+          [this](TunnelIndex index, const auto*... /*entries*/) { release_if_wiped(index); })};
 }
 
 void AddressLeases::set_holder(const proto::TunnelRecord& tunnel, bool has_ended) {
-  release_addresses(tunnel);
+  if (is_released(tunnel)) return;
   for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    std::vector<Holder>& holders = holders_[{tunnel.vni(), to_ip_address(prefix.address())}];
-    holders.insert(has_ended ? holders.begin() : holders.end(),
-                   {tunnel.uid(), tunnel.remote_session().user(), tunnel.name(), has_ended});
+    const IpAddress address = to_ip_address(prefix.address());
+    const Key key{tunnel.vni(), address};
+    holders_[key] = {
+        tunnel.uid(), tunnel.remote_session().user(), {tunnel.tenant(), tunnel.name()}, has_ended};
+    if (has_ended) ended_leases_.insert(key);
+    leased_offsets_[{tunnel.vni(), get_block(address)}].add(get_offset(address));
+  }
+}
+
+void AddressLeases::release_addresses(const proto::TunnelRecord& tunnel) {
+  if (!tunnel.has_remote_session()) return;
+  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
+    const IpAddress address = to_ip_address(prefix.address());
+    const auto entry = holders_.find({tunnel.vni(), address});
+    if (entry == holders_.end() || entry->second.tunnel_uid != tunnel.uid()) continue;
+    ended_leases_.erase(entry->first);
+    holders_.erase(entry);
+    const auto offsets = leased_offsets_.find({tunnel.vni(), get_block(address)});
+    if (offsets->second.subtract(get_offset(address)).empty()) leased_offsets_.erase(offsets);
   }
 }
 
 const AddressLeases::Holder* AddressLeases::find_holder(Vni vni, const IpAddress& address) const {
   const auto entry = holders_.find({vni, address});
-  return entry == holders_.end() ? nullptr : &entry->second.back();
+  return entry == holders_.end() ? nullptr : &entry->second;
 }
 
 std::optional<IpAddress> AddressLeases::find_free_address(
     const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
-    std::uint64_t seed, absl::FunctionRef<bool(const Holder&)> is_replaced) const {
-  const auto is_free = [&](const IpAddress& address) {
-    const Holder* holder = find_holder(endpoint.vni(), address);
-    return holder == nullptr || is_replaced(*holder);
-  };
-  std::vector<HostRange> ranges;
-  for (const proto::IpPrefix& message : endpoint.address_pools()) {
-    const IpPrefix pool = to_ip_prefix(message);
-    if (pool.address.get_family() != requested_address.get_family()) continue;
-    if (ranges.emplace_back(pool).contains(requested_address) && is_free(requested_address)) {
-      return requested_address;
-    }
+    std::uint64_t seed) const {
+  const std::vector<HostRange> ranges = list_host_ranges(endpoint, requested_address.get_family());
+  if (find_holder(endpoint.vni(), requested_address) == nullptr &&
+      std::ranges::any_of(ranges,
+                          [&](const auto& range) { return range.contains(requested_address); })) {
+    return requested_address;
   }
   for (const HostRange& range : ranges) {
-    for (std::uint32_t index = 0; index < range.get_size(); ++index) {
-      const IpAddress address = range.get_address(seed % range.get_size() + index);
-      if (is_free(address)) return address;
+    const auto offsets = leased_offsets_.find({endpoint.vni(), range.block});
+    for (std::uint32_t index : {static_cast<std::uint32_t>(seed % range.size), 0U}) {
+      if (offsets != leased_offsets_.end()) {
+        const auto interval = offsets->second.find(range.first_offset + index);
+        if (interval != offsets->second.end()) {
+          index = boost::icl::last(*interval) + 1 - range.first_offset;
+        }
+      }
+      if (index < range.size) return range.get_address(index);
     }
   }
   return std::nullopt;
 }
 
-void AddressLeases::release_addresses(const proto::TunnelRecord& tunnel) {
-  for (const proto::IpPrefix& prefix : tunnel.remote_prefixes()) {
-    const auto entry = holders_.find({tunnel.vni(), to_ip_address(prefix.address())});
-    if (entry == holders_.end()) continue;
-    std::erase_if(entry->second,
-                  [&](const Holder& holder) { return holder.tunnel_uid == tunnel.uid(); });
-    if (entry->second.empty()) holders_.erase(entry);
+bool AddressLeases::has_ended_holder(const proto::RemoteEndpointRecord& endpoint,
+                                     const IpAddress& requested_address) const {
+  return std::ranges::any_of(
+      list_host_ranges(endpoint, requested_address.get_family()), [&](const HostRange& range) {
+        const auto lease = ended_leases_.lower_bound({endpoint.vni(), range.get_address(0)});
+        return lease != ended_leases_.end() && lease->first == endpoint.vni() &&
+               range.contains(lease->second);
+      });
+}
+
+std::vector<const AddressLeases::Holder*> AddressLeases::sample_holders(
+    const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
+    std::uint64_t seed, std::size_t max_count) const {
+  const std::vector<HostRange> ranges = list_host_ranges(endpoint, requested_address.get_family());
+  std::uint64_t address_count = 0;
+  for (const HostRange& range : ranges) address_count += range.size;
+  std::vector<const Holder*> holders;
+  for (std::uint64_t count = 0; count < std::min(max_count, address_count); ++count) {
+    std::uint64_t index = (seed % address_count + count) % address_count;
+    auto range = ranges.begin();
+    for (; index >= range->size; ++range) index -= range->size;
+    if (const Holder* holder = find_holder(endpoint.vni(), range->get_address(index))) {
+      holders.push_back(holder);
+    }
   }
+  return holders;
+}
+
+bool AddressLeases::is_released(const proto::TunnelRecord& tunnel) const {
+  return tunnel.is_deleted() && state_.assignments.find_entry(tunnel.index()) == nullptr;
+}
+
+void AddressLeases::release_if_wiped(TunnelIndex index) {
+  const proto::TunnelRecord* tunnel = state_.tunnels.find_record(index);
+  if (tunnel != nullptr && is_released(*tunnel)) release_addresses(*tunnel);
 }
 
 }  // namespace ipsecgw

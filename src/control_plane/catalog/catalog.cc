@@ -34,7 +34,7 @@ Expected<void> check_peak_rate(const proto::TenantRecord& tenant, const proto::T
   RETURN_IF_ERROR(check_tunnel_fields(tunnel));
   const std::uint64_t peak_rate = tunnel.peak_bits_per_second();
   if (tenant.has_max_peak_rate() && (peak_rate == 0 || peak_rate > tenant.max_peak_rate())) {
-    return make_error(ErrorCode::resource_exhausted,
+    return make_error(ErrorCode::quota_exceeded,
                       "tenant '{}' would exceed its quota: max_peak_rate is {}, and the peak_rate "
                       "of '{}' would be {}",
                       tenant.name(), format_bit_rate(tenant.max_peak_rate()), name,

@@ -11,17 +11,6 @@
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
-namespace {
-
-bool is_predecessor(const AddressLeases::Holder& holder, const proto::OpenSessionRequest& request) {
-  return holder.has_ended && holder.user == request.session().user();
-}
-
-tl::unexpected<Error> make_exhaustion_error(ErrorCode code) {
-  return make_field_error(code, "address_pools", "no address of a requested family is free");
-}
-
-}  // namespace
 
 std::string get_certificate_key(const proto::UserRecord& user) {
   return ike::Identity::parse(user.certificate_id())
@@ -51,18 +40,22 @@ void RemoteAccessCatalog::add_session(const proto::TunnelRecord& tunnel) {
   if (!tunnel.has_remote_session()) return;
   leases_.set_holder(tunnel, tunnel.is_deleted());
   if (tunnel.is_deleted()) return;
-  const proto::RemoteSession& session = tunnel.remote_session();
-  users_by_tenant_[tunnel.tenant()][session.user()].sessions.insert(
-      {session.start_unix_milliseconds(), tunnel.name(), tunnel.vni()});
+  users_by_tenant_[tunnel.tenant()][tunnel.remote_session().user()].sessions[tunnel.name()] =
+      tunnel.vni();
 }
 
 void RemoteAccessCatalog::remove_session(const proto::TunnelRecord& tunnel) {
   if (!tunnel.has_remote_session()) return;
   leases_.set_holder(tunnel, /*has_ended=*/true);
-  const proto::RemoteSession& session = tunnel.remote_session();
   users_by_tenant_.at(tunnel.tenant())
-      .at(session.user())
-      .sessions.erase({session.start_unix_milliseconds(), tunnel.name(), tunnel.vni()});
+      .at(tunnel.remote_session().user())
+      .sessions.erase(tunnel.name());
+}
+
+void RemoteAccessCatalog::replace_leases(const proto::TunnelRecord& previous,
+                                         const proto::TunnelRecord& session) {
+  leases_.release_addresses(previous);
+  leases_.set_holder(session, /*has_ended=*/false);
 }
 
 Expected<Change> RemoteAccessCatalog::create_endpoint(proto::RemoteEndpointRecord endpoint) {
@@ -113,7 +106,7 @@ Expected<Change> RemoteAccessCatalog::create_user(const proto::UserRecord& user)
                             user.tenant(), user.name());
   }
   if (users.size() >= max_users_per_tenant) {
-    return make_error(ErrorCode::resource_exhausted, "tenant '{}' has its maximum of {} users",
+    return make_error(ErrorCode::quota_exceeded, "tenant '{}' has its maximum of {} users",
                       user.tenant(), max_users_per_tenant);
   }
   return store_user(user);
@@ -142,136 +135,24 @@ Expected<Change> RemoteAccessCatalog::delete_user(const QualifiedName& name) {
   return change;
 }
 
-Expected<Change> RemoteAccessCatalog::open_session(const proto::OpenSessionRequest& request,
-                                                   const TunnelAdmission& admission) {
+Expected<RemoteAccessCatalog::Access> RemoteAccessCatalog::find_access(
+    const proto::OpenSessionRequest& request) const {
   ASSIGN_OR_RETURN(const auto* endpoint, find_endpoint({request.tenant(), request.endpoint()}));
   ASSIGN_OR_RETURN(const User* user, find_user({request.tenant(), request.session().user()}));
   if (endpoint->uid() != request.endpoint_uid() || user->record.uid() != request.user_uid()) {
     return make_error(ErrorCode::not_found, "the user or endpoint was replaced during the sign-in");
   }
   RETURN_IF_ERROR(check_user_access(user->record, *endpoint));
-  if (const auto renewal = prepare_renewal(request, *endpoint, *user))
-    return admission.update_session(*renewal);
-  const auto close_replaced_session = [&](const std::string& name) -> Expected<void> {
-    ASSIGN_OR_RETURN(auto creation, prepare_session(request, *endpoint, *user, {name}));
-    creation.mutable_tunnel()->set_name(name);
-    creation.mutable_tunnel()->set_vni(endpoint->vni());
-    return admission.close_for_successor(creation.tunnel());
-  };
-  ASSIGN_OR_RETURN(const std::string holder,
-                   find_address_holder(request, endpoint->vni(), close_replaced_session));
-
-  // A disconnected session yields first, then the one that the client claims, then the oldest.
-  std::vector<OpenSession> sessions(user->sessions.begin(), user->sessions.end());
-  const auto get_rank = [&](const OpenSession& session) {
-    const proto::SessionRecord* ike_state = find_ike_state({request.tenant(), session.name});
-    if (ike_state != nullptr && !ike_state->has_peer()) return 0;
-    return session.name == holder ? 1 : 2;
-  };
-  std::ranges::sort(sessions, {}, [&](const OpenSession& session) {
-    return std::pair(get_rank(session), session);
-  });
-  const std::size_t kept_count = std::max(user->record.max_sessions(), 1U) - 1;
-  const std::size_t excess_count = sessions.size() - std::min(sessions.size(), kept_count);
-  // The first yield for an address of one family, and the second if the sign-in would be refused.
-  std::vector<std::string> surplus_names;
-  std::vector<std::string> replaceable_names;
-  for (std::size_t index = 0; index < sessions.size(); ++index) {
-    const OpenSession& session = sessions[index];
-    if (index < excess_count || get_rank(session) < 2) replaceable_names.push_back(session.name);
-    if (session.vni != endpoint->vni()) continue;
-    if (index < excess_count || get_rank(session) == 0) surplus_names.push_back(session.name);
+  Access access{*endpoint, std::max(user->record.max_sessions(), 1U)};
+  for (const auto& [name, vni] : user->sessions) {
+    access.sessions.push_back(&catalog_.get_tunnel({request.tenant(), name}));
   }
-  bool awaits_address = false;
-  const auto create_session = [&]() -> Expected<Change> {
-    ASSIGN_OR_RETURN(const auto creation,
-                     prepare_session(request, *endpoint, *user, surplus_names));
-    awaits_address = absl::c_any_of(creation.tunnel().remote_prefixes(), [&](const auto& lease) {
-      const auto* holder = leases_.find_holder(endpoint->vni(), to_ip_address(lease.address()));
-      return holder != nullptr && !is_predecessor(*holder, request);
-    });
-    if (awaits_address) return make_exhaustion_error(ErrorCode::unavailable);
-    return admission.create_tunnel(creation);
-  };
-
-  Expected<Change> change = create_session();
-  if (!change && (change.error().code == ErrorCode::resource_exhausted ||
-                  change.error().code == ErrorCode::unavailable)) {
-    for (const std::string& name : awaits_address ? surplus_names : replaceable_names) {
-      const Expected<void> closure = close_replaced_session(name);
-      change = closure.and_then(create_session);
-      if (closure) break;
-    }
-  }
-  for (const OpenSession& session : sessions) {
-    if (!change || user->sessions.size() <= kept_count + 1) break;
-    if (user->sessions.contains(session)) close_session_({request.tenant(), session.name});
-  }
-  return change;
+  return access;
 }
 
-Expected<proto::CreateTunnelRequest> RemoteAccessCatalog::prepare_session(
-    const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
-    const User& user, const std::vector<std::string>& replaced_sessions) const {
-  proto::CreateTunnelRequest creation;
-  creation.set_network(endpoint.name());
-  proto::TunnelRecord& tunnel = *creation.mutable_tunnel() = endpoint.tunnel_template();
-  tunnel.set_uid(request.tunnel_uid());
-  tunnel.set_tenant(request.tenant());
-  tunnel.set_name(request.name());
-  tunnel.set_peer_id(endpoint.gateway_id());  // Unused, but every reader expects an identity.
-  proto::RemoteSession& session = *tunnel.mutable_remote_session() = request.session();
-  // The start orders the user's sessions, also if a controller's clock is behind.
-  if (!user.sessions.empty()) {
-    session.set_start_unix_milliseconds(std::max(
-        session.start_unix_milliseconds(), user.sessions.rbegin()->start_unix_milliseconds + 1));
-  }
-  const auto is_replaced = [&](const AddressLeases::Holder& holder) {
-    return holder.has_ended || absl::c_linear_search(replaced_sessions, holder.session);
-  };
-  for (const std::string& requested_address : request.requested_addresses()) {
-    const auto find_address = [&](const auto& counts_as_free) {
-      return leases_.find_free_address(endpoint, to_ip_address(requested_address), tunnel.uid(),
-                                       counts_as_free);
-    };
-    const auto* requested_holder =
-        leases_.find_holder(endpoint.vni(), to_ip_address(requested_address));
-    auto address = find_address([&](const AddressLeases::Holder& holder) {
-      return holder.has_ended ? &holder == requested_holder && is_predecessor(holder, request)
-                              : holder.session == request.name();
-    });
-    if (!address)
-      address = find_address([&](const auto& holder) { return is_predecessor(holder, request); });
-    if (!address) address = find_address(is_replaced);
-    if (address) {
-      const auto length = static_cast<std::uint8_t>(address->get_bit_count());
-      *tunnel.add_remote_prefixes() = to_proto(IpPrefix{*address, length});
-    }
-  }
-  if (!tunnel.remote_prefixes().empty()) return creation;
-  return make_exhaustion_error(ErrorCode::resource_exhausted);
-}
-
-std::optional<proto::TunnelRecord> RemoteAccessCatalog::prepare_renewal(
-    const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
-    const User& user) const {
-  const auto open = std::ranges::find(user.sessions, request.name(), &OpenSession::name);
-  if (open == user.sessions.end() || open->vni != endpoint.vni()) return std::nullopt;
-  const auto creation = prepare_session(request, endpoint, user, /*replaced_sessions=*/{});
-  if (!creation) return std::nullopt;
-  proto::TunnelRecord session =
-      apply_tunnel_template(catalog_.get_tunnel({request.tenant(), request.name()}), endpoint);
-  const auto& leases = creation->tunnel().remote_prefixes();
-  for (const proto::IpPrefix& lease : leases) {
-    const auto* holder = leases_.find_holder(endpoint.vni(), to_ip_address(lease.address()));
-    if (holder == nullptr) *session.add_remote_prefixes() = lease;
-  }
-  const auto is_kept = [&](const proto::IpPrefix& prefix) {
-    return absl::c_any_of(leases,
-                          [&](const auto& lease) { return lease.address() == prefix.address(); });
-  };
-  if (!absl::c_all_of(session.remote_prefixes(), is_kept)) return std::nullopt;
-  return session;
+bool RemoteAccessCatalog::has_user_and_endpoint(const proto::TunnelRecord& session) const {
+  return endpoints_.contains(session.vni()) &&
+         find_user({session.tenant(), session.remote_session().user()});
 }
 
 Expected<void> RemoteAccessCatalog::check_outside_pools(const proto::TunnelRecord& tunnel) const {
@@ -391,33 +272,9 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
 
 void RemoteAccessCatalog::close_sessions(const User& user,
                                          const std::function<bool(Vni)>& is_affected) {
-  for (const OpenSession& session : std::set(user.sessions)) {
-    if (is_affected(session.vni)) close_session_({user.record.tenant(), session.name});
+  for (const auto& [name, vni] : std::map(user.sessions)) {
+    if (is_affected(vni)) close_session_({user.record.tenant(), name});
   }
-}
-
-const proto::SessionRecord* RemoteAccessCatalog::find_ike_state(
-    const QualifiedName& session) const {
-  const auto index = state_.get_tunnels_by_name().find(session);
-  return index == state_.get_tunnels_by_name().end() ? nullptr
-                                                     : state_.sessions.find_record(index->second);
-}
-
-// A client asks for the address that it last had. If a session of its user holds that address
-// for this client or without an IKE SA, it ends. Otherwise this returns the holder's name.
-Expected<std::string> RemoteAccessCatalog::find_address_holder(
-    const proto::OpenSessionRequest& request, Vni vni, SessionCloser close_replaced_session) {
-  for (const std::string& requested_address : request.requested_addresses()) {
-    const AddressLeases::Holder* holder =
-        leases_.find_holder(vni, to_ip_address(requested_address));
-    if (holder == nullptr || holder->has_ended || holder->user != request.session().user())
-      continue;
-    const QualifiedName name{request.tenant(), holder->session};
-    const proto::SessionRecord* ike_state = find_ike_state(name);
-    if (request.is_new_device() && ike_state != nullptr && ike_state->has_peer()) return name.name;
-    RETURN_IF_ERROR(close_replaced_session(name.name));
-  }
-  return "";
 }
 
 }  // namespace ipsecgw

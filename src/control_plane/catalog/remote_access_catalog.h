@@ -25,6 +25,8 @@ class RemoteAccessCatalog {
   // Each ignores a tunnel that is not a session.
   void add_session(const proto::TunnelRecord& tunnel);
   void remove_session(const proto::TunnelRecord& tunnel);
+  // Each address that previous has and session lacks must be outside the endpoint's pools.
+  void replace_leases(const proto::TunnelRecord& previous, const proto::TunnelRecord& session);
 
   // A change that withdraws access closes the affected sessions first.
   [[nodiscard]] Expected<Change> create_endpoint(proto::RemoteEndpointRecord endpoint);
@@ -34,17 +36,17 @@ class RemoteAccessCatalog {
   [[nodiscard]] Expected<Change> update_user(const proto::UpdateUserRequest& request);
   [[nodiscard]] Expected<Change> delete_user(const QualifiedName& name);
 
-  struct TunnelAdmission {
-    std::function<Expected<Change>(const proto::CreateTunnelRequest&)> create_tunnel;
-    // Closes the session that has the name of successor, unless successor would then be refused.
-    std::function<Expected<void>(proto::TunnelRecord successor)> close_for_successor;
-    std::function<Expected<Change>(const proto::TunnelRecord&)> update_session;
+  // It is valid until the next change.
+  struct Access {
+    const proto::RemoteEndpointRecord& endpoint;
+    std::size_t max_session_count;
+    std::vector<const proto::TunnelRecord*> sessions;  // Of the user, on all endpoints.
   };
-  // Creates the session's tunnel, and closes the sessions that it replaces. A refusal closes none.
-  // A request that names a session of its user updates that session, if no lease must end.
-  // Fails with ErrorCode::unavailable while another user's session still releases its address.
-  [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request,
-                                              const TunnelAdmission& admission);
+  // Fails unless the user of request may have a session on its endpoint.
+  [[nodiscard]] Expected<Access> find_access(const proto::OpenSessionRequest& request) const;
+  // Whether the session's user and endpoint exist. Each is absent only if its record is damaged.
+  [[nodiscard]] bool has_user_and_endpoint(const proto::TunnelRecord& session) const;
+  [[nodiscard]] const AddressLeases& get_leases() const { return leases_; }
 
   // What Catalog's own changes must not violate.
   [[nodiscard]] Expected<void> check_outside_pools(const proto::TunnelRecord& tunnel) const;
@@ -61,17 +63,10 @@ class RemoteAccessCatalog {
   [[nodiscard]] const EndpointsByVni& get_endpoints() const { return endpoints_; }
 
  private:
-  struct OpenSession {
-    std::int64_t start_unix_milliseconds = 0;
-    std::string name;
-    Vni vni = 0;
-
-    auto operator<=>(const OpenSession&) const = default;
-  };
   struct User {
     proto::UserRecord record;
-    std::string certificate_key;     // The lookup key of its certificate_id, or empty.
-    std::set<OpenSession> sessions;  // Oldest first.
+    std::string certificate_key;          // The lookup key of its certificate_id, or empty.
+    std::map<std::string, Vni> sessions;  // By name.
   };
   using UsersByName = std::map<std::string, User>;
 
@@ -81,20 +76,6 @@ class RemoteAccessCatalog {
   [[nodiscard]] Expected<Change> store_endpoint(const proto::RemoteEndpointRecord& endpoint);
   [[nodiscard]] Expected<Change> store_user(const proto::UserRecord& user);
   void close_sessions(const User& user, const std::function<bool(Vni)>& is_affected);
-  // A family that has no free address gets one of replaced_sessions, or of an ended session.
-  [[nodiscard]] Expected<proto::CreateTunnelRequest> prepare_session(
-      const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
-      const User& user, const std::vector<std::string>& replaced_sessions) const;
-  // Returns the named session with current settings, or nullopt unless it can keep its leases.
-  [[nodiscard]] std::optional<proto::TunnelRecord> prepare_renewal(
-      const proto::OpenSessionRequest& request, const proto::RemoteEndpointRecord& endpoint,
-      const User& user) const;
-  // Returns null until the session's shard has accepted its handshake.
-  [[nodiscard]] const proto::SessionRecord* find_ike_state(const QualifiedName& session) const;
-  using SessionCloser = absl::FunctionRef<Expected<void>(const std::string& session)>;
-  [[nodiscard]] Expected<std::string> find_address_holder(const proto::OpenSessionRequest& request,
-                                                          Vni vni,
-                                                          SessionCloser close_replaced_session);
 
   const ClusterState& state_;
   const Catalog& catalog_;

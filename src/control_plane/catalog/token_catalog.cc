@@ -22,7 +22,7 @@ Expected<Change> TokenCatalog::create_token(const proto::TokenRecord& token) {
   }
   if (std::distance(tokens_.lower_bound({tenant, ""}), tokens_.lower_bound({tenant + '\0', ""})) >=
       max_token_count) {
-    return make_error(ErrorCode::resource_exhausted, "{} has the maximum of {} tokens",
+    return make_error(ErrorCode::quota_exceeded, "{} has the maximum of {} tokens",
                       tenant.empty() ? "the operator" : fmt::format("tenant '{}'", tenant),
                       max_token_count);
   }

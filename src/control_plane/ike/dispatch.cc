@@ -120,6 +120,7 @@ Expected<void> dispatch_request(Transition& transition, IkeSa& sa, const Header&
 void process_response(Transition& transition, IkeSa& sa, const PayloadChain& chain,
                       const Path& path) {
   const PendingRequest request = *std::exchange(sa.request, std::nullopt);
+  transition.effects.response_source = path.remote;
   sa.is_liveness_unconfirmed = false;
   transition.effects.must_store = true;
   transition.restart_liveness_timer(sa);

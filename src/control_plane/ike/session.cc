@@ -6,6 +6,7 @@
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/invariants.h"
 #include "control_plane/ike/path_check.h"
+#include "control_plane/ike/peer_probe.h"
 #include "control_plane/ike/policy_enforcement.h"
 #include "control_plane/ike/reauthentication.h"
 #include "control_plane/ike/schedule.h"
@@ -145,6 +146,18 @@ Effects Session::set_peer_endpoint(const StepContext& context, const Endpoint& e
 Effects Session::check_liveness(const StepContext& context) {
   Transition transition(state_, context);
   for (IkeSa& sa : state_.ike_sas) sa.liveness_check_time = immediate_time;
+  return finish_step(transition);
+}
+
+Effects Session::probe_peer(const StepContext& context, std::span<const Endpoint> other_endpoints) {
+  Transition transition(state_, context);
+  transmit_probe(transition, other_endpoints);
+  return finish_step(transition);
+}
+
+Effects Session::drop_peer(const StepContext& context) {
+  Transition transition(state_, context);
+  drop_unresponsive_sas(transition);
   return finish_step(transition);
 }
 

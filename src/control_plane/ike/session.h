@@ -73,6 +73,10 @@ class Session {
   [[nodiscard]] Effects set_peer_endpoint(const StepContext& context, const Endpoint& endpoint,
                                           SaId child_id);
   [[nodiscard]] Effects check_liveness(const StepContext& context);
+  // See peer_probe.h. The answer sets Effects::response_source.
+  [[nodiscard]] Effects probe_peer(const StepContext& context,
+                                   std::span<const Endpoint> other_endpoints);
+  [[nodiscard]] Effects drop_peer(const StepContext& context);
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
   // response, deletes the children of removed prefixes and plans those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);

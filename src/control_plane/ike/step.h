@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -79,6 +80,7 @@ struct Effects {
   bool must_install = false;
   // The device that gets all outbound packets has sent a request that is no retransmission.
   bool has_new_peer_request = false;
+  std::optional<Endpoint> response_source;  // Set if the peer has answered a pending request.
 };
 
 }  // namespace ipsecgw::ike

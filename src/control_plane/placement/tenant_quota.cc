@@ -25,7 +25,7 @@ Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage&
                                std::uint64_t default_quota, std::uint64_t total) -> Expected<void> {
     const std::uint64_t limit = is_set ? quota : default_quota;
     if ((!is_set && !has_writable_token) || total <= limit) return {};
-    return make_error(ErrorCode::resource_exhausted,
+    return make_error(ErrorCode::quota_exceeded,
                       "tenant '{}' would exceed its quota: {} is {}{}, and the total would be {}",
                       tenant.name(), name, limit,
                       is_set ? "" : " (the default with a writable token)", total);

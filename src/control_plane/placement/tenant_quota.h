@@ -15,7 +15,7 @@ struct QuotaUsage {
   void remove_tunnel(const proto::TunnelRecord& tunnel);
 };
 
-// Fails with ErrorCode::resource_exhausted, and names the quota, if usage exceeds one.
+// Fails with ErrorCode::quota_exceeded, and names the quota, if usage exceeds one.
 // With has_writable_token, each absent quota has a default, because the tenant could otherwise
 // reserve all spare capacity, and so measure it.
 [[nodiscard]] Expected<void> check_quotas(const proto::TenantRecord& tenant,

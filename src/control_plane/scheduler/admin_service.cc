@@ -17,8 +17,6 @@ constexpr Duration growth_timeout = 3s;
 constexpr std::string_view growth_notice = "; the pool is growing, so retry later";
 // How long after the last node left or joined a sign-in waits for the capacity of missing nodes.
 constexpr Duration recovery_timeout = 1min;
-// The Error::field of a sign-in's shortage in that time. Such an error is not stored.
-constexpr std::string_view missing_nodes_field = "missing_nodes";
 
 bool needs_capacity(const proto::AdminRequest& request) {
   return request.has_create_tunnel() || request.has_update_tunnel() || request.has_move_tunnel() ||
@@ -29,7 +27,8 @@ bool needs_capacity(const proto::AdminRequest& request) {
 }  // namespace
 
 AdminService::AdminService(ControllerContext& context, const Lease& lease,
-                           const PoolOptions& options, Provisioner* provisioner)
+                           const PoolOptions& options, Provisioner* provisioner,
+                           SignInAcceptor accept_sign_in)
     : loop_(context.loop),
       state_(context.state),
       responses_(state_,
@@ -48,7 +47,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
            .change_frontend_group = std::bind_front(change_frontend_group, std::ref(reservations_)),
            .release_capacity = std::bind_front(&AdminService::release_capacity, this),
            .on_implied_change = std::bind_front(&CommitQueue::enqueue_change, &commits_)}),
-      session_reaper_(loop_, state_, std::bind_front(&AdminService::close_session, this)),
+      session_admission_(context, model_, commits_, std::move(accept_sign_in)),
       reservations_(state_, options,
                     {.on_node_change =
                          [this] {
@@ -96,6 +95,7 @@ void AdminService::handle_request(const proto::AdminRequest& request) {
                          make_error(ErrorCode::aborted, "the resource has changed; read it again"));
   }
   if (change.set_draining().is_draining()) return start_drain(request_id, change.set_draining());
+  if (change.has_open_session()) return open_session(request_id, change.open_session());
   if (change.has_create_network()) {
     retired_vnis_.retire_damaged_network(change.create_network().vni());
     if (const Expected<void> status = retired_vnis_.check_vni(change.create_network()); !status) {
@@ -107,20 +107,30 @@ void AdminService::handle_request(const proto::AdminRequest& request) {
     }
   }
   Expected<Change> outcome = execute_request(change);
-  if (!outcome && outcome.error().field == missing_nodes_field) {
+  if (!outcome && defer_refusal(request_id, outcome.error())) {
     unstored_requests_.erase(request_id);
     return;
   }
-  if (!outcome &&
-      (outcome.error().code == ErrorCode::unavailable ||
-       (outcome.error().code == ErrorCode::resource_exhausted && is_awaiting_frontend_status()))) {
-    if (may_wait_for_growth(request_id)) {
-      unstored_requests_.erase(request_id);
-      return;
-    }
-    outcome.error().code = ErrorCode::resource_exhausted;
-  }
   store_outcome(request_id, std::move(outcome));
+}
+
+// A client repeats a sign-in that gets no answer, but not one that is refused.
+void AdminService::open_session(const RequestId& request_id,
+                                const proto::OpenSessionRequest& request) {
+  std::optional<Expected<Change>> outcome;
+  // Otherwise the handshake's keys may have been given to a session before.
+  if (responses_.has_responses_after(request.sa_init_revision())) {
+    outcome = session_admission_.poll_outcome(request);
+  }
+  if (outcome && !*outcome) {
+    Error& refusal = outcome->error();
+    if (defer_refusal(request_id, refusal) ||
+        (refusal.code == ErrorCode::resource_exhausted && is_pool_recovering())) {
+      outcome.reset();
+    }
+  }
+  if (outcome) return store_outcome(request_id, std::move(*outcome));
+  unstored_requests_.erase(request_id);
 }
 
 void AdminService::handle_node_status(const proto::NodeStatus& status) {
@@ -141,18 +151,18 @@ void AdminService::load_model() {
   repair_loop_.set_paused(true);
   load_job_.start_phases(model_.list_load_phases(/*tenant=*/""), [this] {
     is_loaded_ = true;
+    session_admission_.set_paused(false);
     restorer_subscriptions_ = restore_overwritten_records(state_, commits_);
     repair_loop_.set_paused(false);
   });
 }
 
 void AdminService::load_tunnel(const proto::TunnelRecord& tunnel) {
-  session_reaper_.update_deadline(tunnel.index());
+  session_admission_.review_session(tunnel.index());
   if (!tunnel.is_deleted()) reservations_.load_tunnel(tunnel);
 }
 
 bool AdminService::can_execute(const proto::AdminRequest& request) const {
-  // A laptop retries after a timeout, but not after a refusal.
   if (request.has_open_session() && reservations_.get_pool().get_nodes().empty()) return false;
   return is_loaded_ && !drain_planner_ && unstored_requests_.size() < max_unstored_request_count &&
          (repair_loop_.is_converged() || !needs_capacity(request));
@@ -210,12 +220,14 @@ void AdminService::plan_drain(const std::set<std::string>& names, CapacityCheck 
   auto store_plan = [this, on_completion = std::move(on_completion)](
                         Expected<std::vector<Change>> reassignments) {
     drain_planner_.reset();
+    session_admission_.set_paused(false);
     repair_loop_.set_paused(false);
     if (!reassignments) return on_completion(make_unexpected(reassignments.error()));
     for (Change& change : *reassignments) commits_.enqueue_change(std::move(change));
     on_completion({});
   };
   repair_loop_.set_paused(true);
+  session_admission_.set_paused(true);
   rebalancer_.cancel_pass();
   share_publisher_.cancel_division();
   drain_planner_.emplace(loop_, reservations_, planner_, names, check, std::move(store_plan));
@@ -267,9 +279,6 @@ Expected<proto::AssignmentRecord> AdminService::reserve_capacity(
   auto assignment = admit_commitment(reservations_, planner_, tunnel, constraints,
                                      std::bind_front(&AdminService::request_capacity, this));
   if (assignment && is_update) repair_loop_.handle_capacity_release();
-  if (!assignment && tunnel.has_remote_session() && is_pool_recovering()) {
-    assignment.error().field = missing_nodes_field;
-  }
   return assignment;
 }
 
@@ -282,12 +291,6 @@ Expected<void> AdminService::reserve_shared_capacity(const std::string& tenant,
 void AdminService::release_capacity(TunnelIndex index) {
   reservations_.extract_tunnel(index);
   repair_loop_.handle_capacity_release();
-}
-
-void AdminService::close_session(const QualifiedName& name) {
-  // No request runs in these states, and the reaper repeats its call.
-  if (!is_loaded_ || drain_planner_) return;
-  model_.close_session(name);
 }
 
 Expected<Change> AdminService::move_tunnel(const proto::MoveTunnelRequest& request) {
@@ -326,6 +329,15 @@ bool AdminService::is_pool_recovering() const {
   return std::ranges::any_of(state_.expected_nodes.get_entries(), [&](const auto& entry) {
     return !active_names.contains(entry.first);
   });
+}
+
+bool AdminService::defer_refusal(const RequestId& request_id, Error& refusal) {
+  if (refusal.code != ErrorCode::unavailable &&
+      (refusal.code != ErrorCode::resource_exhausted || !is_awaiting_frontend_status())) {
+    return false;
+  }
+  refusal.code = ErrorCode::resource_exhausted;
+  return may_wait_for_growth(request_id);
 }
 
 bool AdminService::may_wait_for_growth(const RequestId& request_id) {

@@ -14,7 +14,7 @@
 #include "control_plane/scheduler/resource_model.h"
 #include "control_plane/scheduler/response_index.h"
 #include "control_plane/scheduler/retired_vnis.h"
-#include "control_plane/scheduler/session_reaper.h"
+#include "control_plane/scheduler/session_admission.h"
 #include "control_plane/scheduler/share_publisher.h"
 
 namespace ipsecgw {
@@ -30,7 +30,7 @@ class AdminService {
 
   // provisioner is required if options enables the autoscaler, and must outlive this object.
   AdminService(ControllerContext& context, const Lease& lease, const PoolOptions& options,
-               Provisioner* provisioner);
+               Provisioner* provisioner, SignInAcceptor accept_sign_in);
 
   // The API has validated each field of request by itself. Ignores a request that it has executed,
   // or cannot execute yet, because the sender repeats it.
@@ -41,6 +41,7 @@ class AdminService {
   void handle_demand(const proto::NodeDemand& demand) { share_publisher_.handle_demand(demand); }
 
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
+  [[nodiscard]] SessionAdmission& get_session_admission() { return session_admission_; }
   [[nodiscard]] RetiredVnis& get_retired_vnis() { return retired_vnis_; }
 
  private:
@@ -57,14 +58,13 @@ class AdminService {
 
   // A drain completes in a later task, and every other request at once.
   void start_drain(const RequestId& request_id, const proto::SetDrainingRequest& request);
+  void open_session(const RequestId& request_id, const proto::OpenSessionRequest& request);
   [[nodiscard]] Expected<Change> execute_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
   void release_capacity(TunnelIndex index);
-  // Does nothing if the session has ended.
-  void close_session(const QualifiedName& name);
   [[nodiscard]] Expected<Change> delete_network(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
   [[nodiscard]] Expected<Change> undrain_nodes(const proto::SetDrainingRequest& request);
@@ -75,6 +75,8 @@ class AdminService {
   [[nodiscard]] Error request_capacity(Error refusal, std::size_t node_count);
   // Whether a node is missing that may still return.
   [[nodiscard]] bool is_pool_recovering() const;
+  // Whether the request that refusal answers is to stay undecided. If not, refusal becomes final.
+  [[nodiscard]] bool defer_refusal(const RequestId& request_id, Error& refusal);
   [[nodiscard]] bool may_wait_for_growth(const RequestId& request_id);
   // Whether a front end's first status since the takeover may still add its capacity.
   [[nodiscard]] bool is_awaiting_frontend_status() const;
@@ -94,7 +96,7 @@ class AdminService {
   AuditTrimmer audit_trimmer_;
   ResourceModel model_;
   std::vector<Subscription> restorer_subscriptions_;
-  SessionReaper session_reaper_;
+  SessionAdmission session_admission_;
   ReservationTable reservations_;
   AssignmentPlanner planner_;
   RepairLoop repair_loop_;

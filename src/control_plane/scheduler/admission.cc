@@ -51,7 +51,7 @@ Expected<void> check_backing(const NodePool& pool, const Rate& added_rate) {
 Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
                               const AdmissionConstraints& constraints, const Rate& previous_rate,
                               const Rate& rate) {
-  const auto& [group_name, allows_transit, headroom, is_successor] = constraints;
+  const auto& [group_name, allows_transit, headroom] = constraints;
   if (headroom == Rate{} || pool.get_nodes().empty()) return {};
   if (pool.get_frontend_groups()
           .get_group(group_name)
@@ -59,7 +59,7 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
       fits_pool(pool, summarize_pool(pool), rate - previous_rate + headroom)) {
     return {};
   }
-  return make_error(ErrorCode::resource_exhausted,
+  return make_error(ErrorCode::quota_exceeded,
                     "tenant '{}' would exceed its quota: with a writable token, the default of "
                     "max_committed_rate and max_committed_packet_rate is at most the capacity that "
                     "stays free",
@@ -133,11 +133,13 @@ Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
       handle_shortage(refusal.value(), static_cast<std::size_t>(std::ceil(missing_count))));
 }
 
-Expected<proto::AssignmentRecord> reserve_commitment(const ReservationTable& reservations,
-                                                     AssignmentPlanner& planner,
-                                                     const proto::TunnelRecord& tunnel,
-                                                     const AdmissionConstraints& constraints,
-                                                     ShortageHandler handle_shortage) {
+}  // namespace
+
+Expected<proto::AssignmentRecord> admit_commitment(ReservationTable& reservations,
+                                                   AssignmentPlanner& planner,
+                                                   const proto::TunnelRecord& tunnel,
+                                                   const AdmissionConstraints& constraints,
+                                                   ShortageHandler handle_shortage) {
   const NodePool& pool = reservations.get_pool();
   const TunnelReservation* previous = reservations.find_tunnel(tunnel.index());
   const Rate previous_rate = previous == nullptr ? Rate{} : previous->rate;
@@ -162,21 +164,6 @@ Expected<proto::AssignmentRecord> reserve_commitment(const ReservationTable& res
   return assignment.map_error([&](const Error& refusal) {
     return pool.fits_empty_worker(rate) ? handle_shortage(refusal, 1) : refusal;
   });
-}
-
-}  // namespace
-
-Expected<proto::AssignmentRecord> admit_commitment(ReservationTable& reservations,
-                                                   AssignmentPlanner& planner,
-                                                   const proto::TunnelRecord& tunnel,
-                                                   const AdmissionConstraints& constraints,
-                                                   ShortageHandler handle_shortage) {
-  std::optional<TunnelReservation> predecessor;
-  if (constraints.is_successor) predecessor = reservations.extract_tunnel(tunnel.index());
-  auto assignment = reserve_commitment(reservations, planner, tunnel, constraints, handle_shortage);
-  if (!assignment && predecessor)
-    reservations.insert_tunnel(tunnel.index(), std::move(*predecessor));
-  return assignment;
 }
 
 Expected<void> admit_shared_commitment(ReservationTable& reservations, const std::string& tenant,

@@ -9,9 +9,7 @@ namespace ipsecgw {
 struct AdmissionConstraints {
   std::string frontend_group;
   bool allows_transit = false;
-  Rate headroom;  // What must stay free after an increase. See compute_quota_headroom().
-  // The tunnel is admitted as a new one would be after the release of the reservation at its index.
-  bool is_successor = false;
+  Rate headroom;
 };
 
 // Takes a refusal that node_count more running nodes could lift, and returns the one to report.

@@ -1,6 +1,5 @@
 // Endpoints, users, leases and the admission of sessions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "shared/common/proto_conversion.h"
@@ -20,7 +19,36 @@ constexpr std::string_view exhaustion_error =
 
 class RemoteAccessTest : public testing::Test, public AdminHarness {
  protected:
-  RemoteAccessTest() { add_nodes(4); }
+  RemoteAccessTest() {
+    add_nodes(4);
+    TestControlPlane::Controller& shard_holder = control_plane.get_controller(2);
+    shard_holder.shard_handler = std::bind_front(&RemoteAccessTest::answer_probe, this);
+    proto::LeaseRecord lease;
+    *lease.mutable_holder() = to_proto(shard_holder.transport->get_local_member().incarnation);
+    for (ShardIndex index = 0; index < shard_count; ++index) {
+      control_plane.put_record(&ClusterState::leases, index, lease);
+    }
+  }
+
+  // A client answers from the source of its sign-in, unless it is dead.
+  void answer_probe(const proto::ShardMessage& message) {
+    const proto::SessionRecord* session = state.sessions.find_record(message.tunnel_index());
+    if (session == nullptr) return;
+    probed_sessions_.insert(message.tunnel_uid());
+    if (dead_sessions_.contains(message.tunnel_uid())) {
+      return control_plane.put_record(&ClusterState::sessions, message.tunnel_index(),
+                                      proto::SessionRecord());
+    }
+    proto::SessionProbeAnswer answer;
+    answer.set_tunnel_uid(message.tunnel_uid());
+    answer.add_probe_ids(message.session_probe().id());
+    *answer.mutable_source() = session->peer();
+    for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
+      if (auto& service = control_plane.get_controller(index).service) {
+        service->get_session_admission().handle_probe_answer(answer);
+      }
+    }
+  }
 
   std::string get_outcome(const proto::AdminRequest& request) {
     return format_outcome(run_request(request));
@@ -80,16 +108,17 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     return get_outcome(request);
   }
 
-  // Sessions are named "s1", "s2" and so on.
+  // Sign-ins are numbered from 1, and each comes from the port with its number.
   proto::AdminRequest make_sign_in(const std::string& user,
                                    const std::vector<std::string>& addresses = {"0.0.0.0"}) {
     proto::AdminRequest request;
     proto::OpenSessionRequest& opening = *request.mutable_open_session();
     opening.set_tenant("acme");
     opening.set_endpoint("prod");
-    opening.set_is_new_device(true);
-    opening.set_name(fmt::format("s{}", ++session_count_));
-    opening.set_tunnel_uid(random.generate_integer<std::uint64_t>());
+    opening.mutable_session()->set_sign_in_id(++session_count_);
+    opening.mutable_handshake()->mutable_datagram()->mutable_peer()->set_address(
+        to_proto(IpAddress::parse("203.0.113.9").value()));
+    opening.mutable_handshake()->mutable_datagram()->mutable_peer()->set_port(session_count_);
     opening.mutable_session()->set_user(user);
     opening.mutable_session()->set_start_unix_milliseconds(session_count_);
     for (const std::string& address : addresses) {
@@ -98,14 +127,22 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     return request;
   }
 
-  // A sign-in of the device that holds address.
-  proto::AdminRequest make_reauthentication(const std::string& user, const std::string& address) {
-    proto::AdminRequest request = make_sign_in(user, {address});
-    request.mutable_open_session()->clear_is_new_device();
+  // A sign-in of the client of session s1.
+  proto::AdminRequest make_reauthentication(const std::vector<std::string>& addresses) {
+    proto::AdminRequest request = make_sign_in("alice", addresses);
+    request.mutable_open_session()
+        ->mutable_handshake()
+        ->mutable_datagram()
+        ->mutable_peer()
+        ->set_port(1);
     return request;
   }
 
-  // Gives alice the networks prod and dev, max_sessions 1, and the session s1 in prod.
+  [[nodiscard]] static QualifiedName get_session_name(int number) {
+    return {"acme", fmt::format("session-{:016x}", number)};
+  }
+
+  // Gives alice the networks prod and dev, and the session s1 in prod.
   void connect_user_of_two_networks(std::uint64_t bits_per_second,
                                     const std::string& dev_frontend_group = "default") {
     proto::AdminRequest request = make_create_network({"acme", "dev"}, 2);
@@ -118,7 +155,7 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     user.set_name("alice");
     user.add_networks("prod");
     user.add_networks("dev");
-    user.set_max_sessions(1);
+    user.set_max_sessions(4);
     ASSERT_EQ(get_outcome(request), "ok");
     ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
   }
@@ -129,28 +166,31 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     return request;
   }
 
-  // Returns the session name and the address of each stored lease.
+  // Returns "s<number of the first sign-in>" and the address of each stored lease.
   [[nodiscard]] std::multimap<std::string, std::string> list_leases() const {
     std::multimap<std::string, std::string> leases;
     for (const auto& [name, index] : state.get_tunnels_by_name()) {
       for (const proto::IpPrefix& prefix : state.tunnels.find_record(index)->remote_prefixes()) {
-        leases.emplace(name.name, to_ip_prefix(prefix).to_string());
+        leases.emplace(fmt::format("s{}", state.tunnels.find_record(index)->uid()),
+                       to_ip_prefix(prefix).to_string());
       }
     }
     return leases;
   }
 
-  void store_ike_state(const std::string& session_name, bool has_ike_sa) {
-    proto::SessionRecord record;
-    if (has_ike_sa) *record.mutable_peer() = to_proto(Endpoint::parse("203.0.113.9:4500").value());
+  void remove_ike_sa(int session_number) {
     control_plane.put_record(&ClusterState::sessions,
-                             state.get_tunnels_by_name().at({"acme", session_name}), record);
+                             state.get_tunnels_by_name().at(get_session_name(session_number)),
+                             proto::SessionRecord());
   }
 
   // The harness has no MemberRoster.
   void store_expected_node(const std::string& name) {
     control_plane.put_record(&ClusterState::expected_nodes, name, proto::ExpectedMemberRecord());
   }
+
+  std::set<std::uint64_t> dead_sessions_;
+  std::set<std::uint64_t> probed_sessions_;
 
  private:
   int session_count_ = 0;
@@ -215,11 +255,12 @@ TEST_F(RemoteAccessTest, AddressIsReusedOnlyAfterItsTunnelIsRemoved) {
   EXPECT_EQ(get_outcome(make_sign_in("bob", {"10.9.0.1"})), exhaustion_error);
 
   control_plane.set_shards_paused(true);
-  ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "s1"})), "ok");
+  ASSERT_EQ(get_outcome(make_delete_tunnel(get_session_name(1))), "ok");
   control_plane.elect_scheduler(1);
-  EXPECT_EQ(get_outcome(make_sign_in("bob")), exhaustion_error);
+  const proto::AdminRequest request = assign_request_id(make_sign_in("bob"));
+  EXPECT_EQ(run_request(request).error().code, ErrorCode::unavailable);
   control_plane.set_shards_paused(false);
-  EXPECT_EQ(get_outcome(make_sign_in("bob")), "ok");
+  EXPECT_EQ(get_outcome(request), "ok");
 }
 
 TEST_F(RemoteAccessTest, FullPoolOfNodesRefusesSignInButNotReauthentication) {
@@ -228,55 +269,99 @@ TEST_F(RemoteAccessTest, FullPoolOfNodesRefusesSignInButNotReauthentication) {
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
   while (run_request(make_sign_in("alice"))) ASSERT_LE(list_leases().size(), 8U);
   EXPECT_THAT(list_violations(), IsEmpty());
+  control_plane.remove_node(owners.back());
+  loop.run_for(1s);
+  const auto leases = list_leases();
 
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  EXPECT_FALSE(list_leases().contains("s1"));
-  EXPECT_THAT(list_leases(), testing::Contains(Pair(testing::_, "10.9.0.7/32")));
+  EXPECT_EQ(get_outcome(make_reauthentication({"10.9.0.7"})), "ok");
+  EXPECT_EQ(get_outcome(make_reauthentication({"0.0.0.0"})), "ok");
+
+  EXPECT_EQ(list_leases(), leases);
 }
 
-TEST_F(RemoteAccessTest, SessionAboveMaxSessionsReplacesOldest) {
+TEST_F(RemoteAccessTest, SignInAtMaxSessionsReplacesOnlyADeadSession) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/30"}), "ok");
   ASSERT_EQ(create_user("alice", 2), "ok");
-  for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  EXPECT_THAT(get_outcome(make_sign_in("alice")), HasSubstr("max_sessions is 2"));
+
+  dead_sessions_ = {2};
+
+  EXPECT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s4")));
 }
 
-TEST_F(RemoteAccessTest, SessionThatStartedFirstIsOldestDespiteAStepOfTheClock) {
-  ASSERT_EQ(create_endpoint({"10.9.0.0/29"}), "ok");
-  ASSERT_EQ(create_user("alice", 2), "ok");
-  for (const std::int64_t start_time : {9000, 1000, 2000}) {
-    proto::AdminRequest request = make_sign_in("alice");
-    request.mutable_open_session()->mutable_session()->set_start_unix_milliseconds(start_time);
-    ASSERT_EQ(get_outcome(request), "ok");
+TEST_F(RemoteAccessTest, SignInWithoutAConflictProbesNoSession) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
+  EXPECT_THAT(probed_sessions_, IsEmpty());
+}
+
+TEST_F(RemoteAccessTest, SignInsAtAnExhaustedPoolShareOneSampleOfOtherUsersSessions) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/26"}), "ok");
+  for (const char* user : {"alice", "bob", "carol"}) ASSERT_EQ(create_user(user), "ok");
+  for (int count = 0; count < 62; ++count) {
+    ASSERT_EQ(get_outcome(make_sign_in(count % 2 == 0 ? "alice" : "bob")), "ok");
   }
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s3")));
+
+  for (int count = 0; count < 5; ++count)
+    EXPECT_EQ(get_outcome(make_sign_in("carol")), exhaustion_error);
+
+  EXPECT_THAT(probed_sessions_, SizeIs(SessionAdmission::max_sampled_session_count));
+}
+
+TEST_F(RemoteAccessTest, SignInWithoutAnIkeSaReservesNothing) {
+  ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
+  ASSERT_EQ(create_user("alice", 1), "ok");
+  proto::AdminRequest request = make_sign_in("alice");
+  request.mutable_open_session()->clear_handshake();
+
+  EXPECT_EQ(get_outcome(request), "no datagram");
+
+  EXPECT_EQ(control_plane.get_controller(0).service->get_reservations().get_reservation_count(),
+            0U);
+  EXPECT_EQ(get_outcome(make_sign_in("alice")), "ok");
+}
+
+TEST_F(RemoteAccessTest, SignInWhoseResponseMayBeOverwrittenIsNotExecutedAgain) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
+  proto::AdminRequest request = assign_request_id(make_sign_in("alice"));
+  request.mutable_open_session()->set_sa_init_revision(state.get_revision());
+  ASSERT_EQ(get_outcome(request), "ok");
+  ASSERT_EQ(get_outcome(make_delete_tunnel(get_session_name(1))), "ok");
+  proto::SchedulerCommitRecord record;
+  record.set_sequence_number(state.scheduler_commits.get_entries().rbegin()->first);
+  for (std::uint32_t count = 0; count < CommitQueue::commit_record_count; ++count) {
+    record.set_sequence_number(record.sequence_number() + 1);
+    control_plane.put_record(
+        &ClusterState::scheduler_commits,
+        static_cast<std::uint32_t>(record.sequence_number() % CommitQueue::commit_record_count),
+        record);
+  }
+  control_plane.elect_scheduler(1);
+  loop.run_for(1s);
+
+  EXPECT_EQ(run_request(request).error().code, ErrorCode::unavailable);
+  EXPECT_THAT(list_leases(), IsEmpty());
+
+  request = make_sign_in("alice");
+  request.mutable_open_session()->set_sa_init_revision(state.get_revision());
+  EXPECT_EQ(get_outcome(request), "ok");
 }
 
 TEST_F(RemoteAccessTest, RequestForAnAddressKeepsTheConnectedSessionThatHasIt) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice", 3), "ok");
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.6"})), "ok");
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  store_ike_state("s2", true);
-  loop.run_for(100ms);
-
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s2"), Key("s3")));
-
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3"), Key("s4")));
-}
-
-TEST_F(RemoteAccessTest, DeviceOfAConnectedSessionReplacesItAndKeepsItsAddress) {
-  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  store_ike_state("s1", true);
-  loop.run_for(100ms);
 
-  ASSERT_EQ(get_outcome(make_reauthentication("alice", "10.9.0.7")), "ok");
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s1", "10.9.0.7/32"), Key("s2")));
 
-  EXPECT_THAT(list_leases(), ElementsAre(Pair("s2", "10.9.0.7/32")));
+  dead_sessions_ = {1};
+  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Pair("s3", "10.9.0.7/32")));
 }
 
 TEST_F(RemoteAccessTest, RenewalChangesALiveSessionOnlyIfItsNewRateFits) {
@@ -285,11 +370,10 @@ TEST_F(RemoteAccessTest, RenewalChangesALiveSessionOnlyIfItsNewRateFits) {
   ASSERT_EQ(set_max_tunnels(1), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
   const auto get_session = [&] {
-    return *state.tunnels.find_record(state.get_tunnels_by_name().at({"acme", "s1"}));
+    return *state.tunnels.find_record(state.get_tunnels_by_name().at(get_session_name(1)));
   };
   const proto::TunnelRecord original = get_session();
-  proto::AdminRequest renewal = make_sign_in("alice", {"10.9.0.7", "fd09::7"});
-  renewal.mutable_open_session()->set_name("s1");
+  const proto::AdminRequest renewal = make_reauthentication({"10.9.0.7", "fd09::7"});
 
   ASSERT_EQ(set_committed_rate(900'000'000'000), "ok");
   ASSERT_FALSE(run_request(renewal));
@@ -303,22 +387,9 @@ TEST_F(RemoteAccessTest, RenewalChangesALiveSessionOnlyIfItsNewRateFits) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
-TEST_F(RemoteAccessTest, DisconnectedSessionYieldsBeforeTheOldest) {
-  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice", 2), "ok");
-  for (int count = 0; count < 2; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-  store_ike_state("s1", true);
-  store_ike_state("s2", false);
-  loop.run_for(100ms);
-
-  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3")));
-}
-
 TEST_F(RemoteAccessTest, SignInWithoutAPoolOfItsFamilyEndsNoSession) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
 
   EXPECT_EQ(get_outcome(make_sign_in("alice", {"::"})), exhaustion_error);
@@ -328,24 +399,22 @@ TEST_F(RemoteAccessTest, SignInWithoutAPoolOfItsFamilyEndsNoSession) {
 
 TEST_F(RemoteAccessTest, SignInThatARaisedRateRefusesEndsNoSession) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 400'000'000), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  store_ike_state("s1", true);
   ASSERT_EQ(set_committed_rate(900'000'000'000), "ok");
 
   ASSERT_FALSE(run_request(make_sign_in("alice")));
-  ASSERT_FALSE(run_request(make_reauthentication("alice", "10.9.0.7")));
+  ASSERT_FALSE(run_request(make_reauthentication({"10.9.0.7"})));
 
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
 }
 
 TEST_F(RemoteAccessTest, SignInThatALostNodeRefusesEndsNoSession) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}, 200'000'000), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(create_user("bob"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
   while (run_request(make_sign_in("bob"))) ASSERT_LE(list_leases().size(), 16U);
-  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
   control_plane.remove_node(owners.back());
   loop.run_for(1s);
   const auto leases = list_leases();
@@ -357,7 +426,7 @@ TEST_F(RemoteAccessTest, SignInThatALostNodeRefusesEndsNoSession) {
 
 TEST_F(RemoteAccessTest, SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool) {
   ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(create_user("bob"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
   const auto replace_pool = [](auto& endpoint) {
@@ -367,8 +436,9 @@ TEST_F(RemoteAccessTest, SignInEndsNoSessionWhoseAddressIsOutsideTheFullPool) {
   ASSERT_EQ(get_outcome(make_sign_in("bob")), "ok");
 
   EXPECT_EQ(get_outcome(make_sign_in("alice")), exhaustion_error);
+  EXPECT_EQ(get_outcome(make_reauthentication({"10.9.0.1"})), exhaustion_error);
 
-  EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s2")));
+  EXPECT_THAT(list_leases(), ElementsAre(Pair("s1", "10.9.0.1/32"), Key("s2")));
 }
 
 TEST_F(RemoteAccessTest, SessionGetsTheLastAddressOfOneFamilyFromTheSessionThatItReplaces) {
@@ -376,6 +446,7 @@ TEST_F(RemoteAccessTest, SessionGetsTheLastAddressOfOneFamilyFromTheSessionThatI
   ASSERT_EQ(create_user("alice", 1), "ok");
   ASSERT_EQ(create_user("bob"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::1"})), "ok");
+  dead_sessions_ = {1};
 
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::2"})), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("bob", {"0.0.0.0", "fd09::3"})), "ok");
@@ -403,8 +474,6 @@ TEST_F(RemoteAccessTest, FullPoolOfOneFamilyEndsNoSessionBelowMaxSessions) {
   ASSERT_EQ(create_endpoint({"10.9.0.1", "fd09::/64"}), "ok");
   ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-  store_ike_state("s1", true);
-  loop.run_for(100ms);
 
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.1", "fd09::2"})), "ok");
 
@@ -417,7 +486,7 @@ TEST_F(RemoteAccessTest, SignInWaitsForTheLastAddressOfOneFamilyFromAnotherUser)
   ASSERT_EQ(create_user("bob"), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("bob")), "ok");
   control_plane.set_shards_paused(true);
-  ASSERT_EQ(get_outcome(make_delete_tunnel({"acme", "s1"})), "ok");
+  ASSERT_EQ(get_outcome(make_delete_tunnel(get_session_name(1))), "ok");
   loop.post_delayed_task(500ms, [this] { control_plane.set_shards_paused(false); });
 
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"0.0.0.0", "fd09::2"})), "ok");
@@ -454,14 +523,16 @@ TEST_F(RemoteAccessTest, WaitingSignInIsNotRefusedWhenTheFirstNodeReturns) {
   EXPECT_EQ(get_outcome(request), "ok");
 }
 
-TEST_F(RemoteAccessTest, SessionReplacesAnotherAtTheQuota) {
+TEST_F(RemoteAccessTest, SessionReplacesOnlyADeadOneAtTheQuota) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
+  ASSERT_EQ(create_user("alice"), "ok");
   ASSERT_EQ(set_max_tunnels(1), "ok");
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.6"})), "ok");
+  EXPECT_EQ(run_request(make_sign_in("alice", {"10.9.0.7"})).error().code,
+            ErrorCode::quota_exceeded);
 
+  dead_sessions_ = {1};
   ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-  ASSERT_EQ(get_outcome(make_reauthentication("alice", "10.9.0.7")), "ok");
 
   EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.9.0.7/32")));
 }
@@ -469,6 +540,7 @@ TEST_F(RemoteAccessTest, SessionReplacesAnotherAtTheQuota) {
 TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkAtTheQuota) {
   ASSERT_NO_FATAL_FAILURE(connect_user_of_two_networks(/*bits_per_second=*/1'000'000));
   ASSERT_EQ(set_max_tunnels(1), "ok");
+  dead_sessions_ = {1};
 
   EXPECT_EQ(get_outcome(make_dev_sign_in("::")), exhaustion_error);
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
@@ -482,6 +554,7 @@ TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkInAFullPoolOfNodes) {
   ASSERT_NO_FATAL_FAILURE(connect_user_of_two_networks(/*bits_per_second=*/400'000'000));
   ASSERT_EQ(create_user("bob"), "ok");
   while (run_request(make_sign_in("bob"))) ASSERT_LE(list_leases().size(), 8U);
+  dead_sessions_ = {1};
 
   EXPECT_EQ(get_outcome(make_dev_sign_in("10.8.0.7")), "ok");
 
@@ -492,43 +565,11 @@ TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkInAFullPoolOfNodes) {
 TEST_F(RemoteAccessTest, SignInThatAnotherFrontendGroupRefusesEndsNoSession) {
   ASSERT_NO_FATAL_FAILURE(
       connect_user_of_two_networks(/*bits_per_second=*/1'000'000, "group-without-frontends"));
-  ASSERT_EQ(set_max_tunnels(1), "ok");
 
   EXPECT_THAT(get_outcome(make_dev_sign_in("10.8.0.7")), HasSubstr("group-without-frontends"));
 
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
   EXPECT_THAT(list_violations(), IsEmpty());
-}
-
-TEST_F(RemoteAccessTest, SignInKeepsItsQuotaWhileItWaitsForItsAddress) {
-  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice"), "ok");
-  ASSERT_EQ(create_user("bob"), "ok");
-  ASSERT_EQ(set_max_tunnels(1), "ok");
-  ASSERT_EQ(get_outcome(make_sign_in("alice", {"10.9.0.7"})), "ok");
-
-  const auto outcomes =
-      run_requests({make_reauthentication("alice", "10.9.0.7"), make_sign_in("bob")});
-
-  EXPECT_EQ(format_outcome(outcomes[0]), "ok");
-  EXPECT_THAT(format_outcome(outcomes[1]), HasSubstr("max_tunnels"));
-}
-
-TEST_F(RemoteAccessTest, SuccessorKeepsTheAddressOfItsPredecessorsAcrossTakeovers) {
-  ASSERT_EQ(create_endpoint({"10.9.0.1"}), "ok");
-  ASSERT_EQ(create_user("alice", 1), "ok");
-  ASSERT_EQ(create_user("bob"), "ok");
-  control_plane.set_shards_paused(true);
-  for (std::size_t round = 1; round <= 5; ++round) {
-    ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-    control_plane.elect_scheduler(round % 3);
-  }
-
-  control_plane.set_shards_paused(false);
-  loop.run_for(1s);
-
-  EXPECT_EQ(get_outcome(make_sign_in("bob")), exhaustion_error);
-  EXPECT_THAT(list_leases(), ElementsAre(Pair("s5", "10.9.0.1/32")));
 }
 
 TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {
@@ -560,30 +601,19 @@ TEST_F(RemoteAccessTest, WithdrawnAccessEndsSessionsAfterTakeover) {
   EXPECT_THAT(list_leases(), IsEmpty());
 }
 
-TEST_F(RemoteAccessTest, ReclaimsOnlySessionsWithoutIkeSa) {
+TEST_F(RemoteAccessTest, EndsOnlySessionsWithoutIkeSaAlsoAcrossATakeover) {
   ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
   ASSERT_EQ(create_user("alice"), "ok");
   for (int count = 0; count < 3; ++count) ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-  store_ike_state("s1", /*has_ike_sa=*/true);
-  store_ike_state("s2", /*has_ike_sa=*/false);
+
+  remove_ike_sa(2);
   loop.run_for(100ms);
-  control_plane.elect_scheduler(1);
-
-  loop.run_for(3 * SessionReaper::disconnection_delay);
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1"), Key("s3")));
-  loop.run_for(SessionReaper::handshake_timeout);
+
+  control_plane.elect_scheduler(1);
+  remove_ike_sa(3);
+  loop.run_for(10min);
   EXPECT_THAT(list_leases(), ElementsAre(Key("s1")));
-}
-
-// See journal/sign-in-of-an-ended-session-got-no-answer.md.
-TEST_F(RemoteAccessTest, KnownIssueReclaimsASessionWhoseSignInIsStillRetransmitted) {
-  ASSERT_EQ(create_endpoint({"10.9.0.0/24"}), "ok");
-  ASSERT_EQ(create_user("alice"), "ok");
-  ASSERT_EQ(get_outcome(make_sign_in("alice")), "ok");
-
-  loop.run_for(1min);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_leases().size(), 1U), "Which is: 0");
 }
 
 }  // namespace

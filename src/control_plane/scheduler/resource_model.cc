@@ -1,6 +1,8 @@
 #include "control_plane/scheduler/resource_model.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include "control_plane/catalog/not_found_error.h"
 #include "control_plane/catalog/peak_rate_lock.h"
@@ -132,10 +134,14 @@ std::vector<IncrementalJob::Phase> ResourceModel::list_load_phases(const std::st
 
 Expected<Change> ResourceModel::execute_request(const proto::AdminRequest& request) {
   Expected<Change> outcome = dispatch_request(request);
+  settle_shared_commitments();
+  return outcome;
+}
+
+void ResourceModel::settle_shared_commitments() {
   for (const std::string& tenant : std::exchange(changed_tenants_, {})) {
     callbacks_.set_shared_commitment(tenant, catalog_.get_shared_commitment(tenant));
   }
-  return outcome;
 }
 
 Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& request) {
@@ -178,8 +184,6 @@ Expected<Change> ResourceModel::dispatch_request(const proto::AdminRequest& requ
       return remote_access_.update_user(request.update_user());
     case proto::AdminRequest::kDeleteUser:
       return remote_access_.delete_user(to_qualified_name(request.delete_user()));
-    case proto::AdminRequest::kOpenSession:
-      return open_session(request.open_session());
     case proto::AdminRequest::kCreateToken:
       RETURN_IF_ERROR(catalog_.check_token(request.create_token()));
       return tokens_.create_token(request.create_token());
@@ -243,8 +247,8 @@ void ResourceModel::mark_shared_psk(const proto::TunnelRecord& stored_tunnel) {
   callbacks_.on_implied_change(catalog_.update_tunnel(tunnel));
 }
 
-Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(const proto::TunnelRecord& tunnel,
-                                                                  bool is_successor) {
+Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(
+    const proto::TunnelRecord& tunnel) {
   SharedCommitment commitment = catalog_.get_shared_commitment(tunnel.tenant());
   if (!commitment.is_empty()) {
     commitment.tier = std::max(commitment.tier, get_reserved_rate(tunnel).get_tier());
@@ -253,9 +257,8 @@ Expected<proto::AssignmentRecord> ResourceModel::reserve_capacity(const proto::T
     }));
   }
   const proto::NetworkRecord& network = catalog_.get_network(tunnel.vni());
-  return callbacks_.reserve_capacity(tunnel,
-                                     {network.frontend_group(), network.allows_transit(),
-                                      catalog_.get_required_headroom(tunnel), is_successor});
+  return callbacks_.reserve_capacity(tunnel, {network.frontend_group(), network.allows_transit(),
+                                              catalog_.get_required_headroom(tunnel)});
 }
 
 Expected<void> ResourceModel::reserve_shared_capacity(const std::string& tenant,
@@ -295,7 +298,6 @@ Expected<Change> ResourceModel::create_tunnel(const proto::CreateTunnelRequest& 
   ASSIGN_OR_RETURN(const auto assignment, reserve_capacity(tunnel));
   Change change = catalog_.create_tunnel(tunnel);
   credentials_.set_tunnel(tunnel);
-  remote_access_.add_session(tunnel);
   state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
   return change;
 }
@@ -356,28 +358,35 @@ Expected<Change> ResourceModel::delete_tunnel(const QualifiedName& name) {
   return catalog_.delete_tunnel(name);
 }
 
-Expected<Change> ResourceModel::open_session(const proto::OpenSessionRequest& request) {
-  return remote_access_.open_session(request,
-                                     {std::bind_front(&ResourceModel::create_tunnel, this),
-                                      std::bind_front(&ResourceModel::close_for_successor, this),
-                                      std::bind_front(&ResourceModel::update_session, this)});
-}
-
-Expected<Change> ResourceModel::update_session(const proto::TunnelRecord& session) {
-  RETURN_IF_ERROR(catalog_.check_replacement(session));
-  ASSIGN_OR_RETURN(Change change, admit_tunnel_update(session));
-  remote_access_.add_session(session);
+Expected<Change> ResourceModel::create_session(const proto::CreateTunnelRequest& request,
+                                               SessionStarter start_session) {
+  const absl::Cleanup settlement = [this] { settle_shared_commitments(); };
+  ASSIGN_OR_RETURN(const proto::TunnelRecord tunnel, catalog_.prepare_tunnel(request));
+  ASSIGN_OR_RETURN(const auto assignment, reserve_capacity(tunnel));
+  Expected<Transaction> start = start_session(tunnel, assignment);
+  if (!start) {
+    callbacks_.release_capacity(tunnel.index());
+    return make_unexpected(start.error());
+  }
+  Change change = catalog_.create_tunnel(tunnel);
+  remote_access_.add_session(tunnel);
+  state_.assignments.add_put(change.transaction, tunnel.index(), assignment);
+  absl::c_move(start->writes, std::back_inserter(change.transaction.writes));
   return change;
 }
 
-Expected<void> ResourceModel::close_for_successor(proto::TunnelRecord successor) {
-  const QualifiedName name{successor.tenant(), successor.name()};
-  ASSIGN_OR_RETURN(const TunnelIndex index, catalog_.find_tunnel_index(name));
-  successor.set_index(index);
-  RETURN_IF_ERROR(catalog_.check_replacement(successor));
-  RETURN_IF_ERROR(reserve_capacity(successor, /*is_successor=*/true));
-  close_session(name);  // It releases that reservation.
-  return {};
+Expected<Change> ResourceModel::update_session(const proto::TunnelRecord& session) {
+  const absl::Cleanup settlement = [this] { settle_shared_commitments(); };
+  proto::TunnelRecord previous = catalog_.get_tunnel({session.tenant(), session.name()});
+  *previous.mutable_remote_session() = session.remote_session();
+  // A session with unchanged settings continues even in a pool that has lost capacity.
+  if (google::protobuf::util::MessageDifferencer::Equivalent(previous, session)) {
+    return catalog_.update_tunnel(session);
+  }
+  RETURN_IF_ERROR(catalog_.check_replacement(session));
+  ASSIGN_OR_RETURN(Change change, admit_tunnel_update(session));
+  remote_access_.replace_leases(previous, session);
+  return change;
 }
 
 }  // namespace ipsecgw

@@ -47,14 +47,23 @@ class ResourceModel {
   // Does nothing if the session has ended.
   void close_session(const QualifiedName& name);
 
+  // Takes the admitted tunnel of a session, and returns the writes that must accompany it.
+  using SessionStarter = absl::FunctionRef<Expected<Transaction>(const proto::TunnelRecord&,
+                                                                 const proto::AssignmentRecord&)>;
+  [[nodiscard]] Expected<Change> create_session(const proto::CreateTunnelRequest& request,
+                                                SessionStarter start_session);
+  [[nodiscard]] Expected<Change> update_session(const proto::TunnelRecord& session);
+
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] const RemoteAccessCatalog& get_remote_access() const { return remote_access_; }
 
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
-      const proto::TunnelRecord& tunnel, bool is_successor = false);
-  // Tentative: execute_request() ends by reserving what the catalog then has.
+      const proto::TunnelRecord& tunnel);
+  // Tentative: settle_shared_commitments() reserves what the catalog then has.
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
+  void settle_shared_commitments();
   [[nodiscard]] Expected<void> reserve_frontend_group(const proto::NetworkRecord& network);
   [[nodiscard]] Expected<Change> dispatch_request(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> update_network(const proto::UpdateNetworkRequest& request);
@@ -65,11 +74,7 @@ class ResourceModel {
   [[nodiscard]] Expected<void> check_tunnel_deletion(const proto::AdminRequest& request) const;
   [[nodiscard]] Expected<void> check_endpoint_deletion(const proto::AdminRequest& request) const;
   [[nodiscard]] Expected<Change> delete_tunnel(const QualifiedName& name);
-  [[nodiscard]] Expected<Change> open_session(const proto::OpenSessionRequest& request);
-  [[nodiscard]] Expected<Change> update_session(const proto::TunnelRecord& session);
   [[nodiscard]] Expected<Change> admit_tunnel_update(const proto::TunnelRecord& tunnel);
-  // See RemoteAccessCatalog::TunnelAdmission.
-  [[nodiscard]] Expected<void> close_for_successor(proto::TunnelRecord successor);
   [[nodiscard]] Expected<Change> create_tenant(const proto::TenantRecord& tenant);
   [[nodiscard]] Expected<Change> update_tenant(const proto::UpdateTenantRequest& request);
   [[nodiscard]] Expected<Change> delete_tenant(const std::string& name);

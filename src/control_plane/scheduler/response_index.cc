@@ -1,5 +1,6 @@
 #include "control_plane/scheduler/response_index.h"
 
+#include "control_plane/store/commit_queue.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -41,6 +42,12 @@ const proto::AdminResponse* ResponseIndex::find_response(const RequestId& reques
 }
 
 void ResponseIndex::add_record(std::uint32_t key, const proto::SchedulerCommitRecord& record) {
+  if (record.sequence_number() > last_sequence_number_) {
+    last_sequence_number_ = record.sequence_number();
+    const auto* oldest =
+        state_.scheduler_commits.find_entry((key + 1) % CommitQueue::commit_record_count);
+    overwritten_revision_ = oldest != nullptr ? oldest->mod_revision : 0;
+  }
   for (const proto::AdminResponse& response : record.responses()) {
     record_keys_[to_request_id(response.request_id())] = key;
     listener_(response);

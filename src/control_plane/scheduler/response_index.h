@@ -31,6 +31,11 @@ class ResponseIndex {
   // Returns null if there is none. The result is valid until the next update of the state.
   [[nodiscard]] const proto::AdminResponse* find_response(const RequestId& request_id) const;
 
+  // Whether find_response() still finds every response that was stored after revision.
+  [[nodiscard]] bool has_responses_after(Revision revision) const {
+    return revision >= overwritten_revision_;
+  }
+
  private:
   void add_record(std::uint32_t key, const proto::SchedulerCommitRecord& record);
   void remove_record(const proto::SchedulerCommitRecord& record);
@@ -38,6 +43,8 @@ class ResponseIndex {
   const ClusterState& state_;
   Listener listener_;
   absl::flat_hash_map<RequestId, std::uint32_t> record_keys_;
+  Revision overwritten_revision_ = 0;  // No later record has been overwritten.
+  std::uint64_t last_sequence_number_ = 0;
   Subscription subscription_;
 };
 

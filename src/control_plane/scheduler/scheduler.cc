@@ -15,10 +15,10 @@ namespace ipsecgw {
 struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
              const PoolOptions& pool_options, Provisioner* provisioner,
-             const DeletedTunnels& deleted_tunnels)
+             const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in)
       : transport(context.transport),
         epoch(lease.epoch),
-        admin_service(context, lease, pool_options, provisioner),
+        admin_service(context, lease, pool_options, provisioner, std::move(accept_sign_in)),
         membership(context, lease, failure_timeout),
         edge_monitor(context.loop, failure_timeout),
         traffic_collector(context, lease, deleted_tunnels),
@@ -41,15 +41,19 @@ struct Scheduler::Components {
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
                      const PoolOptions& pool_options, Provisioner* provisioner,
-                     const DeletedTunnels& deleted_tunnels)
+                     const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in)
     : components_(std::make_unique<Components>(context, lease, failure_timeout, pool_options,
-                                               provisioner, deleted_tunnels)) {}
+                                               provisioner, deleted_tunnels,
+                                               std::move(accept_sign_in))) {}
 
 Scheduler::~Scheduler() = default;
 
 void Scheduler::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_admin_request()) {
     components_->admin_service.handle_request(message.admin_request());
+  } else if (message.has_session_probe_answer()) {
+    components_->admin_service.get_session_admission().handle_probe_answer(
+        message.session_probe_answer());
   } else if (message.has_node_load()) {
     components_->admin_service.handle_load(message.node_load());
     components_->load_publisher.handle_load(message.node_load());

@@ -7,6 +7,7 @@
 #include "control_plane/scheduler/deleted_tunnels.h"
 #include "control_plane/scheduler/provisioner.h"
 #include "control_plane/store/controller_context.h"
+#include "control_plane/store/sign_in_acceptor.h"
 
 namespace ipsecgw {
 
@@ -17,7 +18,7 @@ class Scheduler {
   // Must not be called from a listener of context.state. provisioner may be null in a fixed pool.
   Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
             const PoolOptions& pool_options, Provisioner* provisioner,
-            const DeletedTunnels& deleted_tunnels);
+            const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in);
   ~Scheduler();
 
   // Ignores the kinds of message that neither it nor Membership owns.

@@ -1,2 +1,4 @@
-ipsecgw_add_module(shard DEPENDS ipsecgw_ike ipsecgw_packet ipsecgw_store
-                   TEST_DEPENDS ipsecgw_ike_testing ipsecgw_store_testing TEST_SHARDS 6)
+ipsecgw_add_module(shard SUBDIRECTORIES remote_access
+                   DEPENDS ipsecgw_ike ipsecgw_packet ipsecgw_store
+                   TEST_DEPENDS ipsecgw_ike_testing ipsecgw_scheduler ipsecgw_store_testing
+                   TEST_SHARDS 6)

@@ -2,7 +2,7 @@
 
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/shard/ike_datagrams.h"
-#include "control_plane/shard/remote_sign_in.h"
+#include "control_plane/shard/remote_access/remote_sign_in.h"
 
 namespace ipsecgw {
 namespace {
@@ -205,7 +205,7 @@ void HalfOpenTable::remove_expired_entries() {
     const auto& [id, entry] = *next++;
     const auto* handshake = std::get_if<Handshake>(&entry.stage);
     const bool is_extended =
-        handshake != nullptr && handshake->sign_in && handshake->sign_in->has_admission_timed_out();
+        handshake != nullptr && handshake->sign_in && handshake->sign_in->is_authenticated();
     if (!is_extended || entry.expiry_time + sign_in_lifetime_extension <= current_time)
       remove_entry(id);
   }

@@ -35,7 +35,7 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
                                      to_ike_datagram(datagram));
   }
   const ike::IkeSpi spi = header->get_receiver_spi();
-  if (route_datagram(spi, datagram) || ended_sessions_.answer_request(*header, datagram)) return;
+  if (route_datagram(spi, datagram)) return;
   // It is also deferred, because it may merely have overtaken the response to the rekey.
   if (const std::optional<TunnelReference> tunnel = directory_.find_by_proposed_spi(spi)) {
     std::ignore = forward_datagram(*tunnel, datagram, /*half_open_sa=*/{});
@@ -60,8 +60,6 @@ void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
   if (message.acknowledged_copy_id() != 0) {
     return replicator_.handle_acknowledgement(message.acknowledged_copy_id());
   }
-  if (message.tunnel_index() == 0 && message.tunnel_uid() != 0)
-    return ended_sessions_.add_message(message.datagram().payload());
   // A message without a tunnel is an IKE_AUTH request whose half-open SA the sender lacks.
   if (message.tunnel_index() == 0) return continue_handshake(message.datagram());
   if (local_handler_(message)) return;

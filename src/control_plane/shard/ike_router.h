@@ -2,9 +2,8 @@
 #pragma once
 
 #include "control_plane/ike/handshake_reassembler.h"
-#include "control_plane/shard/ended_session_table.h"
 #include "control_plane/shard/half_open_table.h"
-#include "control_plane/shard/remote_sign_in.h"
+#include "control_plane/shard/remote_access/remote_sign_in.h"
 #include "control_plane/shard/tunnel_directory.h"
 #include "control_plane/shard/unknown_spi_responder.h"
 
@@ -70,7 +69,6 @@ class IkeRouter {
   ike::HandshakeReassembler reassembler_;
   Timer reassembly_timer_{context_.loop};
   CredentialChecker credential_checker_{context_};
-  EndedSessionTable ended_sessions_{context_.transport};
   UnknownSpiResponder unknown_spi_responder_{context_, directory_};
   std::size_t deferred_count_ = 0;
   CallbackScope scope_;

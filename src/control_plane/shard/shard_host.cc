@@ -7,6 +7,7 @@
 
 #include "control_plane/shard/ike_router.h"
 #include "control_plane/shard/node_commands.h"
+#include "control_plane/shard/remote_access/first_session.h"
 #include "control_plane/shard/route_publisher.h"
 #include "control_plane/shard/standby_activator.h"
 #include "control_plane/shard/tunnel_lifecycle.h"
@@ -72,6 +73,8 @@ class ShardHost::Implementation {
       unconverged_tunnels_.erase(index);
     }
   }
+
+  ShardServices& get_services() { return services_; }
 
   void handle_message(const Member& sender, const proto::ControlMessage& message) {
     if (message.has_tunnel_statuses()) {
@@ -152,7 +155,10 @@ class ShardHost::Implementation {
 
   TimePoint reconcile_tunnel(TunnelIndex index) {
     const std::optional<RunningTunnel> tunnel = find_tunnel(index);
-    if (tunnel && !tunnel->context.is_placement_converged()) {
+    const bool is_closing = tunnel && tunnel->context.tunnel.record.is_deleted() &&
+                            tunnel->context.assignment == nullptr;
+    if (is_closing) closing_tunnels_.add_entry(tunnel->context.tunnel.record.vni(), index);
+    if (tunnel && !is_closing && !tunnel->context.is_placement_converged()) {
       unconverged_tunnels_.insert(index);
     } else {
       unconverged_tunnels_.erase(index);
@@ -239,7 +245,10 @@ class ShardHost::Implementation {
 
   bool deliver_message(const proto::ShardMessage& message) {
     const std::optional<RunningTunnel> tunnel = find_tunnel(message.tunnel_index());
-    if (!tunnel || tunnel->context.tunnel.record.uid() != message.tunnel_uid()) return false;
+    if (!tunnel || tunnel->context.tunnel.record.uid() != message.tunnel_uid() ||
+        tunnel->context.tunnel.mod_revision < message.min_tunnel_revision()) {
+      return false;
+    }
     tunnel->lifecycle.handle_ike_message(tunnel->context, message);
     schedule_tunnel(message.tunnel_index());
     return true;
@@ -268,6 +277,7 @@ class ShardHost::Implementation {
 
   void handle_tunnel_change(TunnelIndex index, const Stored<proto::TunnelRecord>* previous,
                             const Stored<proto::TunnelRecord>* current) {
+    if (previous != nullptr) closing_tunnels_.remove_entry(previous->record.vni(), index);
     std::optional<Shard>& shard = find_shard(index);
     if (!shard) return;
     // One update can hold both a deletion and the creation of another tunnel with the same index.
@@ -280,6 +290,9 @@ class ShardHost::Implementation {
 
   void handle_network_change(Vni vni, const Stored<proto::NetworkRecord>* previous,
                              const Stored<proto::NetworkRecord>* current) {
+    if (current == nullptr) {
+      for (const TunnelIndex index : closing_tunnels_.list_values(vni)) schedule_fan_out(index);
+    }
     if (previous == nullptr || current == nullptr) return;
     schedule_tenant_tunnels(current->record.tenant(), vni);
   }
@@ -326,6 +339,7 @@ class ShardHost::Implementation {
   IkeRouter router_;
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
+  SecondaryIndex<Vni, TunnelIndex> closing_tunnels_;    // Deleted ones that only have IKE SAs left.
   absl::flat_hash_set<TunnelIndex> outdated_standbys_;  // Tunnels whose copy is unconfirmed.
   StandbyActivator activator_{services_};
   std::map<OwnerId, std::bitset<shard_count>> pending_activations_;
@@ -347,6 +361,12 @@ void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard
 
 void ShardHost::handle_message(const Member& sender, const proto::ControlMessage& message) {
   implementation_->handle_message(sender, message);
+}
+
+Expected<Transaction> ShardHost::accept_sign_in(const proto::TunnelRecord& tunnel,
+                                                const proto::AssignmentRecord& assignment,
+                                                const proto::ShardMessage& handshake) {
+  return create_first_session_write(implementation_->get_services(), tunnel, assignment, handshake);
 }
 
 std::vector<Metric> ShardHost::collect_metrics() const {

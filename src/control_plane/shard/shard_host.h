@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "control_plane/shard/admin_submitter.h"
+#include "control_plane/shard/remote_access/admin_submitter.h"
 #include "control_plane/store/controller_context.h"
 #include "shared/common/metrics.h"
 
@@ -33,6 +33,11 @@ class ShardHost {
   // Handles TunnelStatuses, SteerAcknowledgement, route table requests, IkeDatagram and
   // ShardMessage. Ignores the rest.
   void handle_message(const Member& sender, const proto::ControlMessage& message);
+
+  // A SignInAcceptor. It needs no lease.
+  [[nodiscard]] Expected<Transaction> accept_sign_in(const proto::TunnelRecord& tunnel,
+                                                     const proto::AssignmentRecord& assignment,
+                                                     const proto::ShardMessage& handshake);
 
   [[nodiscard]] std::vector<Metric> collect_metrics() const;
 

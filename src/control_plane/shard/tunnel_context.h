@@ -2,7 +2,6 @@
 #pragma once
 
 #include "control_plane/shard/command_outbox.h"
-#include "control_plane/shard/delete_repeater.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/shard/initiation_limiter.h"
 #include "control_plane/shard/large_write_limiter.h"
@@ -55,7 +54,6 @@ struct ShardServices {
   Pacer liveness_pacer{liveness_check_interval};
   Pacer deferred_write_pacer{deferred_write_interval};
   InitiationLimiter initiation_limiter{controller.loop};
-  DeleteRepeater delete_repeater{controller, index};
   LargeWriteLimiter large_write_limiter;
   PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
   ShardTelemetry telemetry;

@@ -34,50 +34,57 @@ void report_shared_psk(const TunnelContext& context, std::optional<bool>& was_sh
 
 }  // namespace
 
+TunnelLifecycle::TunnelLifecycle() : service_(std::in_place) {}
+
 TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   const TimePoint standby_deadline = standby_.reconcile_records(context);
-  auto* service = std::get_if<InService>(&stage_);
-  if (service == nullptr) return std::get<TunnelRemoval>(stage_).reconcile_records(context);
-  if (context.tunnel.record.is_deleted()) {
-    service->session.send_delete_requests(context);
-    return stage_.emplace<TunnelRemoval>().reconcile_records(context);
-  }
-  report_route_change(context, service->are_routes_withdrawn);
-  report_shared_psk(context, service->has_shared_psk);
+  if (removal_ || context.tunnel.record.is_deleted()) return remove_tunnel(context);
+  report_route_change(context, service_->are_routes_withdrawn);
+  report_shared_psk(context, service_->has_shared_psk);
   const TimePoint placement_deadline =
-      service->placement.reconcile_records(context, service->session.has_held_datagrams());
-  if (service->placement.take_sa_set_failure()) service->session.request_write(context);
-  const TimePoint session_deadline =
-      service->session.reconcile_records(context, service->placement.is_sa_set_installed(context));
+      service_->placement.reconcile_records(context, service_->session.has_held_datagrams());
+  if (service_->placement.take_sa_set_failure()) service_->session.request_write(context);
+  const TimePoint session_deadline = service_->session.reconcile_records(
+      context, service_->placement.is_sa_set_installed(context));
   return std::min({standby_deadline, placement_deadline, session_deadline});
+}
+
+// A remote client that misses its DELETE signs in again, so its session stays until it has
+// answered. That must not delay the reuse of a deleted network's VNI.
+TimePoint TunnelLifecycle::remove_tunnel(const TunnelContext& context) {
+  TimePoint session_deadline = no_deadline;
+  if (service_ && context.tunnel.record.has_remote_session() &&
+      !context.session.local_ike_spis().empty() && !context.network.record.tenant().empty()) {
+    session_deadline = service_->session.reconcile_records(context, /*is_sa_set_installed=*/true);
+  } else if (service_) {
+    service_->session.send_delete_requests(context);
+    service_.reset();
+  }
+  if (!removal_) removal_ = std::make_unique<TunnelRemoval>();
+  return std::min(session_deadline,
+                  removal_->reconcile_records(context, /*keeps_session=*/service_.has_value()));
 }
 
 void TunnelLifecycle::handle_status(const TunnelContext& context,
                                     const proto::TunnelStatus& status) {
-  auto* service = std::get_if<InService>(&stage_);
-  if (service == nullptr) {
-    std::get<TunnelRemoval>(stage_).handle_status(context, status);
-  } else if (service->placement.handle_status(context, status)) {
-    service->session.handle_status(context, status);
+  if (removal_) {
+    removal_->handle_status(context, status);
+  } else if (service_->placement.handle_status(context, status)) {
+    service_->session.handle_status(context, status);
   }
 }
 
 void TunnelLifecycle::answer_peer_report(const TunnelContext& context) {
-  if (auto* service = std::get_if<InService>(&stage_))
-    service->placement.answer_peer_report(context);
+  if (!removal_) service_->placement.answer_peer_report(context);
 }
 
 void TunnelLifecycle::handle_steer_acknowledgement(const IncarnationId& frontend, Epoch epoch) {
-  if (auto* service = std::get_if<InService>(&stage_)) {
-    service->placement.handle_steer_acknowledgement(frontend, epoch);
-  }
+  if (!removal_) service_->placement.handle_steer_acknowledgement(frontend, epoch);
 }
 
 void TunnelLifecycle::handle_ike_message(const TunnelContext& context,
                                          const proto::ShardMessage& message) {
-  if (auto* service = std::get_if<InService>(&stage_)) {
-    service->session.handle_message(context, message);
-  }
+  if (service_) service_->session.handle_message(context, message);
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <variant>
+#include <memory>
+#include <optional>
 
 #include "control_plane/shard/tunnel_placement.h"
 #include "control_plane/shard/tunnel_removal.h"
@@ -13,6 +14,8 @@ namespace ipsecgw {
 // each change of the tunnel's records, the caller schedules reconcile_records().
 class TunnelLifecycle {
  public:
+  TunnelLifecycle();
+
   // Returns the time at which to call it again if nothing happens before, or no_deadline.
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
 
@@ -32,7 +35,11 @@ class TunnelLifecycle {
     std::optional<bool> has_shared_psk;
   };
 
-  std::variant<InService, TunnelRemoval> stage_;
+  [[nodiscard]] TimePoint remove_tunnel(const TunnelContext& context);
+
+  // Once the tunnel is deleted, only the session of service_ runs, until its IKE SAs are gone.
+  std::optional<InService> service_;
+  std::unique_ptr<TunnelRemoval> removal_;
   TunnelStandby standby_;
 };
 

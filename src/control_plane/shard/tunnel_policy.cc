@@ -1,7 +1,7 @@
 #include "control_plane/shard/tunnel_policy.h"
 
 #include "control_plane/ike/algorithm_policy.h"
-#include "control_plane/shard/remote_session.h"
+#include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
@@ -15,11 +15,13 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   const proto::FrontendGroupRecord* group =
       records.state.frontend_groups.find_record(records.network.record.frontend_group());
   policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
-  // A laptop accepts only one child, and does not replace it.
+  // A remote client accepts only one child, and does not replace it.
   policy.requests_missing_children = !tunnel.has_remote_session();
   policy.keeps_excluded_children = tunnel.has_remote_session();
   policy.confirms_liveness = tunnel.route_priority() != 0;
-  if (tunnel.dpd_timeout_seconds() != 0) {
+  if (tunnel.is_deleted()) {
+    policy.set_request_timeout(session_closing_timeout);
+  } else if (tunnel.dpd_timeout_seconds() != 0) {
     policy.set_request_timeout(std::chrono::seconds(tunnel.dpd_timeout_seconds()));
   }
   if (tunnel.reauth_lifetime_seconds() != 0) {

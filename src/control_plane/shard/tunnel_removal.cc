@@ -8,7 +8,7 @@
 
 namespace ipsecgw {
 
-TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context) {
+TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context, bool keeps_session) {
   std::vector<WorkerId> holders;
   if (context.placement != nullptr) holders = list_holders(*context.placement);
   std::erase_if(holders, [&](const WorkerId& worker) {
@@ -16,7 +16,7 @@ TimePoint TunnelRemoval::reconcile_records(const TunnelContext& context) {
            absl::c_linear_search(discarded_workers_, worker);
   });
   if (holders.empty()) {
-    if (!writer_.is_busy()) delete_records(context);
+    if (!writer_.is_busy()) delete_records(context, keeps_session);
     return no_deadline;
   }
   if (discard_schedule_.start_attempt(context.current_time)) {
@@ -35,13 +35,16 @@ void TunnelRemoval::handle_status(const TunnelRecords& records, const proto::Tun
   }
 }
 
-void TunnelRemoval::delete_records(const TunnelContext& context) {
+void TunnelRemoval::delete_records(const TunnelContext& context, bool keeps_session) {
+  if (keeps_session && context.assignment == nullptr && context.placement == nullptr) return;
   Transaction transaction = context.lease.create_transaction();
-  add_tunnel_removal(context.state, transaction, context.tunnel.record);
   context.state.assignments.add_delete(transaction, context.index);
   context.state.placements.add_delete(transaction, context.index);
-  context.state.sessions.add_delete(transaction, context.index);
-  context.state.tunnel_events.add_delete(transaction, context.index);
+  if (!keeps_session) {
+    add_tunnel_removal(context.state, transaction, context.tunnel.record);
+    context.state.sessions.add_delete(transaction, context.index);
+    context.state.tunnel_events.add_delete(transaction, context.index);
+  }
   writer_.commit_transaction(context, std::move(transaction));
 }
 

@@ -11,12 +11,13 @@ namespace ipsecgw {
 // fails every transaction that is in flight for the tunnel, so its placement is final.
 class TunnelRemoval {
  public:
-  // Takes the next step, and returns the time at which to resend.
-  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context);
+  // Takes the next step, and returns the time at which to resend. With keeps_session, it deletes
+  // only the assignment and the placement, which frees the addresses of a remote user's session.
+  [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool keeps_session);
   void handle_status(const TunnelRecords& records, const proto::TunnelStatus& status);
 
  private:
-  void delete_records(const TunnelContext& context);
+  void delete_records(const TunnelContext& context, bool keeps_session);
 
   std::vector<WorkerId> discarded_workers_;
   ResendSchedule discard_schedule_;

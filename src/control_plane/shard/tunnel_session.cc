@@ -4,7 +4,7 @@
 
 #include "control_plane/shard/gateway_identity.h"
 #include "control_plane/shard/ike_datagrams.h"
-#include "control_plane/shard/remote_session.h"
+#include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/session_record.h"
 #include "control_plane/shard/tunnel_policy.h"
 #include "control_plane/store/traffic_records.h"
@@ -39,6 +39,10 @@ void report_discarded_session(const TunnelContext& context, const Error& error) 
 
 void TunnelSession::handle_message(const TunnelContext& context,
                                    const proto::ShardMessage& message) {
+  if (message.has_session_probe()) {
+    if (!probe_) probe_ = std::make_unique<ClientProbe>();
+    return probe_->add_request(message.session_probe());
+  }
   Expected<Step> step = create_message_step(context, message);
   if (!step) {
     context.services.telemetry.report_ike_event(context.tunnel.record,
@@ -82,7 +86,13 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   step.sa_init_revision = half_open_sa.get_store_revision();
   if (!message.completed_sign_in().empty()) {
     step.policy = create_ike_policy(context);
-    ASSIGN_OR_RETURN(step.function, create_sign_in_step(context, message, std::move(half_open_sa)));
+    ASSIGN_OR_RETURN(auto accept_sign_in,
+                     create_sign_in_step(context, message, std::move(half_open_sa)));
+    // The scheduler closes a session that has lost its last IKE SA, so that must be final.
+    step.function = [accept_sign_in = std::move(accept_sign_in)](auto& session,
+                                                                 const auto& step_context) {
+      return session.get_path() ? accept_sign_in(session, step_context) : ike::Effects{};
+    };
     return step;
   }
   ASSIGN_OR_RETURN(step.policy, create_handshake_policy(context));
@@ -137,6 +147,8 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
     queue_step(context, {&ike::Session::check_liveness});
   }
+  queue_deletion(context);
+  queue_probe(context);
   queue_timeout_if_due(context);
 
   while (true) {
@@ -158,34 +170,14 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   const bool awaits_grant = (token_request_ && !token_request_->is_granted) ||
                             (timeout_permit_ && !timeout_permit_->is_granted);
   const TimePoint timeout_deadline = awaits_grant ? no_deadline : get_timeout_deadline(context);
-  return std::min(is_write_delayed ? next_write_time_ : timeout_deadline, liveness_.get_deadline());
+  return std::min({is_write_delayed ? next_write_time_ : timeout_deadline, liveness_.get_deadline(),
+                   probe_ && !is_output_delayed() ? probe_->get_deadline() : no_deadline});
 }
 
 void TunnelSession::send_delete_requests(const TunnelContext& context) {
   run_step(context, {&ike::Session::abandon_all_sas});
-  // A peer ignores a DELETE until it has the response to its IKE_AUTH request.
-  std::vector<ike::Datagram> messages;
-  const bool is_end_final = !may_have_timed_out(context.tunnel.record.remote_session(),
-                                                context.services.controller.loop.get_wall_time());
-  for (const HeldDatagram& held : held_datagrams_) {
-    const ike::Header header = ike::parse_header(held.datagram.payload).value();
-    if (is_end_final && header.is_response && header.exchange_type == ike::ExchangeType::ike_auth)
-      messages.push_back({held.paths.back(), held.datagram.payload});
-  }
-  absl::c_copy(unapplied_effects_->datagrams, std::back_inserter(messages));
-  for (const ike::Datagram& datagram : messages) send_datagram(context, datagram);
-  if (!context.tunnel.record.has_remote_session()) return;
-  for (const auto& datagrams : {messages, session_->list_deletion_responses()}) {
-    for (const ike::Datagram& datagram : datagrams) {
-      context.services.delete_repeater.schedule_repetition(context.network.record.frontend_group(),
-                                                           datagram);
-      proto::ControlMessage message;
-      proto::ShardMessage& body = *message.mutable_shard_message();
-      body.set_tunnel_uid(context.tunnel.record.uid());
-      body.mutable_datagram()->set_payload(copy_to_string(datagram.payload));
-      context.services.controller.transport.send_to_controllers(message);
-    }
-  }
+  for (const ike::Datagram& datagram : unapplied_effects_->datagrams)
+    send_datagram(context, datagram);
 }
 
 void TunnelSession::queue_step(const TunnelContext& context, Step step) {
@@ -217,6 +209,32 @@ void TunnelSession::queue_distrusted_sa_removal(const TunnelContext& context) {
   policy.trust = create_trust_policy(context.state, tenant);
   queued_steps_.push_front(
       {.function = &ike::Session::delete_distrusted_sas, .policy = std::move(policy)});
+}
+
+void TunnelSession::queue_deletion(const TunnelContext& context) {
+  if (!context.tunnel.record.is_deleted() || is_step_running_) return;
+  if (!session_) restore_session(context);
+  if (session_->get_path()) queued_steps_.push_front({&ike::Session::delete_all_sas});
+}
+
+void TunnelSession::queue_probe(const TunnelContext& context) {
+  if (!probe_) return;
+  if (unstored_state_id_ || !held_datagrams_.empty()) {
+    return probe_->postpone_transmission(context.current_time);
+  }
+  if (is_step_running_ || !queued_steps_.empty()) return;  // That step may have the answer.
+  switch (probe_->poll_action(context.current_time)) {
+    case ClientProbe::Action::none:
+      return;
+    case ClientProbe::Action::transmit:
+      return queued_steps_.push_back(
+          {[sources = probe_->get_sign_in_sources()](auto& session, const auto& step_context) {
+            return session.probe_peer(step_context, sources);
+          }});
+    case ClientProbe::Action::drop_client:
+      probe_.reset();
+      return queued_steps_.push_back({&ike::Session::drop_peer});
+  }
 }
 
 // The step precedes every other one, and so every write with the new policy_revision_.
@@ -310,9 +328,13 @@ bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
   return token_request_->is_granted;
 }
 
+bool TunnelSession::is_output_delayed() const {
+  return is_step_running_ || unstored_state_id_ || !held_datagrams_.empty();
+}
+
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
   // While the store or the node delays a request, the peer must not be declared dead for it.
-  if (is_step_running_ || unstored_state_id_ || !held_datagrams_.empty()) return no_deadline;
+  if (is_output_delayed()) return no_deadline;
   if (!session_) return get_stored_deadline(context);
   const WallTime wall_time = context.services.lifetime_clock.get_time();
   return std::min(
@@ -415,6 +437,9 @@ void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects eff
         context.services.initiation_limiter.refund_token(path->remote.address);
       }
     }
+  }
+  if (probe_ && effects.response_source) {
+    std::exchange(probe_, nullptr)->report_answer(context, *effects.response_source);
   }
   if (effects.has_new_peer_request) liveness_.record_peer_request(context.current_time);
   if (effects.must_store) unstored_state_id_ = generate_state_id(context);

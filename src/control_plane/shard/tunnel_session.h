@@ -9,6 +9,7 @@
 #include "control_plane/ike/session.h"
 #include "control_plane/shard/liveness_schedule.h"
 #include "control_plane/shard/record_writer.h"
+#include "control_plane/shard/remote_access/client_probe.h"
 #include "control_plane/shard/tunnel_context.h"
 #include "control_plane/shard/tunnel_initiation.h"
 
@@ -30,7 +31,7 @@ class TunnelSession {
   void request_write(const TunnelContext& context);
 
   // Runs the queued steps and the timeout, stores the result, and sends the datagrams that may
-  // leave. Returns the time of the next timeout.
+  // leave. If the tunnel is deleted, it deletes the IKE SAs. Returns the time of the next timeout.
   [[nodiscard]] TimePoint reconcile_records(const TunnelContext& context, bool is_sa_set_installed);
   [[nodiscard]] bool has_held_datagrams() const { return !held_datagrams_.empty(); }
 
@@ -65,6 +66,8 @@ class TunnelSession {
   void queue_step(const TunnelContext& context, Step step);
   void queue_lost_child_removal(const TunnelContext& context);
   void queue_distrusted_sa_removal(const TunnelContext& context);
+  void queue_deletion(const TunnelContext& context);
+  void queue_probe(const TunnelContext& context);
   void queue_policy_change(const TunnelContext& context);
   void queue_group_change(const TunnelContext& context);
   void queue_handshake(const TunnelContext& context);
@@ -72,6 +75,8 @@ class TunnelSession {
   void queue_timeout_if_due(const TunnelContext& context);
   // Returns false while the timeout, which may send to an unauthenticated peer_address, must wait.
   [[nodiscard]] bool poll_initiation_token(const TunnelContext& context);
+  // Whether a running step, the store or the node delays what the session sends.
+  [[nodiscard]] bool is_output_delayed() const;
   [[nodiscard]] TimePoint get_timeout_deadline(const TunnelContext& context) const;
 
   void restore_session(const TunnelContext& context);
@@ -100,6 +105,7 @@ class TunnelSession {
   std::shared_ptr<const InitiationLimiter::TokenRequest> token_request_;
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.
   LivenessSchedule liveness_;
+  std::unique_ptr<ClientProbe> probe_;  // Null unless one is running.
 
   std::string frontend_group_;
   std::string sa_group_;  // Of the SAs of session_. It lags until their deletion has run.

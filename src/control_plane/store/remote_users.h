@@ -6,6 +6,10 @@
 
 namespace ipsecgw {
 
+// The Error::field of the refusals of an OpenSessionRequest that have an event of their own.
+inline constexpr std::string_view address_pools_field = "address_pools";
+inline constexpr std::string_view max_sessions_field = "max_sessions";
+
 // Fails unless user may have a session on endpoint, which belongs to the same tenant.
 [[nodiscard]] Expected<void> check_user_access(const proto::UserRecord& user,
                                                const proto::RemoteEndpointRecord& endpoint);

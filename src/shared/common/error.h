@@ -23,6 +23,8 @@ enum class ErrorCode {
   permission_denied = 9,
   aborted = 10,  // The resource has changed since the version that the request names.
   rate_limited = 11,
+  // A limit of one tenant, which may see the message. The API calls it resource_exhausted.
+  quota_exceeded = 12,
 };
 
 struct Error {

@@ -22,6 +22,7 @@ constexpr auto error_mappings = std::to_array<ErrorMapping>({
     {ErrorCode::already_exists, "already_exists", HttpStatus::conflict},
     {ErrorCode::failed_precondition, "failed_precondition", HttpStatus::conflict},
     {ErrorCode::resource_exhausted, "resource_exhausted", HttpStatus::conflict},
+    {ErrorCode::quota_exceeded, "resource_exhausted", HttpStatus::conflict},
     {ErrorCode::unauthenticated, "unauthenticated", HttpStatus::unauthorized},
     {ErrorCode::unavailable, "unavailable", HttpStatus::service_unavailable},
     {ErrorCode::permission_denied, "permission_denied", HttpStatus::forbidden},

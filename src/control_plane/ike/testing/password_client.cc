@@ -70,6 +70,24 @@ std::optional<Bytes> PasswordClient::handle_response(ByteSpan message) {
                                                    first_request.initiator_id_body, key))});
 }
 
+std::optional<Bytes> PasswordClient::answer_request(ByteSpan message) {
+  const Header request = parse_header(message).value();
+  if (!is_established() || request.message_id > next_gateway_message_id_) return std::nullopt;
+  const Expected<PayloadChain> chain = decrypt_message(keys_, message);
+  if (!chain) return std::nullopt;
+  next_gateway_message_id_ = std::max(next_gateway_message_id_, request.message_id + 1);
+  if (parse_payloads(*chain).value().deletes_ike_sa) is_deleted = true;
+  const Header header =
+      make_header(keys_, request.exchange_type, request.message_id, /*is_response=*/true);
+  return encrypt_message(keys_, header, encode_payloads({}, header.exchange_type),
+                         random_.generate_integer<std::uint64_t>(), random_);
+}
+
+void PasswordClient::request_address(const IpAddress& address) {
+  first_request.configuration_body = decode_hex("0100000000010004");
+  std::ranges::copy(address.get_bytes(), std::back_inserter(first_request.configuration_body));
+}
+
 Bytes PasswordClient::make_eap_response(ByteSpan request) const {
   WireWriter writer;
   const std::size_t offset = writer.begin_structure(2, request[1]);

@@ -1,5 +1,7 @@
-// A laptop that signs in with EAP-MSCHAPv2. It verifies nothing about the gateway.
+// A remote client that signs in with EAP-MSCHAPv2. It verifies nothing about the gateway.
 #pragma once
+
+#include <algorithm>
 
 #include "control_plane/ike/encoding/payloads.h"
 #include "control_plane/ike/key_agreement.h"
@@ -22,9 +24,21 @@ class PasswordClient {
   [[nodiscard]] Bytes encrypt_request(const Payloads& payloads,
                                       ExchangeType exchange_type = ExchangeType::ike_auth);
 
+  // Returns the response, or nullopt if message is no request of the gateway that fits the window.
+  [[nodiscard]] std::optional<Bytes> answer_request(ByteSpan message);
+
+  // Call it before the sign-in. address is an IPv4 address.
+  void request_address(const IpAddress& address);
+  [[nodiscard]] bool is_established() const {
+    return std::ranges::any_of(
+        responses, [](const Payloads& response) { return !response.proposals.empty(); });
+  }
+  [[nodiscard]] const IkeSaKeys& get_keys() const { return keys_; }
+
   // Without IDr. It asks for an IPv4 address.
   Payloads first_request;
   std::vector<Payloads> responses;  // The encrypted ones.
+  bool is_deleted = false;          // By a request of the gateway.
 
  private:
   SeededRandom random_;
@@ -33,6 +47,7 @@ class PasswordClient {
   KeyShare key_share_;
   IkeSaKeys keys_;
   Transcript transcript_;
+  MessageId next_gateway_message_id_ = 0;
 };
 
 }  // namespace ipsecgw::ike

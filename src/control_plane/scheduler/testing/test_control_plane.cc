@@ -3,6 +3,22 @@
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
+namespace {
+
+// A SignInAcceptor that stores only the handshake's source.
+Expected<Transaction> create_session_with_peer(const ClusterState& state,
+                                               const proto::TunnelRecord& tunnel,
+                                               const proto::AssignmentRecord& /*assignment*/,
+                                               const proto::ShardMessage& handshake) {
+  if (!handshake.has_datagram()) return make_error(ErrorCode::invalid_argument, "no datagram");
+  proto::SessionRecord session;
+  *session.mutable_peer() = handshake.datagram().peer();
+  Transaction transaction;
+  state.sessions.add_put(transaction, tunnel.index(), session);
+  return transaction;
+}
+
+}  // namespace
 
 TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_store,
                                          MemoryNetwork& network, std::uint64_t seed)
@@ -10,6 +26,7 @@ TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_st
   transport->set_message_handler(
       [this](const Member& sender, const proto::ControlMessage& message) {
         client.handle_message(sender, message);
+        if (shard_handler && message.has_shard_message()) shard_handler(message.shard_message());
         if (service && message.has_admin_request())
           service->handle_request(message.admin_request());
       });
@@ -31,7 +48,9 @@ TestControlPlane::TestControlPlane(EventLoop& loop, const PoolOptions& options,
       }
       const Lease lease{current->record.epoch(), controller.state.leases.get_condition(key)};
       controller.context.loop.post_task(scope_.bind_callback([=, this, &controller] {
-        controller.service.emplace(controller.context, lease, options, provisioner);
+        controller.service.emplace(
+            controller.context, lease, options, provisioner,
+            std::bind_front(create_session_with_peer, std::cref(controller.state)));
         status_timer_.start_once(75ms, [this] { send_frontend_statuses(); });
       }));
     };
@@ -146,6 +165,7 @@ void TestControlPlane::reconcile_tunnel(TunnelIndex index) {
     state.tunnels.add_delete(transaction, index);
     state.assignments.add_delete(transaction, index);
     state.placements.add_delete(transaction, index);
+    state.sessions.add_delete(transaction, index);
   } else {
     proto::PlacementRecord placement;
     *placement.mutable_worker() = state.assignments.find_record(index)->worker();

@@ -27,6 +27,7 @@ class TestControlPlane {
 
     AdminClient client{context};
     std::optional<AdminService> service;
+    std::function<void(const proto::ShardMessage&)> shard_handler;
   };
 
   static constexpr std::size_t controller_count = 3;

@@ -163,7 +163,7 @@ void ShardCluster::mark_tunnel_deleted(TunnelIndex index) {
   put_record(state.tunnels, index, tunnel);
 }
 
-TestPeer& ShardCluster::add_peer(TunnelIndex index) {
+TestPeer& ShardCluster::add_paused_peer() {
   const auto handle_effects = [this](const TestPeer& peer, const ike::Effects& effects) {
     for (const proto::ChildSaParameters& child : peer.session.get_children()) {
       const bool is_acknowledged = absl::c_any_of(effects.events, [&](const ike::Event& event) {
@@ -175,12 +175,19 @@ TestPeer& ShardCluster::add_peer(TunnelIndex index) {
     }
     for (const ike::Datagram& datagram : effects.datagrams) send_from_peer(datagram);
   };
-  loop.run_for(1ms);  // Brings the mirrors up to date.
-  const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
   const std::size_t number = peers.size() + 1;
   const std::string address = fmt::format("198.18.{}.{}", number / 256, number % 256);
   TestPeer& peer = peers.emplace_back(loop, /*seed=*/1'000'000 + number, address, handle_effects);
   peers_by_address_[peer.address] = &peer;
+  peer.is_paused = true;
+  return peer;
+}
+
+TestPeer& ShardCluster::add_peer(TunnelIndex index) {
+  loop.run_for(1ms);  // Brings the mirrors up to date.
+  const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
+  TestPeer& peer = add_paused_peer();
+  peer.is_paused = false;
   peer.policy = {.local_id = ike::Identity::parse(tunnel.peer_id()).value(),
                  .remote_id = ike::Identity::parse(tunnel.gateway_id()).value(),
                  .psk = decrypt_psk(observer.master_key, tunnel).value(),

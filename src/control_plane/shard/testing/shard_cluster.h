@@ -66,6 +66,8 @@ class ShardCluster {
 
   // Returns a peer that is configured for the tunnel, and has not started its handshake.
   TestPeer& add_peer(TunnelIndex index);
+  // Returns a peer with an address of its own, which only records what it receives.
+  TestPeer& add_paused_peer();
   // Creates the tunnel and its peer, and runs until they agree.
   TestPeer& connect_tunnel(TunnelIndex index, const ShardTunnelOptions& options = {});
   // datagram has the path as the peer sees it. It goes through front end 0 to ingress_controller.

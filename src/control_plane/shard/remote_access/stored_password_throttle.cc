@@ -1,4 +1,4 @@
-#include "control_plane/shard/stored_password_throttle.h"
+#include "control_plane/shard/remote_access/stored_password_throttle.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "control_plane/shard/password_throttle.h"
+#include "control_plane/shard/remote_access/password_throttle.h"
 
 #include "shared/common/proto_conversion.h"
 

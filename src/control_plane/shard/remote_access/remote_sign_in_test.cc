@@ -1,16 +1,12 @@
 // Sign-ins with a password, and MOBIKE, through real shard hosts. The test plays the scheduler.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/half_open_sa.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/password_client.h"
-#include "control_plane/ike/testing/test_authority.h"
-#include "control_plane/shard/testing/shard_cluster.h"
-#include "control_plane/store/certificate_secrets.h"
-#include "control_plane/store/remote_users.h"
+#include "control_plane/shard/remote_access/remote_session.h"
+#include "control_plane/shard/testing/remote_access_cluster.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/crypto/mschapv2.h"
 
 namespace ipsecgw {
 namespace {
@@ -26,12 +22,8 @@ using testing::IsEmpty;
 constexpr TunnelIndex session_index = 2;
 constexpr Vni other_vni = 200;
 
-struct RemoteSignInTest : testing::Test, ShardCluster {
+struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
   RemoteSignInTest() {
-    put_record(state.gateway_authority, std::string(),
-               encrypt_gateway_authority(observer.master_key, observer.random,
-                                         {ike::TestAuthority(loop.get_wall_time()).root,
-                                          ike::get_test_key(crypto::KeyType::rsa)}));
     proto::NetworkRecord other_network = *state.networks.find_record(vni);
     other_network.set_vni(other_vni);
     put_record(state.networks, other_vni, other_network);
@@ -48,39 +40,39 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
 
   // Every tenant has the same user with the same password.
   void add_tenant(const std::string& tenant, Vni tenant_vni) {
-    proto::RemoteEndpointRecord endpoint;
-    endpoint.set_tenant(tenant);
-    endpoint.set_name("prod");
-    endpoint.set_uid(tenant_vni);
-    endpoint.set_vni(tenant_vni);
-    endpoint.set_gateway_id(tenant + ".ipsecgw.internal");
-    put_record(state.endpoints, tenant_vni, endpoint);
-    proto::UserRecord user;
-    user.set_tenant(tenant);
-    user.set_name("alice");
-    user.set_uid(tenant_vni);
-    user.add_networks("prod");
-    user.set_encrypted_password_hash(observer.master_key.encrypt_secret(
-        get_password_context(user), crypto::compute_nt_password_hash("correct").value(),
-        observer.random));
-    put_record(state.users, {tenant, "alice"}, user);
+    put_endpoint(tenant, tenant_vni);
+    put_user(tenant, "alice", /*uid=*/tenant_vni);
   }
 
+  // Executes each request_id once. A sign-in joins the session if that exists.
   void handle_admin_request(const proto::AdminRequest& request,
                             const std::function<void(const Expected<void>&)>& callback) {
-    const proto::OpenSessionRequest& opening = admin_requests.emplace_back(request).open_session();
-    if (admission_outcome &&
-        !state.get_tunnels_by_name().contains({opening.tenant(), opening.name()})) {
-      proto::TunnelRecord tunnel = *state.tunnels.find_record(1);
-      tunnel.set_index(session_index);
-      tunnel.set_uid(opening.tunnel_uid());
-      tunnel.set_name(opening.name());
-      *tunnel.mutable_remote_session() = opening.session();
-      *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
-      assign_tunnel(session_index, 0, 1);
-      put_record(state.tunnels, session_index, tunnel);
+    admin_requests.push_back(request);
+    if (admission_outcome && admitted_request_ids.insert(request.request_id().low()).second) {
+      admit_sign_in(request.open_session());
     }
     loop.post_delayed_task(10ms, [callback, outcome = admission_outcome] { callback(outcome); });
+  }
+
+  void admit_sign_in(const proto::OpenSessionRequest& opening) {
+    const proto::TunnelRecord* session = state.tunnels.find_record(session_index);
+    proto::TunnelRecord tunnel = session != nullptr ? *session : *state.tunnels.find_record(1);
+    *tunnel.mutable_remote_session() = opening.session();
+    Transaction transaction;
+    if (session == nullptr) {
+      tunnel.set_index(session_index);
+      tunnel.set_uid(opening.session().sign_in_id());
+      tunnel.set_name("session");
+      *tunnel.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
+      const proto::AssignmentRecord& assignment = *state.assignments.find_record(1);
+      ShardHost& host = *(*std::ranges::find_if(controllers, [](const auto& controller) {
+                           return controller != nullptr;
+                         }))->host;
+      transaction = host.accept_sign_in(tunnel, assignment, opening.handshake()).value();
+      state.assignments.add_put(transaction, session_index, assignment);
+    }
+    state.tunnels.add_put(transaction, session_index, tunnel);
+    store.apply_transaction({.writes = std::move(transaction.writes)});
   }
 
   PasswordClient make_client(const std::string& user_name = "alice@acme.ipsecgw.internal",
@@ -135,30 +127,8 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
 
   bool request_same_address() {
     PasswordClient client = make_client();
-    client.first_request.configuration_body = {1, 0, 0, 0, 0, 1, 0, 4, 10, 9, 0, 7};
+    client.request_address(IpAddress::parse("10.9.0.7").value());
     return sign_in(client);
-  }
-
-  // Stores an endpoint with the settings of the session, except for what change_endpoint sets.
-  void update_endpoint(const std::function<void(proto::RemoteEndpointRecord&)>& change_endpoint) {
-    proto::RemoteEndpointRecord endpoint = *state.endpoints.find_record(vni);
-    *endpoint.mutable_tunnel_template() = *state.tunnels.find_record(1);
-    endpoint.clear_address_pools();
-    *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.0.0/24").value());
-    change_endpoint(endpoint);
-    put_record(state.endpoints, vni, endpoint);
-  }
-
-  // It has the next session's address, and stays while node 2 is paused.
-  void store_ended_predecessor() {
-    constexpr TunnelIndex predecessor_index = 3;
-    connect_tunnel(predecessor_index, {.node = 2});
-    proto::TunnelRecord predecessor = *state.tunnels.find_record(predecessor_index);
-    predecessor.mutable_remote_session()->set_user("alice");
-    *predecessor.mutable_remote_prefixes(0) = to_proto(IpPrefix::parse("10.9.0.7").value());
-    predecessor.set_is_deleted(true);
-    nodes[2].is_paused = true;  // It does not confirm that it has wiped the keys.
-    put_record(state.tunnels, predecessor_index, predecessor);
   }
 
   void delete_session() {
@@ -190,15 +160,6 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
     return client.responses.back();
   }
 
-  [[nodiscard]] std::vector<std::string> list_events(Vni endpoint_vni = vni) const {
-    std::vector<std::string> lines;
-    if (const auto* record = state.endpoint_events.find_record(endpoint_vni)) {
-      for (const auto& event : record->events())
-        lines.push_back(event.kind() + ": " + event.message());
-    }
-    return lines;
-  }
-
   const proto::ChildSa& get_installed_child() {
     return nodes[0].tunnels[session_index].command.sa_set().child_sas(0);
   }
@@ -210,6 +171,7 @@ struct RemoteSignInTest : testing::Test, ShardCluster {
   std::size_t request_count = 0;
   Expected<void> admission_outcome;
   std::vector<proto::AdminRequest> admin_requests;
+  std::set<std::uint64_t> admitted_request_ids;
 };
 
 TEST_F(RemoteSignInTest, RoundsAcrossControllersYieldChildForOnlyTheLease) {
@@ -237,78 +199,8 @@ TEST_F(RemoteSignInTest, ClientThatAnotherControllerAskedForACookieSignsIn) {
   EXPECT_TRUE(finish_sign_in(client, response));
 }
 
-TEST_F(RemoteSignInTest, ReauthenticationJoinsTheSessionOnlyFromItsDevice) {
+TEST_F(RemoteSignInTest, ReauthenticationIsRefusedIfItsSessionEndsBeforeTheHandover) {
   ASSERT_TRUE(request_same_address());
-
-  EXPECT_TRUE(request_same_address());
-  EXPECT_EQ(admin_requests.size(), 1U);
-  EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
-
-  ++path.local.port;
-  admission_outcome = make_error(ErrorCode::resource_exhausted, "no capacity");
-  EXPECT_FALSE(request_same_address());
-  ASSERT_EQ(admin_requests.size(), 2U);
-  EXPECT_TRUE(admin_requests.back().open_session().is_new_device());
-
-  --path.local.port;
-  proto::RemoteEndpointRecord endpoint = *state.endpoints.find_record(vni);
-  endpoint.mutable_tunnel_template()->set_mtu(1300);
-  put_record(state.endpoints, vni, endpoint);
-  EXPECT_FALSE(request_same_address());
-  ASSERT_EQ(admin_requests.size(), 3U);
-  EXPECT_FALSE(admin_requests.back().open_session().is_new_device());
-}
-
-TEST_F(RemoteSignInTest, KnownIssueReauthenticationAfterNatRebindingOpensAnotherSession) {
-  ASSERT_TRUE(request_same_address());
-  ++path.local.port;
-
-  std::ignore = request_same_address();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admin_requests.size(), 1U), "admin_requests");
-}
-
-TEST_F(RemoteSignInTest, ReauthenticationJoinsASessionThatAnUpdateLeavesCurrent) {
-  ASSERT_TRUE(request_same_address());
-  admission_outcome = make_error(ErrorCode::resource_exhausted, "no capacity");
-
-  update_endpoint([](auto& endpoint) { endpoint.add_dns_domains("acme.example"); });
-  EXPECT_TRUE(request_same_address());
-
-  update_endpoint([](auto& endpoint) {
-    *endpoint.mutable_address_pools(0) = to_proto(IpPrefix::parse("10.8.0.0/24").value());
-  });
-  EXPECT_FALSE(request_same_address());
-}
-
-TEST_F(RemoteSignInTest, ReauthenticationWithNewSettingsJoinsTheSessionAfterItsRenewal) {
-  ASSERT_TRUE(request_same_address());
-  update_endpoint([](auto& endpoint) { endpoint.mutable_tunnel_template()->set_mtu(1300); });
-  admission_outcome = make_error(ErrorCode::unavailable, "timeout");
-  ASSERT_FALSE(request_same_address());
-  admission_outcome = {};
-
-  EXPECT_FALSE(send_request(last_request).empty());
-
-  EXPECT_EQ(admin_requests.back().open_session().name(), admin_requests[0].open_session().name());
-  EXPECT_EQ(nodes[0].tunnels[session_index].command.sa_set().child_sas_size(), 2);
-}
-
-TEST_F(RemoteSignInTest, SignInIsRefusedIfItsSessionEndsWhileItAwaitsItsPredecessor) {
-  store_ended_predecessor();
-  PasswordClient client = make_client();
-  ASSERT_FALSE(sign_in(client));
-
-  delete_session();
-  loop.run_for(100ms);
-
-  const Bytes response = send_request(last_request);
-  ASSERT_FALSE(response.empty());
-  std::ignore = client.handle_response(response);
-  EXPECT_NE(client.responses.back().find_notify(NotifyType::authentication_failed), nullptr);
-}
-
-TEST_F(RemoteSignInTest, SignInIsRefusedIfItsSessionEndsBeforeTheHandover) {
   submit_admin_request = [this](const proto::AdminRequest& request, const auto& callback) {
     handle_admin_request(request, callback);
     loop.post_delayed_task(1ms, [this] { delete_session(); });
@@ -344,45 +236,8 @@ TEST_F(RemoteSignInTest, HeldResponsePrecedesTheDeleteOfASessionThatEndsBeforeIt
   receiver->received_datagrams.clear();
   send_from_peer({path, last_request});
   loop.run_for(100ms);
-  EXPECT_THAT(list_exchange_types(), is_response_then_delete);
-}
-
-// The client then times out and signs in again, which it would not after a response and a DELETE.
-TEST_F(RemoteSignInTest, HeldResponseIsDroppedIfTheSessionMayHaveTimedOut) {
-  nodes[0].is_paused = true;
-  PasswordClient client = make_client();
-  ASSERT_FALSE(sign_in(client));
-  loop.run_for(45s);
-
-  delete_session();
-
-  EXPECT_THAT(send_request(last_request), IsEmpty());
-}
-
-// See journal/sign-in-of-an-ended-session-got-no-answer.md.
-TEST_F(RemoteSignInTest, KnownIssueReauthenticationOfAnEndedSessionGetsNoResponse) {
-  ASSERT_TRUE(request_same_address());
-  loop.run_for(45s);
-  nodes[0].is_paused = true;
-  ASSERT_FALSE(request_same_address());
-
-  delete_session();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(send_request(last_request).empty()), "send_request");
-}
-
-TEST_F(RemoteSignInTest, SessionGetsNoKeysUntilItsPredecessorIsRemoved) {
-  store_ended_predecessor();
-  PasswordClient client = make_client();
-  ASSERT_FALSE(sign_in(client));
-  ASSERT_NE(state.tunnels.find_record(session_index), nullptr);
-  EXPECT_EQ(state.sessions.find_record(session_index), nullptr);
-
-  nodes[2].is_paused = false;
-  loop.run_for(3s);
-
-  ASSERT_NE(state.sessions.find_record(session_index), nullptr);
-  EXPECT_EQ(state.sessions.find_record(session_index)->child_sa_count(), 1);
+  EXPECT_THAT(list_exchange_types(), ElementsAre(ike::ExchangeType::ike_auth));
+  EXPECT_GT(count_requests(20s), 0U);
 }
 
 TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionIsRepeated) {
@@ -390,91 +245,90 @@ TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionIsRepeated) {
   delete_session();
 
   EXPECT_EQ(count_requests(500ms), 1U);
+  EXPECT_EQ(state.assignments.find_record(session_index), nullptr);
+  EXPECT_EQ(count_requests(3min), 14U);
+  loop.run_for(session_closing_timeout);
   EXPECT_EQ(state.tunnels.find_record(session_index), nullptr);
-  EXPECT_EQ(count_requests(3min), 8U);
+}
+
+TEST_F(RemoteSignInTest, DeletionOfTheNetworkEndsTheRepetitionOfADelete) {
+  ASSERT_TRUE(request_same_address());
+  delete_session();
+  loop.run_for(1min);
+
+  Transaction transaction;
+  state.networks.add_delete(transaction, vni);
+  ASSERT_TRUE(store.apply_transaction(transaction));
+  loop.run_for(100ms);
+
+  EXPECT_EQ(state.tunnels.find_record(session_index), nullptr);
 }
 
 TEST_F(RemoteSignInTest, ResponseToTheClientsDeleteIsRepeatedAfterTheSessionsEnd) {
   PasswordClient client = make_client();
   ASSERT_TRUE(sign_in(client));
-  const Bytes response = send_request(
-      client.encrypt_request({.deletes_ike_sa = true}, ike::ExchangeType::informational));
-  receiver->received_datagrams.clear();
+  const Bytes request =
+      client.encrypt_request({.deletes_ike_sa = true}, ike::ExchangeType::informational);
+  const Bytes response = send_request(request);
+  ASSERT_FALSE(response.empty());
 
   delete_session();
-  loop.run_for(1500ms);
+  restart_controllers();
+  loop.run_for(20s);
 
-  EXPECT_THAT(receiver->received_datagrams, ElementsAre(Field(&ike::Datagram::payload, response)));
+  EXPECT_EQ(send_request(request), response);
 }
 
-TEST_F(RemoteSignInTest, LaptopThatReturnsLaterGetsTheDelete) {
+TEST_F(RemoteSignInTest, ClientAtANewAddressGetsTheDelete) {
   PasswordClient client = make_client();
+  client.first_request.notifies.push_back({NotifyType::mobike_supported});
   ASSERT_TRUE(sign_in(client));
   delete_session();
-  ASSERT_GT(count_requests(3min), 0U);
-  const Bytes deletion = receiver->received_datagrams.back().payload;
-  controllers.at(0).reset();  // It held the session's shard.
-  ingress_controller = 1;
-  loop.run_for(10min);
-
-  EXPECT_THAT(check_liveness(client), ElementsAre(Field(&ike::Datagram::payload, deletion)));
-}
-
-TEST_F(RemoteSignInTest, LaptopAtANewAddressGetsTheDelete) {
-  PasswordClient client = make_client();
-  ASSERT_TRUE(sign_in(client));
-  delete_session();
-  ASSERT_EQ(count_requests(500ms), 1U);
+  loop.run_for(3min);
   const Bytes deletion = receiver->received_datagrams.back().payload;
 
-  ++path.local.port;
+  receiver = &add_paused_peer();
+  path.local.address = receiver->address;
 
-  EXPECT_THAT(check_liveness(client), ElementsAre(AllOf(Field(&ike::Datagram::payload, deletion),
-                                                        Field(&ike::Datagram::path, path))));
+  EXPECT_THAT(check_liveness(client),
+              testing::Contains(AllOf(Field(&ike::Datagram::payload, deletion),
+                                      Field(&ike::Datagram::path, path))));
 }
 
 TEST_F(RemoteSignInTest, DeleteOfAnEndedSessionFollowsItsUnansweredRequest) {
-  ASSERT_TRUE(request_same_address());
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
   // The gateway checks the liveness of the first IKE SA, and the client does not answer.
   ASSERT_TRUE(request_same_address());
   ASSERT_GT(count_requests(20s), 0U);
-  const ike::Header check = ike::parse_header(receiver->received_datagrams.back().payload).value();
 
   delete_session();
-  std::ignore = count_requests(500ms);
 
-  std::vector<ike::MessageId> message_ids;
-  for (const ike::Datagram& datagram : receiver->received_datagrams) {
-    const ike::Header header = ike::parse_header(datagram.payload).value();
-    if (header.responder_spi == check.responder_spi) message_ids.push_back(header.message_id);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_FALSE(client.is_deleted);
+    ASSERT_GT(count_requests(20s), 0U);
+    for (const ike::Datagram& datagram : receiver->received_datagrams) {
+      if (const auto response = client.answer_request(datagram.payload))
+        send_from_peer({path, *response});
+    }
   }
-  EXPECT_THAT(message_ids, ElementsAre(check.message_id, check.message_id + 1));
+  EXPECT_TRUE(client.is_deleted);
 }
 
-TEST_F(RemoteSignInTest, EndedSessionAnswersALimitedNumberOfRequests) {
+TEST_F(RemoteSignInTest, EndedSessionAnswersNoForgedRequest) {
   PasswordClient client = make_client();
   ASSERT_TRUE(sign_in(client));
   delete_session();
-  loop.run_for(3min);
+  loop.run_for(1min);
+  Bytes request = client.encrypt_request({}, ike::ExchangeType::informational);
+  request.back() ^= 1U;
+  receiver = &add_paused_peer();
+  path.local.address = receiver->address;
 
-  for (int count = 0; count < 100; ++count)
-    send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
+  send_from_peer({path, request});
+  loop.run_for(1min);
 
-  EXPECT_EQ(count_requests(1s), 16U);
-}
-
-// See journal/lost-delete-revived-a-session.md.
-TEST_F(RemoteSignInTest, KnownIssueRestartedControllerHasNoDeleteForAReturningLaptop) {
-  PasswordClient client = make_client();
-  ASSERT_TRUE(sign_in(client));
-  delete_session();
-  loop.run_for(1s);
-  replace_controller();
-  loop.run_for(3min);
-
-  send_from_peer({path, client.encrypt_request({}, ike::ExchangeType::informational)});
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_requests(3min), 0U), "count_requests");
+  EXPECT_THAT(receiver->received_datagrams, IsEmpty());
 }
 
 TEST_F(RemoteSignInTest, SignInThatWaitedOverThirtySecondsIsCompleted) {
@@ -490,7 +344,7 @@ TEST_F(RemoteSignInTest, SignInThatWaitedOverThirtySecondsIsCompleted) {
   EXPECT_FALSE(is_answered_after(3min));
   EXPECT_TRUE(is_answered_after(90s));
   delete_session();
-  loop.run_for(3min);
+  loop.run_for(20min);
   EXPECT_TRUE(is_answered_after(8s));
 }
 
@@ -644,6 +498,7 @@ TEST_F(RemoteSignInTest, FailuresFromManySourcesLockAUserOutOnlyAtNewAddresses) 
     loop.run_for(10ms);
   }
   mark_tunnel_deleted(session_index);
+  loop.run_for(20min);
   for (int count = 0; count < 25; ++count) {
     use_address_of(add_peer(1));
     ASSERT_FALSE(sign_in_as(user_name, "wrong"));
@@ -703,7 +558,7 @@ TEST_F(RemoteSignInTest, LateCopyDoesNotGiveTheKeysOfAnEndedSessionToANewTunnel)
   ASSERT_TRUE(sign_in_as("alice@acme.ipsecgw.internal", "correct"));
   mark_tunnel_deleted(session_index);
   grant_lease(scheduler_lease_index, 0);
-  loop.run_for(1s);
+  loop.run_for(20min);
   const auto send_late_messages = [this, late_messages] {
     for (proto::ControlMessage message : late_messages) {
       observer.transport->send_message(controllers[0]->transport->get_local_member().incarnation,
@@ -713,9 +568,10 @@ TEST_F(RemoteSignInTest, LateCopyDoesNotGiveTheKeysOfAnEndedSessionToANewTunnel)
   };
 
   send_late_messages();
-  EXPECT_THAT(send_request(last_request), IsEmpty());
+  std::ignore = send_request(last_request);
   send_late_messages();
-  EXPECT_EQ(admin_requests.size(), 2);
+  ASSERT_EQ(admin_requests.size(), 2);
+  EXPECT_EQ(admitted_request_ids.size(), 1) << "the scheduler would execute both";
   EXPECT_EQ(state.sessions.find_record(session_index), nullptr);
 }
 

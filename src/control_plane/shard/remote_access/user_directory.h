@@ -23,18 +23,17 @@ class UserDirectory {
   [[nodiscard]] const proto::RemoteEndpointRecord* find_endpoint_by_realm(
       std::string_view text) const;
 
-  // user_name may end in "@" and the endpoint's gateway_id. Letter case is ignored.
+  // user_name may start with a Windows domain and a backslash, and end in "@" and the endpoint's
+  // gateway_id. "name@domain" also finds the user "name", unless a user has the whole text as its
+  // name. Letter case is ignored.
   [[nodiscard]] const proto::UserRecord* find_user_by_name(
       const proto::RemoteEndpointRecord& endpoint, std::string_view user_name) const;
   [[nodiscard]] const proto::UserRecord* find_user_by_certificate(
       const proto::RemoteEndpointRecord& endpoint, const ike::Identity& identity) const;
 
-  // Returns the connected session of the client that sends opening from source, if opening requests
-  // that session's address. Such a client reauthenticates before it deletes its old IKE SA.
-  [[nodiscard]] const proto::TunnelRecord* find_device_session(
-      const proto::OpenSessionRequest& opening, Vni vni, const Endpoint& source) const;
-  // Whether an ended session of the same user still has one of the addresses of session.
-  [[nodiscard]] bool has_predecessor(const proto::TunnelRecord& session) const;
+  // Returns the open session to which the scheduler has admitted that sign-in.
+  [[nodiscard]] const Stored<proto::TunnelRecord>* find_admitted_session(
+      std::uint64_t sign_in_id) const;
 
  private:
   [[nodiscard]] const proto::RemoteEndpointRecord* find_by_gateway_id(
@@ -43,7 +42,7 @@ class UserDirectory {
   const ClusterState& state_;
   SecondaryIndex<std::string, Vni> vnis_by_gateway_id_;
   SecondaryIndex<QualifiedName, std::string> names_by_certificate_id_;
-  SecondaryIndex<QualifiedName, TunnelIndex> sessions_by_user_;
+  SecondaryIndex<std::uint64_t, TunnelIndex> sessions_by_sign_in_id_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -1,17 +1,17 @@
-// Takes a remote user from the first IKE_AUTH request to an admitted tunnel, on the controller that
+// Takes a remote user from the first IKE_AUTH request to its admission, on the controller that
 // runs the handshake. Nothing is stored until the user is authenticated.
 #pragma once
 
 #include "control_plane/ike/authentication.h"
 #include "control_plane/ike/sign_in.h"
-#include "control_plane/shard/admin_submitter.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/shard/handshake_claims.h"
 #include "control_plane/shard/handshake_replication.h"
 #include "control_plane/shard/limited_pool.h"
+#include "control_plane/shard/remote_access/admin_submitter.h"
+#include "control_plane/shard/remote_access/stored_password_throttle.h"
+#include "control_plane/shard/remote_access/user_directory.h"
 #include "control_plane/shard/shard_telemetry.h"
-#include "control_plane/shard/stored_password_throttle.h"
-#include "control_plane/shard/user_directory.h"
 
 namespace ipsecgw {
 
@@ -23,6 +23,10 @@ struct SignInServices {
   // request does not name a tunnel as the responder.
   [[nodiscard]] bool is_sign_in(const ike::AuthRequest& request) const;
   void handle_password_failure(const proto::PasswordFailure& failure);
+  // Submits request, and passes its handshake to the shard of the session that admits it.
+  // handle_failure gets any other outcome.
+  void submit_sign_in(const proto::AdminRequest& request,
+                      std::function<void(const Error&)> handle_failure);
 
   ControllerContext& context;
   ShardTelemetry& telemetry;
@@ -36,6 +40,7 @@ struct SignInServices {
   GatewayCredentials credentials{context};
   LimitedPool signature_pool{context.loop, max_running_signature_count};
   StoredPasswordThrottle throttle{context};
+  CallbackScope scope;
 };
 
 class RemoteSignIn {
@@ -47,8 +52,7 @@ class RemoteSignIn {
 
   // For each whole IKE_AUTH request, the first included.
   void handle_request(const proto::IkeDatagram& datagram);
-  // Whether the client is authenticated, and the scheduler has left a request for it undecided.
-  [[nodiscard]] bool has_admission_timed_out() const { return has_admission_timed_out_; }
+  [[nodiscard]] bool is_authenticated() const { return exchange_.is_authenticated(); }
 
  private:
   using Failure = ike::SignInFailure;
@@ -74,11 +78,8 @@ class RemoteSignIn {
   [[nodiscard]] Expected<SecretBytes, Failure> find_password(const std::string& identity);
   void report_password_failure();
 
-  [[nodiscard]] Expected<void, Failure> request_tunnel();
-  void handle_admission(const Expected<void>& outcome);
-  [[nodiscard]] bool has_live_session() const;
-  void refuse_if_session_ended();
-  void hand_over_to_shard();
+  [[nodiscard]] Expected<void, Failure> request_session();
+  void handle_refusal(const Error& error);
 
   void report_failure(const Failure& failure);
   // Refuses the sign-in if status is an error.
@@ -96,17 +97,10 @@ class RemoteSignIn {
   const IpAddress source_address_;
   proto::IkeDatagram latest_request_;
   Progress synchronization_ = Progress::idle;
-  Progress admission_ = Progress::idle;
-  bool has_admission_timed_out_ = false;
-  bool awaits_predecessor_ = false;
-  bool renews_session_ = false;  // admission_request_ names a session that existed before.
-  // The scheduler has created the session in time. Any other may end without a reason to refuse.
-  bool has_new_session_ = false;
 
   std::optional<proto::RemoteEndpointRecord> endpoint_;
   std::optional<PasswordAttempt> password_attempt_;  // Set once the throttle has allowed it.
   proto::AdminRequest admission_request_;            // Completed as the sign-in proceeds.
-  Timer predecessor_timer_{services_.context.loop};
   CallbackScope scope_;
 };
 

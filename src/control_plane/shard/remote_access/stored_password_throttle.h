@@ -6,7 +6,7 @@
 #include <deque>
 #include <set>
 
-#include "control_plane/shard/password_throttle.h"
+#include "control_plane/shard/remote_access/password_throttle.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {

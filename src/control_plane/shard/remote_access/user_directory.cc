@@ -1,9 +1,7 @@
-#include "control_plane/shard/user_directory.h"
+#include "control_plane/shard/remote_access/user_directory.h"
 
-#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 
-#include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
 
 namespace ipsecgw {
@@ -34,13 +32,12 @@ UserDirectory::UserDirectory(const ClusterState& state) : state_(state) {
     }
   };
   const auto index_session = [this](TunnelIndex index, const auto* previous, const auto* current) {
-    if (previous != nullptr && previous->record.has_remote_session()) {
-      sessions_by_user_.remove_entry(
-          {previous->record.tenant(), previous->record.remote_session().user()}, index);
+    if (previous != nullptr) {
+      sessions_by_sign_in_id_.remove_entry(previous->record.remote_session().sign_in_id(), index);
     }
-    if (current != nullptr && current->record.has_remote_session()) {
-      sessions_by_user_.add_entry(
-          {current->record.tenant(), current->record.remote_session().user()}, index);
+    if (current != nullptr && current->record.has_remote_session() &&
+        !current->record.is_deleted()) {
+      sessions_by_sign_in_id_.add_entry(current->record.remote_session().sign_in_id(), index);
     }
   };
   subscriptions_ = {state.endpoints.watch_entries(index_endpoint),
@@ -48,39 +45,10 @@ UserDirectory::UserDirectory(const ClusterState& state) : state_(state) {
                     state.tunnels.watch_entries(index_session)};
 }
 
-const proto::TunnelRecord* UserDirectory::find_device_session(
-    const proto::OpenSessionRequest& opening, Vni vni, const Endpoint& source) const {
-  const proto::UserRecord* user =
-      state_.users.find_record({opening.tenant(), opening.session().user()});
-  if (user == nullptr || user->uid() != opening.user_uid()) return nullptr;
-  for (const TunnelIndex index : sessions_by_user_.list_values({user->tenant(), user->name()})) {
-    const proto::TunnelRecord& tunnel = *state_.tunnels.find_record(index);
-    const proto::SessionRecord* session = state_.sessions.find_record(index);
-    const bool has_requested_address =
-        absl::c_any_of(tunnel.remote_prefixes(), [&](const proto::IpPrefix& lease) {
-          return absl::c_linear_search(opening.requested_addresses(), lease.address());
-        });
-    if (has_requested_address && !tunnel.is_deleted() && tunnel.vni() == vni &&
-        session != nullptr && session->has_peer() && to_endpoint(session->peer()) == source &&
-        tunnel.remote_session().uses_password() == opening.session().uses_password()) {
-      return &tunnel;
-    }
-  }
-  return nullptr;
-}
-
-bool UserDirectory::has_predecessor(const proto::TunnelRecord& session) const {
-  const auto is_leased = [&](const proto::IpPrefix& prefix) {
-    return absl::c_any_of(session.remote_prefixes(),
-                          [&](const auto& lease) { return lease.address() == prefix.address(); });
-  };
-  return absl::c_any_of(
-      sessions_by_user_.list_values({session.tenant(), session.remote_session().user()}),
-      [&](TunnelIndex index) {
-        const proto::TunnelRecord& other = *state_.tunnels.find_record(index);
-        return index != session.index() && other.vni() == session.vni() &&
-               absl::c_any_of(other.remote_prefixes(), is_leased);
-      });
+const Stored<proto::TunnelRecord>* UserDirectory::find_admitted_session(
+    std::uint64_t sign_in_id) const {
+  const std::vector<TunnelIndex> indexes = sessions_by_sign_in_id_.list_values(sign_in_id, 1);
+  return indexes.empty() ? nullptr : state_.tunnels.find_entry(indexes.front());
 }
 
 const proto::RemoteEndpointRecord* UserDirectory::find_endpoint(
@@ -106,7 +74,12 @@ const proto::UserRecord* UserDirectory::find_user_by_name(
   if (const std::string realm = '@' + endpoint.gateway_id(); name.ends_with(realm)) {
     name.resize(name.size() - realm.size());
   }
-  return state_.users.find_record({endpoint.tenant(), name});
+  if (const std::size_t index = name.find('\\'); index != std::string::npos)
+    name.erase(0, index + 1);
+  const proto::UserRecord* user = state_.users.find_record({endpoint.tenant(), name});
+  // A client that names another endpoint means a user of that one.
+  if (user != nullptr || find_endpoint_by_realm(name) != nullptr) return user;
+  return state_.users.find_record({endpoint.tenant(), name.substr(0, name.rfind('@'))});
 }
 
 const proto::UserRecord* UserDirectory::find_user_by_certificate(

@@ -1,4 +1,4 @@
-#include "control_plane/shard/remote_session.h"
+#include "control_plane/shard/remote_access/remote_session.h"
 
 #include "control_plane/ike/encoding/configuration_payload.h"
 #include "control_plane/ike/encoding/wire.h"
@@ -35,11 +35,6 @@ Expected<std::function<ike::Effects(ike::Session&, const ike::StepContext&)>> cr
   if (!is_parsed || !response) {
     return make_error(ErrorCode::invalid_argument, "completed_sign_in is malformed");
   }
-  if (records.tunnel.mod_revision < sign_in.tunnel_revision()) {
-    return make_error(
-        ErrorCode::unavailable,
-        "the session's new settings have not arrived; a retransmission completes the sign-in");
-  }
   ike::AuthVerdict verdict{std::move(*response)};
   if (sign_in.has_peer_certificates()) {
     verdict.peer_certificates =
@@ -63,11 +58,6 @@ Expected<std::function<ike::Effects(ike::Session&, const ike::StepContext&)>> cr
     return session.accept_sign_in(context, half_open_sa, as_byte_span(first_request), last_request,
                                   verdict);
   };
-}
-
-bool may_have_timed_out(const proto::RemoteSession& session, WallTime wall_time) {
-  constexpr Duration min_age = 30s;  // SessionReaper::handshake_timeout, less 15 s for clock skew.
-  return WallTime(session.start_unix_milliseconds() * 1ms) + min_age <= wall_time;
 }
 
 }  // namespace ipsecgw

@@ -1,12 +1,8 @@
-#include "control_plane/shard/remote_sign_in.h"
-
-#include <absl/algorithm/container.h>
-#include <google/protobuf/util/message_differencer.h>
+#include "control_plane/shard/remote_access/remote_sign_in.h"
 
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/configuration_payload.h"
 #include "control_plane/shard/ike_datagrams.h"
-#include "control_plane/shard/remote_session.h"
 #include "control_plane/store/remote_users.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
@@ -63,36 +59,6 @@ ike::CertificateVerdict verify_certificate(const ike::TrustPolicy& trust, ike::H
   }
 }
 
-bool has_template_settings(const proto::TunnelRecord& session,
-                           const proto::RemoteEndpointRecord& endpoint) {
-  return google::protobuf::util::MessageDifferencer::Equivalent(
-      session, apply_tunnel_template(session, endpoint));
-}
-
-bool has_leases_in_pools(const proto::TunnelRecord& session,
-                         const proto::RemoteEndpointRecord& endpoint) {
-  return absl::c_all_of(session.remote_prefixes(), [&](const proto::IpPrefix& lease) {
-    return absl::c_any_of(endpoint.address_pools(), [&](const proto::IpPrefix& pool) {
-      return to_ip_prefix(pool).contains(to_ip_address(lease.address()));
-    });
-  });
-}
-
-// Whether each lease of session is in a pool, and each requested family with a pool has a lease.
-bool has_current_leases(const proto::TunnelRecord& session,
-                        const proto::RemoteEndpointRecord& endpoint,
-                        const proto::OpenSessionRequest& opening) {
-  const auto lacks_lease = [&](const std::string& address) {
-    const auto has_family = [&](const proto::IpPrefix& prefix) {
-      return prefix.address().size() == address.size();
-    };
-    return absl::c_any_of(endpoint.address_pools(), has_family) &&
-           absl::c_none_of(session.remote_prefixes(), has_family);
-  };
-  return has_leases_in_pools(session, endpoint) &&
-         absl::c_none_of(opening.requested_addresses(), lacks_lease);
-}
-
 }  // namespace
 
 bool SignInServices::is_sign_in(const ike::AuthRequest& request) const {
@@ -110,6 +76,27 @@ void SignInServices::handle_password_failure(const proto::PasswordFailure& failu
       /*is_local=*/false);
 }
 
+// The sign-in may be destroyed before the outcome arrives, because its IKE SA is then stored. The
+// shard of a new session takes the handshake as a retransmission, and so sends the response.
+void SignInServices::submit_sign_in(const proto::AdminRequest& request,
+                                    std::function<void(const Error&)> handle_failure) {
+  auto handle_outcome = [this, handle_failure = std::move(handle_failure),
+                         message = request.open_session().handshake(),
+                         sign_in_id = request.open_session().session().sign_in_id()](
+                            const Expected<void>& outcome) mutable {
+    if (!outcome) return handle_failure(outcome.error());
+    const Stored<proto::TunnelRecord>* session = directory.find_admitted_session(sign_in_id);
+    if (session == nullptr) {
+      return handle_failure({ErrorCode::aborted, "", "the session was ended during the sign-in"});
+    }
+    message.set_tunnel_index(session->record.index());
+    message.set_tunnel_uid(session->record.uid());
+    message.set_min_tunnel_revision(session->mod_revision);
+    send_to_shard(message);
+  };
+  submit_request(request, scope.bind_callback(std::move(handle_outcome)));
+}
+
 RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handshake,
                            const proto::IkeDatagram& datagram, std::string frontend_group)
     : services_(services),
@@ -118,13 +105,14 @@ RemoteSignIn::RemoteSignIn(SignInServices& services, ReplicatedHandshake& handsh
       exchange_(start_exchange(handshake, datagram, services.context.random)),
       frontend_group_(std::move(frontend_group)),
       source_address_(handshake.half_open_sa.get_sa_init_path().remote.address) {
+  // The origin and the backup send the same request, which the scheduler executes at most once.
   admission_request_.mutable_request_id()->set_high(derive_integer(handshake, "request_id_high"));
   admission_request_.mutable_request_id()->set_low(derive_integer(handshake, "request_id_low"));
   proto::OpenSessionRequest& opening = *admission_request_.mutable_open_session();
-  // The origin and the backup find one tunnel by its name. If the backup creates it again after its
-  // deletion, it has another uid, which the handshake's claim does not cover.
-  opening.set_name(fmt::format("session-{:016x}", derive_integer(handshake, "tunnel_name")));
-  opening.set_tunnel_uid(services.context.random.generate_integer<std::uint64_t>());
+  opening.set_sa_init_revision(handshake.half_open_sa.get_store_revision());
+  opening.set_is_initial_contact(exchange_.get_first_request().payloads.find_notify(
+                                     ike::NotifyType::initial_contact) != nullptr);
+  opening.mutable_session()->set_sign_in_id(derive_integer(handshake, "sign_in_id"));
   opening.mutable_session()->set_uses_password(exchange_.uses_eap());
   opening.mutable_session()->set_start_unix_milliseconds(
       services.context.loop.get_wall_time().time_since_epoch() / 1ms);
@@ -150,9 +138,7 @@ void RemoteSignIn::handle_request(const proto::IkeDatagram& datagram) {
 void RemoteSignIn::continue_sign_in() {
   replicate_and_respond();
   if (synchronization_ == Progress::idle) return synchronize_mirror();
-  if (!exchange_.is_authenticated()) return;
-  if (admission_ == Progress::idle) refuse_on_failure(request_tunnel());
-  if (admission_ == Progress::finished) hand_over_to_shard();
+  if (exchange_.is_authenticated()) refuse_on_failure(request_session());
 }
 
 Expected<void, ike::SignInFailure> RemoteSignIn::replay_requests() {
@@ -303,7 +289,7 @@ void RemoteSignIn::report_password_failure() {
   context.transport.send_to_controllers(message);
 }
 
-Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
+Expected<void, ike::SignInFailure> RemoteSignIn::request_session() {
   services_.throttle.record_success(admission_request_.open_session().user_uid(), source_address_);
   const auto suite_check =
       exchange_.get_half_open_sa().check_policy(ike::make_ike_policy(endpoint_->tunnel_template()));
@@ -314,108 +300,35 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_tunnel() {
     return make_failure(address_not_requested_event,
                         "the client sent no valid configuration request for an address");
   }
+  const Task retry = scope_.bind_callback([this] { continue_sign_in(); });
+  const std::uint64_t sign_in_id = admission_request_.open_session().session().sign_in_id();
+  if (!services_.claims.poll_claim(handshake_, sign_in_id, retry)) return {};
   proto::AdminRequest request = admission_request_;
-  for (const IpAddress& address : *addresses) {
-    request.mutable_open_session()->add_requested_addresses(to_proto(address));
-  }
-  const proto::TunnelRecord* session = services_.directory.find_device_session(
-      request.open_session(), endpoint_->vni(), to_endpoint(latest_request_.peer()));
-  const ClusterState& state = services_.context.state;
-  // The new IKE SA joins the session, which keeps its address, its reservation and its traffic.
-  if (session != nullptr && (state.tunnels.get_condition(session->index()).mod_revision >
-                                 state.endpoints.get_condition(endpoint_->vni()).mod_revision ||
-                             (has_template_settings(*session, *endpoint_) &&
-                              has_current_leases(*session, *endpoint_, request.open_session())))) {
-    admission_request_.mutable_open_session()->set_name(session->name());
-    admission_ = Progress::finished;
-    return {};
-  }
-  // The scheduler first renews outdated settings. It replaces a session whose address must change.
-  if (session != nullptr && has_leases_in_pools(*session, *endpoint_)) {
-    admission_request_.mutable_open_session()->set_name(session->name());
-    request.mutable_open_session()->set_name(session->name());
-    renews_session_ = true;
-  }
-  request.mutable_open_session()->set_is_new_device(session == nullptr);
-  admission_ = Progress::running;
-  services_.submit_request(std::move(request), scope_.bind_callback(std::bind_front(
-                                                   &RemoteSignIn::handle_admission, this)));
+  proto::OpenSessionRequest& opening = *request.mutable_open_session();
+  for (const IpAddress& address : *addresses) opening.add_requested_addresses(to_proto(address));
+  proto::ShardMessage& handshake = *opening.mutable_handshake();
+  *handshake.mutable_datagram() = latest_request_;
+  handshake.set_half_open_sa(copy_to_string(exchange_.get_half_open_sa().serialize_state()));
+  handshake.set_completed_sign_in(exchange_.get_result().SerializeAsString());
+  services_.submit_sign_in(
+      request, scope_.bind_callback(std::bind_front(&RemoteSignIn::handle_refusal, this)));
   return {};
 }
 
-void RemoteSignIn::handle_admission(const Expected<void>& outcome) {
-  if (outcome || outcome.error().code == ErrorCode::unavailable) {
-    admission_ = outcome ? Progress::finished : Progress::idle;
-    if (!outcome) has_admission_timed_out_ = true;
-    has_new_session_ = !has_admission_timed_out_ && !renews_session_;
-    if (outcome || !renews_session_) hand_over_to_shard();
-    return;
-  }
-  const Error& error = outcome.error();
-  if (error.field == "address_pools") {
+void RemoteSignIn::handle_refusal(const Error& error) {
+  // The client's retransmission repeats an undecided request.
+  if (error.code == ErrorCode::unavailable || !exchange_.is_authenticated()) return;
+  if (error.field == address_pools_field) {
     return refuse_on_failure(make_failure(no_address_event, error.message));
   }
+  if (error.field == max_sessions_field) {
+    return refuse_on_failure(make_failure("too_many_sessions", error.message));
+  }
   // The reason for a shortage describes the provider's nodes, which a tenant may not see.
-  const bool is_shortage =
-      error.code == ErrorCode::resource_exhausted && !error.message.starts_with("tenant '");
-  refuse_on_failure(make_failure(
-      "session_refused",
-      is_shortage ? "the gateway has no capacity for the committed_rate" : error.message));
-}
-
-bool RemoteSignIn::has_live_session() const {
-  const proto::OpenSessionRequest& opening = admission_request_.open_session();
-  const ClusterState& state = services_.context.state;
-  const auto tunnel = state.get_tunnels_by_name().find({opening.tenant(), opening.name()});
-  return tunnel != state.get_tunnels_by_name().end() &&
-         !state.tunnels.find_record(tunnel->second)->is_deleted();
-}
-
-// Without a refusal, the client would time out, sign in again and so end a newer session.
-void RemoteSignIn::refuse_if_session_ended() {
-  services_.context.store.synchronize_watch(scope_.bind_callback([this](bool is_synchronized) {
-    if (!is_synchronized || !exchange_.is_authenticated()) return;
-    if (has_live_session()) return hand_over_to_shard();
-    const WallTime wall_time = services_.context.loop.get_wall_time();
-    if (may_have_timed_out(admission_request_.open_session().session(), wall_time)) return;
-    refuse_on_failure(make_failure("session_refused", "the session was ended during the sign-in"));
-  }));
-}
-
-void RemoteSignIn::hand_over_to_shard() {
-  const proto::OpenSessionRequest& opening = admission_request_.open_session();
-  const auto& tunnels = services_.context.state.get_tunnels_by_name();
-  const auto tunnel = tunnels.find({opening.tenant(), opening.name()});
-  const bool has_waited = std::exchange(awaits_predecessor_, false);
-  if (has_new_session_ && !has_live_session()) return refuse_if_session_ended();
-  if (tunnel == tunnels.end()) {
-    if (!has_waited) return;
-    return refuse_on_failure(
-        make_failure("session_refused", "the session was ended while it waited for its address"));
-  }
-  admission_ = Progress::finished;  // A later request could create the same uid again.
-  const proto::TunnelRecord& session = *services_.context.state.tunnels.find_record(tunnel->second);
-  if (services_.directory.has_predecessor(session)) {
-    constexpr Duration poll_interval = 20ms;
-    awaits_predecessor_ = true;
-    predecessor_timer_.start_once(poll_interval, [this] { hand_over_to_shard(); });
-    return;
-  }
-  const std::uint64_t uid = session.uid();
-  const Task retry = scope_.bind_callback([this] { hand_over_to_shard(); });
-  if (!services_.claims.poll_claim(handshake_, uid, retry)) return;
-  proto::ShardMessage message;
-  message.set_tunnel_index(tunnel->second);
-  message.set_tunnel_uid(uid);
-  *message.mutable_datagram() = latest_request_;
-  message.set_half_open_sa(copy_to_string(exchange_.get_half_open_sa().serialize_state()));
-  proto::ike::CompletedSignIn result = exchange_.get_result();
-  if (renews_session_) {
-    result.set_tunnel_revision(
-        services_.context.state.tunnels.get_condition(tunnel->second).mod_revision);
-  }
-  message.set_completed_sign_in(result.SerializeAsString());
-  services_.send_to_shard(std::move(message));
+  refuse_on_failure(
+      make_failure("session_refused", error.code == ErrorCode::resource_exhausted
+                                          ? "the gateway has no capacity for the committed_rate"
+                                          : error.message));
 }
 
 void RemoteSignIn::report_failure(const Failure& failure) {

@@ -1,4 +1,4 @@
-#include "control_plane/shard/user_directory.h"
+#include "control_plane/shard/remote_access/user_directory.h"
 
 #include <gtest/gtest.h>
 
@@ -34,6 +34,30 @@ TEST(UserDirectoryTest, UnparsableCertificateIdMatchesNobody) {
   EXPECT_EQ(directory.find_user_by_certificate(
                 endpoint, ike::Identity::parse("countryCode3c=KEN, CN=alice").value()),
             state.users.find_record({"acme", "alice"}));
+}
+
+TEST(UserDirectoryTest, FindsNamesAsDirectoriesWriteThem) {
+  ClusterState state;
+  for (const char* name : {"alice", "bob", "bob@retail.example"}) write_user(state, name, "");
+  const UserDirectory directory(state);
+  proto::RemoteEndpointRecord endpoint;
+  endpoint.set_tenant("acme");
+  endpoint.set_gateway_id("r1.ipsecgw.internal");
+
+  for (const auto& [text, expected_name] : std::map<std::string, std::string>{
+           {"ALICE", "alice"},
+           {R"(RETAIL\Alice)", "alice"},
+           {R"(Windows Phone\alice@R1.ipsecgw.internal)", "alice"},
+           {"alice@retail.example", "alice"},
+           {"Bob@Retail.Example", "bob@retail.example"},
+           {"bob@retail.example@r1.ipsecgw.internal", "bob@retail.example"},
+           {"bob@other.example", "bob"},
+           {R"(alice\carol)", ""},
+           {"carol@alice", ""},
+           {R"(RETAIL\)", ""}}) {
+    const proto::UserRecord* user = directory.find_user_by_name(endpoint, text);
+    EXPECT_EQ(user != nullptr ? user->name() : "", expected_name) << text;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,17 @@
+// A liveness check whose transmissions and timeout the caller controls, for a decision that cannot
+// wait for the policy's timeout.
+#pragma once
+
+#include <span>
+
+#include "control_plane/ike/transition.h"
+
+namespace ipsecgw::ike {
+
+// Transmits one request of each usable IKE SA, to its path and to other_endpoints.
+void transmit_probe(Transition& transition, std::span<const Endpoint> other_endpoints);
+
+// Removes each usable IKE SA without a DELETE, after which a peer would not reconnect.
+void drop_unresponsive_sas(Transition& transition);
+
+}  // namespace ipsecgw::ike
