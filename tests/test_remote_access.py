@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import re
 from collections.abc import Iterator
 
 import pytest
@@ -11,6 +12,7 @@ from harness.cluster import CLOUD_PREFIX, OFFICE_PREFIX, ROUTER_MAC, make_networ
 from harness.laptop import (ADDRESS_POOL, ENDPOINT, PASSWORD, WITHOUT_RESPONDER_ID, Laptop,
                             RemoteEndpoint)
 from harness.namespace_site import DEVICE_ADDRESS, VTEP_ADDRESS
+from harness.nat_host import NatHost
 from harness.office import OfficeSite
 from harness.pki import create_authority, issue_credential, write_file
 from harness.process import wait_until
@@ -82,6 +84,33 @@ def test_without_responder_identity_only_realm_selects_endpoint(endpoint: Remote
     assert "IDr" not in first_request
 
 
+@pytest.mark.parametrize("name, typed_names", [
+    ("alice.smith@retail.example", ["", "Alice.Smith@Retail.Example"]),
+    ("alice", [r"RETAIL\Alice", "alice@retail.example"])])
+def test_user_names_as_directories_write_them(endpoint: RemoteEndpoint, name: str,
+                                              typed_names: list[str]) -> None:
+    laptop = Laptop(endpoint, "password", name)
+    assert endpoint.cluster.run_json(f"user show acme/{name.upper()}")["name"] == name
+
+    for typed_name in typed_names:
+        session = laptop.sign_in(typed_name=typed_name)
+        assert session["user"] == name
+        assert f"sending '{typed_name or name}'" in laptop.read_log()
+        assert session["name"] in endpoint.cluster.run_text("session list", user=name.upper())
+
+
+def test_gateway_certificate_has_the_host_name_of_the_windows_script(
+        endpoint: RemoteEndpoint) -> None:
+    laptop = Laptop(endpoint, "password")
+    script = endpoint.cluster.run_text(f"user device-config {laptop.user}", device="windows")
+    [host_name] = re.findall("-ServerAddress '([^']+)'", script)
+
+    laptop.sign_in(connection_settings=WITHOUT_RESPONDER_ID,
+                   typed_name=f"alice@{endpoint.gateway_id}")
+
+    assert host_name in laptop.daemon.run_swanctl("--list-certs --type x509")
+
+
 def test_guessing_is_limited(endpoint: RemoteEndpoint) -> None:
     laptop = Laptop(endpoint, "password")
     for _ in range(5):
@@ -110,7 +139,6 @@ def test_revoking_user_or_deleting_session_disconnects(endpoint: RemoteEndpoint)
 
 
 def test_laptop_does_not_reopen_a_session_that_the_gateway_ended(endpoint: RemoteEndpoint) -> None:
-    """Otherwise each laptop that max_sessions disconnects would disconnect the next one."""
     laptop = Laptop(endpoint, "password")
     endpoint.cluster.run_json(f"session delete acme/{laptop.sign_in()['name']}")
 
@@ -160,18 +188,20 @@ def test_session_counts_against_tenant_quota(endpoint: RemoteEndpoint) -> None:
 
 def test_lease_of_unreachable_laptop_is_reclaimed(endpoint: RemoteEndpoint) -> None:
     endpoint.cluster.run_json(f"endpoint update {ENDPOINT}", address_pool="10.1.0.200")
-    first_laptop, second_laptop = Laptop(endpoint, "password"), Laptop(endpoint, "password", "bob")
-    session = first_laptop.sign_in()
-    first_laptop.kill_daemon()
+    first_laptop = Laptop(endpoint, "password")
+    second_laptop = Laptop(endpoint, "password", "bob",
+                           namespace=NatHost(endpoint.site, endpoint.resources).namespace)
+    first_laptop.sign_in()
     second_laptop.expect_refusal()
     endpoint.wait_for_event("no_address")
 
-    endpoint.cluster.run_json(f"session delete acme/{session['name']}")
+    first_laptop.kill_daemon()
     endpoint.cluster.run_json(f"endpoint update {ENDPOINT}", dpd_delay="1s", dpd_timeout="5s")
     assert second_laptop.sign_in()["addresses"] == ["10.1.0.200"]
     second_laptop.kill_daemon()
     wait_until(lambda: not endpoint.list_sessions(), "the session is reclaimed")
-    assert "user bob" in endpoint.wait_for_event("peer_unresponsive")["message"]
+    wait_until(lambda: any(event["kind"] == "peer_unresponsive" and "user bob" in event["message"]
+                           for event in endpoint.list_events()), "an event names the user")
     assert first_laptop.sign_in()["addresses"] == ["10.1.0.200"]
 
 

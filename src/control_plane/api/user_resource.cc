@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <set>
@@ -21,6 +22,30 @@ constexpr std::size_t min_password_size = 8;
 constexpr std::size_t password_hash_size = 16;
 // A revocation and the ends of all the user's sessions fit in one transaction.
 constexpr IntegerParser<std::uint32_t> parse_max_sessions{1, 32};
+
+// Unlike the names of other resources, it may be a user principal name or an e-mail address.
+Expected<std::string> parse_user_name(std::string_view text) {
+  constexpr std::size_t max_user_name_size = 128;  // An EAP identity also holds a gateway_id.
+  const std::string name = absl::AsciiStrToLower(std::string(trim_whitespace(text)));
+  if (name.find('\\') != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "expected a name without a Windows domain, got {}; the user may still sign "
+                      "in with the domain",
+                      quote_text(text));
+  }
+  const auto is_permitted = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_.@+'").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > max_user_name_size || !absl::ascii_isalnum(name.front()) ||
+      !std::ranges::all_of(name, is_permitted)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "expected 1 to {} ASCII letters, digits or any of - _ . @ + ', starting with "
+                      "a letter or digit, got {}",
+                      max_user_name_size, quote_text(text));
+  }
+  return name;
+}
 
 // An empty password has an empty hash.
 Expected<SecretBytes> parse_password(std::string_view password) {
@@ -92,10 +117,10 @@ FieldTable<User> make_user_fields() {
       [](const User& user) {
         return make_nullable(!user.certificate_id().empty(), user.certificate_id());
       });
-  fields.add_setting({"max_sessions", FieldType::integer,
-                      "From 1 to 32. One more sign-in ends the oldest session", none, "", 4},
-                     "max_sessions", parse_max_sessions, &User::set_max_sessions,
-                     &User::max_sessions);
+  fields.add_setting(
+      {"max_sessions", FieldType::integer,
+       "From 1 to 32. One more sign-in is refused while all are connected", none, "", 4},
+      "max_sessions", parse_max_sessions, &User::set_max_sessions, &User::max_sessions);
   fields.add_setting(
       {"is_revoked", FieldType::boolean, "true ends the user's sessions and refuses every sign-in",
        none, "", false, "--revoked"},
@@ -139,10 +164,13 @@ Expected<void> get_client_profile(ApiCall& call) {
   const auto network = call.query.read_optional("network", parse_resource_name);
   const auto method = call.query.read_optional(
       "authentication", EnumParser<SignInMethod>{{"password", "certificate"}});
+  const auto key_type = call.query.read_optional(
+      "key_type", EnumParser<ClientKeyType>{{"rsa", "ecdsa256", "ecdsa384", "ecdsa521"}});
   RETURN_IF_ERROR(call.finish_reading());
   ASSIGN_OR_RETURN(const User* user, call.find_record<User>());
-  ASSIGN_OR_RETURN(const ClientProfile profile,
+  ASSIGN_OR_RETURN(ClientProfile profile,
                    ClientProfile::create(call.backend.context.state, *user, network, method));
+  profile.key_type = key_type.value_or(ClientKeyType::rsa);
   ASSIGN_OR_RETURN(const std::string content, device.render_profile(profile));
   return call.send_json(
       {{"device", device.name},
@@ -160,7 +188,9 @@ ResourceAction make_client_profile_action() {
       .parameters = {{"device", FieldType::text, "strongswan, apple or windows", required, "TYPE"},
                      {"network", FieldType::text, "Required if the user has several", none, "NAME"},
                      {"authentication", FieldType::text, "Default: password if the user has one",
-                      none, "password|certificate"}},
+                      none, "password|certificate"},
+                     {"key_type", FieldType::text, "Of the certificate, for apple. Default: rsa",
+                      none, "rsa|ecdsa256|ecdsa384|ecdsa521"}},
       .result = {{"device", FieldType::text, "The type of device"},
                  {"file_name", FieldType::text, "The usual name of the file"},
                  {"content", FieldType::text, "The profile"}},
@@ -172,6 +202,7 @@ ResourceAction make_client_profile_action() {
 ResourceType make_user_type() {
   return {.noun = "user",
           .summary = "a user of remote access",
+          .parse_name = parse_user_name,
           .fields = make_user_fields().get_fields(),
           .source = make_table_source(&ClusterState::users),
           .begin_creation = begin_user_creation,

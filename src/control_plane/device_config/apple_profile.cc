@@ -10,6 +10,7 @@
 #include "control_plane/device_config/client_profile.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/crypto/certificate.h"
 #include "shared/crypto/pem.h"
 
 namespace ipsecgw {
@@ -113,11 +114,22 @@ Expected<Json> make_ike_settings(const ClientProfile& profile) {
 Json make_dns_settings(const proto::RemoteEndpointRecord& endpoint) {
   const std::vector domains(endpoint.dns_domains().begin(), endpoint.dns_domains().end());
   // The empty domain matches every name.
-  Json settings{{"SupplementalMatchDomains", domains.empty() ? Json::array({""}) : Json(domains)}};
+  Json settings{{"DNSProtocol", "Cleartext"},
+                {"SupplementalMatchDomains", domains.empty() ? Json::array({""}) : Json(domains)}};
   for (const std::string& server : endpoint.dns_servers()) {
     settings["ServerAddresses"].push_back(to_ip_address(server).to_string());
   }
   return settings;
+}
+
+// The default is RSA. Any other type must come with the name of the gateway's authority.
+Expected<Json> make_key_settings(ClientKeyType key_type, ByteSpan authority_der) {
+  if (key_type == ClientKeyType::rsa) return Json::object();
+  constexpr std::array type_names{"RSA", "ECDSA256", "ECDSA384", "ECDSA521"};
+  ASSIGN_OR_RETURN(const auto authority, crypto::Certificate::parse(authority_der));
+  const std::string subject = authority.format_subject();  // It has only a common name.
+  return Json{{"CertificateType", type_names.at(static_cast<std::size_t>(key_type))},
+              {"ServerCertificateIssuerCommonName", subject.substr(subject.find('=') + 1)}};
 }
 
 }  // namespace
@@ -139,6 +151,9 @@ Expected<std::string> render_apple_profile(const ClientProfile& profile) {
     payloads += make_data_payload(profile, "com.apple.security.pkcs12", as_byte_span("PKCS12"));
     settings.update({{"LocalIdentifier", profile.certificate_id->get_lookup_key()},
                      {"PayloadCertificateUUID", payloads.back().at("PayloadUUID")}});
+    ASSIGN_OR_RETURN(const Json key_settings,
+                     make_key_settings(profile.key_type, authorities.front()));
+    settings.update(key_settings);
   } else {
     return make_error(ErrorCode::failed_precondition,
                       "this device needs a DNS name or an e-mail address as the certificate_id, "

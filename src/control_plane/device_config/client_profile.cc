@@ -6,6 +6,7 @@
 #include "control_plane/device_config/device_identities.h"
 #include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/crypto/pem.h"
 
 namespace ipsecgw {
 namespace {
@@ -50,6 +51,11 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
   if (!uses_password) {
     ASSIGN_OR_RETURN(profile.certificate_id,
                      parse_stored_identity("certificate_id", user.certificate_id()));
+    const proto::TenantRecord* tenant = state.tenants.find_record(user.tenant());
+    if (tenant != nullptr && tenant->ca_bundle().certificates_size() == 1) {
+      profile.client_authority_pem = crypto::encode_pem(
+          as_byte_span(tenant->ca_bundle().certificates(0)), crypto::certificate_label);
+    }
   }
   absl::c_transform(endpoint->routes(), std::back_inserter(profile.routes), to_ip_prefix);
   if (profile.routes.empty()) profile.routes = ike::list_selector_prefixes(network_record);

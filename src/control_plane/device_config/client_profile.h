@@ -1,4 +1,4 @@
-// Configurations for the laptops of remote users. None contains a secret.
+// Configurations for remote clients. None contains a secret.
 #pragma once
 
 #include <fmt/format.h>
@@ -12,6 +12,7 @@
 namespace ipsecgw {
 
 enum class SignInMethod { password, certificate };
+enum class ClientKeyType { rsa, ecdsa256, ecdsa384, ecdsa521 };
 
 // A view of the mirror that is valid until its next update.
 struct ClientProfile {
@@ -32,6 +33,9 @@ struct ClientProfile {
   const std::string& authority_pem;
   std::optional<ike::Identity> certificate_id;  // Unset if the user signs in with the password.
   std::vector<IpPrefix> routes;
+  // The authority of the user's certificate. Empty unless the tenant has exactly one.
+  std::string client_authority_pem;
+  ClientKeyType key_type = ClientKeyType::rsa;  // Of the user's certificate.
 };
 
 [[nodiscard]] Expected<std::string> render_strongswan_profile(const ClientProfile& profile);

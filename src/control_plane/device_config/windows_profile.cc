@@ -1,8 +1,12 @@
 // A PowerShell script that adds a connection to the IKEv2 client of Windows.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include "control_plane/device_config/client_profile.h"
 #include "control_plane/ike/algorithm_policy.h"
+#include "control_plane/store/gateway_id.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -12,17 +16,30 @@ using ike::Cipher, ike::DhGroup, ike::Integrity;
 constexpr std::string_view script_template = R"(# Adds an IKEv2 connection. Not tested on Windows.
 #Requires -RunAsAdministrator
 $ErrorActionPreference = 'Stop'
-$authorityFile = New-TemporaryFile
-Set-Content -Path $authorityFile -Value {authority}
-Import-Certificate -FilePath $authorityFile -CertStoreLocation 'Cert:\LocalMachine\Root'
-Remove-Item -Path $authorityFile
-Remove-VpnConnection -Name {name} -ErrorAction 'SilentlyContinue' -Force
-Add-VpnConnection -Name {name} -ServerAddress {address} -TunnelType 'Ikev2' `
-    -EncryptionLevel 'Required' -AuthenticationMethod {method}{split_switch} -Force
-Set-VpnConnectionIPsecConfiguration -ConnectionName {name} -Force `
+$certificateFile = New-TemporaryFile
+Set-Content -Path $certificateFile -Value {authority}
+Import-Certificate -FilePath $certificateFile -CertStoreLocation 'Cert:\LocalMachine\Root'
+{issuer_commands}Remove-Item -Path $certificateFile
+# Windows accepts the gateway's certificate only for a host name.
+$hostsEntry = {hosts_entry}
+$hostsFile = Join-Path -Path $env:SystemRoot -ChildPath 'System32\drivers\etc\hosts'
+if ((Get-Content -Path $hostsFile) -notcontains $hostsEntry) {{ Add-Content -Path $hostsFile -Value '', $hostsEntry }}
+Remove-VpnConnection -Name {name} -AllUserConnection -ErrorAction 'SilentlyContinue' -Force
+Add-VpnConnection -Name {name} -AllUserConnection -ServerAddress {host_name} -TunnelType 'Ikev2' `
+    -EncryptionLevel 'Required' {connection_arguments} -Force
+Set-VpnConnectionIPsecConfiguration -ConnectionName {name} -AllUserConnection -Force `
     {ike_arguments} `
     {esp_arguments}
-{route_commands}Write-Output -InputObject {instruction}
+{route_commands}# Without this setting, which has no cmdlet, an address such as 10.9.0.1 adds a route to 10.0.0.0/8.
+$phoneBook = Join-Path -Path $env:ProgramData -ChildPath 'Microsoft\Network\Connections\Pbk\rasphone.pbk'
+$settingPattern = {setting_pattern}
+[IO.File]::WriteAllText($phoneBook, ([IO.File]::ReadAllText($phoneBook) -replace $settingPattern, '${{1}}1'))
+Write-Output -InputObject {instruction}
+)";
+
+constexpr std::string_view issuer_template = R"(Set-Content -Path $certificateFile -Value {}
+$issuer = New-Object -TypeName 'Security.Cryptography.X509Certificates.X509Certificate2' `
+    -ArgumentList $certificateFile.FullName
 )";
 
 // text is ASCII, so it has none of the typographic quotes at which PowerShell also ends a string.
@@ -30,6 +47,7 @@ std::string quote_literal(const std::string& text) {
   return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "''"}}));
 }
 
+// MODP comes first, because Windows is reported to refuse the RSA key of the gateway with ECP.
 Expected<std::string> format_ike_arguments(const ike::IkePolicy& policy) {
   ASSIGN_OR_RETURN(const char* cipher,
                    select_client_algorithm("ike_ciphers", policy.ciphers,
@@ -42,9 +60,9 @@ Expected<std::string> format_ike_arguments(const ike::IkePolicy& policy) {
                        "ike_hashes", policy.integrity_algorithms,
                        {{Integrity::hmac_sha256, "SHA256"}, {Integrity::hmac_sha384, "SHA384"}}));
   ASSIGN_OR_RETURN(const char* group, select_client_algorithm("ike_groups", policy.groups,
-                                                              {{DhGroup::p_256, "ECP256"},
-                                                               {DhGroup::p_384, "ECP384"},
-                                                               {DhGroup::modp_2048, "Group14"}}));
+                                                              {{DhGroup::modp_2048, "Group14"},
+                                                               {DhGroup::p_256, "ECP256"},
+                                                               {DhGroup::p_384, "ECP384"}}));
   return fmt::format("-EncryptionMethod '{}' -IntegrityCheckMethod '{}' -DHGroup '{}'", cipher,
                      hash, group);
 }
@@ -71,18 +89,62 @@ Expected<std::string> format_esp_arguments(const ike::EspPolicy& policy) {
       cipher, integrity, group);
 }
 
-// Windows sends no responder identity, so the user's own identity must name the endpoint.
+// Windows sends no responder identity, so the user's own identity must name the endpoint. That of
+// a machine certificate is its subject, whose common name is too short for a name and a gateway_id.
 Expected<std::string> format_instruction(const ClientProfile& profile) {
   const std::string realm = '@' + profile.endpoint.gateway_id();
-  const std::string qualified_name = profile.user.name() + realm;
-  if (!profile.certificate_id) return "Sign in with the user name " + qualified_name;
-  if (profile.user.certificate_id().find(realm) == std::string::npos) {
+  if (!profile.certificate_id) return "Sign in with the user name " + profile.user.name() + realm;
+  if (profile.certificate_id->type != ike::IdentityType::distinguished_name ||
+      !absl::StrContains(absl::AsciiStrToLower(profile.user.certificate_id()), realm)) {
     return make_error(ErrorCode::failed_precondition,
-                      "this device needs a certificate_id that names the endpoint, such as CN={}",
-                      qualified_name);
+                      "this device needs a certificate_id that is a subject and names the "
+                      "endpoint, such as CN={}, OU={}",
+                      profile.user.name(), realm);
   }
   return "The computer's personal store needs the certificate and key of " +
          profile.user.certificate_id();
+}
+
+bool is_ipv4_default_route(const IpPrefix& route) {
+  return route.length == 0 && route.address.is_ipv4();
+}
+
+std::string format_connection_arguments(const ClientProfile& profile) {
+  std::string arguments = profile.certificate_id
+                              ? "-AuthenticationMethod 'MachineCertificate'"
+                              : "-AuthenticationMethod 'Eap' -RememberCredential";
+  if (!profile.client_authority_pem.empty())
+    arguments += " -MachineCertificateIssuerFilter $issuer";
+  if (std::ranges::none_of(profile.routes, is_ipv4_default_route)) arguments += " -SplitTunneling";
+  if (!profile.endpoint.dns_domains().empty()) {
+    arguments += " -DnsSuffix " + quote_literal(profile.endpoint.dns_domains(0));
+  }
+  return arguments;
+}
+
+// Without split tunnelling, Windows adds a default route only for IPv4.
+std::string format_route_commands(const ClientProfile& profile) {
+  std::vector<std::string> prefixes;
+  for (const IpPrefix& route : profile.routes) {
+    if (route.length > 0) {
+      prefixes.push_back(route.to_string());
+    } else if (!route.address.is_ipv4()) {
+      prefixes.insert(prefixes.end(), {"::/1", "8000::/1"});
+    }
+  }
+  std::string commands;
+  for (const std::string& prefix : prefixes) {
+    commands += fmt::format(
+        "Add-VpnConnectionRoute -ConnectionName {} -AllUserConnection -DestinationPrefix '{}'\n",
+        quote_literal(profile.get_connection_name()), prefix);
+  }
+  return commands;
+}
+
+// It matches the connection's section of the phone book, up to the value of that setting.
+std::string make_class_route_pattern(const ClientProfile& profile) {
+  return fmt::format(R"((?m)(^\[{}\]\r?\n(?:(?!\[).*\n)*?DisableClassBasedDefaultRoute=)0)",
+                     absl::StrReplaceAll(profile.get_connection_name(), {{".", "\\."}}));
 }
 
 }  // namespace
@@ -93,23 +155,20 @@ Expected<std::string> render_windows_profile(const ClientProfile& profile) {
   ASSIGN_OR_RETURN(const auto ike_arguments, format_ike_arguments(ike::make_ike_policy(tunnel)));
   ASSIGN_OR_RETURN(const auto esp_arguments, format_esp_arguments(ike::make_esp_policy(tunnel)));
   ASSIGN_OR_RETURN(const std::string instruction, format_instruction(profile));
-  const std::string name = quote_literal(profile.get_connection_name());
-  std::string route_commands;
-  for (const IpPrefix& route : profile.routes) {
-    if (route.length == 0) continue;
-    route_commands +=
-        fmt::format("Add-VpnConnectionRoute -ConnectionName {} -DestinationPrefix '{}'\n", name,
-                    route.to_string());
-  }
-  const bool has_default_route = std::ranges::count(profile.routes, 0, &IpPrefix::length) > 0;
+  const std::string host_name =
+      make_gateway_host_name(to_ip_address(profile.group.nat_t_endpoint().address()));
+  const std::string& issuer = profile.client_authority_pem;
   return fmt::format(
       fmt::runtime(script_template), fmt::arg("authority", quote_literal(profile.authority_pem)),
-      fmt::arg("name", name), fmt::arg("address", quote_literal(profile.get_gateway_address())),
-      fmt::arg("method",
-               profile.certificate_id ? "'MachineCertificate'" : "'Eap' -RememberCredential"),
-      fmt::arg("split_switch", has_default_route ? "" : " -SplitTunneling"),
+      fmt::arg("issuer_commands",
+               issuer.empty() ? "" : fmt::format(issuer_template, quote_literal(issuer))),
+      fmt::arg("hosts_entry", quote_literal(profile.get_gateway_address() + ' ' + host_name)),
+      fmt::arg("name", quote_literal(profile.get_connection_name())),
+      fmt::arg("host_name", quote_literal(host_name)),
+      fmt::arg("connection_arguments", format_connection_arguments(profile)),
       fmt::arg("ike_arguments", ike_arguments), fmt::arg("esp_arguments", esp_arguments),
-      fmt::arg("route_commands", route_commands),
+      fmt::arg("route_commands", format_route_commands(profile)),
+      fmt::arg("setting_pattern", quote_literal(make_class_route_pattern(profile))),
       fmt::arg("instruction", quote_literal(instruction)));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/store/certificate_secrets.h"
+#include "control_plane/store/gateway_id.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -28,7 +29,6 @@ struct GatewayCredentialSelector {
   }
 
   [[nodiscard]] ike::LocalCredential issue_credential(const ike::Identity& identity) const {
-    // Windows looks for the address that it connects to in the common name.
     const CertificateProfile profile{.common_name = built_in_names.back(),
                                      .alternative_names = built_in_names,
                                      .lifetime = std::chrono::years(1)};
@@ -77,7 +77,11 @@ Expected<ike::CredentialSelector> GatewayCredentials::create_selector(
   GatewayCredentialSelector selector{
       authority_, context_.loop.get_wall_time(), {gateway_id}, tenant.gateway_certificate()};
   if (const auto* group = context_.state.frontend_groups.find_record(frontend_group)) {
-    selector.built_in_names.push_back(to_ip_address(group->nat_t_endpoint().address()).to_string());
+    const IpAddress address = to_ip_address(group->nat_t_endpoint().address());
+    // Windows compares what it connects to only with DNS names, and the authority's name constraint
+    // excludes an address in that form.
+    selector.built_in_names.push_back(make_gateway_host_name(address));
+    selector.built_in_names.push_back(address.to_string());
   }
   if (!selector.uploaded.names().empty()) {
     ASSIGN_OR_RETURN(selector.uploaded_key, decrypt_gateway_key(context_.master_key, tenant));

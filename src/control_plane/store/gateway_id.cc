@@ -1,6 +1,7 @@
 #include "control_plane/store/gateway_id.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include "shared/common/text.h"
 #include "shared/crypto/hash.h"
@@ -33,6 +34,10 @@ Expected<std::string> parse_gateway_id(GatewayIdKind kind, std::string_view text
   return make_error(ErrorCode::invalid_argument,
                     "expected the gateway_id of an exported {}, got {}",
                     kind == GatewayIdKind::tunnel ? "tunnel" : "endpoint", quote_text(text));
+}
+
+std::string make_gateway_host_name(const IpAddress& address) {
+  return fmt::format("gateway-{:02x}{}", fmt::join(address.get_bytes(), ""), domain);
 }
 
 bool is_gateway_id_of_tenant(std::string_view gateway_id, std::string_view tenant) {

@@ -8,6 +8,7 @@
 
 #include <string>
 
+#include "shared/common/address.h"
 #include "shared/common/error.h"
 
 namespace ipsecgw {
@@ -20,6 +21,9 @@ enum class GatewayIdKind : char { tunnel = 't', endpoint = 'r' };
 
 // Returns text in lower case.
 [[nodiscard]] Expected<std::string> parse_gateway_id(GatewayIdKind kind, std::string_view text);
+
+// A name for a gateway address that the gateway's certificates have. No DNS server resolves it.
+[[nodiscard]] std::string make_gateway_host_name(const IpAddress& address);
 
 [[nodiscard]] bool is_gateway_id_of_tenant(std::string_view gateway_id, std::string_view tenant);
 

@@ -42,6 +42,8 @@ ExtensionList list_extensions(const CertificateProfile& profile, bool has_issuer
   // Not critical, because a device that lacks name constraints would refuse the authority.
   if (!profile.permitted_domain.empty()) {
     extensions.emplace_back(NID_name_constraints, "permitted;DNS:" + profile.permitted_domain);
+    // A device that trusts the authority for every purpose then accepts no code that it certifies.
+    extensions.emplace_back(NID_ext_key_usage, "serverAuth,clientAuth");
   }
   extensions.emplace_back(NID_subject_key_identifier, "hash");
   if (has_issuer_key_id) extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
