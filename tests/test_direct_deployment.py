@@ -30,7 +30,6 @@ def deployment(tmp_path: Path) -> Iterator[RoutedDeployment]:
 def start_with_bgp(deployment: RoutedDeployment) -> None:
     deployment.generate_files(MACHINES).check_returncode()
     deployment.start_roles()
-    deployment.start_bgp()
 
 
 def check_direct_path(deployment: RoutedDeployment, frontends: list[str]) -> None:
@@ -130,8 +129,7 @@ def test_frontend_that_starts_without_a_router_is_not_ready_and_adds_no_capacity
     deployment.inventory_fields["data_path"] = "relay"
     deployment.inventory_fields["node"]["capacity"] = {"rate": "1G", "packet_rate": "1M"}
     deployment.inventory_fields["frontend"]["capacity"] = {"rate": "10M", "packet_rate": "1M"}
-    deployment.generate_files(MACHINES).check_returncode()
-    deployment.start_roles()
+    start_with_bgp(deployment)
 
     def run_api(*arguments: str) -> str:
         """Return the error message, which is empty after a success."""
@@ -173,7 +171,6 @@ def test_previous_release_changes_over_to_the_direct_path(deployment: RoutedDepl
     deployment.executable = PREVIOUS_IPSECGW
     deployment.generate_files(machines).check_returncode()
     deployment.start_roles()
-    deployment.start_keepalived()
 
     with run_under_load(deployment, Timing(has_limits=True), fault_count=4) as declare_fault:
         def restart_data_plane() -> None:

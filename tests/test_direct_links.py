@@ -1,17 +1,27 @@
-"""Links that carry a direct cluster's probes, but not all of its tenants' packets."""
+"""What xdp_steering needs of the network interfaces."""
 
 import contextlib
-import json
 from pathlib import Path
 
 import pytest
 
-from harness.process import run_command
+from harness.cluster import manage_cluster
+from harness.namespace import NetworkNamespace
 from harness.routed_site import RoutedSite
 
-pytestmark = [pytest.mark.interop, pytest.mark.failure_detection]
+pytestmark = pytest.mark.interop
 
-FAILOVER_TIMEOUT_SECONDS = 10
+
+def test_xdp_steering_is_refused_while_the_card_removes_vlan_tags(tmp_path: Path) -> None:
+    with (contextlib.closing(NetworkNamespace()) as namespace,
+          manage_cluster(tmp_path / "cluster", namespace.command_prefix) as cluster):
+        namespace.run_commands("ip link add wan0 up type veth", "ip address add 192.0.2.1 dev wan0")
+
+        error = cluster.run_expecting_error("cluster up", controllers=1, nodes=1, frontends=1,
+                                            gateway_address="192.0.2.1", vxlan_address="192.0.2.1",
+                                            data_path="direct", xdp_steering="on")
+
+        assert "run `ethtool -K wan0 rxvlan off rx-vlan-stag-hw-parse off`" in error
 
 
 def test_xdp_steering_works_without_xdp_on_the_internal_interface(tmp_path: Path) -> None:
@@ -23,25 +33,3 @@ def test_xdp_steering_works_without_xdp_on_the_internal_interface(tmp_path: Path
 
         with site.block_relay():
             site.check_round_trip()
-
-
-@pytest.mark.xfail(reason="a node does not probe its path beyond the next hop",
-                   raises=AssertionError, strict=False)
-def test_tunnel_leaves_a_node_whose_router_filters_its_source_address(tmp_path: Path) -> None:
-    with contextlib.ExitStack() as resources:
-        site = RoutedSite(tmp_path, resources, ip_version=4, data_path="direct")
-        site.connect_peer()
-        site.check_round_trip()
-        tunnel = site.cluster.run_json("tunnel show acme/office")
-        namespace = site.cluster.list_processes()[tunnel["node"]]["network_namespace"]
-        links = json.loads(
-            run_command(["nsenter", f"--net={namespace}", "ip", "-json", "link"]).stdout)
-        peer_indexes = ", ".join(str(link["link_index"]) for link in links if "link_index" in link)
-
-        site.gateway.run_commands(
-            "nft add table ip router",
-            "nft add chain ip router forward { type filter hook forward priority 0 ; }",
-            f"nft add rule ip router forward iif {{ {peer_indexes} }} "
-            f"ip saddr {tunnel['gateway_address']} drop")
-
-        site.wait_for_delivery(FAILOVER_TIMEOUT_SECONDS)

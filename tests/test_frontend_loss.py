@@ -150,9 +150,9 @@ def test_keepalived_moves_addresses_from_failed_front_end(
     site = KeepalivedSite(tmp_path, resources, data_path)
 
     with check_tunnel_survives(site, timing):
-        active, standby = site.wait_for_roles()
+        active, vrrp_backup = site.wait_for_roles()
         inject_fault(active.frontend.pid, resources)
-        wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses have moved")
+        wait_until(lambda: site.wait_for_roles() == (vrrp_backup, active), "the addresses move")
 
 
 @pytest.mark.parametrize("unreachable_side", PARTITIONS)
@@ -163,9 +163,9 @@ def test_keepalived_moves_addresses_from_partitioned_front_end(
     site = KeepalivedSite(tmp_path, resources)
 
     with check_tunnel_survives(site, timing):
-        active, standby = site.wait_for_roles()
+        active, vrrp_backup = site.wait_for_roles()
         PARTITIONS[unreachable_side](active)
-        wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses have moved")
+        wait_until(lambda: site.wait_for_roles() == (vrrp_backup, active), "the addresses move")
 
 
 @pytest.mark.interop
@@ -174,16 +174,16 @@ def test_without_controllers_only_front_end_with_table_holds_addresses(
     site = KeepalivedSite(tmp_path, resources)
 
     with check_tunnel_survives(site, timing):
-        active, standby = site.wait_for_roles()
+        active, vrrp_backup = site.wait_for_roles()
         for process in site.cluster.list_processes().values():
             if process["role"] == "controller":
                 os.kill(process["pid"], signal.SIGKILL)
-        standby.frontend.kill()
-        standby.frontend.wait()
-        standby.start_frontend()
+        vrrp_backup.frontend.kill()
+        vrrp_backup.frontend.wait()
+        vrrp_backup.start_frontend()
         time.sleep(LONG_FAULT_SECONDS)
         assert not active.passes_check("controller")
 
     active.frontend.kill()
     wait_until(lambda: not active.holds_addresses(), "the addresses are withdrawn")
-    assert not standby.passes_check("forwarding") and not standby.holds_addresses()
+    assert not vrrp_backup.passes_check("forwarding") and not vrrp_backup.holds_addresses()

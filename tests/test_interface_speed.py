@@ -60,7 +60,7 @@ def test_frontends_of_one_machine_share_the_outside_interface(tmp_path: Path) ->
         cluster.run_json("tunnel create acme/office", **make_tunnel_options(committed_rate="2mbit"))
 
 
-def test_standby_stays_within_the_link_of_its_virtual_addresses(tmp_path: Path) -> None:
+def test_vrrp_backup_stays_within_the_link_of_its_virtual_addresses(tmp_path: Path) -> None:
     with contextlib.ExitStack() as resources:
         namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
         add_slow_interface(namespace, "192.0.2.2")
@@ -69,20 +69,49 @@ def test_standby_stays_within_the_link_of_its_virtual_addresses(tmp_path: Path) 
             manage_cluster(tmp_path / "cluster", namespace.command_prefix))
         cluster.first_start_options.clear()
         cluster.run_json("cluster up", controllers=1, frontends=1, nodes=1)
-        path = cluster.state_directory / "config" / "standby.yaml"
+        path = cluster.state_directory / "config" / "backup.yaml"
         path.write_text(yaml.safe_dump(cluster.read_role_config("frontend") | {
-            "name": "standby", "group": "other", "virtual_addresses": True,
+            "name": "backup", "group": "other", "virtual_addresses": True,
+            "peer_interfaces": "slow", "tenant_interfaces": "slow",
             "metrics_endpoint": "127.0.0.1:7499", "ike_endpoint": "192.0.2.1:500",
             "nat_t_endpoint": "192.0.2.1:4500", "vxlan_endpoint": "192.0.2.1:4789"}))
 
         resources.enter_context(run_in_background(
             [*namespace.command_prefix, IPSECGW, "serve", "frontend", "--config", path],
-            tmp_path / "standby.log"))
+            tmp_path / "backup.log"))
 
-        standby: Resource = wait_until(
+        backup: Resource = wait_until(
             lambda: next((frontend for frontend in cluster.run_json("frontend list")["frontends"]
-                          if frontend["name"] == "standby"), None), "the standby has joined")
-        assert standby["capacity"]["rate"] == pytest.approx(COMMITTABLE_MBITS * 1e6 / 2, rel=1e-3)
+                          if frontend["name"] == "backup"), None), "the backup has joined")
+        assert backup["capacity"]["rate"] == pytest.approx(COMMITTABLE_MBITS * 1e6 / 2, rel=1e-3)
+
+
+@pytest.mark.parametrize("shaped_interface", ["port0", "upper0"])
+def test_direct_node_stays_within_its_outside_links(tmp_path: Path, shaped_interface: str) -> None:
+    with (contextlib.closing(NetworkNamespace()) as namespace,
+          manage_cluster(tmp_path / "cluster", namespace.command_prefix) as cluster):
+        namespace.run_commands(
+            "ip link add port0 up type veth peer name switch0", "ip link set switch0 up",
+            f"ip address add {FIRST_NODE_ADDRESS}/32 dev lo",
+            *(f"ip link add upper{index} link port0 up type macvlan" for index in range(2)),
+            f"tc qdisc add dev {shaped_interface} root "
+            f"tbf rate {SPEED_MBITS}mbit burst 10kb latency 50ms")
+        cluster.first_start_options.clear()
+        cluster.run_json("cluster up", controllers=1, frontends=1, nodes=1, failure_timeout="2s")
+        path = cluster.state_directory / "config" / "direct.yaml"
+        path.write_text(yaml.safe_dump(cluster.read_role_config("node") | {
+            "name": "direct", "data_path": "direct", "metrics_endpoint": "127.0.0.1:7499",
+            "peer_interfaces": "upper0", "tenant_interfaces": "upper1"}))
+
+        with run_in_background([*namespace.command_prefix, IPSECGW, "serve", "node", "--config",
+                                path], tmp_path / "direct.log"):
+            node: Resource = wait_until(
+                lambda: next((node for node in cluster.run_json("node list")["nodes"]
+                              if node["name"] == "direct"), None), "the direct node has joined")
+
+        side_count = 2 if shaped_interface == "port0" else 1
+        assert node["capacity"]["rate"] == pytest.approx(COMMITTABLE_MBITS * 1e6 / side_count,
+                                                         rel=1e-3)
 
 
 @pytest.mark.parametrize("shaped_interface", [
@@ -99,6 +128,7 @@ def test_capacity_stays_within_a_link_that_is_slower_than_it_reports(
             f"tbf rate {SPEED_MBITS}mbit burst 10kb latency 50ms",
             f"ip address add {FIRST_NODE_ADDRESS}/32 dev slow")
         with manage_cluster(tmp_path / "cluster", namespace.command_prefix) as cluster:
+            cluster.first_start_options.clear()
             cluster.run_json("cluster up", controllers=1, frontends=1)
 
             assert cluster.run_json("node show node-1")["capacity"]["rate"] <= SPEED_MBITS * 1e6

@@ -2,15 +2,15 @@
 
 import contextlib
 import json
-import time
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Resource
-from harness.deployment import RUN_TIMEOUT_SECONDS, manage_deployment
+from harness.deployment import GROUPS, RUN_TIMEOUT_SECONDS, manage_deployment
+from harness.echo_responder import serve_udp_echo
 from harness.host_traffic import PingTraffic
-from harness.keepalived_site import FrontendMachine, KeepalivedSite
+from harness.keepalived_site import CORE_ADDRESS, KeepalivedSite
 from harness.namespace import NetworkNamespace
 from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
@@ -24,7 +24,6 @@ VXLAN_INPUT = ("input", "ip daddr {0} udp dport 4789")
 VXLAN_OUTPUT = ("output", "ip saddr {0} udp sport 4789")
 FAULTS = {"peer_side": [PEER_INPUT, PEER_OUTPUT], "vxlan_side": [VXLAN_INPUT, VXLAN_OUTPUT],
           "output": [PEER_OUTPUT, VXLAN_OUTPUT], "vxlan_input": [VXLAN_INPUT]}
-TRIAL_PHASE_SECONDS = 1.8
 # A node's metrics port, whose silence tells the generator when the fault began.
 WATCHED_PORT = ("input", "ip daddr {0} tcp dport 7420")
 MACHINES: list[Resource] = [
@@ -49,20 +48,15 @@ def drop_packets(namespace: NetworkNamespace, rules: list[tuple[str, str]],
 
 
 def wait_for_steady_traffic(site: KeepalivedSite) -> None:
-    """Wait for a second's pings, by which time the machines have also probed each other."""
+    """Wait for a second's pings, by which time the probes have had their first replies."""
     pings = PingTraffic(site, "ping")
     for _ in range(10):
         pings.wait_for_replies()
 
 
-def stays_withdrawn(machine: FrontendMachine) -> bool:
-    """Return whether machine fails its check for longer than a phase of a trial withdraws it."""
-    deadline = time.monotonic() + 2 * TRIAL_PHASE_SECONDS
-    while not machine.passes_check("forwarding"):
-        if time.monotonic() > deadline:
-            return True
-        time.sleep(0.1)
-    return False
+def list_unready_reasons(site: KeepalivedSite) -> list[str]:
+    reasons: list[str] = site.cluster.run_json("cluster show")["unready_reasons"]
+    return reasons
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -73,23 +67,50 @@ def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
         site = KeepalivedSite(tmp_path, resources)
 
         with check_tunnel_survives(site, timing):
-            active, standby = site.wait_for_roles()
+            active, vrrp_backup = site.wait_for_roles()
             wait_for_steady_traffic(site)
             drop_packets(active.namespace, FAULTS[fault])
-            wait_until(lambda: site.wait_for_roles() == (standby, active), "the addresses move")
+            wait_until(lambda: site.wait_for_roles() == (vrrp_backup, active),
+                       "the addresses move")
 
         def is_withdrawal_reported() -> bool:
-            reasons = site.cluster.run_json("cluster show")["unready_reasons"]
-            return any("takes no traffic" in reason for reason in reasons)
+            return any(f"'{active.name}' takes no traffic" in reason
+                       for reason in list_unready_reasons(site))
 
-        # Unless keepalived moves the traffic within a trial's phase, only a later trial succeeds.
-        wait_until(lambda: stays_withdrawn(active), "the fault is located", timing.get_timeout(0))
-        assert site.wait_for_roles() == (standby, active)
         wait_until(is_withdrawal_reported, "the cluster reports the withdrawal")
+        assert any(reason.startswith(f"front end '{active.name}': no reply from")
+                   for reason in list_unready_reasons(site))
+        assert not active.passes_check("forwarding") and not active.passes_check("routers")
+        assert site.wait_for_roles() == (vrrp_backup, active)
         assert "withdrawn" in site.cluster.run_text("frontend list")
         active.namespace.run_commands("nft delete table ip edge")
         wait_until(lambda: active.passes_check("forwarding"), "the repaired machine is healthy")
         wait_until(lambda: not is_withdrawal_reported(), "the cluster reports no withdrawal")
+
+
+@pytest.mark.interop
+def test_vrrp_backup_that_starts_without_a_carrier_is_unhealthy(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        site = KeepalivedSite(tmp_path, resources)
+        active, vrrp_backup = site.wait_for_roles()
+        port = vrrp_backup.name.replace("edge", "vtep0")
+        vrrp_backup.frontend.kill()
+        vrrp_backup.frontend.wait()
+        site.gateway.run_commands(f"ip link set {port} down")
+        vrrp_backup.namespace.run_commands("ip route delete 198.51.100.0/24",
+                                           f"ip route add default via {CORE_ADDRESS}")
+
+        vrrp_backup.start_frontend()
+
+        wait_until(lambda: "accepting IKE" in (tmp_path / f"{vrrp_backup.name}.log").read_text(),
+                   "the front end has started")
+        wait_until(lambda: f"front end '{vrrp_backup.name}': none of tenant_interfaces (vtep0) has "
+                   "a carrier" in list_unready_reasons(site), "the cluster reports the carrier")
+        wait_until(lambda: not vrrp_backup.passes_check("forwarding"), "the backup is withdrawn")
+        assert active.passes_check("forwarding")
+        site.gateway.run_commands(f"ip link set {port} up")
+        vrrp_backup.namespace.run_commands("ip route add 198.51.100.0/24 dev vtep0")
+        wait_until(lambda: vrrp_backup.passes_check("routers"), "the repaired machine is healthy")
 
 
 def check_load_balancer_avoids_fault(tmp_path: Path, rules: list[tuple[str, str]],
@@ -97,6 +118,10 @@ def check_load_balancer_avoids_fault(tmp_path: Path, rules: list[tuple[str, str]
     with manage_deployment(tmp_path) as deployment:
         scenario_path = tmp_path / "scenario.yaml"
         scenario_path.write_text(SCENARIO)
+        responder = deployment.stack.enter_context(
+            serve_udp_echo(deployment.namespace, "127.0.2.9"))
+        deployment.inventory_fields["frontend_groups"] = [
+            GROUPS[0] | {"peer_responders": responder, "tenant_responders": responder}]
         deployment.generate_files(MACHINES).check_returncode()
         deployment.start_roles()
         generator = deployment.start_process(
@@ -120,9 +145,6 @@ def test_load_balancer_avoids_the_front_end(tmp_path: Path, fault: str, timing: 
     check_load_balancer_avoids_fault(tmp_path, FAULTS[fault], timing)
 
 
-@pytest.mark.acceptance
-@pytest.mark.xfail(reason="outside links are probed only as far as the group's other machines",
-                   raises=AssertionError, strict=False)
 def test_load_balancer_avoids_a_front_end_that_reaches_only_its_group(tmp_path: Path,
                                                                       timing: Timing) -> None:
     hook, match = PEER_OUTPUT

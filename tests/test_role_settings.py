@@ -68,7 +68,7 @@ def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) ->
     inventory = load_inventory()
     inventory |= {
         "workers": 200, "max_nodes": 9, "store": {"history_retention": "5min"},
-        "node": {"capacity": {"rate": "1G", "packet_rate": "1M"}},
+        "node": inventory["node"] | {"capacity": {"rate": "1G", "packet_rate": "1M"}},
         "controller": {"provisioner": PROVISIONER, "api": {"key_file": "/etc/ssl/own.key"}}}
     inventory["machines"][-1] |= {"workers": 2, "node_rate": "2G", "node": {"worker_cores": [4, 5]}}
 
@@ -91,9 +91,14 @@ def test_inventory_sets_any_field_for_all_machines_or_for_one(tmp_path: Path) ->
 @pytest.mark.parametrize("fields, expected_error", [
     ({"workers": 257}, "workers: expected an integer from 1 to 256"),
     ({"max_nodes": 9}, "the controller of machine 'c1': provisioner: is required"),
-    ({"node": {"wrokers": 2}}, "the node of machine 'n1': wrokers: unknown field"),
+    ({"node": {"wrokers": 2}, "data_path": "relay"},
+     "the node of machine 'n1': wrokers: unknown field"),
     ({"node": "fast"}, "node: expected an object"),
     ({"store": {"tls": "off"}}, "the store of machine 'c1': tls: expected an object"),
+    ({"node": {}}, "the node of machine 'n1': peer_interfaces: is required with `data_path: "
+     "direct`: add `peer_interfaces: NAME` and `tenant_interfaces: NAME`"),
+    ({"node": {"egress_check_addresses": "192.0.2.254"}},
+     "egress_check_addresses: was replaced: delete it, add `peer_interfaces`"),
     ({"frontend": {}}, "the frontend of machine 'e1': peer_interfaces: is required")])
 def test_field_that_a_role_would_refuse_is_refused_at_once(tmp_path: Path, fields: Resource,
                                                            expected_error: str) -> None:
@@ -110,6 +115,41 @@ def test_field_of_a_role_that_the_machine_lacks_is_refused(tmp_path: Path,
     inventory["machines"][0] |= fields
 
     assert f"machines[0].{min(fields)}: unknown field" in generate_files(tmp_path, inventory).stderr
+
+
+@pytest.mark.parametrize("addressing, frontend_count, path_name, expected_condition", [
+    ("local", 1, "relay", None),
+    ("local", 2, "relay", "several machines in a group"),
+    ("local", 1, "direct", "`data_path: direct`"),
+    ("keepalived", 1, "relay", "keepalived"),
+    ("load_balancer", 1, "relay", "BGP or a load balancer")])
+def test_responders_are_required_where_traffic_can_move(
+        tmp_path: Path, addressing: str, frontend_count: int, path_name: str,
+        expected_condition: str | None) -> None:
+    inventory = load_inventory()
+    inventory["data_path"] = path_name
+    group = {"gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1",
+             "addressing": addressing}
+    inventory["frontend_groups"] = [group]
+    del inventory["machines"][3 + frontend_count:5]
+
+    result = generate_files(tmp_path, inventory)
+
+    assert result.returncode == (1 if expected_condition else 0)
+    assert not expected_condition or (
+        f"peer_responders: is required with {expected_condition}: add `peer_responders: "
+        in result.stderr)
+    group |= {"peer_responders": "None", "tenant_responders": "198.18.0.10, 198.18.0.11:7"}
+    generate_files(tmp_path, inventory).check_returncode()
+
+
+def test_direct_nodes_need_responders_behind_a_relay_frontend(tmp_path: Path) -> None:
+    inventory = load_inventory()
+    inventory["frontend_groups"] = [{"gateway_address": "192.0.2.1", "vxlan_address": "192.0.2.1"}]
+    del inventory["machines"][4]
+    inventory["machines"][3]["data_path"] = "relay"
+
+    assert "is required with nodes on the direct path" in generate_files(tmp_path, inventory).stderr
 
 
 def test_manual_edit_is_not_discarded(tmp_path: Path) -> None:

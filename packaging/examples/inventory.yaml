@@ -7,6 +7,9 @@ frontend_groups:
     vxlan_address: 198.51.100.1   # Where tenant networks send VXLAN.
     addressing: bgp               # The routers spread the flows over all front ends.
     bgp: {local_as: 65001, router_as: 65000, peer_routers: [192.0.2.254], tenant_routers: [198.51.100.254]}
+    # Hosts beyond the routers of each side that answer ping.
+    peer_responders: [203.0.113.10, 203.0.113.11]
+    tenant_responders: [198.18.0.10, 198.18.0.11]
 machines:
   - {name: c1, address: 10.0.0.11, roles: [store, controller], failure_domain: rack-1}
   - {name: c2, address: 10.0.0.12, roles: [store, controller], failure_domain: rack-2}
@@ -21,4 +24,4 @@ data_path: direct
 mtu: 9000     # Of the internal network.
 workers: 2    # Packet threads of each node.
 frontend: {peer_interfaces: wan0, tenant_interfaces: vtep0}
-node: {egress_check_addresses: [192.0.2.254, 198.51.100.254]}
+node: {peer_interfaces: wan0, tenant_interfaces: vtep0}

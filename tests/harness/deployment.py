@@ -96,9 +96,13 @@ class Deployment:
         process.terminate()
         process.wait(RUN_TIMEOUT_SECONDS)
 
+    def start_routing(self) -> None:
+        """Start what brings the group's addresses to the front ends."""
+
     def start_roles(self) -> None:
         for path in self.directory.glob("out/machines/*/config/*.yaml"):
             self.start_role(yaml.safe_load(path.read_text())["name"])
+        self.start_routing()
         wait_until(self.is_complete, "every member is ready", RUN_TIMEOUT_SECONDS)
 
     def is_complete(self) -> bool:

@@ -1,7 +1,7 @@
 """A NamespaceSite whose front ends run on two machines of their own, each with keepalived.
 
 The gateway namespace keeps the other roles, and bridges both machines to the office, to the cloud
-and to itself.
+and to itself. Its own addresses on the outside bridges are the responders.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import signal
 import yaml
 
 from harness.cluster import IPSECGW
+from harness.echo_responder import ECHO_PORT, serve_udp_echo
 from harness.namespace import NetworkNamespace
 from harness.namespace_site import GATEWAY_ADDRESS, VXLAN_ADDRESS, NamespaceSite
 from harness.process import REPOSITORY_DIRECTORY, run_command, run_in_background, wait_until
@@ -18,6 +19,7 @@ EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "deploy/keepalived"
 METRICS_ENDPOINT = "127.0.0.1:9100"
 SUBNETS = {"wan0": "192.0.2", "vtep0": "198.51.100", "internal0": "10.0.0"}
 CORE_ADDRESS = "10.0.0.1"
+RESPONDERS = {"wan0": "192.0.2.254", "vtep0": "198.51.100.254"}
 
 # In a PID namespace, keepalived's children exit with it.
 KEEPALIVED_COMMAND = ["unshare", "--mount", "--pid", "--kill-child", "sh", "-ec", """
@@ -38,7 +40,7 @@ def route_loopback_addresses(namespace: NetworkNamespace) -> None:
 class FrontendMachine:
     def __init__(self, site: NamespaceSite, host_number: int) -> None:
         self._site = site
-        self._name = f"edge-{host_number}"
+        self.name = f"edge-{host_number}"
         self._address = f"{SUBNETS['internal0']}.{host_number}"
         self.namespace = site.resources.enter_context(contextlib.closing(NetworkNamespace()))
         for interface, subnet in SUBNETS.items():
@@ -53,21 +55,22 @@ class FrontendMachine:
                                     f"ip route add 127.0.0.0/8 via {CORE_ADDRESS}")
         site.resources.enter_context(
             run_in_background(self.namespace.command_prefix + KEEPALIVED_COMMAND,
-                              site.directory / f"{self._name}-keepalived.log"))
+                              site.directory / f"{self.name}-keepalived.log"))
         self.start_frontend()
 
     def start_frontend(self) -> None:
         cluster = self._site.cluster
-        path = cluster.state_directory / "config" / f"{self._name}.yaml"
+        path = cluster.state_directory / "config" / f"{self.name}.yaml"
         config = cluster.read_role_config("frontend")
-        if self._site.data_path == "direct":
-            config |= {"peer_interfaces": "wan0", "tenant_interfaces": "vtep0"}
+        for side, interface in (("peer", "wan0"), ("tenant", "vtep0")):
+            config |= {f"{side}_interfaces": interface,
+                       f"{side}_responders": f"{RESPONDERS[interface]}:{ECHO_PORT}"}
         path.write_text(yaml.safe_dump(config | {
-            "name": self._name, "failure_domain": self._name, "address": self._address,
+            "name": self.name, "failure_domain": self.name, "address": self._address,
             "metrics_endpoint": METRICS_ENDPOINT, "virtual_addresses": True}))
         self.frontend = self._site.resources.enter_context(run_in_background(
             [*self.namespace.command_prefix, IPSECGW, "serve", "frontend", "--config", path],
-            self._site.directory / f"{self._name}.log"))
+            self._site.directory / f"{self.name}.log"))
 
     def passes_check(self, check: str) -> bool:
         command = [EXAMPLE_DIRECTORY / "check-frontend.sh", METRICS_ENDPOINT, check]
@@ -84,7 +87,7 @@ class FrontendMachine:
 
 class KeepalivedSite(NamespaceSite):
     def wait_for_roles(self) -> tuple[FrontendMachine, FrontendMachine]:
-        """Return the machine that holds the addresses, and the other."""
+        """Return the machine that holds the addresses, and the VRRP backup."""
         def find_roles() -> tuple[FrontendMachine, FrontendMachine] | None:
             by_state = {machine.holds_addresses(): machine for machine in self._machines}
             return (by_state[True], by_state[False]) if len(by_state) == 2 else None
@@ -104,6 +107,10 @@ class KeepalivedSite(NamespaceSite):
         self.gateway.run_commands("ip link set br-internal0 address 02:00:00:00:01:01")
         self.gateway.configure_interface("br-internal0", CORE_ADDRESS)
         route_loopback_addresses(self.gateway)
+        for index, (interface, address) in enumerate(RESPONDERS.items()):
+            self.gateway.run_commands(f"ip link set br-{interface} address 02:00:00:00:02:0{index}")
+            self.gateway.configure_interface(f"br-{interface}", address)
+            self.resources.enter_context(serve_udp_echo(self.gateway, address))
         if self.data_path == "direct":
             self._connect_node_machines()
         self._machines = [FrontendMachine(self, host_number) for host_number in (11, 12)]
@@ -114,8 +121,6 @@ class KeepalivedSite(NamespaceSite):
     def _connect_node_machines(self) -> None:
         """Make the gateway namespace their router to the front ends, the office and the cloud."""
         self.gateway.run_commands("sysctl net.ipv4.conf.br-internal0.forwarding=1")
-        for interface in ("wan0", "vtep0"):
-            self.gateway.configure_interface(f"br-{interface}", f"{SUBNETS[interface]}.254")
         router = self.cluster.read_role_config("node")["controllers"][0].partition(":")[0]
         self.cluster.run_on_node_machines(
             f"ip route add {SUBNETS['internal0']}.0/24 via {router} dev internal0 onlink")

@@ -37,8 +37,8 @@ def serve_watched_port(deployment: Deployment, port: int) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def run_under_load(deployment: Deployment, timing: Timing,
-                   fault_count: int = 0) -> Iterator[Callable[[], None]]:
+def run_under_load(deployment: Deployment, timing: Timing, fault_count: int = 0,
+                   lasts_for_a_rekey: bool = True) -> Iterator[Callable[[], None]]:
     """Require every promise, and no renegotiation, during the context.
 
     Call the context's value just before each of fault_count faults. It closes a port that the
@@ -76,7 +76,8 @@ def run_under_load(deployment: Deployment, timing: Timing,
         declare_fault()
     assert load.wait(RUN_TIMEOUT_SECONDS) == 0, deployment.read_log("load")[-2000:]
     report = json.loads((directory / "report.json").read_text())
-    assert report["renegotiation_count"] == 0 and report["rekey_count"] > 0
+    assert report["renegotiation_count"] == 0
+    assert report["rekey_count"] > 0 or not lasts_for_a_rekey
 
 
 def run_store_command(deployment: Deployment, *arguments: object) -> Resource:

@@ -1,6 +1,7 @@
 """The example deployment, with a network namespace for each machine.
 
 The deployment's own namespace is the outside: the generator, and the router of both outside links.
+The responders are beyond it, in a namespace of their own.
 Another router connects the machines, each of which has an internal subnet of its own. Each role has
 only the capabilities that its systemd unit gives it.
 """
@@ -23,6 +24,7 @@ OUTSIDE_SUBNETS = {"wan0": "192.0.2", "vtep0": "198.51.100"}
 GENERATOR_ADDRESS = "203.0.113.1"
 OUTSIDE_NUMBER = 100
 FIRST_OUTSIDE_HOST = 10
+RESPONDER_SUBNETS = {"peer": "203.0.113", "tenant": "198.18.0"}
 ROUTER_CONFIG = """
 router id 192.0.2.254;
 protocol device {}
@@ -62,11 +64,23 @@ class RoutedDeployment(Deployment):
             self.namespace.run_commands(
                 f"ip link add {interface} address 02:00:00:00:00:0{index} type bridge")
             self.namespace.configure_interface(interface, f"{subnet}.254")
+        self.responders = self._create_responders()
         self.machines = {number: self._create_machine(number)
                          for number in range(1, machine_count + 1)}
 
     def _create_namespace(self) -> NetworkNamespace:
         return self.stack.enter_context(contextlib.closing(NetworkNamespace()))
+
+    def _create_responders(self) -> NetworkNamespace:
+        responders = self._create_namespace()
+        responders.add_link("beyond0", "100.64.0.2", self.namespace, "100.64.0.1")
+        responders.run_commands("ip route add default via 100.64.0.1")
+        self.namespace.run_commands("sysctl -w net.ipv4.ip_forward=1")
+        for subnet in RESPONDER_SUBNETS.values():
+            responders.run_commands(f"ip address add {subnet}.10 dev lo",
+                                    f"ip address add {subnet}.11 dev lo")
+            self.namespace.run_commands(f"ip route add {subnet}.10/31 via 100.64.0.2")
+        return responders
 
     def _connect_internal_link(self, machine: NetworkNamespace, number: int) -> None:
         interface = f"internal{number}"
@@ -82,7 +96,8 @@ class RoutedDeployment(Deployment):
             machine.add_veth_pair(interface, self.namespace, f"{interface}-{number}")
             machine.configure_interface(interface, f"{subnet}.{FIRST_OUTSIDE_HOST + number}")
             self.namespace.run_commands(f"ip link set {interface}-{number} master {interface} up")
-        machine.run_commands("ip route add default via 192.0.2.254")
+        machine.run_commands("ip route add default via 192.0.2.254",
+                             f"ip route add {RESPONDER_SUBNETS['tenant']}.0/24 via 198.51.100.254")
         machine.run_commands(f"sysctl --load {PACKAGING_DIRECTORY}/examples/sysctl.conf")
         return machine
 
@@ -115,7 +130,13 @@ class RoutedDeployment(Deployment):
             *(command.lstrip("+") for command in self.read_unit_values(name, "ExecStartPre")))
         super().start_role(name)
 
-    def start_keepalived(self) -> None:
+    def start_routing(self) -> None:
+        if self.inventory_fields["frontend_groups"][0]["addressing"] == "bgp":
+            self._start_bgp()
+        else:
+            self._start_keepalived()
+
+    def _start_keepalived(self) -> None:
         for number in map(get_machine_number, self.list_names("frontend")):
             directory = self.directory / f"keepalived-m{number}"
             config_path = shutil.copytree(EXAMPLE_DIRECTORY, directory) / "keepalived.conf"
@@ -125,7 +146,7 @@ class RoutedDeployment(Deployment):
         wait_until(lambda: self.run_command("ping", "-c1", "-W1", "192.0.2.1").returncode == 0,
                    "a machine holds the gateway address")
 
-    def start_bgp(self) -> None:
+    def _start_bgp(self) -> None:
         """Start BIRD on the router, and BIRD with its health check on each front-end machine."""
         numbers = set(map(get_machine_number, self.list_names("frontend")))
         (self.directory / "router.conf").write_text(ROUTER_CONFIG + "".join(

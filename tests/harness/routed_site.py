@@ -34,6 +34,9 @@ class RoutedSite:
             resources.enter_context(contextlib.closing(NetworkNamespace())) for _ in range(2))
         self._add_link("wan0", WAN_SUBNET, queue_count)
         self._add_link("vtep0", VTEP_SUBNET, queue_count)
+        if "xdp_steering" in cluster_options:
+            self.gateway.run_commands(*(f"ethtool -K {name} rxvlan off rx-vlan-stag-hw-parse off"
+                                        for name in ("wan0", "vtep0")))
         self.device_address = self.add_device_address(host=2)
 
         self.cluster = resources.enter_context(

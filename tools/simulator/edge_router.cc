@@ -1,5 +1,6 @@
 #include "simulator/edge_router.h"
 
+#include "data_plane/edge_probes/probe_format.h"
 #include "shared/packet/testing/recording_output.h"
 
 namespace ipsecgw::simulator {
@@ -80,6 +81,11 @@ EdgeRouter::EdgeRouter(EventLoop& loop, Network& network, Trace& trace, bool has
       [this] { check_routes(); });
 }
 
+Responders EdgeRouter::get_responders() {
+  return {
+      {{Endpoint::parse("203.0.113.253:7").value()}, {Endpoint::parse("203.0.113.254:7").value()}}};
+}
+
 bool EdgeRouter::holds_virtual_addresses(const Process& frontend) const {
   return has_virtual_addresses_ && !healthy_routes_.empty() &&
          &healthy_routes_[0]->frontend == &frontend;
@@ -113,7 +119,7 @@ std::shared_ptr<MemoryEdgeInterface> EdgeRouter::open_node_interface(const IpAdd
 }
 
 void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> datagrams) {
-  const bool is_probe = is_edge_probe(datagrams[0].payload);
+  const bool is_probe = parse_probe_payload(datagrams[0].payload).has_value();
   for (const EdgeDatagram& datagram : datagrams) {
     trace_.hash_event(as_string_view(datagram.payload));
     if (is_probe) continue;
@@ -130,6 +136,7 @@ void EdgeRouter::send_burst(const IpAddress& host, std::vector<EdgeDatagram> dat
       });
       return;
     }
+    for (EdgeDatagram& datagram : datagrams) std::swap(datagram.source, datagram.destination);
   }
   const Route* route = find_route(datagrams[0]);
   if (route == nullptr) return;

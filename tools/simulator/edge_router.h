@@ -1,9 +1,9 @@
 // The upstream router between the front ends and everything outside the cluster.
 #pragma once
 
+#include "data_plane/edge_probes/responders.h"
 #include "data_plane/frontend/health_checks.h"
 #include "data_plane/node/testing/memory_edge_output.h"
-#include "data_plane/steering/edge_probes.h"
 #include "peer/environment.h"
 #include "simulator/network.h"
 
@@ -41,6 +41,8 @@ class EdgeRouter {
   [[nodiscard]] bool has_virtual_addresses() const { return has_virtual_addresses_; }
   [[nodiscard]] bool holds_virtual_addresses(const Process& frontend) const;
   [[nodiscard]] const peer::GatewayEndpoints& get_gateway() const { return gateway_; }
+  // Each answers UDP echo.
+  [[nodiscard]] static Responders get_responders();
 
   // handler runs on the loop of frontend, for as long as the result exists. health must outlive it.
   [[nodiscard]] std::shared_ptr<void> announce_frontend(Process& frontend,

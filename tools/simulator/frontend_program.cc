@@ -37,6 +37,14 @@ FrontendProgram::FrontendProgram(Process& process, Network& network, EdgeRouter&
                                            : AddressLocation::load_balancer,
               config.failure_timeout, process.get_time()),
       timer_(process) {
+  for (proto::EdgePath path :
+       list_group_paths(make_record().group(), EdgeRouter::get_responders())) {
+    interface_outputs_.at(path.side_index()) = edge.open_output(
+        process.get_address(), {process.get_address(), to_endpoint(path.source()).port});
+    paths_.push_back(path);
+    path.clear_source();
+    paths_.push_back(path);
+  }
   transport_->set_message_handler(std::bind_front(&FrontendProgram::handle_message, this));
   finish_iteration();
 }
@@ -85,7 +93,7 @@ bool FrontendProgram::steer_datagram(const ReceivedDatagram& datagram) {
   }
   (is_from_tenant ? counters_.received_from_tenants : counters_.received_from_peers).increment();
   (is_from_tenant ? counters_.steered_from_tenants : counters_.steered_from_peers).increment();
-  forwarder_.record_edge_traffic(is_from_tenant ? tenant_side_index : peer_side_index);
+  forwarder_.record_edge_traffic();
   return true;
 }
 
@@ -111,14 +119,21 @@ void FrontendProgram::handle_message(const Member& sender, const proto::ControlM
 void FrontendProgram::handle_status(const ForwarderEvents& events) {
   auto observation = FrontendPolicy::make_observation(events, control_, counters_);
   observation.status.is_edge_open = announcement_ != nullptr;
-  observation.holds_virtual_addresses = edge_.holds_virtual_addresses(process_);
-  observation.probe_endpoints = {Endpoint{process_.get_address(), edge_.get_gateway().nat_t.port},
-                                 Endpoint{process_.get_address(), edge_.get_gateway().vxlan.port}};
+  observation.is_vrrp_backup =
+      edge_.has_virtual_addresses() && !edge_.holds_virtual_addresses(process_);
+  observation.paths = paths_;
   const FrontendPolicy::Decision decision =
       policy_.handle_observation(observation, process_.get_time());
-  forwarder_.get_packet_router().set_standby(decision.is_standby);
-  forwarder_.get_packet_router().send_edge_probes(decision.probes);
-  if (decision.report) transport_->send_to_controllers(*decision.report);
+  forwarder_.get_packet_router().set_egress_declined(decision.declines_egress);
+  if (decision.round.report) transport_->send_to_controllers(*decision.round.report);
+  for (const EdgeProbe& probe : decision.round.probes) {
+    if (probe.path.has_source()) {
+      forwarder_.get_packet_router().send_edge_probe(probe);
+    } else {
+      interface_outputs_.at(probe.path.side_index())
+          ->send_datagram(to_endpoint(probe.path.responder()), make_probe_payload(probe.id));
+    }
+  }
 }
 
 void FrontendProgram::finish_iteration() {

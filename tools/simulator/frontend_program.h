@@ -43,6 +43,8 @@ class FrontendProgram {
   std::unique_ptr<DatagramOutput> ike_output_;
   std::unique_ptr<DatagramOutput> nat_t_output_;
   std::unique_ptr<DatagramOutput> vxlan_output_;
+  PerEdgeSide<std::unique_ptr<DatagramOutput>> interface_outputs_;  // From its own address.
+  std::vector<proto::EdgePath> paths_;
   std::shared_ptr<void> announcement_;
   std::unique_ptr<SteeringProgram> steering_program_;  // Null on the relay.
   Forwarder forwarder_;

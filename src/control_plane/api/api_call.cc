@@ -35,7 +35,8 @@ ApiBackend::ApiBackend(ControllerContext& context, AdminClient& admin_client)
       entity_tag_key(derive_permanent_key(context.state.cluster.find_record(""), context.master_key,
                                           "api-entity-tag")),
       cluster_reporter(context.loop, context.state, admin_client.get_liveness(),
-                       admin_client.get_frontend_usage(), context.configured_controller_count),
+                       admin_client.get_frontend_usage(), admin_client.get_edge_monitor(),
+                       context.configured_controller_count),
       move_waiter(context),
       work_queue(context.loop) {}
 

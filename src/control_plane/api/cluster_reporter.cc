@@ -70,10 +70,12 @@ Json describe_version(const LivenessTracker& liveness, const IncarnationId& inca
 ClusterReporter::ClusterReporter(EventLoop& loop, const ClusterState& state,
                                  const LivenessTracker& liveness,
                                  const FrontendUsageTracker& frontend_usage,
+                                 const EdgeMonitor& edge_monitor,
                                  std::size_t configured_controller_count)
     : state_(state),
       liveness_(liveness),
       frontend_usage_(frontend_usage),
+      edge_monitor_(edge_monitor),
       references_(state),
       redundancy_(state, configured_controller_count),
       interruptions_(loop, state) {
@@ -150,6 +152,9 @@ Json ClusterReporter::describe_cluster(bool is_store_available,
   add_node_status(cluster);
   add_frontend_status(cluster);
   cluster["is_operational"] = cluster["unready_reasons"].empty();
+  for (std::string& problem : edge_monitor_.list_problems()) {
+    add_unready_reason(cluster, std::move(problem));
+  }
   if (!store_diagnosis.cause.empty()) add_unready_reason(cluster, store_diagnosis.cause);
   for (std::string& loss : redundancy_.list_losses(cluster["controllers"].size())) {
     add_unready_reason(cluster, std::move(loss));

@@ -7,6 +7,7 @@
 
 #include "control_plane/api/interruption_tracker.h"
 #include "control_plane/api/redundancy_reporter.h"
+#include "control_plane/membership/edge_monitor.h"
 #include "control_plane/membership/owner_references.h"
 #include "control_plane/placement/reservation.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
@@ -34,7 +35,7 @@ class ClusterReporter {
  public:
   // The references must outlive this object.
   ClusterReporter(EventLoop& loop, const ClusterState& state, const LivenessTracker& liveness,
-                  const FrontendUsageTracker& frontend_usage,
+                  const FrontendUsageTracker& frontend_usage, const EdgeMonitor& edge_monitor,
                   std::size_t configured_controller_count);
 
   [[nodiscard]] nlohmann::json list_nodes() const;
@@ -85,6 +86,7 @@ class ClusterReporter {
   const ClusterState& state_;
   const LivenessTracker& liveness_;
   const FrontendUsageTracker& frontend_usage_;
+  const EdgeMonitor& edge_monitor_;
   OwnerReferences references_;
   RedundancyReporter redundancy_;
   InterruptionTracker interruptions_;

@@ -1,85 +1,257 @@
 #include "control_plane/membership/edge_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-namespace ipsecgw {
+#include "shared/common/proto_conversion.h"
 
-EdgeMonitor::EdgeMonitor(EventLoop& loop, Duration failure_timeout)
-    : loop_(loop), liveness_(failure_timeout, loop.get_time()), timer_(loop) {
-  timer_.start_periodic(liveness_.get_timings().heartbeat_interval, [this] {
-    liveness_.advance_time(loop_.get_time());
-    for (auto& [name, group] : groups_) evaluate_group(group);
+namespace ipsecgw {
+namespace {
+
+// While another next hop or interface works, the kernel gets this long to find a dead router.
+constexpr std::uint64_t partial_loss_probe_count = 5 * EdgePathHistory::probe_count;
+constexpr std::size_t max_listed_name_count = 3;
+
+std::string describe_loss(const proto::EdgePath& path) {
+  const Endpoint responder = to_endpoint(path.responder());
+  return fmt::format(
+      "no reply from {} of {} to probes from {}{}",
+      responder.port == 0 ? responder.address.to_string() : responder.to_string(),
+      path.side_index() == 0 ? "peer_responders" : "tenant_responders",
+      path.has_source() ? to_endpoint(path.source()).address.to_string() : "the machine's address",
+      path.via().empty() ? "" : " through " + path.via());
+}
+
+proto::EdgePath remove_member_fields(proto::EdgePath path) {
+  path.clear_via();
+  path.clear_id();
+  return path;
+}
+
+}  // namespace
+
+EdgeMonitor::EdgeMonitor(EventLoop& loop, Duration failure_timeout,
+                         DirectiveHandler handle_directive)
+    : loop_(loop),
+      liveness_(failure_timeout, loop.get_time()),
+      handle_directive_(std::move(handle_directive)),
+      timer_(loop) {}
+
+void EdgeMonitor::handle_report(const Member& sender, const proto::EdgeReport& report) {
+  liveness_.advance_time(loop_.get_time());
+  if (!timer_.is_pending()) {
+    timer_.start_periodic(liveness_.get_timings().heartbeat_interval,
+                          [this] { evaluate_members(); });
+  }
+  const Duration current_time = liveness_.get_observed_time();
+  Prober& prober = probers_.try_emplace(sender.incarnation, Prober{sender}).first->second;
+  if (report.sequence_number() <= prober.report.sequence_number()) return;
+  update_paths(prober, report);
+  prober.report = report;
+  prober.report.clear_paths();
+  prober.report.clear_replies();
+  prober.report_time = current_time;
+  if (report.is_relay_node()) return;
+  prober.awaits_directive = true;
+  if (sender.role != Role::frontend) {
+    // Without responders, nothing need delay a node's join.
+    if (node_targets_.empty() && prober.problem.empty() && report.interface_problem().empty()) {
+      prober.awaits_directive = false;
+      handle_directive_(sender.incarnation, make_directive(prober));
+    }
+    return;
+  }
+
+  if (report.has_overflow()) overflow_times_[report.machine_address()] = current_time;
+  for (const proto::EdgePath& path : report.paths()) {
+    if (!path.has_source()) continue;
+    const proto::EdgePath target = remove_member_fields(path);
+    node_targets_[target.SerializeAsString()] = {target, current_time};
+  }
+  for (const proto::EdgeReply& reply : report.replies()) {
+    const auto entry = probers_by_path_id_.find(reply.path_id());
+    if (entry == probers_by_path_id_.end()) continue;
+    Prober& owner = probers_.at(entry->second);
+    owner.paths.at(reply.path_id())
+        .history.record_reply(reply.sequence_number(), owner.report.sequence_number(),
+                              current_time);
+  }
+}
+
+void EdgeMonitor::update_paths(Prober& prober, const proto::EdgeReport& report) {
+  std::map<std::uint64_t, Path> previous_paths = std::exchange(prober.paths, {});
+  for (const proto::EdgePath& path : report.paths()) {
+    if (prober.paths.insert(previous_paths.extract(path.id())).inserted) continue;
+    if (!probers_by_path_id_.try_emplace(path.id(), prober.member.incarnation).second) continue;
+    prober.paths.emplace(path.id(),
+                         Path{{prober.member.role, remove_member_fields(path).SerializeAsString()},
+                              path,
+                              EdgePathHistory(report.sequence_number())});
+  }
+  for (const auto& [id, path] : previous_paths) probers_by_path_id_.erase(id);
+}
+
+void EdgeMonitor::evaluate_members() {
+  liveness_.advance_time(loop_.get_time());
+  remove_silent_members();
+  mark_failed_paths();
+  for (auto& [incarnation, prober] : probers_) {
+    prober.problem = prober.report.interface_problem();
+    for (const auto& [id, path] : prober.paths) {
+      if (path.has_failed && prober.problem.empty())
+        prober.problem = describe_loss(path.description);
+    }
+  }
+  const std::set<IncarnationId> withdrawn_members = select_withdrawn_members();
+  for (auto& [incarnation, prober] : probers_) {
+    const bool is_withdrawn = withdrawn_members.contains(incarnation);
+    prober.awaits_directive |= std::exchange(prober.is_withdrawn, is_withdrawn) != is_withdrawn;
+    if (std::exchange(prober.awaits_directive, false)) {
+      handle_directive_(incarnation, make_directive(prober));
+    }
+  }
+}
+
+void EdgeMonitor::remove_silent_members() {
+  const LivenessTimings& timings = liveness_.get_timings();
+  std::erase_if(probers_, [&](const auto& entry) {
+    const Prober& prober = entry.second;
+    if (liveness_.get_silence(prober.report_time) <
+        prober.report.interval_milliseconds() * 1ms + 3 * timings.heartbeat_interval) {
+      return false;
+    }
+    for (const auto& [id, path] : prober.paths) probers_by_path_id_.erase(id);
+    return true;
+  });
+  std::erase_if(node_targets_, [&](const auto& entry) {
+    return liveness_.get_silence(entry.second.report_time) >= timings.edge_directive_lifetime;
+  });
+  // The replies that an overflow has dropped count as missed for this long.
+  std::erase_if(overflow_times_, [&](const auto& entry) {
+    return liveness_.get_silence(entry.second) >=
+           static_cast<int>(EdgePathHistory::probe_count) * timings.heartbeat_interval;
   });
 }
 
-std::optional<proto::EdgeDirective> EdgeMonitor::handle_report(const proto::EdgeReport& report) {
-  liveness_.advance_time(loop_.get_time());
-  Group& group = groups_[report.group()];
-  group.frontends[report.token()] = {report, liveness_.get_observed_time()};
-  proto::EdgeDirective directive;
-  directive.set_has_failed_link(group.withdrawn_machines.contains(report.machine_address()));
-  for (int index = 0; index < report.sides_size(); ++index) {
-    if (index == std::ssize(group.sides)) group.sides.push_back({LinkFaultLocator(liveness_)});
-    Side& side = group.sides[index];
-    LinkFaultLocator::Reception reception{.has_traffic = report.sides(index).has_traffic(),
-                                          .has_overflow = report.has_overflow()};
-    for (const std::uint64_t token : report.sides(index).prober_tokens()) {
-      if (const auto prober = group.frontends.find(token); prober != group.frontends.end()) {
-        reception.probers.push_back(prober->second.report.machine_address());
+std::map<EdgeMonitor::TestId, EdgeMonitor::TestResult> EdgeMonitor::summarize_tests(
+    const Prober& prober) const {
+  std::map<TestId, TestResult> results;
+  for (const auto& [id, path] : prober.paths) {
+    TestResult& result = results[path.test];
+    const bool is_steady = path.history.is_steady(prober.report.sequence_number(), liveness_);
+    result.are_all_lost &= path.history.is_lost(prober.report.sequence_number());
+    result.are_all_steady &= is_steady;
+    result.is_any_steady |= is_steady;
+  }
+  return results;
+}
+
+// A responder that limits its rate, or a flood on the way back, drops replies at random. Some
+// member then misses many in a row by chance, but most of the others are not steady.
+void EdgeMonitor::mark_failed_paths() {
+  std::map<TestId, TestTotals> totals;
+  bool has_relay_node = false;
+  for (const auto& [incarnation, prober] : probers_) {
+    has_relay_node |= prober.report.is_relay_node() && prober.report.is_ready();
+    for (const auto& [test, result] : summarize_tests(prober)) {
+      TestTotals& total = totals[test];
+      total.answered_count += result.are_all_lost ? 0 : 1;
+      total.all_steady_count += result.are_all_steady ? 1 : 0;
+      total.any_steady_count += result.is_any_steady ? 1 : 0;
+    }
+  }
+  for (auto& [incarnation, prober] : probers_) {
+    const std::uint64_t sent_number = prober.report.sequence_number();
+    for (auto& [id, path] : prober.paths) {
+      if (path.history.is_steady(sent_number, liveness_)) path.has_failed = false;
+      if (path.has_failed || !path.history.is_lost(sent_number) ||
+          overflow_times_.contains(prober.report.machine_address())) {
+        continue;
       }
-    }
-    side.locator.record_reception(report.machine_address(), reception);
-    for (const MachineId& target : side.locator.list_probe_targets(report.machine_address())) {
-      *directive.add_targets() = side.targets.at(target);
+      TestTotals total = totals.at(path.test);
+      // Relay nodes send through the front ends, so they work wherever those do.
+      if (total.answered_count == 0 && has_relay_node)
+        total = totals[{Role::frontend, path.test.second}];
+      if (total.any_steady_count == 0 || 2 * total.any_steady_count < total.answered_count)
+        continue;
+      path.has_failed = summarize_tests(prober).at(path.test).are_all_lost ||
+                        (total.all_steady_count > 0 &&
+                         path.history.count_missed_probes(sent_number) > partial_loss_probe_count);
     }
   }
-  const LivenessTimings& timings = liveness_.get_timings();
-  if (liveness_.get_observed_time() < timings.edge_probe_timeout + timings.failure_timeout) {
-    return std::nullopt;
+}
+
+// Front ends that miss most nodes take themselves for cut off, so nodes leave in several steps.
+std::set<IncarnationId> EdgeMonitor::select_withdrawn_members() const {
+  std::set<std::pair<Role, std::string>> pools_with_survivor;
+  int member_node_count = 0;
+  for (const auto& [incarnation, prober] : probers_) {
+    if (!prober.report.is_ready()) continue;
+    if (prober.member.role == Role::node) ++member_node_count;
+    if (prober.problem.empty())
+      pools_with_survivor.emplace(prober.member.role, prober.report.group());
   }
+  int node_budget = std::max((member_node_count - 1) / 2, 1);
+  std::set<IncarnationId> members;
+  for (const bool was_withdrawn : {true, false}) {
+    for (const auto& [incarnation, prober] : probers_) {
+      if (prober.is_withdrawn != was_withdrawn || prober.problem.empty() ||
+          !pools_with_survivor.contains({prober.member.role, prober.report.group()})) {
+        continue;
+      }
+      const bool is_member_node = prober.member.role == Role::node && prober.report.is_ready();
+      if (!is_member_node || --node_budget >= 0) members.insert(incarnation);
+    }
+  }
+  return members;
+}
+
+proto::EdgeDirective EdgeMonitor::make_directive(const Prober& prober) const {
+  proto::EdgeDirective directive;
+  directive.set_problem(prober.problem);
+  directive.set_is_withdrawn(prober.is_withdrawn);
+  bool is_untested = std::ranges::any_of(prober.paths, [&](const auto& entry) {
+    return entry.second.history.is_untested(prober.report.sequence_number());
+  });
+  if (prober.member.role == Role::node) {
+    const std::map<TestId, TestResult> results = summarize_tests(prober);
+    for (const auto& [key, target] : node_targets_) {
+      *directive.add_paths() = target.path;
+      is_untested |= !results.contains({Role::node, key});
+    }
+  }
+  directive.set_is_pending(is_untested && prober.problem.empty());
   return directive;
 }
 
-void EdgeMonitor::update_machines(Group& group, int side_index) {
-  Side& side = group.sides[side_index];
-  side.targets.clear();
-  std::map<MachineId, LinkFaultLocator::MachineStatus> statuses;
-  for (const auto& [token, frontend] : group.frontends) {
-    const proto::EdgeReport& report = frontend.report;
-    if (side_index >= report.sides_size() || !report.sides(side_index).has_probe_endpoint())
+std::vector<std::string> EdgeMonitor::list_problems() const {
+  std::map<std::pair<Role, std::string>, std::set<std::string>> names_by_problem;
+  for (const auto& [incarnation, prober] : probers_) {
+    const auto add_problem = [&, &member = prober.member](const std::string& problem) {
+      names_by_problem[{member.role, problem}].insert(member.name);
+    };
+    if (!prober.report.interface_problem().empty()) {
+      add_problem(prober.report.interface_problem());
       continue;
-    LinkFaultLocator::MachineStatus& status = statuses[report.machine_address()];
-    status.has_received_probe |= report.sides(side_index).has_received_probe();
-    status.holds_virtual_addresses |= report.holds_virtual_addresses();
-    proto::EdgeProbeTarget& target = side.targets[report.machine_address()];
-    target.set_side_index(side_index);
-    *target.mutable_endpoint() = report.sides(side_index).probe_endpoint();
-    target.add_tokens(token);
+    }
+    for (const auto& [id, path] : prober.paths) {
+      if (path.has_failed || path.history.is_lost(prober.report.sequence_number())) {
+        add_problem(describe_loss(path.description));
+      }
+    }
   }
-  side.locator.set_machines(statuses);
-}
-
-void EdgeMonitor::evaluate_group(Group& group) {
-  std::erase_if(group.frontends, [this](const auto& entry) {
-    return liveness_.is_silent(entry.second.report_time);
-  });
-  std::set<MachineId> failed;
-  for (int index = 0; index < std::ssize(group.sides); ++index) {
-    update_machines(group, index);
-    failed.merge(group.sides[index].locator.locate_faults());
+  std::vector<std::string> problems;
+  for (const auto& [key, names] : names_by_problem) {
+    const auto listed_count = std::min(names.size(), max_listed_name_count);
+    problems.push_back(fmt::format(
+        "{}{} '{}'{}: {}", key.first == Role::node ? "node" : "front end",
+        names.size() > 1 ? "s" : "",
+        fmt::join(names.begin(), std::next(names.begin(), static_cast<int>(listed_count)), "', '"),
+        names.size() > listed_count ? fmt::format(" and {} more", names.size() - listed_count) : "",
+        key.second));
   }
-  // A trial moves the traffic of both sides, so only one runs, and any verdict overrides it.
-  if (failed.empty() && !group.sides.empty()) {
-    const auto get_reason = [](const Side& side) { return side.locator.get_trial_reason(); };
-    Side& side = *std::ranges::max_element(group.sides, {}, get_reason);
-    if (const std::optional<MachineId> machine = side.locator.advance_trial())
-      failed.insert(*machine);
-  }
-  const bool has_survivor = std::ranges::any_of(group.frontends, [&](const auto& entry) {
-    const proto::EdgeReport& report = entry.second.report;
-    return report.is_ready() && !failed.contains(report.machine_address());
-  });
-  group.withdrawn_machines = has_survivor ? std::move(failed) : std::set<MachineId>();
+  return problems;
 }
 
 }  // namespace ipsecgw

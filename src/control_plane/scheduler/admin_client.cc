@@ -11,6 +11,20 @@ Duration get_retry_interval(const proto::ControlMessage& message) {
   return 100ms + static_cast<std::int64_t>(message.ByteSizeLong() / 1000) * 2ms;
 }
 
+// Only the scheduler's verdicts count.
+void send_edge_directive(ControllerContext& context, const IncarnationId& member,
+                         proto::EdgeDirective directive) {
+  const auto* lease = context.state.leases.find_record(scheduler_lease_index);
+  if (lease == nullptr ||
+      to_incarnation_id(lease->holder()) != context.transport.get_local_member().incarnation) {
+    return;
+  }
+  directive.set_scheduler_epoch(lease->epoch());
+  proto::ControlMessage message;
+  *message.mutable_edge_directive() = std::move(directive);
+  context.transport.send_message(member, std::move(message));
+}
+
 }  // namespace
 
 AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options,
@@ -18,11 +32,14 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
     : context_(context),
       pool_options_(pool_options),
       liveness_(context, failure_timeout),
+      edge_monitor_(context.loop, failure_timeout,
+                    std::bind_front(send_edge_directive, std::ref(context))),
       responses_(context.state, [this](const proto::AdminResponse& response) {
         complete_request(to_request_id(response.request_id()), to_outcome(response));
       }) {}
 
 void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
+  if (message.has_edge_report()) return edge_monitor_.handle_report(sender, message.edge_report());
   if (message.has_frontend_status())
     frontend_usage_.handle_status(sender.incarnation, message.frontend_status());
   if (message.has_node_status()) {

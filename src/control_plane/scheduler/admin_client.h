@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control_plane/membership/edge_monitor.h"
 #include "control_plane/placement/pool_options.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/liveness_tracker.h"
@@ -37,6 +38,7 @@ class AdminClient {
 
   [[nodiscard]] const LivenessTracker& get_liveness() const { return liveness_; }
   [[nodiscard]] const FrontendUsageTracker& get_frontend_usage() const { return frontend_usage_; }
+  [[nodiscard]] const EdgeMonitor& get_edge_monitor() const { return edge_monitor_; }
   // The options by which the scheduler admits commitments.
   [[nodiscard]] const PoolOptions& get_pool_options() const { return pool_options_; }
   [[nodiscard]] PathChecker& get_path_checker() { return path_checker_; }
@@ -58,6 +60,7 @@ class AdminClient {
   PoolOptions pool_options_;
   LivenessTracker liveness_;
   FrontendUsageTracker frontend_usage_{context_};
+  EdgeMonitor edge_monitor_;
   std::map<RequestId, PendingRequest> pending_requests_;
   CallbackScope scope_;
   ResponseIndex responses_;

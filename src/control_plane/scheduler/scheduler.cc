@@ -1,6 +1,5 @@
 #include "control_plane/scheduler/scheduler.h"
 
-#include "control_plane/membership/edge_monitor.h"
 #include "control_plane/membership/membership.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/scheduler/load_publisher.h"
@@ -16,22 +15,16 @@ struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
              const PoolOptions& pool_options, Provisioner* provisioner,
              const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in)
-      : transport(context.transport),
-        epoch(lease.epoch),
-        admin_service(context, lease, pool_options, provisioner, std::move(accept_sign_in)),
+      : admin_service(context, lease, pool_options, provisioner, std::move(accept_sign_in)),
         membership(context, lease, failure_timeout),
-        edge_monitor(context.loop, failure_timeout),
         traffic_collector(context, lease, deleted_tunnels),
         usage_trimmer(context, lease),
         load_publisher(context, lease),
         member_roster(context, lease),
         transfer_recorder(context, lease) {}
 
-  Transport& transport;
-  Epoch epoch;
   AdminService admin_service;
   Membership membership;
-  EdgeMonitor edge_monitor;
   TrafficCollector traffic_collector;
   UsageTrimmer usage_trimmer;
   LoadPublisher load_publisher;
@@ -70,13 +63,6 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     if (response.reports().empty()) {
       collector.request_reports(sender.incarnation, to_owner_id(response.owner()));
     }
-  } else if (message.has_edge_report()) {
-    auto directive = components_->edge_monitor.handle_report(message.edge_report());
-    if (!directive) return;
-    directive->set_scheduler_epoch(components_->epoch);
-    proto::ControlMessage response;
-    *response.mutable_edge_directive() = std::move(*directive);
-    components_->transport.send_message(sender.incarnation, std::move(response));
   } else {
     if (message.has_node_status())
       components_->admin_service.handle_node_status(message.node_status());

@@ -87,14 +87,14 @@ void ForwarderThread::post_message(const IncarnationId& controller,
   });
 }
 
-void ForwarderThread::set_standby(bool is_standby) {
+void ForwarderThread::set_egress_declined(bool is_declined) {
   thread_->post_task(
-      [this, is_standby] { forwarder_->get_packet_router().set_standby(is_standby); });
+      [this, is_declined] { forwarder_->get_packet_router().set_egress_declined(is_declined); });
 }
 
 void ForwarderThread::send_edge_probes(std::vector<EdgeProbe> probes) {
   thread_->post_task([this, probes = std::move(probes)] {
-    forwarder_->get_packet_router().send_edge_probes(probes);
+    for (const EdgeProbe& probe : probes) forwarder_->get_packet_router().send_edge_probe(probe);
   });
 }
 
@@ -205,9 +205,7 @@ void ForwarderThread::post_events() {
 void ForwarderThread::maintain_steering(TimePoint status_time) {
   const PerEdgeSide<bool> has_traffic = steering_->collect_counts(counters_);
   steering_->collect_drops(forwarder_->get_packet_router().get_drop_accounts());
-  for (std::size_t index = 0; index < edge_side_count; ++index) {
-    if (has_traffic[index]) forwarder_->record_edge_traffic(index);
-  }
+  if (std::ranges::count(has_traffic, true) > 0) forwarder_->record_edge_traffic();
   if (!edge_ || !forwarder_->is_member()) return steering_->set_lease({});
   // What the sockets have queued since a lease expired goes first, unless the relay cannot catch
   // up.

@@ -29,7 +29,7 @@ class ForwarderThread {
 
   // These are thread-safe.
   void post_message(const IncarnationId& controller, const proto::ControlMessage& message);
-  void set_standby(bool is_standby);
+  void set_egress_declined(bool is_declined);
   void send_edge_probes(std::vector<EdgeProbe> probes);
   // Leaves new datagrams to the other front ends of the machine, and still forwards queued ones.
   void release_edge_input();

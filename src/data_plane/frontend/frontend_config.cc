@@ -1,7 +1,6 @@
 #include "data_plane/frontend/frontend_config.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include "data_plane/frontend/direct/steering_program_maps.h"
 #include "data_plane/frontend/frontend_settings.h"
@@ -40,19 +39,33 @@ void check_edge_field(FieldReader& reader) {
   }
 }
 
-std::vector<std::string> read_interface_names(FieldReader& reader, std::string_view field_name) {
-  std::vector<std::string> names;
-  for (const std::string& element : reader.read_optional_list(field_name, parse_string)) {
-    for (const auto name : absl::StrSplit(element, absl::ByAnyChar(", "), absl::SkipEmpty())) {
-      names.emplace_back(name);
-    }
+// The loopback interface takes one more.
+static_assert(max_outside_interface_count < max_steering_interface_count);
+
+// Where traffic can leave a machine, something must tell when it should.
+void read_outside_fields(FieldReader& reader, FrontendConfig& config) {
+  EdgeConfig& edge = config.edge;
+  std::string_view interface_condition;
+  std::string_view responder_condition;
+  if (edge.has_virtual_addresses) {
+    interface_condition = responder_condition = "keepalived";
+  } else if (config.advertised_gateway_address || config.advertised_vxlan_address) {
+    responder_condition = "BGP or a load balancer";
+    // The address is then on the loopback interface.
+    if (config.advertised_gateway_address == edge.nat_t_endpoint.address)
+      interface_condition = "BGP";
+  } else if (config.data_path == DataPath::direct) {
+    responder_condition = "`data_path: direct`";
   }
-  // The loopback interface takes one more.
-  if (names.size() >= max_steering_interface_count) {
-    reader.reject_field(field_name, fmt::format("expected at most {} interfaces, got {}",
-                                                max_steering_interface_count - 1, names.size()));
+  for (const std::string_view name : {"peer_routers", "tenant_routers"}) {
+    if (!reader.has_field(name)) continue;
+    reader.reject_field(name,
+                        "was replaced: delete it from the role file, and add `peer_responders` and "
+                        "`tenant_responders`, hosts beyond those routers that answer ping");
   }
-  return names;
+  edge.interface_names = read_outside_interfaces(reader, "frontend", interface_condition);
+  edge.responders = read_responders(
+      reader, {edge.nat_t_endpoint.address, edge.vxlan_endpoint.address}, responder_condition);
 }
 
 EdgeConfig read_edge_config(FieldReader& reader) {
@@ -62,10 +75,6 @@ EdgeConfig read_edge_config(FieldReader& reader) {
                   .has_virtual_addresses =
                       reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
                   .accepts_raw_esp = settings::raw_esp.read_value(reader)};
-  for (std::size_t index = 0; index < edge_side_count; ++index) {
-    edge.interface_names[index] = read_interface_names(reader, interface_field_names[index]);
-    edge.routers[index] = reader.read_optional_list(router_field_names[index], IpAddress::parse);
-  }
   check_edge_field(reader);
   std::ignore = settings::vxlan_gro.read_value(reader);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
@@ -100,6 +109,7 @@ Expected<FrontendConfig> read_frontend_config(FieldReader& reader) {
       .advertised_gateway_address = read_advertised_address(reader, "advertised_gateway_address"),
       .advertised_vxlan_address = read_advertised_address(reader, "advertised_vxlan_address")};
   reject_wildcard(reader, "address", config.address);
+  read_outside_fields(reader, config);
   RETURN_IF_ERROR(reader.get_status());
   return config;
 }

@@ -1,19 +1,16 @@
 // The configuration file of a front end.
 #pragma once
 
+#include "data_plane/edge_probes/outside_interfaces.h"
+#include "data_plane/edge_probes/responders.h"
 #include "data_plane/packet_io/data_path.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/packet_io/packet_thread.h"
-#include "data_plane/steering/edge_probes.h"
 #include "shared/capacity/capacity_override.h"
 #include "shared/packet/mtu_limits.h"
 #include "shared/rpc/member_config.h"
 
 namespace ipsecgw {
-
-inline constexpr PerEdgeSide<std::string_view> interface_field_names{"peer_interfaces",
-                                                                     "tenant_interfaces"};
-inline constexpr PerEdgeSide<std::string_view> router_field_names{"peer_routers", "tenant_routers"};
 
 // The front ends of one group have the same endpoints.
 struct EdgeConfig {
@@ -27,10 +24,12 @@ struct EdgeConfig {
   // raw_esp: lets a peer that is not behind a NAT send ESP without UDP. It needs CAP_NET_RAW.
   bool accepts_raw_esp = false;
   // Where each side's packets arrive. If empty, on the interface that has the side's address.
-  PerEdgeSide<std::vector<std::string>> interface_names;
-  // Each is on a link of the machine. Nodes avoid the front end while a side reaches none of its
-  // own.
-  PerEdgeSide<std::vector<IpAddress>> routers;
+  OutsideInterfaces interface_names;
+  Responders responders;
+
+  [[nodiscard]] const Endpoint& get_endpoint(std::size_t side_index) const {
+    return side_index == peer_side_index ? nat_t_endpoint : vxlan_endpoint;
+  }
 };
 
 struct FrontendConfig {

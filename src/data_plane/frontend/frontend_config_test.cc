@@ -49,6 +49,29 @@ TEST(FrontendConfigTest, ReadsInterfacesAsAListOrAsText) {
   }
 }
 
+TEST(FrontendConfigTest, ReadsRespondersWithAndWithoutAPort) {
+  const FrontendConfig config = read_config({{"peer_responders", "'203.0.113.1, 203.0.113.2:7'"},
+                                             {"tenant_responders", "None"}})
+                                    .value();
+
+  const std::vector<Endpoint> expected_responders{{IpAddress::parse("203.0.113.1").value()},
+                                                  Endpoint::parse("203.0.113.2:7").value()};
+  EXPECT_EQ(config.edge.responders[peer_side_index], expected_responders);
+  EXPECT_TRUE(config.edge.responders[tenant_side_index].empty());
+}
+
+TEST(FrontendConfigTest, VirtualAddressesRequireInterfacesAndResponders) {
+  std::map<std::string, std::string> fields{{"virtual_addresses", "true"}};
+  for (const char* name :
+       {"peer_interfaces", "tenant_interfaces", "peer_responders", "tenant_responders"}) {
+    const auto config = read_config(fields);
+    ASSERT_FALSE(config) << name;
+    EXPECT_EQ(config.error().field, name);
+    fields[name] = "none";
+  }
+  EXPECT_TRUE(read_config(fields));
+}
+
 TEST(FrontendConfigTest, IgnoresTheCaseOfTheGroup) {
   EXPECT_EQ(read_config({{"group", "West"}}).value().group, "west");
 }
@@ -59,6 +82,13 @@ TEST(FrontendConfigTest, NamesTheInvalidField) {
       {"mtu", "575"},
       {"edge", "xdp"},
       {"peer_interfaces", "a b c d e f g h i j k l m n o p"},
+      {"peer_routers", "192.0.2.254"},
+      {"peer_responders", "example.com"},
+      {"peer_responders", "[none, 203.0.113.1]"},
+      {"peer_responders", "203.0.113.1:0"},
+      {"peer_responders", "192.0.2.1"},
+      {"peer_responders", "0.0.0.0"},
+      {"tenant_responders", "'2001:db8::1'"},
       {"ike_endpoint", "192.0.2.1:0"},
       {"ike_endpoint", "'[::]:500'"},
       {"nat_t_endpoint", "192.0.2.1:500"},

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <optional>
-#include <vector>
-
+#include "data_plane/edge_probes/edge_prober.h"
+#include "data_plane/edge_probes/edge_side.h"
 #include "data_plane/frontend/health_checks.h"
 #include "data_plane/frontend/ingress_monitor.h"
 #include "data_plane/steering/frontend_control.h"
 #include "data_plane/steering/packet_router.h"
-#include "shared/common/liveness_monitor.h"
 
 namespace ipsecgw {
 
@@ -22,24 +20,21 @@ class FrontendPolicy {
     HealthChecks::Status status;
     bool is_stopping = false;
     bool has_healthy_sibling = false;  // On the same machine.
-    bool holds_virtual_addresses = false;
-    bool has_lost_routers = false;  // Of one side.
-    bool has_lost_link = false;     // A standby's route to a virtual address has left its link.
-    // Where each side receives probes from other machines.
-    PerEdgeSide<std::optional<Endpoint>> probe_endpoints;
-    PerEdgeSide<EdgeInput> inputs;  // Since the previous observation.
+    bool is_vrrp_backup = false;       // Another machine is to hold the virtual addresses.
+    std::string interface_problem;
+    std::vector<proto::EdgePath> paths;  // Those that it can probe.
+    EdgeInput input;                     // Since the previous observation.
     // Totals of the datagrams sent at the edge, and of those that overload left unread.
     std::uint64_t sent_count = 0;
     std::uint64_t overflow_count = 0;
   };
 
   struct Decision {
-    bool is_ready = false;     // It can take over the traffic of a sibling.
-    bool is_yielding = false;  // It leaves the traffic to other machines.
+    bool is_ready = false;       // It can take over the traffic of a sibling.
+    bool takes_traffic = false;  // It can also take over that of another machine.
     bool is_edge_withdrawn = false;
-    bool is_standby = false;  // Nodes are to send through other front ends.
-    std::vector<EdgeProbe> probes;
-    std::optional<proto::ControlMessage> report;  // An EdgeReport for every controller.
+    bool declines_egress = false;  // Nodes are to send through other front ends.
+    EdgeProber::Round round;
   };
 
   FrontendPolicy(const proto::FrontendRecord& frontend, AddressLocation address_location,
@@ -50,7 +45,9 @@ class FrontendPolicy {
                                                     const FrontendControl& control,
                                                     const PacketCounters& counters);
 
-  void handle_directive(const proto::EdgeDirective& directive);
+  void handle_directive(const proto::EdgeDirective& directive) {
+    prober_.handle_directive(directive);
+  }
   // Call it at least once per heartbeat_interval, and only while no thread of the front end hangs.
   [[nodiscard]] Decision handle_observation(const Observation& observation, TimePoint current_time);
 
@@ -58,18 +55,19 @@ class FrontendPolicy {
   [[nodiscard]] const HealthChecks& get_health_checks() const { return health_; }
 
  private:
-  [[nodiscard]] bool is_directive_expired() const;
   [[nodiscard]] proto::EdgeReport make_report(const Observation& observation, bool is_ready);
 
+  const proto::FrontendRecord frontend_;
   const AddressLocation address_location_;
-  LivenessMonitor liveness_;
   HealthChecks health_;
   IngressMonitor ingress_;
+  EdgeProber prober_;
   bool has_opened_edge_ = false;
   std::uint64_t overflow_count_ = 0;
-  proto::EdgeReport report_;
-  proto::EdgeDirective directive_;
-  Duration directive_time_{};  // On liveness_.
 };
+
+// Returns the path from the group's endpoint to each responder of a side.
+[[nodiscard]] std::vector<proto::EdgePath> list_group_paths(
+    const proto::FrontendGroupRecord& group, const PerEdgeSide<std::vector<Endpoint>>& responders);
 
 }  // namespace ipsecgw

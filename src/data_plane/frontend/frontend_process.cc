@@ -4,10 +4,9 @@
 #include "data_plane/frontend/forwarder_thread.h"
 #include "data_plane/frontend/frontend_calibration.h"
 #include "data_plane/frontend/frontend_policy.h"
-#include "data_plane/frontend/router_monitor.h"
+#include "data_plane/frontend/local_address.h"
+#include "data_plane/frontend/probe_sockets.h"
 #include "data_plane/frontend/sibling_watchdog.h"
-#include "data_plane/frontend/standby_sockets.h"
-#include "data_plane/frontend/start_announcement.h"
 #include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/rate_control/interface_cost.h"
 #include "data_plane/steering/frontend_control.h"
@@ -22,11 +21,23 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration address_handover_time = 3s;
-constexpr Duration sibling_start_timeout = 30s;
 
 proto::Endpoint advertise_endpoint(const Endpoint& endpoint,
                                    const std::optional<IpAddress>& advertised_address) {
   return to_proto(Endpoint{advertised_address.value_or(endpoint.address), endpoint.port});
+}
+
+proto::FrontendGroupRecord make_group_record(const FrontendConfig& config) {
+  proto::FrontendGroupRecord group;
+  group.set_name(config.group);
+  *group.mutable_ike_endpoint() =
+      advertise_endpoint(config.edge.ike_endpoint, config.advertised_gateway_address);
+  *group.mutable_nat_t_endpoint() =
+      advertise_endpoint(config.edge.nat_t_endpoint, config.advertised_gateway_address);
+  *group.mutable_vxlan_endpoint() =
+      advertise_endpoint(config.edge.vxlan_endpoint, config.advertised_vxlan_address);
+  group.set_accepts_raw_esp(config.edge.accepts_raw_esp);
+  return group;
 }
 
 proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
@@ -39,28 +50,30 @@ proto::FrontendRecord make_frontend_record(const FrontendConfig& config,
   record.set_failure_domain(config.member.failure_domain);
   *record.mutable_link_endpoint() = to_proto(link_endpoint);
   record.set_has_virtual_addresses(config.edge.has_virtual_addresses);
-  proto::FrontendGroupRecord& group = *record.mutable_group();
-  group.set_name(config.group);
-  *group.mutable_ike_endpoint() =
-      advertise_endpoint(config.edge.ike_endpoint, config.advertised_gateway_address);
-  *group.mutable_nat_t_endpoint() =
-      advertise_endpoint(config.edge.nat_t_endpoint, config.advertised_gateway_address);
-  *group.mutable_vxlan_endpoint() =
-      advertise_endpoint(config.edge.vxlan_endpoint, config.advertised_vxlan_address);
-  group.set_accepts_raw_esp(config.edge.accepts_raw_esp);
+  *record.mutable_group() = make_group_record(config);
   advertise_capacity(cost_model, /*thread_count=*/1, config.capacity, record);
   return record;
 }
 
-// Returns the interfaces toward nodes, peers and tenants. A name is empty if it is unknown.
-std::array<std::string, 3> list_interface_names(const FrontendConfig& config) {
-  const auto select_name = [](const std::vector<std::string>& names, const IpAddress& address) {
-    return names.empty() ? find_default_interface(address).value_or("") : names.front();
-  };
-  const EdgeConfig& edge = config.edge;
-  return {select_name({}, config.address),
-          select_name(edge.interface_names[peer_side_index], edge.nat_t_endpoint.address),
-          select_name(edge.interface_names[tenant_side_index], edge.vxlan_endpoint.address)};
+// Both directions of a tunnel go to the nodes, and return from those on the relay.
+std::vector<NetworkLoad> list_network_loads(const FrontendConfig& config) {
+  return {{{find_interface_name(config.address).value_or("")}, 2, 2},
+          {list_side_interfaces(config.edge, peer_side_index), 1, 1},
+          {list_side_interfaces(config.edge, tenant_side_index), 1, 1}};
+}
+
+// On the direct path, admission counts a core for each receive queue.
+void warn_of_interface_settings(const FrontendConfig& config) {
+  if (config.data_path != DataPath::direct) return;
+  for (std::size_t index = 0; index < edge_side_count; ++index) {
+    for (const std::string& name : list_side_interfaces(config.edge, index)) {
+      warn_of_address_hashing(name, config.edge.get_endpoint(index).address.get_family());
+    }
+  }
+  const auto internal = find_interface_name(config.address).and_then(NetworkInterface::read);
+  if (config.uses_xdp_steering && internal && !internal->transmits_xdp_frames) {
+    log_warning("xdp_steering has no effect while '{}' cannot transmit XDP frames", internal->name);
+  }
 }
 
 AddressLocation get_address_location(const FrontendConfig& config) {
@@ -76,6 +89,7 @@ class FrontendProcess {
   Expected<void> run_until_signal() {
     SecureRandom random;
     const IncarnationId incarnation = IncarnationId::generate(random);
+    RETURN_IF_ERROR(check_interfaces_exist(config_.edge.interface_names));
     ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_, cpu_share_));
     if (config_.data_path == DataPath::direct) {
       FrontendConfig relay_config = config_;
@@ -83,14 +97,14 @@ class FrontendProcess {
       ASSIGN_OR_RETURN(transit_cost_model_, calibrate_frontend(relay_config, cpu_share_));
     }
     RETURN_IF_ERROR(start_forwarder(incarnation));
+    warn_of_interface_settings(config_);
     RETURN_IF_ERROR(start_control(incarnation));
     log_info("front end {frontend} started as incarnation {incarnation}", config_.member.name,
              incarnation.to_string());
     ASSIGN_OR_RETURN(const auto monitor,
                      start_process_monitor(loop_, config_.member.metrics_endpoint, make_probes()));
     loop_.run_until_signal();
-    start_announcement_.reset();
-    if (edge_result_ && wait_for_starting_sibling()) hand_over_traffic();
+    if (edge_result_) hand_over_traffic();
     return edge_result_;
   }
 
@@ -102,28 +116,6 @@ class FrontendProcess {
               callback(forwarder_->is_edge_open() ? "" : "the edge is closed");
             },
             {[this](Task task) { next_status_tasks_.push_back(std::move(task)); }}};
-  }
-
-  // Stays in full service while the only sibling that could take the traffic is still starting.
-  // Returns false if a second signal has ended the wait.
-  bool wait_for_starting_sibling() {
-    const TimePoint deadline = loop_.get_time() + sibling_start_timeout;
-    const auto must_wait = [&] {
-      const bool is_sibling_starting = is_start_announced(config_.edge.nat_t_endpoint);
-      watchdog_->probe_siblings();  // Afterwards, so that it finds a start that has just ended.
-      return is_sibling_starting && forwarder_->is_edge_open() &&
-             !watchdog_->has_healthy_sibling() && loop_.get_time() < deadline;
-    };
-    if (!must_wait()) return true;
-    log_info("waiting for a front end that is starting on this machine");
-    bool is_wait_over = false;
-    Timer timer(loop_);
-    timer.start_periodic(LivenessTimings(config_.member.failure_timeout).heartbeat_interval, [&] {
-      is_wait_over = !must_wait();
-      if (is_wait_over) loop_.stop();
-    });
-    loop_.run_until_signal();
-    return is_wait_over;
   }
 
   // Keeps forwarding while nodes select another egress, and while whatever holds the group's
@@ -164,7 +156,8 @@ class FrontendProcess {
                                                                .member = config_.member}));
     // Once the watchdog is open, a sibling kills this process if it blocks.
     const std::vector<InterfaceUse> interface_uses =
-        read_interface_uses(list_interface_names(config_));
+        read_interface_uses(list_network_loads(config_));
+    ASSIGN_OR_RETURN(probe_sockets_, ProbeSockets::open(config_.edge, make_group_record(config_)));
     ASSIGN_OR_RETURN(SiblingWatchdog watchdog,
                      SiblingWatchdog::open(config_.edge.nat_t_endpoint,
                                            config_.member.failure_timeout, loop_.get_time()));
@@ -188,16 +181,6 @@ class FrontendProcess {
                      control_drops_);
     policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
                     loop_.get_time());
-    if (config_.edge.has_virtual_addresses) {
-      ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/false));
-      standby_sockets_.emplace(incarnation,
-                               std::array{config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint},
-                               std::move(netlink));
-    }
-    if (!std::ranges::all_of(config_.edge.routers, [](const auto& side) { return side.empty(); })) {
-      ASSIGN_OR_RETURN(NextHopTable next_hops, NextHopTable::open([] {}));
-      router_monitor_.emplace(config_.edge.routers, std::move(next_hops));
-    }
     transport_->set_message_handler(std::bind_front(&FrontendProcess::handle_message, this));
     return {};
   }
@@ -227,24 +210,20 @@ class FrontendProcess {
     observation.status.is_edge_open = forwarder_->is_edge_open();
     observation.is_stopping = is_stopping_;
     observation.has_healthy_sibling = watchdog_->has_healthy_sibling();
-    observation.probe_endpoints = {config_.edge.nat_t_endpoint, config_.edge.vxlan_endpoint};
-    has_lost_routers_ = router_monitor_ && !router_monitor_->check_routers(loop_.get_time());
-    observation.has_lost_routers = has_lost_routers_;
-    if (standby_sockets_) standby_sockets_->update_observation(observation);
+    observation.is_vrrp_backup = config_.edge.has_virtual_addresses &&
+                                 !is_local_address(config_.edge.nat_t_endpoint.address);
+    observation.interface_problem = find_interface_problem(config_.edge.interface_names);
+    probe_sockets_->update_observation(observation, loop_.get_time());
 
     FrontendPolicy::Decision decision = policy_->handle_observation(observation, loop_.get_time());
     watchdog_->answer_probes(decision.is_ready);
-    if (decision.is_ready) start_announcement_.reset();
-    control_->set_ready(decision.is_ready && !decision.is_yielding &&
-                        !observation.has_lost_routers && !observation.has_lost_link);
+    control_->set_ready(decision.takes_traffic);
     forwarder_->set_edge_withdrawn(decision.is_edge_withdrawn);
-    forwarder_->set_standby(decision.is_standby);
-    if (standby_sockets_ && !observation.holds_virtual_addresses) {
-      for (const EdgeProbe& probe : decision.probes) standby_sockets_->send_probe(probe);
-    } else {
-      forwarder_->send_edge_probes(std::move(decision.probes));
-    }
-    if (decision.report) transport_->send_to_controllers(*decision.report);
+    forwarder_->set_egress_declined(decision.declines_egress);
+    if (decision.round.report) transport_->send_to_controllers(*decision.round.report);
+    std::erase_if(decision.round.probes,
+                  [this](const EdgeProbe& probe) { return probe_sockets_->send_probe(probe); });
+    forwarder_->send_edge_probes(std::move(decision.round.probes));
     for (const Task& task : std::exchange(next_status_tasks_, {})) task();
   }
 
@@ -266,16 +245,11 @@ class FrontendProcess {
     std::vector<Metric> metrics = forwarder_->collect_metrics();
     metrics.push_back(
         make_drop_metric(std::array{&forwarder_->get_counters().drops, &control_drops_}));
-    Metric& health = metrics.emplace_back(policy_->get_health_checks().make_metric(Clock::now()));
-    if (router_monitor_) {
-      health.samples.push_back({{{"check", "routers"}}, has_lost_routers_ ? 0.0 : 1.0});
-    }
+    metrics.push_back(policy_->get_health_checks().make_metric(Clock::now()));
     return metrics;
   }
 
   const FrontendConfig& config_;
-  // Open until the front end is first ready, or stops.
-  std::optional<FileDescriptor> start_announcement_ = announce_start(config_.edge.nat_t_endpoint);
   const double cpu_share_ = read_thread_cpu_share(/*thread_count=*/1);
   proto::CostModel cost_model_;
   std::optional<proto::CostModel> transit_cost_model_;
@@ -284,11 +258,9 @@ class FrontendProcess {
   Expected<void> edge_result_;
   bool has_opened_edge_ = false;
   bool is_stopping_ = false;
-  std::atomic<bool> has_lost_routers_ = false;
   std::vector<Task> next_status_tasks_;
   std::optional<FrontendPolicy> policy_;
-  std::optional<StandbySockets> standby_sockets_;
-  std::optional<RouterMonitor> router_monitor_;
+  std::unique_ptr<ProbeSockets> probe_sockets_;
   std::optional<SiblingWatchdog> watchdog_;
   std::unique_ptr<ForwarderThread> forwarder_;
   std::unique_ptr<Transport> transport_;

@@ -29,7 +29,8 @@ HealthChecks::Results HealthChecks::run_checks(TimePoint current_time) const {
   return {.is_forwarding = true,
           .has_controller = status_.has_controller,
           .reaches_most_nodes = status_.reaches_most_nodes() && current_time >= recovery_time_,
-          .reaches_all_nodes = status_.responsive_node_count == status_.node_count};
+          .reaches_all_nodes = status_.responsive_node_count == status_.node_count,
+          .has_outside_links = status_.has_outside_links};
 }
 
 Metric HealthChecks::make_metric(TimePoint current_time) const {
@@ -43,7 +44,8 @@ Metric HealthChecks::make_metric(TimePoint current_time) const {
           {make_sample("forwarding", results.is_forwarding),
            make_sample("controller", results.has_controller),
            make_sample("most_nodes", results.reaches_most_nodes),
-           make_sample("all_nodes", results.reaches_all_nodes)}};
+           make_sample("all_nodes", results.reaches_all_nodes),
+           make_sample("routers", results.has_outside_links)}};
 }
 
 }  // namespace ipsecgw

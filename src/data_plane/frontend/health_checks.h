@@ -18,6 +18,7 @@ class HealthChecks {
     bool is_edge_open = false;
     bool has_controller = false;
     bool has_current_table = false;
+    bool has_outside_links = true;
     std::size_t node_count = 0;
     std::size_t responsive_node_count = 0;
 
@@ -29,6 +30,7 @@ class HealthChecks {
     bool has_controller = false;
     bool reaches_most_nodes = false;
     bool reaches_all_nodes = false;
+    bool has_outside_links = false;
   };
 
   // Every check fails while the latest status is older than status_lifetime.

@@ -28,15 +28,15 @@ TEST(HealthChecksTest, FailsEveryCheckWithClosedEdgeOrExpiredStatus) {
   EXPECT_THAT(list_passing_checks(status), IsEmpty());
   status.is_edge_open = true;
   EXPECT_THAT(list_passing_checks(status, 999ms),
-              ElementsAre("forwarding", "controller", "most_nodes", "all_nodes"));
+              ElementsAre("forwarding", "controller", "most_nodes", "all_nodes", "routers"));
   EXPECT_THAT(list_passing_checks(status, 1s), IsEmpty());
 }
 
 TEST(HealthChecksTest, KeepsForwardingWithoutControllersOrNodes) {
   HealthChecks::Status status{.is_edge_open = true, .node_count = 4, .responsive_node_count = 3};
-  EXPECT_THAT(list_passing_checks(status), ElementsAre("forwarding", "most_nodes"));
+  EXPECT_THAT(list_passing_checks(status), ElementsAre("forwarding", "most_nodes", "routers"));
   status.responsive_node_count = 2;
-  EXPECT_THAT(list_passing_checks(status), ElementsAre("forwarding"));
+  EXPECT_THAT(list_passing_checks(status), ElementsAre("forwarding", "routers"));
 }
 
 TEST(HealthChecksTest, MostNodesPassesAfterAnInterruptionOnlyWithACurrentTable) {

@@ -34,6 +34,9 @@ class NodeAgent {
             std::vector<HostBinding<WorkerHost>> workers, HostBinding<WitnessHost> witness,
             PortProber probe_port, const std::string& saved_counts = "");
 
+  // For a caller that replaces the message handler of the transport.
+  void handle_message(const Member& sender, const proto::ControlMessage& message);
+
   // Stops the workers for good, and calls callback with the unstored traffic counts. callback must
   // end this incarnation. A repeated call does nothing.
   void stop_node(std::function<void(const std::string& counts)> callback);
@@ -69,7 +72,6 @@ class NodeAgent {
   template <typename Argument, typename Handler>
   [[nodiscard]] std::function<void(Argument)> bind_to_loop(Handler handler);
 
-  void handle_message(const Member& sender, const proto::ControlMessage& message);
   void handle_directive(const IncarnationId& scheduler, const proto::NodeDirective& directive);
   void handle_commands(const IncarnationId& controller, const proto::TunnelCommands& commands);
   template <typename Command>

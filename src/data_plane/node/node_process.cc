@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 
+#include "data_plane/edge_probes/node_edge_monitor.h"
 #include "data_plane/node/node_agent.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/node/port_probe.h"
 #include "data_plane/node/shared_ledger_port.h"
 #include "data_plane/node/worker_calibration.h"
-#include "data_plane/packet_io/direct/egress_monitor.h"
 #include "data_plane/packet_io/direct/ethernet_output.h"
 #include "data_plane/packet_io/direct/receive_rings.h"
 #include "data_plane/packet_io/packet_settings.h"
@@ -40,6 +40,14 @@ constexpr int min_witness_descriptor = 1023;  // The highest that the default RL
 
 // No front end's thread delays a packet on the direct path, so a worker can wake up less often.
 constexpr Duration direct_batch_interval = 400us;
+
+// Appends addresses that only the default routes match: the dummy ones of RFC 7600 and RFC 9780.
+std::vector<IpAddress> add_default_destinations(std::vector<IpAddress> addresses) {
+  for (const char* text : {"192.0.0.8", "100:0:0:1::1"}) {
+    addresses.push_back(IpAddress::parse(text).value());
+  }
+  return addresses;
+}
 
 // The sockets, the core and the thread of one worker.
 struct WorkerThread {
@@ -85,8 +93,7 @@ class DataPlane {
         ASSIGN_OR_RETURN(
             worker.edge_output,
             EthernetOutput::open(config.uses_af_xdp, start_iteration, worker.counters.drops));
-        worker.edge_output->set_pinned_destinations(
-            list_egress_destinations(config.egress_check_addresses));
+        worker.edge_output->set_pinned_destinations(add_default_destinations({}));
         // After such a pause its tunnels have failed over, and no front end drops what it sends.
         const Duration stall_timeout =
             LivenessTimings(options_.ledger.failure_timeout).watchdog_timeout;
@@ -146,6 +153,14 @@ class DataPlane {
 
   void set_egress_operational(bool is_operational) {
     for (WorkerThread& worker : workers_) worker.edge_output->set_operational(is_operational);
+  }
+
+  void resolve_routers_toward(const std::vector<IpAddress>& destinations) {
+    for (WorkerThread& worker : workers_) {
+      worker.thread->post_task([&worker, destinations] {
+        worker.edge_output->set_pinned_destinations(add_default_destinations(destinations));
+      });
+    }
   }
 
   void add_endpoints(proto::NodeDescriptor& descriptor) const {
@@ -213,6 +228,15 @@ class DataPlane {
   std::optional<FileDescriptor> witness_descriptor_;  // Likewise.
 };
 
+// Both directions of a tunnel enter through the internal interface, and on the relay leave there.
+std::vector<NetworkLoad> list_network_loads(const NodeConfig& config) {
+  const std::vector internal_names{find_interface_name(config.address).value_or("")};
+  if (config.data_path == DataPath::relay) return {{internal_names, 2, 2}};
+  return {{internal_names, 2, 0},
+          {config.outside_interfaces[peer_side_index], 0, 1},
+          {config.outside_interfaces[tenant_side_index], 0, 1}};
+}
+
 proto::NodeDescriptor make_descriptor(const NodeConfig& config, const IncarnationId& incarnation,
                                       const proto::CostModel& cost_model,
                                       const DataPlane& data_plane) {
@@ -220,11 +244,9 @@ proto::NodeDescriptor make_descriptor(const NodeConfig& config, const Incarnatio
   *descriptor.mutable_incarnation() = to_proto(incarnation);
   descriptor.set_name(config.member.name);
   descriptor.set_failure_domain(config.member.failure_domain);
-  // Both directions of a tunnel enter and leave through the one interface.
-  const std::vector<std::string> interface_names(2,
-                                                 find_interface_name(config.address).value_or(""));
   advertise_capacity(
-      apply_interface_speeds(cost_model, read_interface_uses(interface_names), config.worker_count),
+      apply_interface_speeds(cost_model, read_interface_uses(list_network_loads(config)),
+                             config.worker_count),
       config.worker_count, config.capacity, descriptor);
   data_plane.add_endpoints(descriptor);
   return descriptor;
@@ -256,8 +278,14 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
                                     config.worker_count, config.worker_cores.size()));
   }
   config.data_path = settings::data_path.read_value(reader);
-  config.egress_check_addresses =
-      reader.read_optional_list("egress_check_addresses", IpAddress::parse);
+  if (reader.has_field("egress_check_addresses")) {
+    reader.reject_field("egress_check_addresses",
+                        "was replaced: delete it, add `peer_interfaces` and `tenant_interfaces` in "
+                        "its place, and give the front-end group `peer_responders` and "
+                        "`tenant_responders`, hosts beyond the routers that answer ping");
+  }
+  config.outside_interfaces = read_outside_interfaces(
+      reader, "node", config.data_path == DataPath::direct ? "`data_path: direct`" : "");
   config.uses_af_xdp = settings::af_xdp.read_value(reader);
   config.mtu = settings::node_mtu.read_value(reader);
   config.underlay_mtu = settings::underlay_mtu.read_value(reader);
@@ -300,16 +328,30 @@ Expected<void> run_node(const NodeConfig& config) {
       config.member.failure_timeout, data_plane.bind_workers(), data_plane.bind_witness(),
       std::bind_front(probe_udp_port, std::ref(loop), config.address), saved_counts);
   stop_node = [&] { agent.stop_node(leave_generation_with_counts); };
-  std::unique_ptr<EgressMonitor> egress_monitor;
+  std::unique_ptr<NodeEdgeMonitor> edge_monitor;
+  std::optional<RelayNodeReporter> relay_reporter;
+  const auto is_member = [&] { return agent.is_active(); };
   std::string egress_problem;
   if (config.data_path == DataPath::direct) {
-    const auto handle_change = [&](const std::string& problem) {
+    const auto handle_state = [&](const std::string& problem) {
       egress_problem = problem;
       data_plane.set_egress_operational(problem.empty());
       agent.set_can_join(problem.empty());
     };
-    ASSIGN_OR_RETURN(egress_monitor,
-                     EgressMonitor::start(loop, config.egress_check_addresses, handle_change));
+    ASSIGN_OR_RETURN(edge_monitor,
+                     NodeEdgeMonitor::start(
+                         loop, *transport, config.outside_interfaces, config.member.failure_timeout,
+                         {is_member, handle_state,
+                          std::bind_front(&DataPlane::resolve_routers_toward, &data_plane)}));
+    transport->set_message_handler([&](const Member& sender, const proto::ControlMessage& message) {
+      if (!message.has_edge_directive()) return agent.handle_message(sender, message);
+      edge_monitor->handle_directive(message.edge_directive());
+    });
+  } else {
+    relay_reporter.emplace(loop, *transport, is_member);
+  }
+  if (const auto name = find_interface_name(config.address); name && config.worker_count > 1) {
+    warn_of_address_hashing(*name, config.address.get_family());
   }
   data_plane.start_threads(config.batch_interval);
   RETURN_IF_ERROR(data_plane.pin_threads(config.worker_cores));

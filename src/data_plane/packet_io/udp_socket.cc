@@ -169,16 +169,15 @@ class RawIpv4Socket final : public KernelUdpSocket {
   std::vector<ReceivedDatagram> datagrams_;
 };
 
-Expected<void> filter_icmp(int descriptor) {
+Expected<void> filter_icmp(int descriptor, int type) {
   constexpr int icmp_filter_option = 1;  // <linux/icmp.h> conflicts with the C library's headers.
-  return set_option(descriptor, SOL_RAW, icmp_filter_option, "ICMP_FILTER",
-                    ~(1 << ICMP_DEST_UNREACH));
+  return set_option(descriptor, SOL_RAW, icmp_filter_option, "ICMP_FILTER", ~(1 << type));
 }
 
-Expected<void> filter_icmpv6(int descriptor) {
+Expected<void> filter_icmpv6(int descriptor, unsigned type) {
   icmp6_filter filter{};
   ICMP6_FILTER_SETBLOCKALL(&filter);
-  ICMP6_FILTER_SETPASS(ICMP6_PACKET_TOO_BIG, &filter);
+  ICMP6_FILTER_SETPASS(type, &filter);
   if (setsockopt(descriptor, IPPROTO_ICMPV6, ICMP6_FILTER, &filter, sizeof(filter)) != 0) {
     return make_system_error("set socket option ICMP6_FILTER");
   }
@@ -207,6 +206,16 @@ Expected<std::unique_ptr<UdpSocket>> open_raw_socket(
     return std::make_unique<RawIpv4Socket>(std::move(descriptor), local_endpoint, options, drops);
   }
   return std::make_unique<KernelUdpSocket>(std::move(descriptor), local_endpoint, options, drops);
+}
+
+Expected<std::unique_ptr<UdpSocket>> open_icmp_socket(UdpSocketOptions options, int ipv4_type,
+                                                      unsigned ipv6_type, DropCounters& drops) {
+  const bool is_ipv4 = options.local_endpoint.address.is_ipv4();
+  return open_raw_socket(std::move(options), is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6, drops,
+                         [&](int descriptor) {
+                           return is_ipv4 ? filter_icmp(descriptor, ipv4_type)
+                                          : filter_icmpv6(descriptor, ipv6_type);
+                         });
 }
 
 }  // namespace
@@ -240,9 +249,12 @@ Expected<std::unique_ptr<UdpSocket>> UdpSocket::open_raw_esp(UdpSocketOptions op
 
 Expected<std::unique_ptr<UdpSocket>> UdpSocket::open_too_big_receiver(UdpSocketOptions options,
                                                                       DropCounters& drops) {
-  const bool is_ipv4 = options.local_endpoint.address.is_ipv4();
-  return open_raw_socket(std::move(options), is_ipv4 ? ip_protocol_icmp : ip_protocol_icmpv6, drops,
-                         is_ipv4 ? filter_icmp : filter_icmpv6);
+  return open_icmp_socket(std::move(options), ICMP_DEST_UNREACH, ICMP6_PACKET_TOO_BIG, drops);
+}
+
+Expected<std::unique_ptr<UdpSocket>> UdpSocket::open_icmp_echo(UdpSocketOptions options,
+                                                               DropCounters& drops) {
+  return open_icmp_socket(std::move(options), ICMP_ECHOREPLY, ICMP6_ECHO_REPLY, drops);
 }
 
 }  // namespace ipsecgw

@@ -67,6 +67,11 @@ class UdpSocket : public DatagramInput, public DatagramOutput {
   [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_too_big_receiver(
       UdpSocketOptions options, DropCounters& drops);
 
+  // Opens a socket that sends ICMP or ICMPv6 messages, and receives copies of echo replies. It
+  // needs CAP_NET_RAW.
+  [[nodiscard]] static Expected<std::unique_ptr<UdpSocket>> open_icmp_echo(UdpSocketOptions options,
+                                                                           DropCounters& drops);
+
   // Has the port that the kernel selected.
   [[nodiscard]] virtual const Endpoint& get_local_endpoint() const = 0;
 

@@ -27,12 +27,29 @@ proto::CostModel apply_interface_cost(proto::CostModel model, const InterfaceUse
   return model;
 }
 
-std::vector<InterfaceUse> read_interface_uses(std::span<const std::string> interface_names) {
-  std::vector<InterfaceUse> uses;
-  for (const std::string& name : interface_names) {
-    if (const std::optional<std::uint64_t> speed = read_interface_speed(name)) {
-      uses.push_back({*speed, static_cast<std::size_t>(std::ranges::count(interface_names, name))});
+std::map<std::string, std::size_t> count_traversals(const LinkTopology& topology,
+                                                    const std::vector<NetworkLoad>& loads) {
+  std::map<std::string, NetworkLoad> totals;
+  for (const NetworkLoad& load : loads) {
+    std::set<std::string> names;
+    for (const std::string& name : load.interface_names)
+      names.merge(topology.list_bottlenecks(name));
+    for (const std::string& name : names) {
+      totals[name].receive_count += load.receive_count;
+      totals[name].transmit_count += load.transmit_count;
     }
+  }
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [name, total] : totals) {
+    counts[name] = std::max(total.receive_count, total.transmit_count);
+  }
+  return counts;
+}
+
+std::vector<InterfaceUse> read_interface_uses(const std::vector<NetworkLoad>& loads) {
+  std::vector<InterfaceUse> uses;
+  for (const auto& [name, count] : count_traversals(LinkTopology::read(), loads)) {
+    if (const auto speed = read_interface_speed(name)) uses.push_back({*speed, count});
   }
   return uses;
 }

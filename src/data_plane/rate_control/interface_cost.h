@@ -1,9 +1,12 @@
 // Keeps a calibrated capacity within the speed of the network interfaces.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
+#include <vector>
 
+#include "data_plane/packet_io/routing/link_topology.h"
 #include "proto/capacity.pb.h"
 
 namespace ipsecgw {
@@ -20,10 +23,20 @@ struct InterfaceUse {
 [[nodiscard]] proto::CostModel apply_interface_cost(proto::CostModel model,
                                                     const InterfaceUse& use);
 
-// Returns each interface whose speed the kernel reports. interface_names has one element per
-// traversal. A name is empty if the interface is unknown. It can wait seconds for the RTNL lock.
-[[nodiscard]] std::vector<InterfaceUse> read_interface_uses(
-    std::span<const std::string> interface_names);
+// How many times a process receives and sends a tunnel's committed rate on one network.
+struct NetworkLoad {
+  std::vector<std::string> interface_names;  // Any one of them may carry all of it.
+  std::size_t receive_count = 0;
+  std::size_t transmit_count = 0;
+};
+
+// Returns InterfaceUse.traversal_count of the interfaces of loads, and of those below them.
+[[nodiscard]] std::map<std::string, std::size_t> count_traversals(
+    const LinkTopology& topology, const std::vector<NetworkLoad>& loads);
+
+// Returns those of count_traversals() whose speed the kernel reports. It can wait seconds for the
+// RTNL lock.
+[[nodiscard]] std::vector<InterfaceUse> read_interface_uses(const std::vector<NetworkLoad>& loads);
 
 // Applies the cost of each element of uses, with thread_count in place of its own.
 [[nodiscard]] proto::CostModel apply_interface_speeds(proto::CostModel model,

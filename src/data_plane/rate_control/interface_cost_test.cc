@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "data_plane/packet_io/testing/recorded_links.h"
 #include "shared/capacity/capacity_model.h"
 
 namespace ipsecgw {
@@ -29,10 +30,30 @@ TEST(InterfaceCostTest, FastInterfaceKeepsTheCpuCosts) {
             make_cpu_model().SerializeAsString());
 }
 
+TEST(InterfaceCostTest, VlansOfOnePortShareIt) {
+  const auto counts = count_traversals(
+      load_recorded_links(), {{{"eth4"}, 2, 2}, {{"eth4.10"}, 1, 1}, {{"eth4.20"}, 1, 1}});
+  const decltype(counts) expected_counts{{"eth4", 4}, {"eth4.10", 1}, {"eth4.20", 1}};
+  EXPECT_EQ(counts, expected_counts);
+}
+
+TEST(InterfaceCostTest, InputAndOutputDoNotShareAPort) {
+  const auto counts = count_traversals(
+      load_recorded_links(), {{{"bond0.10"}, 2, 0}, {{"bond0.20"}, 0, 1}, {{"bond0.20"}, 0, 1}});
+  EXPECT_EQ(counts.at("bond0"), 2);
+}
+
+TEST(InterfaceCostTest, EachInterfaceOfASideMayCarryAllOfItsTrafficOnce) {
+  const auto counts =
+      count_traversals(load_recorded_links(), {{{"eth4.10", "eth4.20", "bond1"}, 1, 1}});
+  EXPECT_EQ(counts.at("eth4"), 1);
+  EXPECT_EQ(counts.at("eth3"), 1);
+}
+
 TEST(InterfaceCostTest, InterfaceWithoutASpeedKeepsTheCpuCosts) {
-  const std::array<std::string, 2> names{"lo", ""};
+  const std::vector<NetworkLoad> loads{{{"lo"}, 1, 1}, {{""}, 1, 1}};
   EXPECT_EQ(
-      apply_interface_speeds(make_cpu_model(), read_interface_uses(names), 64).SerializeAsString(),
+      apply_interface_speeds(make_cpu_model(), read_interface_uses(loads), 64).SerializeAsString(),
       make_cpu_model().SerializeAsString());
 }
 

@@ -10,8 +10,7 @@ Forwarder::Forwarder(const ForwarderConfig& config, DatagramOutput& link_output,
       port_(make_link_member_id(config.incarnation), config.mtu, link_output, counters.drops),
       node_links_(port_, config.mirror, config.mtu, config.failure_timeout, start_time),
       table_(node_links_, config.mirror),
-      edge_inputs_(config.incarnation),
-      packet_router_(table_, port_, node_links_, ike_queue_, edge_inputs_, config.read_busy_time,
+      packet_router_(table_, port_, node_links_, ike_queue_, edge_input_, config.read_busy_time,
                      config.underlay_mtu, counters) {}
 
 void Forwarder::handle_message(const IncarnationId& controller, ForwarderMessage message,
@@ -54,7 +53,7 @@ TimePoint Forwarder::finish_iteration(TimePoint current_time) {
     next_status_time_ = current_time + timings_.heartbeat_interval;
     reported_silent_owners_ = node_links_.get_unreachable_owners();
     events_.silent_owners = reported_silent_owners_;
-    events_.edge_inputs = edge_inputs_.take_inputs();
+    events_.edge_input = std::exchange(edge_input_, {});
     events_.node_count = node_links_.count_expected_nodes(table_);
     events_.responsive_node_count = is_member_ ? node_links_.count_responsive_nodes() : 0;
   }

@@ -39,7 +39,7 @@ class Forwarder {
   [[nodiscard]] TimePoint finish_iteration(TimePoint current_time);
 
   // Notes traffic that has bypassed the PacketRouter.
-  void record_edge_traffic(std::size_t side_index) { edge_inputs_.record_datagram(side_index, {}); }
+  void record_edge_traffic() { edge_input_.has_traffic = true; }
 
   // Events accumulate in bounded memory until they are taken.
   [[nodiscard]] ForwarderEvents take_events();
@@ -67,7 +67,7 @@ class Forwarder {
   NodeLinks node_links_;
   SteeringTable table_;
   IkeQueue ike_queue_;
-  EdgeInputLog edge_inputs_;
+  EdgeInput edge_input_;
   PacketRouter packet_router_;
 
   bool is_member_ = false;

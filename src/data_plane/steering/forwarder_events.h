@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "data_plane/steering/edge_probes.h"
+#include "data_plane/edge_probes/probe_format.h"
 #include "proto/diagnosis.pb.h"
 #include "proto/session.pb.h"
 #include "proto/steering.pb.h"
@@ -22,7 +22,7 @@ struct ForwarderEvents {
   // Set when a FrontendStatus is due. A front end whose packet thread hangs thus falls silent.
   std::optional<std::set<OwnerId>> silent_owners;
   // Set together with silent_owners.
-  PerEdgeSide<EdgeInput> edge_inputs;
+  EdgeInput edge_input;
   TrafficCount received_count;
   std::size_t node_count = 0;
   std::size_t responsive_node_count = 0;

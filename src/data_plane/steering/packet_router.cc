@@ -1,5 +1,6 @@
 #include "data_plane/steering/packet_router.h"
 
+#include "data_plane/edge_probes/edge_side.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/ip_forwarding.h"
@@ -47,14 +48,14 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
 }  // namespace
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-                           IkeQueue& ike_queue, EdgeInputLog& edge_inputs,
+                           IkeQueue& ike_queue, EdgeInput& edge_input,
                            BusyTimeReader read_busy_time, std::size_t underlay_mtu,
                            PacketCounters& counters)
     : table_(table),
       port_(port),
       node_links_(node_links),
       ike_queue_(ike_queue),
-      edge_inputs_(edge_inputs),
+      edge_input_(edge_input),
       counters_(counters),
       policers_(table),
       congestion_(port, std::move(read_busy_time)),
@@ -142,12 +143,10 @@ void PacketRouter::send_ike_datagram(const proto::IkeDatagram& message) {
   counters_.sent_to_peers.increment();
 }
 
-void PacketRouter::send_edge_probes(std::span<const EdgeProbe> probes) {
+void PacketRouter::send_edge_probe(const EdgeProbe& probe) {
   if (!edge_) return;
-  for (const EdgeProbe& probe : probes) {
-    DatagramOutput& output = probe.side_index == peer_side_index ? edge_->nat_t : edge_->vxlan;
-    output.send_datagram(probe.destination, probe.payload);
-  }
+  DatagramOutput& output = probe.path.side_index() == peer_side_index ? edge_->nat_t : edge_->vxlan;
+  output.send_datagram(to_endpoint(probe.path.responder()), make_probe_payload(probe.id));
 }
 
 std::optional<proto::PathCheckResponse> PacketRouter::check_path(
@@ -186,7 +185,7 @@ void PacketRouter::finish_iteration(TimePoint current_time) {
 PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram& datagram,
                                                           TimePoint current_time) {
   const MutableByteSpan payload = datagram.payload;
-  if (edge_inputs_.record_datagram(peer_side_index, payload)) return {};
+  if (edge_input_.record_datagram(payload)) return {};
   const bool is_udp = datagram.source.port != raw_esp_port;
   if (is_udp && payload.size() == 1 && payload[0] == nat_keepalive) return {};
   if (is_udp && payload.size() >= non_esp_marker.size() &&
@@ -203,7 +202,7 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
 }
 
 PacketRouter::Verdict PacketRouter::handle_vxlan_datagram(const ReceivedDatagram& datagram) {
-  if (edge_inputs_.record_datagram(tenant_side_index, datagram.payload)) return {};
+  if (edge_input_.record_datagram(datagram.payload)) return {};
   SteeringPacket packet =
       make_steering_packet(datagram.source.address, datagram.payload, /*is_from_tenant=*/true);
   const SteeringVerdict verdict = select_tunnel(table_, datagram.payload, packet);
@@ -241,7 +240,7 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
       return {};
     case LinkRecordType::probe_request:
       RETURN_IF_ERROR(policers_.apply_feedback(record));
-      if (edge_ && !is_standby_) {
+      if (edge_ && !is_egress_declined_) {
         port_.write_record(record.sender, {.type = LinkRecordType::probe_response},
                            path_mtus_.take_unsent_reports(record.sender));
       }

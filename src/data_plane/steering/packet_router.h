@@ -1,10 +1,10 @@
 #pragma once
 
+#include "data_plane/edge_probes/edge_prober.h"
 #include "data_plane/packet_io/link/link_port.h"
 #include "data_plane/steering/congestion_notifier.h"
 #include "data_plane/steering/device_prober.h"
 #include "data_plane/steering/drop_accounts.h"
-#include "data_plane/steering/edge_probes.h"
 #include "data_plane/steering/flood_limiter.h"
 #include "data_plane/steering/ike_queue.h"
 #include "data_plane/steering/node_links.h"
@@ -43,14 +43,15 @@ class PacketRouter {
  public:
   // Every reference must outlive this object.
   PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
-               IkeQueue& ike_queue, EdgeInputLog& edge_inputs, BusyTimeReader read_busy_time,
+               IkeQueue& ike_queue, EdgeInput& edge_input, BusyTimeReader read_busy_time,
                std::size_t underlay_mtu, PacketCounters& counters);
 
   // Until this call, only handle_link_segments() and send_ike_datagram() may be called.
   void open_edge(const EdgeOutputs& outputs) { edge_.emplace(outputs); }
   void close_edge() { edge_.reset(); }
-  // A standby ignores probes, so that nodes select another egress. It still forwards every packet.
-  void set_standby(bool is_standby) { is_standby_ = is_standby; }
+  // It then ignores the nodes' probes, so that they select another egress, but still forwards every
+  // packet.
+  void set_egress_declined(bool is_declined) { is_egress_declined_ = is_declined; }
   // limiter receives every edge datagram from now on.
   void set_flood_limiter(FloodLimiter& limiter) { flood_limiter_ = &limiter; }
   // Returns the delay in the slowest queue that was read since finish_iteration().
@@ -65,7 +66,7 @@ class PacketRouter {
   void handle_link_segments(std::span<const ReceivedDatagram> datagrams);
 
   void send_ike_datagram(const proto::IkeDatagram& message);
-  void send_edge_probes(std::span<const EdgeProbe> probes);
+  void send_edge_probe(const EdgeProbe& probe);
 
   // Returns nullopt for a request that only starts probes.
   [[nodiscard]] std::optional<proto::PathCheckResponse> check_path(
@@ -103,7 +104,7 @@ class PacketRouter {
   LinkPort& port_;
   NodeLinks& node_links_;
   IkeQueue& ike_queue_;
-  EdgeInputLog& edge_inputs_;
+  EdgeInput& edge_input_;
   PacketCounters& counters_;
   SoftPolicers policers_;
   CongestionNotifier congestion_;
@@ -113,7 +114,7 @@ class PacketRouter {
   DeviceProber device_prober_;
   std::optional<EdgeOutputs> edge_;
   FloodLimiter* flood_limiter_ = nullptr;
-  bool is_standby_ = false;
+  bool is_egress_declined_ = false;
   // They alias the records of one handle_link_segments() call.
   std::vector<OutgoingDatagram> peer_datagrams_;
   std::vector<OutgoingDatagram> raw_esp_packets_;

@@ -218,9 +218,9 @@ TEST_F(PacketRouterTest, EchoesAMarkerAfterEarlierDatagramsHaveLeft) {
                                IsEmpty())));
 }
 
-TEST_F(PacketRouterTest, StandbyIgnoresProbesButSendsDatagrams) {
+TEST_F(PacketRouterTest, DeclinedEgressIgnoresProbesButSendsDatagrams) {
   start_forwarding();
-  forwarder_.get_packet_router().set_standby(true);
+  forwarder_.get_packet_router().set_egress_declined(true);
   Worker& worker = workers_[0];
   worker.port.write_record(frontend_link_id_,
                            {.type = peer_datagram, .endpoint = make_endpoint("192.0.2.2:4500")},

@@ -1,5 +1,6 @@
 #include "management/deployment/deployment_files.h"
 
+#include "data_plane/edge_probes/responders.h"
 #include "data_plane/packet_io/packet_settings.h"
 #include "management/cluster_layout/credentials.h"
 #include "management/cluster_layout/role_file.h"
@@ -42,29 +43,38 @@ void set_edge_fields(const InventoryGroup& group, const IpAddress& machine_addre
                          : make_standard_edge_endpoints(group.gateway_address, group.vxlan_address),
                      file);
   file["group"] = group.name;
+  for (const auto& [name, texts] : group.responder_fields) file[name] = texts;
   if (group.addressing == EdgeAddressing::keepalived) file["virtual_addresses"] = true;
   // To a front end, routers that spread flows are a load balancer that translates nothing.
   if (!is_translated && group.addressing != EdgeAddressing::bgp) return;
   file["advertised_gateway_address"] = group.gateway_address.to_string();
   file["advertised_vxlan_address"] = group.vxlan_address.to_string();
-  for (const IpAddress& router : group.bgp.peer_routers) {
-    file["peer_routers"].push_back(router.to_string());
-  }
-  for (const IpAddress& router : group.bgp.tenant_routers) {
-    file["tenant_routers"].push_back(router.to_string());
-  }
+}
+
+bool is_direct_node(const InventoryMachine& machine) {
+  if (!machine.overrides_by_role.contains(ProcessRole::node)) return false;
+  nlohmann::json file = nlohmann::json::object();
+  for (const auto& fields : machine.overrides_by_role.at(ProcessRole::node))
+    file.merge_patch(fields);
+  FieldReader reader(std::move(file));
+  return settings::data_path.read_value(reader) == DataPath::direct;
 }
 
 // Checks what only the inventory knows that a valid front-end file needs.
-Expected<void> validate_frontend_addressing(const InventoryGroup& group, const OrderedJson& file) {
-  if (group.addressing != EdgeAddressing::bgp) return {};
+Expected<void> validate_frontend_addressing(const Inventory& inventory, const InventoryGroup& group,
+                                            const nlohmann::json& file) {
   FieldReader reader(file);
-  std::vector<std::string_view> names{"metrics_endpoint"};
-  if (settings::data_path.read_value(reader) == DataPath::direct) {
-    names.insert(names.end(), {"peer_interfaces", "tenant_interfaces"});
+  if (group.addressing == EdgeAddressing::bgp && !reader.has_field("metrics_endpoint")) {
+    reader.reject_field("metrics_endpoint", "is required with `addressing: bgp`");
   }
-  for (const std::string_view name : names) {
-    if (!reader.has_field(name)) reader.reject_field(name, "is required with `addressing: bgp`");
+  if (group.addressing != EdgeAddressing::local) return reader.get_status();
+  const auto machine_count = std::ranges::count_if(inventory, [&](const InventoryMachine& machine) {
+    return machine.frontend_group && machine.frontend_group->name == group.name;
+  });
+  if (machine_count > 1 || std::ranges::any_of(inventory, is_direct_node)) {
+    std::ignore = read_responders(
+        reader, {group.gateway_address, group.vxlan_address},
+        machine_count > 1 ? "several machines in a group" : "nodes on the direct path");
   }
   return reader.get_status();
 }
@@ -86,9 +96,9 @@ path resolve_path(const path& config_path, const OrderedJson& relative_path) {
   return (config_path.parent_path() / relative_path.get<std::string>()).lexically_normal();
 }
 
-Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMachine& machine,
-                                ProcessRole role, const RoleValidator& validator,
-                                const path& output_directory) {
+Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const Inventory& inventory,
+                                const InventoryMachine& machine, ProcessRole role,
+                                const RoleValidator& validator, const path& output_directory) {
   const std::string_view role_name = get_process_role_name(role);
   const path machine_directory = output_directory / "machines" / machine.name;
   PlannedFile plan{get_config_path(machine_directory, role_name)};
@@ -112,7 +122,7 @@ Expected<PlannedFile> plan_file(const ClusterLayout& cluster, const InventoryMac
   }
   Expected<void> status = validator.validate_file(role, file);
   if (status && role == ProcessRole::frontend) {
-    status = validate_frontend_addressing(machine.frontend_group.value(), file);
+    status = validate_frontend_addressing(inventory, machine.frontend_group.value(), file);
   }
   if (!status) {
     return make_error(ErrorCode::invalid_argument, "the {} of machine '{}': {}", role_name,
@@ -236,7 +246,8 @@ Expected<std::vector<std::string>> write_deployment_files(const Inventory& inven
   for (const InventoryMachine& machine : inventory) {
     for (const auto& [role, overrides] : machine.overrides_by_role) {
       PlannedFile& file = files.emplace_back();
-      ASSIGN_OR_RETURN(file, plan_file(cluster, machine, role, *validator, output_directory));
+      ASSIGN_OR_RETURN(file,
+                       plan_file(cluster, inventory, machine, role, *validator, output_directory));
       if (overwrites_manual_edits) continue;
       RETURN_IF_ERROR(check_manual_edits(role, file.config_path, file.text));
     }

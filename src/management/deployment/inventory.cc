@@ -1,6 +1,7 @@
 #include "management/deployment/inventory.h"
 
 #include "control_plane/api/fields/value_parsers.h"
+#include "data_plane/edge_probes/responders.h"
 #include "management/cluster_layout/role_settings.h"
 #include "shared/common/document.h"
 #include "shared/common/field_reader.h"
@@ -77,6 +78,12 @@ std::vector<InventoryGroup> read_groups(FieldReader& file) {
         read_address(reader, "gateway_address"), read_address(reader, "vxlan_address"),
         reader.read_optional("addressing", parse_addressing).value_or(EdgeAddressing::local)};
     read_bgp_section(reader, group);
+    for (const std::string_view name : responder_field_names) {
+      if (std::vector<std::string> texts = reader.read_optional_list(name, parse_string);
+          !texts.empty()) {
+        group.responder_fields[std::string(name)] = std::move(texts);
+      }
+    }
     if (!names.insert(group.name).second) reader.reject_field("name", "another group has it");
     return group;
   });

@@ -33,6 +33,7 @@ struct InventoryGroup {
   IpAddress vxlan_address;
   EdgeAddressing addressing = EdgeAddressing::local;
   BgpSessions bgp;  // A machine's copy has that machine's values.
+  std::map<std::string, std::vector<std::string>> responder_fields;  // For the front ends' files.
 };
 
 // For each role, the parts that are merged into its generated file, in that order.

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include "data_plane/packet_io/routing/network_interface.h"
 #include "data_plane/packet_io/socket_address.h"
 #include "management/local_cluster/network_namespace.h"
 #include "shared/common/file.h"
@@ -123,6 +124,7 @@ Expected<void> configure_machine_links(const Manifest& manifest) {
     RETURN_IF_ERROR(set_link_sysctl(link, "rp_filter", 0));
     RETURN_IF_ERROR(set_link_sysctl(link, "route_localnet", 1));
   }
+  RETURN_IF_ERROR(disable_vlan_tag_removal("edge0"));  // For xdp_steering.
   const std::string router = manifest.internal_address.to_string();
   std::string commands = fmt::format(
       "link set lo up\n"

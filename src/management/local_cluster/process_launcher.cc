@@ -27,8 +27,14 @@ OrderedJson make_role_config(const std::filesystem::path& directory, const Manif
   OrderedJson file = make_role_file(manifest.get_cluster_layout(), manifest.get_layout(process));
   file.update(manifest.options.settings.make_role_fields(process.role));
   if (process.role == ProcessRole::controller) add_provisioner(directory, manifest, file);
-  if (process.role == ProcessRole::frontend)
+  if (process.role == ProcessRole::frontend) {
     set_edge_endpoints(manifest.get_edge_endpoints(), file);
+    // The caller's namespace is the only router, and nothing is known to be beyond it.
+    file["peer_responders"] = file["tenant_responders"] = "none";
+  }
+  if (process.role == ProcessRole::node && manifest.options.uses_direct_path()) {
+    file["peer_interfaces"] = file["tenant_interfaces"] = "edge0";
+  }
   return file;
 }
 

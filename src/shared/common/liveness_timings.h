@@ -67,12 +67,6 @@ struct LivenessTimings {
   Duration health_lifetime = 2 * failure_timeout;
   // How long a front end behind a load balancer sends for the nodes while it receives nothing.
   Duration ingress_timeout = 3 * failure_timeout;
-  // The silence after which a path between two front ends' outside links counts as broken.
-  Duration edge_probe_timeout = 2 * failure_timeout;
-  // Enough for keepalived, which checks once a second, to move the traffic of a withdrawn machine.
-  Duration edge_trial_time = 1500ms + failure_timeout;
-  // How long a broken path must be without any traffic before a trial, and between trials.
-  Duration edge_trial_interval = 5 * edge_trial_time;
   // How long a front end stays withdrawn without a scheduler. It covers a takeover.
   Duration edge_directive_lifetime = 10 * failure_timeout;
 

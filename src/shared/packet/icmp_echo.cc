@@ -36,10 +36,14 @@ Bytes build_echo_packet(const IpHeader& header, std::uint8_t type, ByteSpan mess
 
 }  // namespace
 
-Bytes build_echo_request(const IpAddress& source, const IpAddress& destination) {
+Bytes build_echo_request(const IpAddress& source, const IpAddress& destination,
+                         const EchoBody& body) {
+  Bytes message(icmp_header_size);
+  write_big_endian(&message[4], body.identifier);
+  write_big_endian(&message[6], body.sequence_number);
+  message.insert(message.end(), body.data.begin(), body.data.end());
   const EchoNumbers numbers = get_echo_numbers(source);
-  return build_echo_packet({source, destination, numbers.protocol}, numbers.request_type,
-                           Bytes(icmp_header_size));
+  return build_echo_packet({source, destination, numbers.protocol}, numbers.request_type, message);
 }
 
 Bytes build_echo_reply(ByteSpan packet, const IpPacketInfo& info) {

@@ -5,8 +5,15 @@
 
 namespace ipsecgw {
 
-// Returns an IP packet with an echo request that has no data.
-[[nodiscard]] Bytes build_echo_request(const IpAddress& source, const IpAddress& destination);
+struct EchoBody {
+  std::uint16_t identifier = 0;
+  std::uint16_t sequence_number = 0;
+  ByteSpan data;
+};
+
+// Returns an IP packet.
+[[nodiscard]] Bytes build_echo_request(const IpAddress& source, const IpAddress& destination,
+                                       const EchoBody& body = {});
 
 // Returns the IP packet that answers packet. It is empty unless packet is an unfragmented echo
 // request with a valid checksum.

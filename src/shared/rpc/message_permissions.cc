@@ -14,11 +14,12 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
     case Message::kTunnelStatuses:
       return sender_role == Role::node;
     case Message::kFrontendStatus:
-    case Message::kEdgeReport:
     case Message::kPathCheckResponse:
     case Message::kSteerAcknowledgement:
     case Message::kSteeringSubscription:
       return sender_role == Role::frontend;
+    case Message::kEdgeReport:
+      return sender_role != Role::controller;
     case Message::kIkeDatagram:
       return sender_role != Role::node;
     case Message::kRelayedMessage:

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "data_plane/frontend/direct/steering_interfaces.h"
+#include "data_plane/packet_io/routing/network_interface.h"
 #include "shared/common/log.h"
 
 extern "C" const std::uint8_t steering_program_object[];
@@ -101,6 +102,9 @@ Expected<void> KernelSteering::attach_programs(const FrontendConfig& config) {
                      object_.attach_tc_ingress("ipsecgw_steer", name, ProgramPosition::first));
     attachments_.push_back(std::move(attachment));
     if (!config.uses_xdp_steering || name == loopback_interface_name) continue;
+    if (const Expected<void> status = check_vlan_tags_visible(name); !status) {
+      return make_field_error(status.error().code, "xdp_steering", "{}", status.error().message);
+    }
     constexpr std::uint32_t native_mode_flag = 4;  // XDP_FLAGS_DRV_MODE.
     bpf_link_create_opts options{};
     reset_bpf_options(options);

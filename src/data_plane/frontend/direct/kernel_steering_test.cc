@@ -49,6 +49,7 @@ struct SteeringMachine {
     PrivateNetwork::run_commands(R"(
         ip link add internal0 up type veth peer name outside0
         ip link set outside0 up
+        ethtool -K outside0 rxvlan off rx-vlan-stag-hw-parse off
         ip address add 10.9.0.1/24 dev internal0
         ip neighbor add 10.9.0.2 lladdr 02:00:00:00:00:09 dev internal0)");
     steering = KernelSteering::attach(config, frontend, make_endpoint("10.9.0.1:1"), [] {}).value();

@@ -3,27 +3,19 @@
 #include <net/if.h>
 
 #include "data_plane/packet_io/routing/network_interface.h"
-#include "data_plane/packet_io/routing/route_netlink.h"
 
 namespace ipsecgw {
 
-Expected<std::string> find_default_interface(const IpAddress& address) {
-  if (auto name = find_interface_name(address)) return name;
-  ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open());
-  const auto route = netlink.find_route(address.fill_host_bits(0, false), address);
-  std::array<char, IF_NAMESIZE> name{};
-  if (route && if_indextoname(route->interface_index, name.data()) != nullptr) return name.data();
-  return std::string(loopback_interface_name);
+std::vector<std::string> list_side_interfaces(const EdgeConfig& config, std::size_t side_index) {
+  if (!config.interface_names[side_index].empty()) return config.interface_names[side_index];
+  // The loopback interface has all of 127.0.0.0/8 without an entry.
+  return {find_interface_name(config.get_endpoint(side_index).address)
+              .value_or(std::string(loopback_interface_name))};
 }
 
 Expected<std::map<std::string, unsigned>> list_steering_interfaces(const EdgeConfig& config,
                                                                    std::size_t side_index) {
-  std::vector<std::string> names = config.interface_names[side_index];
-  if (names.empty()) {
-    const Endpoint& endpoint =
-        side_index == peer_side_index ? config.nat_t_endpoint : config.vxlan_endpoint;
-    ASSIGN_OR_RETURN(names.emplace_back(), find_default_interface(endpoint.address));
-  }
+  std::vector<std::string> names = list_side_interfaces(config, side_index);
   names.emplace_back(loopback_interface_name);
   std::map<std::string, unsigned> interfaces;
   for (const std::string& name : names) {

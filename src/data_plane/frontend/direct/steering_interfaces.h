@@ -8,9 +8,9 @@ namespace ipsecgw {
 
 inline constexpr std::string_view loopback_interface_name = "lo";
 
-// Returns the interface that has address. A virtual address that another machine holds is on the
-// link to which its route leads.
-[[nodiscard]] Expected<std::string> find_default_interface(const IpAddress& address);
+// Returns the interfaces that config names for a side, or else the one that has the side's address.
+[[nodiscard]] std::vector<std::string> list_side_interfaces(const EdgeConfig& config,
+                                                            std::size_t side_index);
 
 // Returns the name and index of each interface on which the steering program accepts the packets of
 // one side. The loopback interface is always among them, because local senders use it.

@@ -12,6 +12,15 @@ constexpr std::chrono::milliseconds neighbor_expiry_check_interval = 10s;
 
 }  // namespace
 
+Expected<std::unique_ptr<NeighborResolver>> NeighborResolver::open(
+    std::function<void()> notify_updates) {
+  ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/true));
+  FileDescriptor wake_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!wake_event.is_open()) return make_system_error("create an eventfd");
+  return std::make_unique<NeighborResolver>(std::move(netlink), std::move(wake_event),
+                                            std::move(notify_updates));
+}
+
 NeighborResolver::NeighborResolver(RouteNetlink netlink, FileDescriptor wake_event,
                                    std::function<void()> notify_updates)
     : netlink_(std::move(netlink)),

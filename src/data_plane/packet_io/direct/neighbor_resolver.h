@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -33,7 +34,11 @@ class NeighborResolver {
     bool have_routes_changed = false;
   };
 
-  // wake_event is an eventfd. The resolver's thread calls notify_updates when it has new updates.
+  // The resolver's thread calls notify_updates when it has new updates.
+  [[nodiscard]] static Expected<std::unique_ptr<NeighborResolver>> open(
+      std::function<void()> notify_updates);
+
+  // wake_event is an eventfd.
   NeighborResolver(RouteNetlink netlink, FileDescriptor wake_event,
                    std::function<void()> notify_updates);
 

@@ -1,7 +1,5 @@
 #include "data_plane/packet_io/direct/next_hop_table.h"
 
-#include <sys/eventfd.h>
-
 #include "shared/common/random.h"
 
 namespace ipsecgw {
@@ -20,12 +18,8 @@ constexpr Duration unresolved_retry_interval = 1s;
 
 Expected<NextHopTable> NextHopTable::open(std::function<void()> notify_updates) {
   ASSIGN_OR_RETURN(RouteNetlink netlink, RouteNetlink::open(/*reports_changes=*/false));
-  ASSIGN_OR_RETURN(RouteNetlink resolver_netlink, RouteNetlink::open(/*reports_changes=*/true));
-  FileDescriptor wake_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  if (!wake_event.is_open()) return make_system_error("create an eventfd");
-  return NextHopTable(std::move(netlink), std::make_unique<NeighborResolver>(
-                                              std::move(resolver_netlink), std::move(wake_event),
-                                              std::move(notify_updates)));
+  ASSIGN_OR_RETURN(auto resolver, NeighborResolver::open(std::move(notify_updates)));
+  return NextHopTable(std::move(netlink), std::move(resolver));
 }
 
 NextHopTable::NextHopTable(RouteNetlink netlink, std::unique_ptr<NeighborResolver> resolver)

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "data_plane/packet_io/routing/link_topology.h"
 #include "shared/packet/copy_bytes.h"
 
 namespace ipsecgw {
@@ -134,6 +135,12 @@ class KernelXdpTransmitter final : public XdpTransmitter {
 Expected<std::unique_ptr<XdpTransmitter>> XdpTransmitter::open(int interface_index) {
   std::array<char, IF_NAMESIZE> name{};
   if_indextoname(interface_index, name.data());
+  // The kernel gives AF_XDP frames no protocol, so a bond would hash only their MAC addresses.
+  if (LinkTopology::read().uses_bond(name.data())) {
+    return make_error(ErrorCode::failed_precondition,
+                      "'{}' uses a bond, which would send every frame through one member",
+                      name.data());
+  }
   auto transmitter = std::make_unique<KernelXdpTransmitter>();
   RETURN_IF_ERROR(transmitter->bind_free_queue(name.data()));
   return transmitter;

@@ -3,6 +3,10 @@
 
 #include <libmnl/libmnl.h>
 
+#include <algorithm>
+#include <cstring>
+#include <string>
+
 #include "shared/common/bytes.h"
 
 namespace ipsecgw {
@@ -22,6 +26,20 @@ namespace ipsecgw {
     attributes = attributes.subspan(MNL_ALIGN(mnl_attr_get_len(attribute)));
   }
   return {};
+}
+
+// Returns zero if the attribute is absent.
+template <typename Value>
+[[nodiscard]] Value read_attribute(ByteSpan attributes, std::uint16_t type) {
+  Value value{};
+  const ByteSpan payload = find_attribute(attributes, type);
+  if (payload.size() >= sizeof(value)) std::memcpy(&value, payload.data(), sizeof(value));
+  return value;
+}
+
+[[nodiscard]] inline std::string read_text_attribute(ByteSpan attributes, std::uint16_t type) {
+  const ByteSpan payload = find_attribute(attributes, type);
+  return {payload.begin(), std::ranges::find(payload, 0)};
 }
 
 }  // namespace ipsecgw

@@ -42,19 +42,23 @@ std::optional<std::uint32_t> find_integer(ByteSpan attributes, std::uint16_t typ
   return *reinterpret_cast<const std::uint32_t*>(payload.data());
 }
 
+IpAddress read_next_hop(ByteSpan attributes, const IpAddress& destination) {
+  // RTA_VIA holds a gateway of the other family.
+  const ByteSpan via = find_attribute(attributes, RTA_VIA);
+  const ByteSpan gateway =
+      via.empty() ? find_attribute(attributes, RTA_GATEWAY) : via.subspan(sizeof(rtvia));
+  return gateway.empty() ? destination : IpAddress::from_bytes(gateway).value();
+}
+
 std::optional<KernelRoute> parse_route(const nlmsghdr& message, const IpAddress& destination) {
   const ByteSpan attributes = get_attributes(message, sizeof(rtmsg));
   if (static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message))->rtm_type != RTN_UNICAST ||
       !find_attribute(attributes, RTA_ENCAP).empty()) {
     return std::nullopt;
   }
-  // RTA_VIA holds a gateway of the other family.
-  const ByteSpan via = find_attribute(attributes, RTA_VIA);
-  const ByteSpan gateway =
-      via.empty() ? find_attribute(attributes, RTA_GATEWAY) : via.subspan(sizeof(rtvia));
   return KernelRoute{
       .interface_index = static_cast<int>(find_integer(attributes, RTA_OIF).value_or(0)),
-      .neighbor = gateway.empty() ? destination : IpAddress::from_bytes(gateway).value(),
+      .neighbor = read_next_hop(attributes, destination),
       .path_mtu = find_integer(find_attribute(attributes, RTA_METRICS), RTAX_MTU)};
 }
 
@@ -85,22 +89,53 @@ Expected<RouteNetlink> RouteNetlink::open(bool reports_changes) {
   return RouteNetlink(std::move(query_socket), std::move(change_socket));
 }
 
-std::optional<KernelRoute> RouteNetlink::find_route(const IpAddress& source,
-                                                    const IpAddress& destination) {
+void RouteNetlink::query_route(const IpAddress& source, const IpAddress& destination,
+                               unsigned flags,
+                               absl::FunctionRef<bool(const nlmsghdr&)> handle_route) {
   const auto bit_count = static_cast<std::uint8_t>(destination.get_bit_count());
-  std::optional<KernelRoute> route;
   // The kernel refuses a query from an IPv4 address that this machine does not hold.
   for (const IpAddress& query_source : {source, source.fill_host_bits(0, false)}) {
     Request request(RTM_GETROUTE, rtmsg{.rtm_family = get_socket_family(destination),
                                         .rtm_dst_len = bit_count,
-                                        .rtm_src_len = bit_count});
+                                        .rtm_src_len = bit_count,
+                                        .rtm_flags = flags});
     request.add_address(RTA_SRC, query_source);
     request.add_address(RTA_DST, destination);
+    bool is_done = !source.is_ipv4();
     send_request(request.get_message(),
-                 [&](const nlmsghdr& response) { route = parse_route(response, destination); });
-    if (route || !source.is_ipv4()) break;
+                 [&](const nlmsghdr& response) { is_done |= handle_route(response); });
+    if (is_done) break;
   }
+}
+
+std::optional<KernelRoute> RouteNetlink::find_route(const IpAddress& source,
+                                                    const IpAddress& destination) {
+  std::optional<KernelRoute> route;
+  query_route(source, destination, /*flags=*/0, [&](const nlmsghdr& response) {
+    route = parse_route(response, destination);
+    return route.has_value();
+  });
   return route;
+}
+
+std::vector<NeighborKey> RouteNetlink::list_next_hops(const IpAddress& source,
+                                                      const IpAddress& destination) {
+  const std::optional<KernelRoute> route = find_route(source, destination);
+  if (!route) return {};
+  std::vector<NeighborKey> next_hops;
+  query_route(source, destination, RTM_F_FIB_MATCH, [&](const nlmsghdr& response) {
+    ByteSpan entries = find_attribute(get_attributes(response, sizeof(rtmsg)), RTA_MULTIPATH);
+    while (!entries.empty()) {
+      const auto& entry = *reinterpret_cast<const rtnexthop*>(entries.data());
+      next_hops.emplace_back(
+          entry.rtnh_ifindex,
+          read_next_hop(entries.first(entry.rtnh_len).subspan(sizeof(entry)), destination));
+      entries = entries.subspan(MNL_ALIGN(entry.rtnh_len));
+    }
+    return true;
+  });
+  if (next_hops.empty()) next_hops.emplace_back(route->interface_index, route->neighbor);
+  return next_hops;
 }
 
 std::optional<MacAddress> RouteNetlink::find_neighbor(int interface_index,
@@ -148,7 +183,7 @@ void RouteNetlink::send_request(const nlmsghdr& request,
                                 absl::FunctionRef<void(const nlmsghdr&)> handle_response) {
   // The kernel queues its one response before send() returns.
   send(query_socket_.get_value(), &request, request.nlmsg_len, 0);
-  alignas(nlmsghdr) std::array<std::uint8_t, 1024> buffer;
+  alignas(nlmsghdr) std::array<std::uint8_t, 4096> buffer;  // It fits a route with 128 next hops.
   const auto size = recv(query_socket_.get_value(), buffer.data(), buffer.size(), 0);
   const auto* response = reinterpret_cast<const nlmsghdr*>(buffer.data());
   if (mnl_nlmsg_ok(response, static_cast<int>(size)) && response->nlmsg_type != NLMSG_ERROR) {

@@ -37,6 +37,10 @@ class RouteNetlink {
   [[nodiscard]] std::optional<KernelRoute> find_route(const IpAddress& source,
                                                       const IpAddress& destination);
 
+  // Returns every next hop of the route that find_route() uses.
+  [[nodiscard]] std::vector<NeighborKey> list_next_hops(const IpAddress& source,
+                                                        const IpAddress& destination);
+
   // Returns nullopt if the kernel has not resolved address. Makes the kernel resolve or confirm it,
   // as sending a packet to it would. Blocks while another process reconfigures interfaces.
   [[nodiscard]] std::optional<MacAddress> find_neighbor(int interface_index,
@@ -50,6 +54,9 @@ class RouteNetlink {
   RouteNetlink(FileDescriptor query_socket, FileDescriptor change_socket)
       : query_socket_(std::move(query_socket)), change_socket_(std::move(change_socket)) {}
 
+  // Calls handle_route until it returns true. flags are those of rtmsg.
+  void query_route(const IpAddress& source, const IpAddress& destination, unsigned flags,
+                   absl::FunctionRef<bool(const nlmsghdr&)> handle_route);
   // Calls handle_response unless the response is an error or an acknowledgement.
   void send_request(const nlmsghdr& request,
                     absl::FunctionRef<void(const nlmsghdr&)> handle_response);

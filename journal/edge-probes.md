@@ -1,0 +1,51 @@
+# Probes that end beyond the routers
+
+## Problem
+
+Four mechanisms guessed whether a member's outside links worked, and each guess had a counterexample.
+
+| Mechanism | What it missed |
+|---|---|
+| Front ends probed the other machines of their group, and trials withdrew one of two machines | Any fault beyond the shared link, and every fault with `addressing: local`. A trial could stop a healthy machine for 2.5 s |
+| A keepalived backup took its outside link from the route to the virtual address | A link that was down at the start, a route with a gateway, a deprecated address |
+| A front end with BGP read its routers' neighbor entries | A router that answers ARP and drops packets |
+| A direct node read routes and neighbor entries, and inferred which routers replace each other | A filter on its source address. And [identical tables](multipath-route-hides-default-router.md) needed opposite verdicts |
+
+In each case tunnels lost all traffic while the cluster was ready.
+
+## Design
+
+The operator names the interfaces, and responders beyond the routers. Members probe those from the group's address, four times per `failure_timeout`.
+
+A reply to the group's address reaches whichever front end the routers select, and never a node. So front ends report every reply to the controllers,
+which match it with the sender's report. All members use the same ports and ICMP identifier, so their replies take one path, and only their ways out differ.
+That does not test a front end's input, so it also probes from its own address on each named interface.
+
+| Choice | Options |
+|---|---|
+| Responder | **ICMP echo** needs nothing installed. It misses a filter on UDP ports, which the replaced probes found, and a load balancer need not pass it. So **UDP echo** (RFC 862) from the real ports is the second kind. BFD echo ends at the first router. A VTEP belongs to a tenant, who could then withdraw nodes. A role of our own would add nothing to UDP echo |
+| Way back to a node | **Through the reports.** Forwarding each reply over the internal network would let a node judge itself, but it cannot know whether the others fail too |
+| Judge | **Every controller evaluates, and the scheduler's verdict counts.** Any controller can then explain `is_ready`, and a new scheduler needs no time to learn |
+| Several responders | **Each one counts.** If any reply sufficed, a responder behind a specific route would test nothing |
+| Multipath routes | **A node probes through every resolved next hop.** With the kernel's choice alone, a dead router would evict the nodes whose hash selects it, before their neighbor entries fail |
+
+A member fails when it misses over 8 probes in a row while at least half of the answered members of its role have had 8 replies in a row.
+One other member with any reply is not enough: a responder that limits its rate drops at random, and at 50% loss one of 400 nodes misses 9 in a row in most seconds.
+If only some of its next hops fail, the limit is 40 probes, because the kernel needs up to 2 s to find a dead router.
+
+Relay nodes do not probe. While one is a member, the front ends stand for it, so the first node that changes to the direct path is judged too.
+
+Nodes leave in steps of less than half, because a front end that misses most nodes takes itself for cut off.
+A new node joins only after its first replies. A loss that withdraws nobody still clears `is_ready`.
+
+## A stop beside a starting sibling
+
+A stopping front end used to wait up to 30 s for a sibling that had announced its start. No announcement can precede the sibling's own `exec`, so a
+[gap remained](stop-ignored-a-starting-sibling.md). The wait is gone. Where the addresses can move, a stop withdraws the machine and needs no sibling.
+With `addressing: local`, stopping the only healthy front end is an outage like any other, and `is_ready` says when another is healthy.
+
+## Limits
+
+- Verdicts need a scheduler. Without one, a front end still tells the nodes to avoid it when it loses a carrier or all input.
+- A filter on input to the group's address alone loses the replies of all members if it is on the machine that receives them, which is reported. On any other machine it is not found.
+- Without a reference, as for a group's only front end, a fault is reported and nothing moves.
