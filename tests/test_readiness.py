@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness.cluster import IPSECGW, Cluster, make_network_options, scrape_metrics
+from harness.cluster import IPSECGW, Cluster, Resource, make_network_options, scrape_metrics
 from harness.process import run_command, wait_until
 from harness.store import kill_processes
 
@@ -22,6 +22,32 @@ def test_process_that_has_exited_is_not_listed(new_cluster: Cluster, role: str) 
     new_cluster.signal_process(name, signal.SIGKILL)
 
     wait_until(is_missing, f"{name} is missing", 10)
+
+
+def test_restart_in_turn_stops_at_a_node_that_does_not_return(new_cluster: Cluster) -> None:
+    def get_status() -> Resource:
+        return new_cluster.run_json("cluster show")
+
+    def drain_stop_and_undrain(name: str) -> None:
+        new_cluster.run_json(f"node drain {name}")
+        new_cluster.run_json(f"cluster stop-node {name}")
+        wait_until(lambda: name not in new_cluster.get_node_states() and get_status()["is_ready"],
+                   f"{name} has left a ready cluster")
+        new_cluster.run_json(f"node undrain {name}")
+        status = get_status()
+        assert not status["is_ready"]
+        assert any(f"node '{name}' has not returned" in text for text in status["unready_reasons"])
+        assert status["lost_nodes"] == [name]
+
+    new_cluster.run_json("cluster up", nodes=5)
+
+    drain_stop_and_undrain("node-1")
+    new_cluster.run_json("cluster up")
+    wait_until(lambda: bool(get_status()["is_ready"]), "node-1 has returned")
+    drain_stop_and_undrain("node-2")
+    new_cluster.run_json("cluster forget node-2")
+    wait_until(lambda: bool(get_status()["is_ready"]), "node-2 is forgotten")
+    assert get_status()["lost_nodes"] == []
 
 
 def test_controller_without_the_store_exports_no_lease(new_cluster: Cluster) -> None:

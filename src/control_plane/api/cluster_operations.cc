@@ -55,6 +55,7 @@ FieldSpec make_cluster_spec() {
        {"shard_count", integer, "Number of control shards"},
        {"leased_shard_count", integer, "Shards that a live controller runs"},
        {"ready_node_count", integer, "Active nodes with a complete witness set"},
+       {"lost_nodes", text, "Nodes that have left without a drain, or not returned since", list},
        make_object_spec(
            "controllers", "Live controllers", list,
            {name, make_version_spec(), {"shard_count", integer, "Shards that it runs"}}),

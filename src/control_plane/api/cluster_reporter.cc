@@ -312,6 +312,8 @@ void ClusterReporter::add_node_status(Json& cluster) const {
   }
   if (members.empty()) add_unready_reason(cluster, "no node has joined");
   cluster["ready_node_count"] = ready_count;
+  cluster["lost_nodes"] = Json::array();
+  for (const auto& [name, record] : list_lost_nodes(state_)) cluster["lost_nodes"].push_back(name);
 }
 
 void ClusterReporter::add_frontend_status(Json& cluster) const {

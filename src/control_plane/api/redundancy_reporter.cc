@@ -1,5 +1,7 @@
 #include "control_plane/api/redundancy_reporter.h"
 
+#include <set>
+
 #include "control_plane/store/lost_members.h"
 #include "shared/common/proto_conversion.h"
 
@@ -25,6 +27,16 @@ std::vector<std::string> RedundancyReporter::list_losses(std::size_t live_contro
   }
   for (const auto& [name, record] : list_lost_frontends(state_)) {
     losses.push_back(fmt::format("front end '{}' is lost", name));
+  }
+  std::set<std::string_view> active_names;
+  for (const auto& [owner, entry] : state_.nodes.get_entries()) {
+    if (state_.is_owner_active(owner)) active_names.insert(entry.record.node().name());
+  }
+  for (const auto& [name, entry] : state_.expected_nodes.get_entries()) {
+    if (!entry.record.is_awaited() || active_names.contains(name)) continue;
+    losses.push_back(fmt::format(
+        "node '{0}' has not returned since its undrain; start it, or run `cluster forget {0}`",
+        name));
   }
   std::size_t unprotected_count = 0;
   for (const auto& [fallback, tunnel_count] : tunnel_counts_) {

@@ -9,6 +9,21 @@ constexpr Duration retry_delay = 1s;
 
 }  // namespace
 
+Change plan_awaited_nodes(const ClusterState& state, const std::set<std::string>& names) {
+  Change change;
+  for (const std::string& name : names) {
+    if (!state.is_node_draining(name)) continue;
+    proto::ExpectedMemberRecord record;
+    record.set_is_awaited(true);
+    for (const auto& [owner, entry] : state.nodes.get_entries()) {
+      const proto::NodeDescriptor& node = entry.record.node();
+      if (node.name() == name) record.set_failure_domain(node.failure_domain());
+    }
+    state.expected_nodes.add_put(change.transaction, name, record);
+  }
+  return change;
+}
+
 MemberRoster::MemberRoster(ControllerContext& context, Lease lease)
     : context_(context), lease_(std::move(lease)), timer_(context.loop) {
   const auto on_change = [this](const auto&... /*change*/) { schedule_write(0s); };
@@ -17,6 +32,26 @@ MemberRoster::MemberRoster(ControllerContext& context, Lease lease)
                     state.node_settings.add_listener(on_change),
                     state.frontends.add_listener(on_change)};
   schedule_write(0s);
+  confirmation_timer_.start_periodic(retry_delay, [this] { confirm_awaited_nodes(); });
+}
+
+void MemberRoster::confirm_awaited_nodes() {
+  const ClusterState& state = context_.state;
+  const TimePoint time = context_.loop.get_time();
+  const auto previous_times = std::exchange(awaited_active_times_, {});
+  for (const auto& [owner, entry] : state.nodes.get_entries()) {
+    const proto::NodeDescriptor& node = entry.record.node();
+    const proto::ExpectedMemberRecord* expected = state.expected_nodes.find_record(node.name());
+    if (expected == nullptr || !expected->is_awaited() || !state.is_owner_active(owner)) continue;
+    const auto previous = previous_times.find(owner);
+    awaited_active_times_[owner] = previous == previous_times.end() ? time : previous->second;
+    if (time < awaited_active_times_[owner] + min_active_time) continue;
+    proto::ExpectedMemberRecord record;
+    record.set_failure_domain(node.failure_domain());
+    Transaction transaction = lease_.create_transaction();
+    state.expected_nodes.add_put(transaction, node.name(), record);
+    context_.store.commit_transaction(std::move(transaction), [](CommitOutcome /*outcome*/) {});
+  }
 }
 
 void MemberRoster::schedule_write(Duration delay) {
@@ -77,7 +112,11 @@ void MemberRoster::write_changes() {
     if (!state.is_node_draining(node.name())) expect_member(state.expected_nodes, node);
   }
   for (const auto& [name, entry] : state.expected_nodes.get_entries()) {
-    if (state.is_node_draining(name) && may_write(state.expected_nodes, name)) {
+    const bool is_undrain_pending =
+        entry.record.is_awaited() &&
+        entry.mod_revision > state.node_settings.get_condition(name).mod_revision;
+    if (state.is_node_draining(name) && !is_undrain_pending &&
+        may_write(state.expected_nodes, name)) {
       state.expected_nodes.add_delete(transaction, name);
     }
   }

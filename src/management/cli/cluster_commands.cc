@@ -70,7 +70,7 @@ Expected<Output> get_cluster_status(FieldReader& arguments) {
 Expected<Output> show_cluster(FieldReader& arguments) {
   ASSIGN_OR_RETURN(const auto client, create_status_client(arguments));
   ASSIGN_OR_RETURN(const Json cluster, client->get_resource("/v1/cluster"));
-  return Output{cluster, format_fields(cluster, {"is_ready", "unready_reasons"})};
+  return Output{cluster, format_fields(cluster, {"is_ready", "unready_reasons", "lost_nodes"})};
 }
 
 Expected<bool> is_listed_member(ApiClient& client, const std::string& name) {
