@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -199,6 +200,24 @@ TEST_F(ApiServerTest, ChangeIsAppliedOnceIfAControllerPausesBeforeItResponds) {
   std::future<HttpStatus> status = first_status.get_future();
   ASSERT_EQ(status.wait_for(1min), std::future_status::ready);
   EXPECT_EQ(status.get(), HttpStatus::created);
+}
+
+TEST_F(ApiServerTest, ClientOutlastsThreeRoundsWhileALiveControllerKeepsAChangeWaiting) {
+  std::atomic<int> attempt_count = 0;
+  const auto answer_fourth_attempt = [&](const ExchangeHandle& exchange) {
+    exchange->read_body(nullptr, [&, exchange](const std::string& /*body*/) {
+      if (++attempt_count >= 4) exchange->send_response({.status = 200, .body = "{}"});
+    });
+  };
+  const auto slow_server =
+      HttpServer::start({any_loopback_port,
+                         ServerIdentity{config_.certificate, config_.private_key},
+                         max_request_body_size, answer_fourth_attempt})
+          .value();
+  client_config_.endpoints = {slow_server->get_endpoint().to_string()};
+  client_config_.attempt_timeout = client_config_.first_connect_timeout = 1s;
+
+  EXPECT_EQ(get_error_text(create_client()->post_resource("/v1/nodes/drain", {})), "");
 }
 
 TEST_F(ApiServerTest, ClientAcceptsStaleDataOnlyIfNoControllerReachesTheStore) {

@@ -22,6 +22,8 @@ using Json = nlohmann::json;
 using IdempotencyKey = Id128<struct IdempotencyKeyTag>;
 
 constexpr int max_round_count = 3;
+// Covers AdminClient::max_request_duration, during which a controller keeps a change waiting.
+constexpr Duration pending_change_timeout = 5min;
 constexpr Duration rate_limit_timeout = 1min;
 
 // What the controllers that gave no final answer returned instead.
@@ -31,6 +33,7 @@ struct FailedRound {
   std::optional<HttpResponse> unauthorized_response;
   std::size_t unauthorized_count = 0;
   bool has_timeout = false;
+  bool has_pending_change = false;  // A live controller was still working on it.
 };
 
 Expected<Json> parse_body(const HttpResponse& response) {
@@ -119,6 +122,7 @@ class FailoverClient final : public ApiClient {
   }
 
   Expected<HttpResponse> send_request(const HttpRequest& request) {
+    const TimePoint deadline = Clock::now() + pending_change_timeout;
     Duration timeout = attempt_timeout_;
     for (int round_count = 1;; ++round_count, timeout *= 2) {
       auto response = try_each_controller(request, timeout,
@@ -133,7 +137,9 @@ class FailoverClient final : public ApiClient {
       }
       if (round.unauthorized_count == origins_.size()) return *round.unauthorized_response;
       const bool is_refused = round.unauthorized_response && is_round_conclusive;
-      if (is_refused || !round.has_timeout || round_count == max_round_count) {
+      const bool has_next_round =
+          round_count < max_round_count || (round.has_pending_change && Clock::now() < deadline);
+      if (is_refused || !round.has_timeout || !has_next_round) {
         return make_error(is_refused ? ErrorCode::unauthenticated : ErrorCode::unavailable,
                           "no controller completed the request: {}",
                           fmt::join(round.failures, "; "));
@@ -153,6 +159,8 @@ class FailoverClient final : public ApiClient {
       auto response = https_client_->send_request(origin, request, timeout, connect_timeout);
       if (!response) {
         round.has_timeout |= response.error().is_timeout;
+        round.has_pending_change |= request.method != "GET" && response.error().is_timeout &&
+                                    response.error().was_server_alive;
         add_failure(response.error().message);
       } else if (response->status == HttpStatus::service_unavailable) {
         add_failure(parse_error_response(*response).message);

@@ -29,6 +29,7 @@ struct ApiClientConfig {
 
 // Keeps one connection open, to the controller that answered last. If that one fails, times out,
 // returns 401 or 503, or has only stale data, the request goes to the next, for up to three rounds.
+// A change gets further rounds, for 5 minutes, while a live controller keeps it waiting.
 // Every attempt of a change has the same idempotency key, so the change is applied at most once.
 // After 429 it waits for as long as the server asks, up to a minute in total.
 //

@@ -1,5 +1,7 @@
 #include "control_plane/scheduler/admin_client.h"
 
+#include <algorithm>
+
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -40,6 +42,9 @@ AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_opt
 
 void AdminClient::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_edge_report()) return edge_monitor_.handle_report(sender, message.edge_report());
+  if (message.has_admin_progress()) {
+    extend_deadline(to_request_id(message.admin_progress().request_id()));
+  }
   if (message.has_frontend_status())
     frontend_usage_.handle_status(sender.incarnation, message.frontend_status());
   if (message.has_node_status()) {
@@ -58,7 +63,8 @@ void AdminClient::submit_request(proto::AdminRequest request, Callback callback)
   PendingRequest& pending = pending_requests_.try_emplace(request_id, context_.loop).first->second;
   *pending.message.mutable_admin_request() = std::move(request);
   pending.callbacks.push_back(std::move(callback));
-  pending.deadline = context_.loop.get_time() + request_timeout;
+  pending.start_time = context_.loop.get_time();
+  pending.deadline = pending.start_time + request_timeout;
   if (const proto::AdminResponse* response = responses_.find_response(request_id)) {
     complete_request(request_id, to_outcome(*response));
   } else if (const StoreDiagnosis store = context_.store.get_diagnosis();
@@ -79,10 +85,11 @@ bool AdminClient::is_request_applied(const RequestId& request_id) const {
 void AdminClient::send_request(const RequestId& request_id) {
   PendingRequest& pending = pending_requests_.at(request_id);
   if (context_.loop.get_time() >= pending.deadline) {
-    complete_request(request_id, make_error(ErrorCode::unavailable,
-                                            "the scheduler stored no outcome within {:g} s; the "
-                                            "change may still be applied",
-                                            to_seconds(request_timeout)));
+    complete_request(request_id,
+                     make_error(ErrorCode::unavailable,
+                                "the scheduler stored no outcome within {:.0f} s; the change may "
+                                "still be applied",
+                                to_seconds(pending.deadline - pending.start_time)));
     return;
   }
   if (const auto* lease = context_.state.leases.find_record(scheduler_lease_index)) {
@@ -90,6 +97,22 @@ void AdminClient::send_request(const RequestId& request_id) {
   }
   pending.retry_timer.start_once(get_retry_interval(pending.message),
                                  [this, request_id] { send_request(request_id); });
+}
+
+// A scheduler also reports progress while its commits wait for a store that is down.
+void AdminClient::extend_deadline(const RequestId& request_id) {
+  const TimePoint time = context_.loop.get_time();
+  const auto entry = pending_requests_.find(request_id);
+  if (entry == pending_requests_.end() || entry->second.deadline + 1s > time + request_timeout) {
+    return;
+  }
+  context_.store.probe_watch(scope_.bind_callback([this, request_id, time](bool is_synchronized) {
+    const auto current = pending_requests_.find(request_id);
+    if (!is_synchronized || current == pending_requests_.end()) return;
+    PendingRequest& pending = current->second;
+    pending.deadline = std::clamp(time + request_timeout, pending.deadline,
+                                  pending.start_time + max_request_duration);
+  }));
 }
 
 void AdminClient::complete_request(const RequestId& request_id, const Expected<void>& outcome) {

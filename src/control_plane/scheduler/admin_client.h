@@ -19,6 +19,7 @@ class AdminClient {
   using Callback = std::function<void(const Expected<void>& outcome)>;
 
   static constexpr Duration request_timeout = 5s;
+  static constexpr Duration max_request_duration = 5min;
 
   // Must not be called from a listener of context.state.
   explicit AdminClient(ControllerContext& context, const PoolOptions& pool_options = {},
@@ -30,7 +31,8 @@ class AdminClient {
 
   // Repeats request to the holder of the scheduler lease until context.state shows its outcome, and
   // then calls callback. Requests with one request_id are applied at most once and get one outcome,
-  // across controllers and takeovers. After request_timeout the outcome is ErrorCode::unavailable,
+  // across controllers and takeovers. After request_timeout without an answer of both the
+  // scheduler and the store, or after max_request_duration, the outcome is ErrorCode::unavailable,
   // and the request may still be applied.
   void submit_request(proto::AdminRequest request, Callback callback);
   // Whether context.state shows that the request with request_id has succeeded.
@@ -49,11 +51,13 @@ class AdminClient {
 
     proto::ControlMessage message;
     std::vector<Callback> callbacks;
+    TimePoint start_time;
     TimePoint deadline;
     Timer retry_timer;
   };
 
   void send_request(const RequestId& request_id);
+  void extend_deadline(const RequestId& request_id);
   void complete_request(const RequestId& request_id, const Expected<void>& outcome);
 
   ControllerContext& context_;

@@ -1,6 +1,7 @@
 #include "control_plane/scheduler/admin_service.h"
 
 #include "control_plane/scheduler/admission.h"
+#include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/share_balancer.h"
 #include "control_plane/scheduler/share_fallbacks.h"
 #include "shared/capacity/share_interval.h"
@@ -30,6 +31,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                            const PoolOptions& options, Provisioner* provisioner,
                            SignInAcceptor accept_sign_in)
     : loop_(context.loop),
+      transport_(context.transport),
       state_(context.state),
       responses_(state_,
                  [this](const proto::AdminResponse& response) {
@@ -131,6 +133,18 @@ void AdminService::open_session(const RequestId& request_id,
   }
   if (outcome) return store_outcome(request_id, std::move(*outcome));
   unstored_requests_.erase(request_id);
+}
+
+// The client of a sign-in has its own timeout, and does not wait for a late outcome.
+void AdminService::handle_request(const IncarnationId& sender, const proto::AdminRequest& request) {
+  if (!request.has_open_session() &&
+      (!is_loaded_ || drain_planner_ ||
+       unstored_requests_.contains(to_request_id(request.request_id())))) {
+    proto::ControlMessage message;
+    *message.mutable_admin_progress()->mutable_request_id() = request.request_id();
+    transport_.send_message(sender, std::move(message));
+  }
+  handle_request(request);
 }
 
 void AdminService::handle_node_status(const proto::NodeStatus& status) {
@@ -303,6 +317,8 @@ Expected<Change> AdminService::move_tunnel(const proto::MoveTunnelRequest& reque
 Expected<Change> AdminService::undrain_nodes(const proto::SetDrainingRequest& request) {
   ASSIGN_OR_RETURN(const auto names, get_node_names(request));
   if (autoscaler_) autoscaler_->get_lifecycle().release_nodes(names);
+  // It is a change of its own, because a transaction has room for one write for each node.
+  commits_.enqueue_change(plan_awaited_nodes(state_, names));
   Change change;
   for (const std::string& name : names) {
     reservations_.set_draining(name, false);

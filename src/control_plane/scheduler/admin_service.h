@@ -35,6 +35,8 @@ class AdminService {
   // The API has validated each field of request by itself. Ignores a request that it has executed,
   // or cannot execute yet, because the sender repeats it.
   void handle_request(const proto::AdminRequest& request);
+  // The same, and tells sender to keep waiting if only a plan, the model or a commit delays it.
+  void handle_request(const IncarnationId& sender, const proto::AdminRequest& request);
   void handle_node_status(const proto::NodeStatus& status);
   void handle_frontend_status(const proto::FrontendStatus& status);
   void handle_load(const proto::NodeLoad& summary);
@@ -87,6 +89,7 @@ class AdminService {
                                                  const std::string& name) const;
 
   EventLoop& loop_;
+  Transport& transport_;
   const ClusterState& state_;
   TimePoint node_change_time_ = loop_.get_time();
   absl::flat_hash_map<RequestId, std::optional<proto::AuditEntry>> unstored_requests_;

@@ -77,6 +77,28 @@ TEST_F(AdminServiceTest, RepeatsALargeRequestAtABoundedByteRate) {
   EXPECT_LT(sent_byte_count, 500'000 * (AdminClient::request_timeout / 1s));
 }
 
+TEST_F(AdminServiceTest, DrainWhoseCommitsOutlastTheTimeoutSucceeds) {
+  ASSERT_EQ(create_tunnels(8), 8);
+  control_plane.get_controller(0).store.set_call_policy(
+      [] { return CallBehavior{.request_delay = 4 * AdminClient::request_timeout}; });
+
+  const auto outcomes =
+      run_requests({make_set_draining({"n0"}, true), make_create_tenant("other")});
+
+  EXPECT_EQ(format_outcome(outcomes[0]), "ok");
+  EXPECT_EQ(format_outcome(outcomes[1]), "ok");
+  EXPECT_TRUE(state.is_node_draining("n0"));
+}
+
+TEST_F(AdminServiceTest, RequestEndsAfterTheTimeoutIfTheStoreIsDown) {
+  for (std::size_t index = 0; index < TestControlPlane::controller_count; ++index) {
+    control_plane.get_controller(index).store.set_call_policy(
+        [] { return CallBehavior{.is_request_lost = true, .timeout = 1s}; });
+  }
+
+  EXPECT_THAT(get_outcome(make_create_tenant("other")), HasSubstr("stored no outcome within 5 s"));
+}
+
 TEST_F(AdminServiceTest, DeletesOnlyWhatIsUnused) {
   ASSERT_EQ(create_tunnels(1), 1);
 

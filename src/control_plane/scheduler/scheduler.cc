@@ -43,7 +43,7 @@ Scheduler::~Scheduler() = default;
 
 void Scheduler::handle_message(const Member& sender, const proto::ControlMessage& message) {
   if (message.has_admin_request()) {
-    components_->admin_service.handle_request(message.admin_request());
+    components_->admin_service.handle_request(sender.incarnation, message.admin_request());
   } else if (message.has_session_probe_answer()) {
     components_->admin_service.get_session_admission().handle_probe_answer(
         message.session_probe_answer());

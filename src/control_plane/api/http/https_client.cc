@@ -86,7 +86,9 @@ class BeastClient final : public HttpsClient {
     deadline_ = std::min(deadline, Clock::now() + connect_timeout);
     RETURN_IF_ERROR(open_connection(origin));
     deadline_ = deadline;
-    return exchange_messages(origin, request);
+    auto response = exchange_messages(origin, request);
+    if (!response) response.error().was_server_alive = true;
+    return response;
   }
 
  private:

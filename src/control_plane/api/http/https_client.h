@@ -22,6 +22,7 @@ struct HttpsOrigin {
 struct TransportError {
   std::string message;
   bool is_timeout = false;
+  bool was_server_alive = false;  // It completed a handshake for this request.
 };
 
 // Not thread-safe.

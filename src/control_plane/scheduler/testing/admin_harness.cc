@@ -82,7 +82,7 @@ std::vector<Expected<void>> AdminHarness::run_requests(
                                });
   }
   const bool is_complete = loop.run_until([&] { return outcome_count == requests.size(); },
-                                          2 * AdminClient::request_timeout);
+                                          2 * AdminClient::max_request_duration);
   IPSECGW_CHECK(is_complete, "{} of {} requests have an outcome", outcome_count, requests.size());
   loop.run_for(propagation_delay);
   return outcomes;

@@ -28,7 +28,7 @@ TestControlPlane::Controller::Controller(EventLoop& loop, MemoryStore& shared_st
         client.handle_message(sender, message);
         if (shard_handler && message.has_shard_message()) shard_handler(message.shard_message());
         if (service && message.has_admin_request())
-          service->handle_request(message.admin_request());
+          service->handle_request(sender.incarnation, message.admin_request());
       });
 }
 
