@@ -115,6 +115,7 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
         ApiCall("delete_session", "DELETE", session_path, is_target_absent=True),
         ApiCall("list_audit_entries", "GET", "/v1/audit"),
         ApiCall("list_usage_records", "GET", "/v1/usage"),
+        ApiCall("list_usage_entries", "GET", "/v1/usage/entries"),
         ApiCall("list_frontends", "GET", "/v1/frontends"),
         ApiCall("list_nodes", "GET", "/v1/nodes"),
         ApiCall("get_node", "GET", f"/v1/nodes/{node}"),

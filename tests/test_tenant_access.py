@@ -87,7 +87,7 @@ def test_own_resources_show_no_node(cluster: Cluster, operator: CheckedConnectio
         "create_network", "delete_network", "delete_tenant", "move_tunnel", "move_session",
         "list_nodes", "get_node", "update_tenant", "drain_nodes", "undrain_nodes", "get_cluster",
         "get_pool", "get_pool_history", "get_pool_transfers", "get_pool_transfer", "forget_member",
-        "list_usage_records"}
+        "list_usage_records", "list_usage_entries"}
 
 
 def test_queries_stay_within_the_tenant(acme: CheckedConnection) -> None:

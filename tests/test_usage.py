@@ -8,7 +8,7 @@ from harness.api import CheckedConnection
 from harness.cluster import Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import wait_until
-from harness.store import kill_processes, wait_for_new_generation
+from harness.store import kill_processes, put_stored_value, wait_for_new_generation
 
 PAYLOAD_SIZE = 100
 PACKET_SIZE = 128
@@ -52,3 +52,25 @@ def test_usage_outlives_move_takeover_deletion_and_restore(new_cluster: Cluster,
     assert (new_cluster.run_json("usage")["records"]
             == CheckedConnection(new_cluster).list_items("/v1/usage?limit=1"))
     assert "--from" in new_cluster.run_expecting_error("usage --from monday")
+
+    def list_entries(**options: object) -> list[dict[str, str]]:
+        text = new_cluster.run_text("usage --entries --csv", **options)
+        return list(csv.DictReader(text.splitlines()))
+
+    # The new generation closes the backup's open hour.
+    wait_until(lambda: [sum(int(entry[field]) for entry in list_entries()) for field in FIELDS]
+               == expected_sums, "the entries have every packet")
+    entries = list_entries()
+    assert {entry["tenant_uid"] for entry in entries} == {
+        new_cluster.run_json(f"tenant show {tenant}")["uid"]}
+    assert list_entries(after=entries[-1]["cursor"]) == []
+    assert (new_cluster.run_json("usage --entries")["entries"]
+            == CheckedConnection(new_cluster).list_items("/v1/usage/entries?limit=1"))
+    assert sum_usage(new_cluster, tenant) == expected_sums
+    assert "cannot be combined" in new_cluster.run_expecting_error(f"usage {tenant} --entries")
+
+    number, tag, _ = entries[0]["cursor"].split("-")
+    put_stored_value(new_cluster, f"ipsecgw/~usage/{int(number):010}-{tag}", b"damaged")
+    assert "is damaged" in new_cluster.run_expecting_error("usage")
+    new_cluster.run_json("store discard-damaged")
+    assert entries[0] not in list_entries()

@@ -12,6 +12,8 @@
 
 namespace ipsecgw {
 
+struct HourlyUsage;
+
 // What all calls on one controller share.
 struct ApiBackend {
   // Both arguments must outlive this object.
@@ -31,6 +33,8 @@ struct ApiBackend {
   DryRunCache dry_runs{context.loop};
   PeerAddressFilter peer_address_filter{context.state, context.peer_address_rules};
   MoveWaiter move_waiter;
+  std::shared_ptr<const HourlyUsage> usage_cache;  // The hour in which the last full page ended.
+  Timer usage_cache_timer{context.loop};
   LowPriorityQueue work_queue;
   CallbackScope scope;
 };

@@ -46,22 +46,29 @@ class ApiDriver : private AdminHarness {
 
 std::vector<Bytes> make_seeds() {
   return make_text_seeds(
-      {tunnel_request, R"(POST /v1/tenants {"name": "Globex"})",
+      {tunnel_request,
+       R"(POST /v1/tenants {"name": "Globex"})",
        R"(POST /v1/tenants/acme/networks {"name": "lan", "vni": 100, "routes": [{"prefix":
        "10.2.0.0/24", "vtep": "198.51.100.2:4789", "router_mac": "02:00:00:00:00:02"}]})",
        R"(POST /v1/tenants/acme/tunnels {"name": "shop", "network": "prod", "peer_id": "keyid:#01",
        "remote_prefixes": ["2001:db8::/32"], "committed_rate": 1e6, "committed_packet_rate": "5k",
        "psk": "0123456789abcdefghijklmn", "child_lifetime": "1h", "ike_lifetime": 28800})",
        R"(POST /v1/tenants/acme/tunnels/office/move {"to": "n1"})",
-       R"(POST /v1/nodes/drain {"nodes": ["n0"]})", "DELETE /v1/tenants/acme/tunnels/office",
+       R"(POST /v1/nodes/drain {"nodes": ["n0"]})",
+       "DELETE /v1/tenants/acme/tunnels/office",
        "GET /v1/tenants/acme/tunnels/office/device-config?device=strongswan",
-       "GET /v1/tunnels?limit=1", "GET /v1/tenants/%61cme/networks/prod", "GET /v1/nodes/n0",
+       "GET /v1/tunnels?limit=1",
+       "GET /v1/tenants/%61cme/networks/prod",
+       "GET /v1/nodes/n0",
        R"(PATCH /v1/tenants/acme/tunnels/office {"psk": "a", "remote_prefixes": "10.7.0.0/16"})",
        R"(POST /v1/tenants/acme/tokens {"name": "a", "is_read_only": true, "description": "b"})",
        R"(POST /v1/apply?dry_run=off {"tenants": [{"name": "b", "max_tunnels": 1}], "tunnels":
        [{"tenant": "acme", "name": "office", "network": "prod", "peak_rate": "2M"}]})",
        "GET /v1/tunnels?state=up,down&search=o&fields=node,vni&page_token=a~b",
-       "GET /v1/export/tunnels?secrets=true&tenant=acme", "GET /v1/audit?limit=1&page_token=AQ",
+       "GET /v1/export/tunnels?secrets=true&tenant=acme",
+       "GET /v1/audit?limit=1&page_token=AQ",
+       "GET /v1/usage?page_token=1~a~b~2",
+       "GET /v1/usage/entries?after=0-0000000000000000-0",
        "GET /v1/cluster"});
 }
 

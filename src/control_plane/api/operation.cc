@@ -18,7 +18,8 @@ std::vector<ApiOperation> make_api_operations() {
   append_operations(make_cluster_operations());
   append_operations(make_monitoring_operations());
   append_operations({make_apply_operation(), make_audit_operation(), make_usage_operation(),
-                     make_frontend_operation(), make_openapi_operation()});
+                     make_usage_entries_operation(), make_frontend_operation(),
+                     make_openapi_operation()});
   return operations;
 }
 

@@ -49,6 +49,9 @@ FieldTable<Tenant> make_tenant_fields() {
         return make_nullable(tenant.has_max_peak_rate(), tenant.max_peak_rate());
       });
   add_certificate_fields(fields);
+  fields.add_status({"uid", FieldType::text,
+                     "Distinguishes the tenants that have had one name, in usage entries"},
+                    [](const Tenant& tenant) { return fmt::format("{:016x}", tenant.uid()); });
   return fields;
 }
 

@@ -288,6 +288,9 @@ Change Catalog::delete_tunnel(const QualifiedName& name) {
   proto::TunnelRecord tunnel = extract_tunnel(name);
   deleted_indexes_.insert(tunnel.index());
   tunnel.set_is_deleted(true);
+  if (const auto tenant = tenants_.find(name.tenant); tenant != tenants_.end()) {
+    tunnel.set_tenant_uid(tenant->second.record.uid());
+  }
   Change change;
   state_.tunnels.add_put(change.transaction, tunnel.index(), tunnel);
   return change;

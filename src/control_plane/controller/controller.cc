@@ -109,7 +109,7 @@ void Controller::handle_lease_acquired(std::uint32_t lease_index, const Lease& l
   if (lease_index != scheduler_lease_index) return shard_host_.start_shard(lease_index, lease);
   log_info("running the scheduler at epoch {}", lease.epoch);
   scheduler_.emplace(context_, lease, failure_timeout_, pool_options_, provisioner_,
-                     deleted_tunnels_, std::bind_front(&ShardHost::accept_sign_in, &shard_host_));
+                     std::bind_front(&ShardHost::accept_sign_in, &shard_host_));
 }
 
 void Controller::handle_lease_lost(std::uint32_t lease_index) {

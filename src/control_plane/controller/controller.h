@@ -46,7 +46,6 @@ class Controller final : private LeaseManager::Listener {
   RequestBatchRunner request_batch_runner_{context_, admin_client_};
   MemberContacts member_contacts_{context_, failure_timeout_};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
-  DeletedTunnels deleted_tunnels_{context_.loop, context_.state};
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,
                           std::bind_front(&Controller::handle_message, this)};

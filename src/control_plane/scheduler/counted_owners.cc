@@ -16,9 +16,11 @@ constexpr Duration expiry_interval = 10s;
 
 }  // namespace
 
-CountedOwners::CountedOwners(ControllerContext& context, Lease lease)
+CountedOwners::CountedOwners(ControllerContext& context, Lease lease,
+                             const ReportWatermark& watermark)
     : context_(context),
       lease_(std::move(lease)),
+      watermark_(watermark),
       write_timer_(context.loop),
       expiry_timer_(context.loop) {
   list_subscription_ = context.state.traffic.watch_entries(
@@ -54,7 +56,7 @@ void CountedOwners::drop_expired_owners() {
   }
   std::size_t former_owner_count = former_owners.size();
   for (const auto& [deadline, owner] : former_owners) {
-    if (deadline > context_.loop.get_time() && former_owner_count <= max_former_owner_count) break;
+    if (deadline > watermark_.get_time() && former_owner_count <= max_former_owner_count) break;
     deadlines_.erase(owner);
     --former_owner_count;
   }

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "control_plane/store/controller_context.h"
+#include "control_plane/scheduler/report_watermark.h"
 
 namespace ipsecgw {
 
@@ -12,13 +12,13 @@ namespace ipsecgw {
 // the totals include, so the store lists these owners, and has every cursor of each listed one.
 class CountedOwners {
  public:
-  // For this long, a scheduler must have seen an owner without a record before it drops it.
+  // An owner is dropped once the watermark is this far beyond the deletion of its record.
   static constexpr Duration retention = 10min;
   // Bounds the cursors of each TrafficRecord while nodes keep failing.
   static constexpr std::size_t max_former_owner_count = 1024;
 
-  // Must not be called from a listener of context.state.
-  CountedOwners(ControllerContext& context, Lease lease);
+  // Must not be called from a listener of context.state. watermark must outlive this object.
+  CountedOwners(ControllerContext& context, Lease lease, const ReportWatermark& watermark);
 
   [[nodiscard]] bool is_counted(const OwnerId& owner) const { return deadlines_.contains(owner); }
   // If false, neither this scheduler nor a successor accepts another report of owner.
@@ -32,6 +32,7 @@ class CountedOwners {
 
   ControllerContext& context_;
   Lease lease_;
+  const ReportWatermark& watermark_;
   std::map<OwnerId, TimePoint> deadlines_;  // TimePoint::max() while the owner has a record.
   std::set<OwnerId> stored_owners_;
   bool is_writing_ = false;

@@ -14,17 +14,19 @@ namespace ipsecgw {
 struct Scheduler::Components {
   Components(ControllerContext& context, const Lease& lease, Duration failure_timeout,
              const PoolOptions& pool_options, Provisioner* provisioner,
-             const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in)
+             SignInAcceptor accept_sign_in)
       : admin_service(context, lease, pool_options, provisioner, std::move(accept_sign_in)),
         membership(context, lease, failure_timeout),
-        traffic_collector(context, lease, deleted_tunnels),
-        usage_trimmer(context, lease),
+        report_watermark(context, lease),
+        traffic_collector(context, lease, report_watermark),
+        usage_trimmer(context, lease, report_watermark),
         load_publisher(context, lease),
         member_roster(context, lease),
         transfer_recorder(context, lease) {}
 
   AdminService admin_service;
   Membership membership;
+  ReportWatermark report_watermark;
   TrafficCollector traffic_collector;
   UsageTrimmer usage_trimmer;
   LoadPublisher load_publisher;
@@ -34,10 +36,9 @@ struct Scheduler::Components {
 
 Scheduler::Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
                      const PoolOptions& pool_options, Provisioner* provisioner,
-                     const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in)
+                     SignInAcceptor accept_sign_in)
     : components_(std::make_unique<Components>(context, lease, failure_timeout, pool_options,
-                                               provisioner, deleted_tunnels,
-                                               std::move(accept_sign_in))) {}
+                                               provisioner, std::move(accept_sign_in))) {}
 
 Scheduler::~Scheduler() = default;
 
@@ -50,6 +51,7 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
   } else if (message.has_node_load()) {
     components_->admin_service.handle_load(message.node_load());
     components_->load_publisher.handle_load(message.node_load());
+    components_->report_watermark.handle_load(message.node_load());
     components_->traffic_collector.handle_load(sender.incarnation, message.node_load());
   } else if (message.has_node_demand()) {
     components_->admin_service.handle_demand(message.node_demand());

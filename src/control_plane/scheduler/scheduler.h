@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "control_plane/placement/pool_options.h"
-#include "control_plane/scheduler/deleted_tunnels.h"
 #include "control_plane/scheduler/provisioner.h"
 #include "control_plane/store/controller_context.h"
 #include "control_plane/store/sign_in_acceptor.h"
@@ -18,7 +17,7 @@ class Scheduler {
   // Must not be called from a listener of context.state. provisioner may be null in a fixed pool.
   Scheduler(ControllerContext& context, const Lease& lease, Duration failure_timeout,
             const PoolOptions& pool_options, Provisioner* provisioner,
-            const DeletedTunnels& deleted_tunnels, SignInAcceptor accept_sign_in);
+            SignInAcceptor accept_sign_in);
   ~Scheduler();
 
   // Ignores the kinds of message that neither it nor Membership owns.

@@ -1,37 +1,32 @@
 #include "control_plane/scheduler/traffic_collector.h"
 
 #include "control_plane/store/traffic_records.h"
+#include "control_plane/store/usage_log.h"
 #include "shared/capacity/tunnel_traffic.h"
+#include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
-constexpr Duration hour_check_interval = 10s;
-static_assert(hour_check_interval < UsageBacklog::max_call_interval);
+constexpr Duration closing_check_interval = 10s;
 
 }  // namespace
 
 TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
-                                   const DeletedTunnels& deleted_tunnels)
+                                   const ReportWatermark& watermark)
     : context_(context),
       lease_(std::move(lease)),
-      deleted_tunnels_(deleted_tunnels),
+      counted_owners_(context, lease_, watermark),
       write_timer_(context.loop),
-      hour_timer_(context.loop) {
-  hour_timer_.start_periodic(hour_check_interval, [this] { close_usage_hours(); });
+      closing_timer_(context.loop) {
+  closing_timer_.start_periodic(closing_check_interval, [this] {
+    if (!is_writing_) write_oldest_chunks();
+  });
 }
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
-  const OwnerId owner = to_owner_id(load.owner());
-  if (load.unix_milliseconds() != 0) {
-    usage_clock_.record_node_time(owner, WallTime(load.unix_milliseconds() * 1ms));
-  }
-  if (load.has_unstored_traffic()) {
-    request_reports(node, owner);
-  } else {
-    usage_backlog_.finish_owner(owner);
-  }
+  if (load.has_unstored_traffic()) request_reports(node, to_owner_id(load.owner()));
 }
 
 void TrafficCollector::request_reports(const IncarnationId& node, const OwnerId& owner) {
@@ -72,8 +67,13 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   proto::TrafficReport report;
   for (const std::string& serialized_report : response.reports()) {
     if (number == source.get_received_number() + 1) {
-      if (!report.ParseFromString(serialized_report)) report.Clear();
-      if (!prepare_usage_accounts(owner, report)) break;  // The next request asks for it again.
+      if (!report.ParseFromString(serialized_report) ||
+          report.tunnels_size() > max_report_tunnel_count) {
+        log_error("omitting malformed traffic report {number} of owner {owner}", number,
+                  owner.to_string());
+        report.Clear();
+      }
+      if (!make_room(report)) break;  // The next request asks for it again.
       source.unstored_serials.push_back(++serial_);
       add_report(owner, number, report);
     }
@@ -82,31 +82,21 @@ void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
   if (!is_writing_) write_oldest_chunks();
 }
 
-bool TrafficCollector::prepare_usage_accounts(const OwnerId& owner,
-                                              const proto::TrafficReport& report) {
-  std::optional<UnixHour> pending_hour = usage_backlog_.find_pending_hour();
-  if (pending_hour && (report.unix_hour() == 0 || report.unix_hour() > *pending_hour)) {
-    usage_backlog_.finish_owner(owner);
-    pending_hour = usage_backlog_.find_pending_hour();
-    if (pending_hour) return false;
-  }
-  const UnixHour hour =
-      pending_hour ? usage_clock_.resume_hour(*pending_hour) : usage_clock_.select_hour();
+bool TrafficCollector::make_room(const proto::TrafficReport& report) {
+  bool has_room = true;
   for (const proto::TunnelTraffic& increment : report.tunnels()) {
     Chunk& chunk = load_chunk(increment.tunnel_index() / traffic_chunk_size);
-    if (chunk.usage.set_hour(hour)) {
-      mark_changed(chunk);
-      chunk.first_unstored_serial = 0;  // It is written next.
-    }
-    if (chunk.usage.is_nearly_full()) return false;
+    if (chunk.usage.has_room(chunk.totals.size())) continue;
+    has_room = false;
+    chunk.first_unstored_serial = 0;
   }
-  return true;
+  return has_room;
 }
 
 // A report is sorted by tunnel index, so each chunk's increments are adjacent.
 void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
                                   const proto::TrafficReport& report) {
-  const WallTime time = context_.loop.get_wall_time();
+  const UnixHour hour = to_unix_hour(get_first_time(report));
   for (auto begin = report.tunnels().begin(); begin != report.tunnels().end();) {
     const std::uint32_t key = begin->tunnel_index() / traffic_chunk_size;
     const auto end = std::find_if(begin, report.tunnels().end(), [key](const auto& increment) {
@@ -115,42 +105,47 @@ void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
     Chunk& chunk = load_chunk(key);
     if (std::uint64_t& last_number = chunk.report_numbers[owner]; number > last_number) {
       last_number = number;
-      std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, time); });
-      mark_changed(chunk);
+      std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, hour); });
+      chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
+      chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);
     }
     begin = end;
   }
 }
 
 void TrafficCollector::add_increment(Chunk& chunk, const proto::TunnelTraffic& increment,
-                                     WallTime time) const {
-  proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
-  const bool has_totals =
-      totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid();
-  const proto::TunnelRecord* deleted_tunnel = deleted_tunnels_.find_names(increment.tunnel_uid());
-  chunk.usage.add_increment(
-      increment,
-      deleted_tunnel != nullptr
-          ? deleted_tunnel
-          : find_tunnel(context_.state, increment.tunnel_index(), increment.tunnel_uid()),
-      has_totals ? totals : proto::TunnelTraffic::default_instance());
-  if (has_totals) {
-    add_traffic(totals, increment);
-  } else if (is_present(increment)) {
-    totals = increment;
-  } else {
+                                     UnixHour hour) const {
+  const ClusterState& state = context_.state;
+  const proto::TunnelRecord* tunnel =
+      find_tunnel(state, increment.tunnel_index(), increment.tunnel_uid());
+  if (tunnel == nullptr) {
+    const auto* names = state.deleted_tunnels.find_record(std::to_string(increment.tunnel_uid()));
+    if (names != nullptr) chunk.usage.add_increment(hour, *names, increment);
     return;
   }
-  totals.set_unix_milliseconds(time.time_since_epoch() / 1ms);
-}
-
-bool TrafficCollector::is_present(const proto::TunnelTraffic& traffic) const {
-  return find_tunnel(context_.state, traffic.tunnel_index(), traffic.tunnel_uid()) != nullptr;
+  chunk.usage.add_increment(hour, *tunnel, increment);
+  proto::TunnelTraffic& totals = chunk.totals[increment.tunnel_index()];
+  if (totals.tunnel_index() != 0 && totals.tunnel_uid() == increment.tunnel_uid()) {
+    add_traffic(totals, increment);
+  } else {
+    totals = increment;
+  }
+  constexpr std::int64_t max_age_seconds = 127;
+  const std::int64_t unix_milliseconds = context_.loop.get_wall_time().time_since_epoch() / 1ms;
+  const std::int64_t elapsed_seconds =
+      std::max<std::int64_t>(unix_milliseconds / 1000 - totals.unix_milliseconds() / 1000, 0);
+  totals.set_unix_milliseconds(unix_milliseconds);
+  for (proto::DropCount& drop : *totals.mutable_drops()) {
+    const bool has_grown =
+        std::ranges::count(increment.drops(), drop.reason(), &proto::DropCount::reason) != 0;
+    drop.set_age_seconds(static_cast<std::uint32_t>(
+        has_grown ? 0 : std::min(drop.age_seconds() + elapsed_seconds, max_age_seconds)));
+  }
 }
 
 TrafficCollector::Chunk& TrafficCollector::load_chunk(std::uint32_t key) {
   if (const auto entry = chunks_.find(key); entry != chunks_.end()) return entry->second;
-  Chunk& chunk = chunks_.emplace(key, Chunk{UsageAccounts(context_.state, key)}).first->second;
+  Chunk& chunk = chunks_.emplace(key, Chunk{OpenUsage(context_, key)}).first->second;
   if (const proto::TrafficRecord* record = context_.state.traffic.find_record(key)) {
     for (const proto::TunnelTraffic& totals : record->tunnels()) {
       chunk.totals[totals.tunnel_index()] = totals;
@@ -171,7 +166,9 @@ TrafficCollector::Serial TrafficCollector::find_first_unstored_serial() const {
 proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
   proto::TrafficRecord record;
   for (const auto& [index, totals] : chunk.totals) {
-    if (is_present(totals)) *record.add_tunnels() = totals;
+    if (find_tunnel(context_.state, index, totals.tunnel_uid()) != nullptr) {
+      *record.add_tunnels() = totals;
+    }
   }
   std::erase_if(chunk.report_numbers,
                 [this](const auto& entry) { return !counted_owners_.needs_cursor(entry.first); });
@@ -183,71 +180,64 @@ proto::TrafficRecord TrafficCollector::make_record(Chunk& chunk) const {
   return record;
 }
 
+std::multimap<TrafficCollector::Serial, std::uint32_t> TrafficCollector::list_pending_keys() const {
+  std::multimap<Serial, std::uint32_t> keys;
+  for (const auto& [key, chunk] : chunks_) {
+    if (chunk.first_unstored_serial != no_serial) keys.emplace(chunk.first_unstored_serial, key);
+  }
+  // A chunk without new reports is written only to close its batches.
+  const auto is_closing_due = std::bind_front(OpenUsage::is_closing_due, std::cref(context_));
+  for (const auto& [key, entry] : context_.state.traffic.get_entries()) {
+    const auto chunk = chunks_.find(key);
+    if ((chunk == chunks_.end() || chunk->second.first_unstored_serial == no_serial) &&
+        std::ranges::any_of(entry.record.open_usage(), is_closing_due)) {
+      keys.emplace(0, key);
+    }
+  }
+  return keys;
+}
+
 // A chunk includes every earlier write of it, so one with an unknown outcome is simply replaced.
 void TrafficCollector::write_oldest_chunks() {
   constexpr auto max_batch_size =
       static_cast<std::size_t>(max_written_bytes_per_second * min_write_interval / 1s);
-  std::multimap<Serial, std::uint32_t> keys_by_serial;
-  for (const auto& [key, chunk] : chunks_) {
-    if (chunk.first_unstored_serial != no_serial)
-      keys_by_serial.emplace(chunk.first_unstored_serial, key);
-  }
-  is_writing_ = !keys_by_serial.empty();
+  const std::multimap<Serial, std::uint32_t> keys = list_pending_keys();
+  is_writing_ = !keys.empty();
   if (!is_writing_) return;
+  const ClusterState& state = context_.state;
   Transaction transaction = lease_.create_transaction();
+  proto::UsageRecord closed_usage;
   std::vector<Chunk*> written_chunks;
-  std::int64_t usage_byte_count = 0;
-  for (const auto& [serial, key] : keys_by_serial) {
-    if (transaction.conditions.size() + UsageAccounts::max_write_count >=
+  for (const auto& [serial, key] : keys) {
+    if (transaction.conditions.size() + usage_record_write_count >=
             Transaction::max_operation_count ||
-        get_byte_count(transaction) >= max_batch_size) {
+        get_byte_count(transaction) + closed_usage.ByteSizeLong() >= max_batch_size) {
       break;
     }
-    Chunk& chunk = *written_chunks.emplace_back(&chunks_.at(key));
+    Chunk& chunk = *written_chunks.emplace_back(&load_chunk(key));
     chunk.first_unwritten_serial = no_serial;
-    context_.state.traffic.add_put(transaction, key, make_record(chunk));
-    const std::size_t previous_size = get_byte_count(transaction);
-    chunk.usage.add_writes(transaction);
-    usage_byte_count += static_cast<std::int64_t>(get_byte_count(transaction) - previous_size);
+    proto::TrafficRecord record = make_record(chunk);
+    chunk.usage.prepare_write(chunk.totals.size(), record, closed_usage);
+    state.traffic.add_put(transaction, key, record);
   }
-  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction)) - usage_byte_count;
+  if (!closed_usage.batches().empty()) {
+    add_usage_record(state, transaction, get_next_usage_number(state),
+                     context_.random.generate_integer<std::uint64_t>(), closed_usage);
+  }
+  const auto byte_count = static_cast<std::int64_t>(get_byte_count(transaction));
   const Duration pause =
-      std::max({min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second,
-                Duration(1s) * usage_byte_count / max_usage_bytes_per_second});
+      std::max(min_write_interval, Duration(1s) * byte_count / max_written_bytes_per_second);
   context_.store.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this, written_chunks, pause](CommitOutcome outcome) {
         if (outcome == CommitOutcome::committed) {
-          for (Chunk* chunk : written_chunks)
+          for (Chunk* chunk : written_chunks) {
             chunk->first_unstored_serial = chunk->first_unwritten_serial;
+            chunk->usage.release_stored_batches();
+          }
         }
         write_timer_.start_once(pause, [this] { write_oldest_chunks(); });
       }));
-}
-
-void TrafficCollector::mark_changed(Chunk& chunk) const {
-  chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
-  chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);
-}
-
-// For chunks without a report in the new hour. Each takes a task, so that no failover waits for
-// all.
-void TrafficCollector::close_usage_hours() {
-  if (usage_backlog_.find_pending_hour()) return;
-  const UnixHour hour = usage_clock_.select_hour();
-  for (const auto& [key, entry] : context_.state.usage_baselines.get_entries()) {
-    if (entry.record.unix_hour() == hour || entry.record.accounts().empty()) continue;
-    Chunk& chunk = load_chunk(key);
-    if (!chunk.usage.set_hour(hour)) continue;
-    ++serial_;
-    mark_changed(chunk);
-    if (!is_writing_) write_oldest_chunks();
-    return context_.loop.post_task(scope_.bind_callback([this] { close_usage_hours(); }));
-  }
-  Transaction transaction = lease_.create_transaction();
-  usage_clock_.add_ended_hour(transaction);
-  if (transaction.writes.empty()) return;
-  context_.store.commit_transaction(std::move(transaction), [](CommitOutcome /*outcome*/) {});
 }
 
 }  // namespace ipsecgw

@@ -4,27 +4,23 @@
 #include <map>
 
 #include "control_plane/scheduler/counted_owners.h"
-#include "control_plane/scheduler/deleted_tunnels.h"
-#include "control_plane/scheduler/usage_accounts.h"
-#include "control_plane/scheduler/usage_backlog.h"
+#include "control_plane/scheduler/open_usage.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
 
-// Adds each of the nodes' traffic reports to the stored totals exactly once. A record names the
-// last report of each owner that it includes, and a node keeps a report until every record has it,
-// so a successor continues from the store. See journal/traffic-totals.md.
+// Adds each of the nodes' traffic reports to the stored totals and usage exactly once. A record
+// names the last report of each owner that it includes, and a node keeps a report until every
+// record has it, so a successor continues from the store. See journal/traffic-totals.md.
 class TrafficCollector {
  public:
   // The least time between requests to a node. Each follows a load summary, so it is about 2 s.
   static constexpr Duration request_interval = 1750ms;
   static constexpr Duration min_write_interval = 250ms;
-  static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{128} << 10U;
-  // Usage is written in about one pass an hour, and has its own limit so as not to delay totals.
-  static constexpr std::int64_t max_usage_bytes_per_second = 2 * max_written_bytes_per_second;
+  static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{256} << 10U;
 
-  // deleted_tunnels must outlive this object.
-  TrafficCollector(ControllerContext& context, Lease lease, const DeletedTunnels& deleted_tunnels);
+  // watermark must outlive this object.
+  TrafficCollector(ControllerContext& context, Lease lease, const ReportWatermark& watermark);
 
   void handle_load(const IncarnationId& node, const proto::NodeLoad& load);
   void handle_response(const proto::TrafficResponse& response);
@@ -37,7 +33,7 @@ class TrafficCollector {
   static constexpr Serial no_serial = std::numeric_limits<Serial>::max();
 
   struct Chunk {
-    UsageAccounts usage;
+    OpenUsage usage;
     std::map<TunnelIndex, proto::TunnelTraffic> totals;
     std::map<OwnerId, std::uint64_t> report_numbers;
     Serial first_unstored_serial = no_serial;
@@ -54,31 +50,26 @@ class TrafficCollector {
     }
   };
 
-  // Opens the hour in which report counts in its chunks, and returns whether it can be added now.
-  [[nodiscard]] bool prepare_usage_accounts(const OwnerId& owner,
-                                            const proto::TrafficReport& report);
+  // If false, the chunks that lack room for report are written next.
+  [[nodiscard]] bool make_room(const proto::TrafficReport& report);
   void add_report(const OwnerId& owner, std::uint64_t number, const proto::TrafficReport& report);
-  void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, WallTime time) const;
-  [[nodiscard]] bool is_present(const proto::TunnelTraffic& traffic) const;
+  void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, UnixHour hour) const;
   [[nodiscard]] Chunk& load_chunk(std::uint32_t key);
   [[nodiscard]] Serial find_first_unstored_serial() const;
   [[nodiscard]] proto::TrafficRecord make_record(Chunk& chunk) const;
+  // Returns the keys of the chunks to write, in the order of their urgency.
+  [[nodiscard]] std::multimap<Serial, std::uint32_t> list_pending_keys() const;
   void write_oldest_chunks();
-  void mark_changed(Chunk& chunk) const;
-  void close_usage_hours();
 
   ControllerContext& context_;
   Lease lease_;
-  const DeletedTunnels& deleted_tunnels_;
-  CountedOwners counted_owners_{context_, lease_};
-  UsageClock usage_clock_{context_.loop, context_.state};
-  UsageBacklog usage_backlog_{context_.loop, context_.state, usage_clock_};
+  CountedOwners counted_owners_;
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;
   Serial serial_ = 0;
   bool is_writing_ = false;  // A commit or the pause after it is in progress.
   Timer write_timer_;
-  Timer hour_timer_;
+  Timer closing_timer_;
   CallbackScope scope_;
 };
 

@@ -1,42 +1,87 @@
 #include "control_plane/scheduler/usage_trimmer.h"
 
-#include "control_plane/scheduler/deleted_tunnels.h"
+#include <algorithm>
+#include <set>
+
+#include "control_plane/store/usage_log.h"
 
 namespace ipsecgw {
 namespace {
 
 constexpr Duration trim_interval = 10s;
-// What a key costs in etcd's index and in a controller's copy, besides its value.
-constexpr std::size_t key_overhead_size = 256;
-
-std::size_t get_stored_size(const Stored<proto::UsageRecord>* entry) {
-  if (entry == nullptr) return 0;
-  return key_overhead_size + entry->record.rows().size() +
-         sizeof(std::uint32_t) * entry->record.row_offsets_size();
-}
 
 }  // namespace
 
-UsageTrimmer::UsageTrimmer(ControllerContext& context, Lease lease, UsageRetention retention)
-    : context_(context), lease_(std::move(lease)), retention_(retention), timer_(context.loop) {
-  subscription_ = context.state.usage.watch_entries(
-      [this](const UsageKey& key, const auto* previous, const auto* current) {
-        if (key.chunk_key == discard_marker_chunk_key) return;
-        const std::size_t growth =
-            get_stored_size(current) - get_stored_size(previous);  // Modular.
-        byte_count_ += growth;
-        if ((hour_byte_counts_[key.unix_hour] += growth) == 0)
-          hour_byte_counts_.erase(key.unix_hour);
+void UsageTrimmer::LogSize::add_record(const proto::UsageIndexRecord& entry) {
+  byte_count += record_overhead_size + entry.byte_count();
+  for (const UnixHour hour : entry.unix_hours()) ++record_counts[hour];
+}
+
+void UsageTrimmer::LogSize::remove_record(const proto::UsageIndexRecord& entry) {
+  byte_count -= record_overhead_size + entry.byte_count();
+  for (const UnixHour hour : entry.unix_hours()) {
+    if (--record_counts[hour] == 0) record_counts.erase(hour);
+  }
+}
+
+UsageTrimmer::UsageTrimmer(ControllerContext& context, Lease lease,
+                           const ReportWatermark& watermark, UsageRetention retention)
+    : context_(context),
+      lease_(std::move(lease)),
+      watermark_(watermark),
+      retention_(retention),
+      timer_(context.loop) {
+  index_subscription_ = context.state.usage_index.watch_entries(
+      [this](std::uint32_t /*number*/, const auto* previous, const auto* current) {
+        if (previous != nullptr) size_.remove_record(previous->record);
+        if (current != nullptr) size_.add_record(current->record);
       });
   names_subscription_ = context.state.deleted_tunnels.watch_entries(
       [this](const std::string& key, const auto* /*previous*/, const auto* current) {
         if (current == nullptr) return;
-        name_deadlines_.emplace_back(context_.loop.get_time() + DeletedTunnels::retention, key);
+        name_deadlines_.emplace_back(context_.loop.get_time() + name_retention, key);
       });
   timer_.start_periodic(trim_interval, [this] {
-    discard_oldest_records();
+    discard_first_records();
     discard_expired_names();
   });
+}
+
+bool UsageTrimmer::exceeds_retention(const LogSize& size) const {
+  return size.byte_count > retention_.max_byte_count ||
+         size.record_counts.size() > retention_.max_hour_count;
+}
+
+// In the order of the log, so that a late record stays as long as any other.
+void UsageTrimmer::discard_first_records() {
+  if (!exceeds_retention(size_)) return;
+  const ClusterState& state = context_.state;
+  const UnixHour current_hour = to_unix_hour(context_.loop.get_wall_time());
+  proto::UsageStatusRecord status = get_usage_status(state);
+  LogSize size = size_;
+  Transaction transaction = lease_.create_transaction();
+  for (const auto& [number, entry] : state.usage_index.get_entries()) {
+    if (!exceeds_retention(size) ||
+        transaction.writes.size() + usage_record_write_count >= Transaction::max_operation_count) {
+      break;
+    }
+    size.remove_record(entry.record);
+    state.usage_index.add_delete(transaction, number);
+    transaction.writes.push_back({get_usage_record_key(number, entry.record.tag())});
+    status.set_discarded_number(number);
+    status.set_discarded_tag(entry.record.tag());
+    // An hour in the future stems from a wrong clock, and must not hide the hours before it.
+    for (const UnixHour hour : entry.record.unix_hours()) {
+      if (hour > current_hour) continue;
+      status.set_first_retained_hour(std::max(status.first_retained_hour(), hour + 1));
+    }
+  }
+  state.usage_status.add_put(transaction, "", status);
+  context_.store.commit_transaction(std::move(transaction),
+                                    scope_.bind_callback([this](CommitOutcome outcome) {
+                                      if (outcome == CommitOutcome::committed)
+                                        discard_first_records();
+                                    }));
 }
 
 void UsageTrimmer::discard_expired_names() {
@@ -46,8 +91,7 @@ void UsageTrimmer::discard_expired_names() {
   }
   std::set<std::string> keys;
   for (const auto& [deadline, key] : name_deadlines_) {
-    if (deadline > context_.loop.get_time() ||
-        keys.size() + 1 == Transaction::max_operation_count) {
+    if (deadline > watermark_.get_time() || keys.size() + 1 == Transaction::max_operation_count) {
       break;
     }
     keys.insert(key);
@@ -60,25 +104,6 @@ void UsageTrimmer::discard_expired_names() {
                                       if (outcome == CommitOutcome::committed)
                                         discard_expired_names();
                                     }));
-}
-
-// An hour may take several transactions. The first writes the marker, which hides the rest.
-void UsageTrimmer::discard_oldest_records() {
-  if (hour_byte_counts_.empty()) return;
-  const auto& table = context_.state.usage;
-  const UsageKey marker_key{hour_byte_counts_.begin()->first, discard_marker_chunk_key};
-  if (table.find_entry(marker_key) == nullptr && byte_count_ <= retention_.max_byte_count &&
-      hour_byte_counts_.size() <= retention_.max_hour_count) {
-    return;
-  }
-  Transaction transaction = lease_.create_transaction();
-  table.add_put(transaction, marker_key, {});
-  for (const auto& [key, entry] : table.get_entries()) {
-    if (key >= marker_key || transaction.conditions.size() == Transaction::max_operation_count)
-      break;
-    table.add_delete(transaction, key);
-  }
-  context_.store.commit_transaction(std::move(transaction), [](CommitOutcome /*outcome*/) {});
 }
 
 }  // namespace ipsecgw

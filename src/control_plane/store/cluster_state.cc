@@ -139,10 +139,9 @@ ClusterState::ClusterState()
              &transfer_groups,
              &expected_nodes,
              &expected_frontends,
-             &usage_baselines,
-             &usage_changes,
              &deleted_tunnels,
-             &usage};
+             &usage_index,
+             &usage_status};
 }
 
 Revision ClusterState::find_revision(std::string_view store_key) const {

@@ -114,12 +114,10 @@ class ClusterState {
   Table<std::uint32_t, proto::TransferGroupRecord> transfer_groups{"transfer_groups"};
   Table<std::string, proto::ExpectedMemberRecord> expected_nodes{"expected_nodes"};
   Table<std::string, proto::ExpectedMemberRecord> expected_frontends{"expected_frontends"};
-  // The accounts of the open hour, and those that were added or ended since that record's write.
-  Table<std::uint32_t, proto::UsageAccountsRecord> usage_baselines{"usage_baselines"};
-  Table<std::uint32_t, proto::UsageAccountsRecord> usage_changes{"usage_changes"};
   // The names of removed tunnels, for their last traffic reports. The key is the uid, in decimal.
   Table<std::string, proto::TunnelRecord> deleted_tunnels{"deleted_tunnels"};
-  Table<UsageKey, proto::UsageRecord> usage{"usage"};
+  Table<std::uint32_t, proto::UsageIndexRecord> usage_index{"usage_index"};
+  Table<std::string, proto::UsageStatusRecord> usage_status{"usage_status"};
 
  private:
   std::vector<TableUpdater*> tables_;

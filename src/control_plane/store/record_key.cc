@@ -42,10 +42,6 @@ std::string format_key(const SealedChunkKey& key) {
   return fmt::format("{}/{}", key.owner.to_string(), key.chunk_index);
 }
 
-std::string format_key(const UsageKey& key) {
-  return fmt::format("{}/{}/{}", key.unix_hour, key.chunk_key, key.sequence_number);
-}
-
 bool parse_key(std::string_view text, std::string& key) {
   key = text;
   return true;
@@ -57,10 +53,6 @@ bool parse_key(std::string_view text, std::uint32_t& key) {
 
 bool parse_key(std::string_view text, SealedChunkKey& key) {
   return parse_components(text, key.owner, key.chunk_index);
-}
-
-bool parse_key(std::string_view text, UsageKey& key) {
-  return parse_components(text, key.unix_hour, key.chunk_key, key.sequence_number);
 }
 
 bool parse_key(std::string_view text, IncarnationId& key) { return parse_id(text, key); }

@@ -23,18 +23,9 @@ struct SealedChunkKey {
   auto operator<=>(const SealedChunkKey&) const = default;
 };
 
-struct UsageKey {
-  std::uint32_t unix_hour = 0;
-  std::uint32_t chunk_key = 0;
-  std::uint32_t sequence_number = 0;  // Within the chunk. A step of the clock can repeat an hour.
-
-  auto operator<=>(const UsageKey&) const = default;
-};
-
 [[nodiscard]] std::string format_key(const std::string& key);
 [[nodiscard]] std::string format_key(std::uint32_t key);
 [[nodiscard]] std::string format_key(const SealedChunkKey& key);
-[[nodiscard]] std::string format_key(const UsageKey& key);
 template <typename Tag>
 [[nodiscard]] std::string format_key(const Id128<Tag>& key) {
   return key.to_string();
@@ -44,7 +35,6 @@ template <typename Tag>
 [[nodiscard]] bool parse_key(std::string_view text, std::string& key);
 [[nodiscard]] bool parse_key(std::string_view text, std::uint32_t& key);
 [[nodiscard]] bool parse_key(std::string_view text, SealedChunkKey& key);
-[[nodiscard]] bool parse_key(std::string_view text, UsageKey& key);
 [[nodiscard]] bool parse_key(std::string_view text, IncarnationId& key);
 [[nodiscard]] bool parse_key(std::string_view text, OwnerId& key);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/store/usage_log.h"
 #include "control_plane/store_admin/key_range.h"
 
 namespace ipsecgw {
@@ -62,9 +63,17 @@ Expected<std::size_t> commit_in_batches(StoreClient& client, const Endpoint& end
 Expected<std::vector<std::string>> discard_damaged_records(StoreClient& client,
                                                            const Endpoint& endpoint) {
   ClusterState state;
-  RETURN_IF_ERROR(load_state(client, endpoint, state));
+  ASSIGN_OR_RETURN(const StoreUpdate snapshot, load_state(client, endpoint, state));
+  std::vector<Transaction> transactions = state.plan_damage_removal();
+  for (const StoreEvent& event : snapshot.events) {
+    proto::UsageRecord record;
+    if (event.key.starts_with(get_table_prefix(usage_record_table)) &&
+        decode_record(event.key, event.value.value(), record) == RecordStatus::damaged) {
+      transactions.push_back({{{event.key, event.mod_revision}}, {{event.key, std::nullopt}}});
+    }
+  }
   std::vector<std::string> keys;
-  for (const Transaction& transaction : state.plan_damage_removal()) {
+  for (const Transaction& transaction : transactions) {
     ASSIGN_OR_RETURN(const auto count, commit_in_batches(client, endpoint, state, {transaction}));
     if (count > 0) keys.push_back(transaction.writes.front().key);
   }

@@ -91,8 +91,10 @@ void NodeAgent::replace_failed_owner() {
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.post_task([host = worker.host] { host->stop_owner(); });
   }
-  // A failed owner has counted packets that it could not deliver, and that its successor may.
-  traffic_.get_outbox() = {};
+  // A failed owner's latest counts include packets that it could not deliver, and that its
+  // successor may. Its reports and its earlier hours stay, which are many in an outage of the
+  // store.
+  traffic_.get_outbox().discard_open_sums(to_unix_hour(loop_.get_wall_time()));
   has_former_owner_ |= owner_.state != proto::OWNER_STATE_UNSPECIFIED;
   start_owner();
 }
@@ -314,7 +316,10 @@ void NodeAgent::send_load() {
   proto::NodeLoad& node_load = *message.mutable_node_load();
   *node_load.mutable_owner() = to_proto(owner_.id);
   node_load.set_sequence_number(++owner_.load_count);
-  node_load.set_unix_milliseconds(loop_.get_wall_time().time_since_epoch() / 1ms);
+  const WallTime time = loop_.get_wall_time();
+  node_load.set_unix_milliseconds(time.time_since_epoch() / 1ms);
+  node_load.set_first_unstored_unix_milliseconds(
+      std::min(time, traffic_.find_first_unstored_time()).time_since_epoch() / 1ms);
   node_load.set_has_unstored_traffic(!traffic_.get_outbox().is_empty());
   for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
     *node_load.add_workers() = std::move(entry.second);
@@ -348,9 +353,9 @@ void NodeAgent::collect_demand(WorkerIndex index, proto::WorkerDemand demand) {
 }
 
 void NodeAgent::collect_traffic(const TrafficBatch& batch) {
-  traffic_.get_outbox().set_hour(to_unix_hour(loop_.get_wall_time()));
+  const WallTime time = loop_.get_wall_time();
   for (const TrafficIncrement& increment : batch.increments)
-    traffic_.get_outbox().add_increment(increment);
+    traffic_.get_outbox().add_increment(increment, time);
   // Controllers must know of the counts before the store shows that the tunnel has left.
   if (batch.has_departure && !owner_.has_reported_traffic && !traffic_.get_outbox().is_empty()) {
     send_node_status();

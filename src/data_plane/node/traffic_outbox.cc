@@ -1,14 +1,18 @@
 #include "data_plane/node/traffic_outbox.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace ipsecgw {
 
 TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
-    : reports_(reports.reports().begin(), reports.reports().end()),
-      stored_number_(reports.stored_number()),
-      sent_number_(stored_number_) {
-  for (const std::string& report : reports_) unstored_size_ += report.size();
+    : stored_number_(reports.stored_number()), sent_number_(stored_number_) {
+  proto::TrafficReport report;
+  for (const std::string& serialized_report : reports.reports()) {
+    report.ParseFromString(serialized_report);
+    reports_.push_back({get_first_time(report), serialized_report});
+    unstored_size_ += serialized_report.size();
+  }
 }
 
 void TrafficOutbox::OpenSums::add_sum(const proto::TunnelTraffic& traffic) {
@@ -17,17 +21,16 @@ void TrafficOutbox::OpenSums::add_sum(const proto::TunnelTraffic& traffic) {
   if (!is_new) add_traffic(sum->second, traffic);
 }
 
-void TrafficOutbox::OpenSums::take_sums(OpenSums& source) {
-  for (const auto& [key, sum] : std::exchange(source.tunnels, {})) add_sum(sum);
+proto::TrafficReport TrafficOutbox::OpenSums::take_report(int max_tunnel_count) {
+  proto::TrafficReport report;
+  report.set_first_unix_milliseconds(first_time.time_since_epoch() / 1ms);
+  while (!tunnels.empty() && report.tunnels_size() < max_tunnel_count) {
+    *report.add_tunnels() = std::move(tunnels.extract(tunnels.begin()).mapped());
+  }
+  return report;
 }
 
-void TrafficOutbox::set_hour(UnixHour unix_hour) {
-  if (unix_hour == current_sums_.unix_hour) return;
-  earlier_sums_.take_sums(current_sums_);
-  earlier_sums_.unix_hour = std::exchange(current_sums_.unix_hour, unix_hour);
-}
-
-void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
+void TrafficOutbox::add_increment(const TrafficIncrement& increment, WallTime time) {
   proto::TunnelTraffic traffic;
   traffic.set_tunnel_index(increment.tunnel_index);
   traffic.set_tunnel_uid(increment.tunnel_uid);
@@ -40,30 +43,48 @@ void TrafficOutbox::add_increment(const TrafficIncrement& increment) {
     drop.set_reason(std::string(to_string(reason)));
     drop.set_packet_count(packet_count);
   }
-  add_sum(traffic);
+  add_sum(traffic, time);
 }
 
-void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic) { current_sums_.add_sum(traffic); }
+void TrafficOutbox::add_sums(const proto::TrafficReport& sums) {
+  for (const proto::TunnelTraffic& sum : sums.tunnels()) add_sum(sum, get_first_time(sums));
+}
 
-proto::TrafficReport TrafficOutbox::take_open_sums() {
-  current_sums_.take_sums(earlier_sums_);
-  proto::TrafficReport sums;
-  for (auto& [key, sum] : std::exchange(current_sums_.tunnels, {})) {
-    *sums.add_tunnels() = std::move(sum);
+void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic, WallTime time) {
+  OpenSums& sums = open_sums_[to_unix_hour(time)];
+  sums.first_time = std::min(sums.first_time, time);
+  sums.add_sum(traffic);
+  if (open_sums_.size() <= max_open_hour_count) return;
+  const auto first_hour = open_sums_.extract(open_sums_.begin());
+  for (const auto& [key, sum] : first_hour.mapped().tunnels) {
+    open_sums_.begin()->second.add_sum(sum);
   }
-  return sums;
+}
+
+std::vector<proto::TrafficReport> TrafficOutbox::take_open_sums() {
+  std::vector<proto::TrafficReport> reports;
+  for (auto& [hour, sums] : std::exchange(open_sums_, {})) {
+    reports.push_back(sums.take_report(std::numeric_limits<int>::max()));
+  }
+  return reports;
 }
 
 proto::TrafficResponse TrafficOutbox::copy_reports() const {
   proto::TrafficResponse response;
   response.set_stored_number(stored_number_);
-  response.mutable_reports()->Add(reports_.begin(), reports_.end());
+  for (const Report& report : reports_) response.add_reports(report.serialized_report);
   return response;
+}
+
+WallTime TrafficOutbox::find_first_unstored_time() const {
+  WallTime time = open_sums_.empty() ? WallTime::max() : open_sums_.begin()->second.first_time;
+  for (const Report& report : reports_) time = std::min(time, report.first_time);
+  return time;
 }
 
 void TrafficOutbox::handle_request(const proto::TrafficRequest& request) {
   for (; stored_number_ < request.stored_number() && !reports_.empty(); ++stored_number_) {
-    unstored_size_ -= reports_.front().size();
+    unstored_size_ -= reports_.front().serialized_report.size();
     reports_.pop_front();
   }
   sent_number_ = std::clamp(request.received_number(), stored_number_, get_last_number());
@@ -75,7 +96,7 @@ proto::TrafficResponse TrafficOutbox::take_response() {
   response.set_first_number(sent_number_ + 1);
   std::size_t size = 0;
   while (size < max_response_size && (sent_number_ < get_last_number() || close_reports())) {
-    const std::string& report = reports_[sent_number_++ - stored_number_];
+    const std::string& report = reports_[sent_number_++ - stored_number_].serialized_report;
     response.add_reports(report);
     size += report.size();
   }
@@ -83,17 +104,12 @@ proto::TrafficResponse TrafficOutbox::take_response() {
 }
 
 bool TrafficOutbox::close_reports() {
-  if (!has_open_sums() || unstored_size_ > max_unstored_size) return false;
-  for (OpenSums* sums : {&earlier_sums_, &current_sums_}) {
-    auto& tunnels = sums->tunnels;
-    while (!tunnels.empty()) {
-      proto::TrafficReport report;
-      report.set_unix_hour(sums->unix_hour);
-      while (!tunnels.empty() && report.tunnels_size() < max_report_tunnel_count) {
-        *report.add_tunnels() = std::move(tunnels.extract(tunnels.begin()).mapped());
-      }
-      unstored_size_ += reports_.emplace_back(report.SerializeAsString()).size();
-    }
+  if (open_sums_.empty() || unstored_size_ > max_unstored_size) return false;
+  auto first_hour = open_sums_.extract(open_sums_.begin());
+  for (OpenSums& sums = first_hour.mapped(); !sums.tunnels.empty();) {
+    reports_.push_back(
+        {sums.first_time, sums.take_report(max_report_tunnel_count).SerializeAsString()});
+    unstored_size_ += reports_.back().serialized_report.size();
   }
   return true;
 }

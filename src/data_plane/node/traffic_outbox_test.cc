@@ -1,11 +1,13 @@
 // TrafficOutbox together with the scheduler's TrafficCollector.
 #include "data_plane/node/traffic_outbox.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "control_plane/scheduler/traffic_collector.h"
 #include "control_plane/store/testing/test_controller.h"
 #include "control_plane/store/traffic_records.h"
+#include "control_plane/store/tunnel_names.h"
+#include "control_plane/store/usage_log.h"
 #include "data_plane/node/unstored_traffic.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/virtual_event_loop.h"
@@ -34,22 +36,34 @@ class TrafficTotalsTest : public testing::Test {
     proto::TunnelRecord tunnel;
     tunnel.set_index(index);
     tunnel.set_uid(uid);
+    tunnel.set_name(fmt::format("office-{}", uid));
     put_record(state_.tunnels, index, tunnel);
+  }
+
+  void remove_tunnel(TunnelIndex index) {
+    loop_.run_for(10ms);
+    Transaction transaction;
+    add_tunnel_removal(state_, transaction, *state_.tunnels.find_record(index));
+    ASSERT_TRUE(store_.apply_transaction(transaction));
   }
 
   void replace_scheduler() {
     collector_.reset();
     put_record(state_.leases, scheduler_lease_index, proto::LeaseRecord());
     loop_.run_for(10ms);
-    collector_.emplace(controller_.context,
-                       Lease{1, state_.leases.get_condition(scheduler_lease_index)},
-                       deleted_tunnels_);
+    const Lease lease{1, state_.leases.get_condition(scheduler_lease_index)};
+    watermark_.emplace(controller_.context, lease);
+    collector_.emplace(controller_.context, lease, *watermark_);
   }
 
-  static void count_packets(Node& node, TunnelIndex index, std::uint64_t uid, std::uint64_t count) {
+  void count_packets(Node& node, TunnelIndex index, std::uint64_t uid, std::uint64_t count) {
     const ForwardedCount forwarded{count, count * packet_size};
-    node.outbox.add_increment(
-        {index, uid, forwarded, forwarded, {{{DropReason::replayed, count}}}});
+    node.outbox.add_increment({index, uid, forwarded, forwarded, {{{DropReason::replayed, count}}}},
+                              loop_.get_wall_time());
+  }
+
+  void run_steps(Duration duration) {
+    for (; duration > 0s; duration -= step_duration) run_step();
   }
 
   // With faults, a response may be lost, or delivered again at any later step.
@@ -58,6 +72,11 @@ class TrafficTotalsTest : public testing::Test {
       proto::NodeLoad load;
       *load.mutable_owner() = to_proto(node.owner);
       load.set_has_unstored_traffic(!node.outbox.is_empty());
+      const WallTime time = loop_.get_wall_time();
+      load.set_unix_milliseconds(time.time_since_epoch() / 1ms);
+      load.set_first_unstored_unix_milliseconds(
+          std::min(time, node.outbox.find_first_unstored_time()).time_since_epoch() / 1ms);
+      watermark_->handle_load(load);
       collector_->handle_load(node.transport->get_local_member().incarnation, load);
     }
     loop_.run_for(step_duration);
@@ -73,13 +92,27 @@ class TrafficTotalsTest : public testing::Test {
     has_faults_ = false;
     const auto is_empty = [](const Node& node) { return node.outbox.is_empty(); };
     for (int count = 0; !std::all_of(nodes_.begin(), nodes_.end(), is_empty); ++count) {
-      ASSERT_LT(count, 200);
+      ASSERT_LT(count, 1000);
       run_step();
     }
   }
 
   const proto::TunnelTraffic& get_totals(TunnelIndex index) const {
     return get_traffic_totals(state_, *state_.tunnels.find_record(index));
+  }
+  // Returns the rows of every closed batch, by hour.
+  std::multimap<UnixHour, proto::UsageRow> list_closed_rows() const {
+    std::multimap<UnixHour, proto::UsageRow> closed_rows;
+    for (const StoreEvent& event : store_.get_snapshot().events) {
+      if (!event.key.starts_with(get_table_prefix(usage_record_table))) continue;
+      proto::UsageRecord record;
+      EXPECT_EQ(decode_record(event.key, event.value.value(), record), RecordStatus::intact);
+      for (const proto::UsageBatch& batch : record.batches()) {
+        const proto::UsageRows rows = decompress_usage_rows(batch).value();
+        for (const proto::UsageRow& row : rows.rows()) closed_rows.emplace(batch.unix_hour(), row);
+      }
+    }
+    return closed_rows;
   }
   std::size_t draw_below(std::size_t end) {
     return random_.generate_integer<std::uint32_t>() % end;
@@ -113,29 +146,50 @@ class TrafficTotalsTest : public testing::Test {
     put_record(state_.nodes, node.owner, proto::NodeRecord());
   }
 
-  DeletedTunnels deleted_tunnels_{loop_, state_};
+  std::optional<ReportWatermark> watermark_;
   std::optional<TrafficCollector> collector_;
   std::vector<proto::TrafficResponse> responses_;
   std::vector<proto::TrafficResponse> old_responses_;
 };
 
-TEST(TrafficOutboxTest, ReportsTheCurrentHourAfterAllEarlierOnes) {
-  TrafficOutbox outbox;
-  for (const UnixHour hour : {7, 8, 9}) {
-    outbox.set_hour(hour);
-    outbox.add_increment({.tunnel_index = 1, .inbound = {hour, packet_size}});
-  }
-  EXPECT_EQ(TrafficOutbox(outbox).take_open_sums().tunnels(0).inbound_packets(), 7 + 8 + 9);
-
+// Returns the hour and the inbound packets of each report of outbox.
+std::vector<std::pair<UnixHour, std::uint64_t>> take_hourly_counts(TrafficOutbox& outbox) {
   const proto::TrafficResponse response = outbox.take_response();
-
   std::vector<std::pair<UnixHour, std::uint64_t>> counts;
   for (const std::string& serialized_report : response.reports()) {
     proto::TrafficReport report;
-    ASSERT_TRUE(report.ParseFromString(serialized_report));
-    counts.emplace_back(report.unix_hour(), report.tunnels(0).inbound_packets());
+    EXPECT_TRUE(report.ParseFromString(serialized_report));
+    counts.emplace_back(to_unix_hour(get_first_time(report)), report.tunnels(0).inbound_packets());
   }
-  EXPECT_EQ(counts, (decltype(counts){{8, 7 + 8}, {9, 9}}));
+  return counts;
+}
+
+TEST(TrafficOutboxTest, KeepsEachHourThroughARestart) {
+  UnstoredTraffic previous_traffic;
+  for (const UnixHour hour : {7, 9, 8, 9}) {
+    previous_traffic.get_outbox().add_increment({.tunnel_index = 1, .inbound = {hour, packet_size}},
+                                                WallTime(hour * 1h + 1min));
+  }
+
+  UnstoredTraffic traffic;
+  traffic.load_counts(previous_traffic.take_counts());
+  traffic.start_owner({1, 1});
+
+  EXPECT_THAT(take_hourly_counts(traffic.get_outbox()),
+              testing::ElementsAre(std::pair(7, 7), std::pair(8, 8), std::pair(9, 18)));
+  EXPECT_EQ(traffic.find_first_unstored_time(), WallTime(7h + 1min));
+}
+
+TEST(TrafficOutboxTest, BoundsItsHoursAndLosesNoCount) {
+  TrafficOutbox outbox;
+  for (UnixHour hour = 1; hour <= TrafficOutbox::max_open_hour_count + 2; ++hour) {
+    outbox.add_increment({.tunnel_index = 1, .inbound = {1, packet_size}}, WallTime(hour * 1h));
+  }
+
+  const auto counts = take_hourly_counts(outbox);
+
+  ASSERT_EQ(counts.size(), TrafficOutbox::max_open_hour_count);
+  EXPECT_THAT(counts.front(), testing::Pair(3, 3));
 }
 
 TEST_F(TrafficTotalsTest, AreExactAndMonotonicDespiteTakeoversAndFaults) {
@@ -194,7 +248,7 @@ TEST_F(TrafficTotalsTest, IgnoreAResentReportOfADeletedOwner) {
   Transaction deletion;
   state_.nodes.add_delete(deletion, nodes_[0].owner);
   ASSERT_TRUE(store_.apply_transaction(deletion));
-  loop_.run_for(CountedOwners::retention + 1min);
+  run_steps(CountedOwners::retention + 1min);
   count_packets(nodes_[1], 1, /*uid=*/1, /*count=*/1);
   wait_until_stored();
   ASSERT_EQ(state_.traffic.find_record(0)->cursors_size(), 1);
@@ -245,64 +299,75 @@ TEST_F(TrafficTotalsTest, UsageHasEveryTunnelOfAChunkThatWasReplacedBetweenTwoWr
   start_cluster(/*node_count=*/2, /*tunnel_count=*/0);
   for (int uid = 1; uid <= tunnel_count; ++uid) {
     put_tunnel(/*index=*/1, uid);
+    remove_tunnel(/*index=*/1);
     count_packets(nodes_[uid % 2], /*index=*/1, uid, /*count=*/1);
   }
   wait_until_stored();
-  loop_.run_for(1h + 1min);
+  loop_.run_for(2h);
 
-  int row_count = 0;
-  for (const auto& [key, entry] : state_.usage.get_entries()) {
-    row_count += entry.record.row_offsets_size();
-  }
-  EXPECT_EQ(row_count, tunnel_count);
+  EXPECT_EQ(list_closed_rows().size(), tunnel_count);
 }
 
-// The parameter says whether the first pass meets a new scheduler, which still waits for reports of
-// the previous hour. It then writes two chunks before most nodes have repeated their reports.
-class TrafficBudgetTest : public TrafficTotalsTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IsSchedulerNew, TrafficBudgetTest, testing::Bool());
+// The scheduler keeps running, and accepts reports until its chunks are full.
+TEST_F(TrafficTotalsTest, UsageIsWholeAfterADayWithoutTheStore) {
+  constexpr TunnelIndex tunnel_count = 1100;
+  constexpr UnixHour hour_count = 24;
+  start_cluster(/*node_count=*/3, tunnel_count);
+  run_step();
+  controller_.store.set_call_policy(
+      [] { return MemoryStoreClient::CallBehavior{.is_request_lost = true, .timeout = 10min}; });
+  loop_.run_for(1h - loop_.get_wall_time().time_since_epoch() % 1h);
+  const UnixHour first_hour = to_unix_hour(loop_.get_wall_time());
+  for (UnixHour hour = 1; hour <= hour_count; ++hour) {
+    for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
+      count_packets(nodes_[index % nodes_.size()], index, /*uid=*/index, /*count=*/hour);
+    }
+    run_steps(10s);
+    loop_.run_for(1h - 10s);
+  }
 
-TEST_P(TrafficBudgetTest, TotalsReachTheStoreWithinItsBudgetAtFullScale) {
-  const bool is_scheduler_new = GetParam();
+  controller_.store.set_call_policy([] { return MemoryStoreClient::CallBehavior(); });
+  loop_.run_for(10min);
+  wait_until_stored();
+  run_steps(1min);
+
+  const auto rows = list_closed_rows();
+  for (UnixHour hour = 1; hour <= hour_count; ++hour) {
+    EXPECT_EQ(rows.count(first_hour + hour - 1), tunnel_count);
+  }
+  EXPECT_TRUE(std::ranges::all_of(rows, [&](const auto& entry) {
+    return entry.second.counters().inbound_packets() == entry.first - first_hour + 1;
+  }));
+  EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), hour_count * (hour_count + 1) / 2);
+}
+
+TEST_F(TrafficTotalsTest, ReachTheStoreWithinItsBudgetAtFullScale) {
   constexpr TunnelIndex tunnel_count = 60'000;
   constexpr std::uint64_t packet_count = 1'000'000'000;
   start_cluster(/*node_count=*/400, tunnel_count);
-  if (!is_scheduler_new) run_step();
+  run_step();
   std::size_t byte_count = 0;
-  std::size_t usage_byte_count = 0;
   std::size_t write_count = 0;
   controller_.store.set_commit_observer([&](const Transaction& transaction) {
     byte_count += get_byte_count(transaction);
-    for (const StoreWrite& write : transaction.writes) {
-      if (write.key.starts_with("ipsecgw/usage"))
-        usage_byte_count += write.value.value_or("").size();
-    }
     ++write_count;
   });
-  // Returns its duration in seconds.
-  const auto run_pass = [&] {
-    byte_count = usage_byte_count = write_count = 0;
+
+  for (const std::uint64_t pass_count : {1, 2}) {
+    byte_count = write_count = 0;
     for (TunnelIndex index = 1; index <= tunnel_count; ++index) {
       count_packets(nodes_[index % nodes_.size()], index, /*uid=*/index, packet_count);
     }
     const TimePoint start_time = loop_.get_time();
     wait_until_stored();
+
     const std::int64_t seconds = (loop_.get_time() - start_time) / 1s;
     EXPECT_LE(seconds, 40);
-    return seconds;
-  };
-
-  // The first pass of an hour also writes the usage accounts.
-  std::int64_t seconds = run_pass();
-  EXPECT_LE(write_count, tunnel_count / traffic_chunk_size + (is_scheduler_new ? 4 : 2));
-  EXPECT_LE(usage_byte_count / seconds, TrafficCollector::max_usage_bytes_per_second);
-  EXPECT_LE((byte_count - usage_byte_count) / seconds,
-            TrafficCollector::max_written_bytes_per_second);
-  EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), packet_count);
-
-  seconds = run_pass();
-  EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
-  EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), 2 * packet_count);
+    EXPECT_TRUE(pass_count > 1 || write_count <= tunnel_count / traffic_chunk_size + 2)
+        << write_count;
+    EXPECT_LE(byte_count / seconds, TrafficCollector::max_written_bytes_per_second);
+    EXPECT_EQ(get_totals(tunnel_count).inbound_packets(), pass_count * packet_count);
+  }
 }
 
 }  // namespace

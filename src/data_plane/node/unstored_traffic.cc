@@ -8,11 +8,11 @@
 namespace ipsecgw {
 
 void UnstoredTraffic::start_owner(const OwnerId& owner) {
-  const proto::TrafficReport sums = get_outbox().take_open_sums();
+  const std::vector<proto::TrafficReport> open_sums = get_outbox().take_open_sums();
   if (get_outbox().is_empty()) outboxes_.pop_back();
   while (outboxes_.size() > max_former_owner_count) outboxes_.pop_front();
   outboxes_.emplace_back(owner, TrafficOutbox());
-  for (const proto::TunnelTraffic& sum : sums.tunnels()) get_outbox().add_sum(sum);
+  for (const proto::TrafficReport& sums : open_sums) get_outbox().add_sums(sums);
 }
 
 proto::TrafficResponse UnstoredTraffic::handle_request(const proto::TrafficRequest& request) {
@@ -33,11 +33,20 @@ std::vector<OwnerId> UnstoredTraffic::list_former_owners() const {
   return owners;
 }
 
-// The format is an Envelope of TrafficResponses. The one without an owner has the open sums.
+WallTime UnstoredTraffic::find_first_unstored_time() const {
+  WallTime time = WallTime::max();
+  for (const auto& [owner, outbox] : outboxes_) {
+    time = std::min(time, outbox.find_first_unstored_time());
+  }
+  return time;
+}
+
+// The format is an Envelope of TrafficResponses. Each without an owner has one hour's open sums.
 std::string UnstoredTraffic::take_counts() {
   proto::Envelope counts;
-  counts.add_messages()->mutable_traffic_response()->add_reports(
-      get_outbox().take_open_sums().SerializeAsString());
+  for (const proto::TrafficReport& sums : get_outbox().take_open_sums()) {
+    counts.add_messages()->mutable_traffic_response()->add_reports(sums.SerializeAsString());
+  }
   for (const auto& [owner, outbox] : std::exchange(*this, {}).outboxes_) {
     if (outbox.is_empty()) continue;
     proto::TrafficResponse& response = *counts.add_messages()->mutable_traffic_response();
@@ -57,7 +66,7 @@ void UnstoredTraffic::load_counts(const std::string& counts) {
       outboxes_.emplace(std::prev(outboxes_.end()), to_owner_id(response.owner()),
                         TrafficOutbox(response));
     } else if (response.reports_size() == 1 && sums.ParseFromString(response.reports(0))) {
-      for (const proto::TunnelTraffic& sum : sums.tunnels()) get_outbox().add_sum(sum);
+      get_outbox().add_sums(sums);
     }
   }
 }

@@ -20,6 +20,8 @@ class UnstoredTraffic {
   // Returns the answer, which may have no reports.
   [[nodiscard]] proto::TrafficResponse handle_request(const proto::TrafficRequest& request);
   [[nodiscard]] std::vector<OwnerId> list_former_owners() const;
+  // Of any owner. Returns WallTime::max() if everything is stored.
+  [[nodiscard]] WallTime find_first_unstored_time() const;
 
   // Removes all counts, and returns them for load_counts() in the process's next incarnation.
   [[nodiscard]] std::string take_counts();
