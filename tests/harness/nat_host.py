@@ -32,9 +32,10 @@ class NatHost:
         commands = [f"flush table ip {self._name}"]
         for port in (500, 4500):
             outside_port = next(_outside_ports)
+            # nftables would adjust the zero checksum of ESP as if it were a real one.
             commands += [
                 f"add rule ip {self._name} prerouting udp dport {outside_port} "
-                f"ip daddr set {self._address} udp dport set {port}",
+                f"ip daddr set {self._address} udp dport set {port} udp checksum set 0",
                 f"add rule ip {self._name} postrouting ip saddr {self._address} udp sport {port} "
                 f"ip saddr set {DEVICE_ADDRESS} udp sport set {outside_port}"]
         self._router.run_commands("nft " + " ; ".join(commands))
