@@ -3,6 +3,7 @@
 import contextlib
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -75,3 +76,18 @@ def test_events_outlast_controllers(cluster: Cluster) -> None:
     for controller in ("controller-1", "controller-2"):
         cluster.signal_process(controller, signal.SIGKILL)
     assert [wait_for_failure(cluster, name) for name in MISTAKES] == expected_failures
+
+
+def test_ikev1_device_is_notified_and_diagnosed(tmp_path: Path,
+                                                resources: contextlib.ExitStack) -> None:
+    site = NamespaceSite(tmp_path, resources)
+    site.cluster.run_json("tunnel create acme/old", **make_tunnel_options(peer_id=DEVICE_ADDRESS))
+    config = site.cluster.run_text("tunnel device-config acme/old", device="strongswan")
+    config = config.replace("version = 2", "version = 1")
+
+    resources.enter_context(run_strongswan(site.office, config, tmp_path))
+
+    wait_until(lambda: "uses IKEv1, and the gateway requires IKEv2"
+               in site.cluster.run_text("tunnel events acme/old"), "the tunnel has the event")
+    wait_until(lambda: "received INVALID_MAJOR_VERSION" in (tmp_path / "charon.log").read_text(),
+               "strongSwan has the notification")

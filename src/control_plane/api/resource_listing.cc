@@ -61,19 +61,32 @@ Expected<std::string> parse_filter_value(const FieldSpec& spec, const std::strin
   return normalize_text(spec, text);
 }
 
-// Commas separate values, except in a distinguished name, where they separate its attributes.
-Expected<FilterValues> parse_filter(const FieldSpec& spec, std::string_view text) {
-  const std::string whole(trim_whitespace(text));
-  std::vector<std::string> parts{whole};
-  if (!is_identity_field(spec) || !absl::StrContains(whole, '='))
-    parts = absl::StrSplit(whole, ',');
+Expected<FilterValues> parse_filter_values(const FieldSpec& spec,
+                                           const std::vector<std::string>& texts) {
   FilterValues values;
-  for (std::string& part : parts) {
-    absl::StripAsciiWhitespace(&part);
-    ASSIGN_OR_RETURN(std::string value, parse_filter_value(spec, part));
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(std::string value,
+                     parse_filter_value(spec, std::string(trim_whitespace(text))));
     values.insert(std::move(value));
   }
   return values;
+}
+
+// texts are the occurrences of the parameter. Each of several is one value, and in a single one
+// commas separate values. An identity may contain commas, so that one also counts as a whole.
+Expected<FilterValues> parse_filter(const FieldSpec& spec, const std::vector<std::string>& texts) {
+  if (texts.size() > 1) return parse_filter_values(spec, texts);
+  const std::string& text = texts.front();
+  Expected<FilterValues> values = parse_filter_values(spec, absl::StrSplit(text, ','));
+  if (!is_identity_field(spec)) return values;
+  const Expected<ike::Identity> whole = ike::Identity::parse(text);
+  const bool is_key_id = whole && whole->type == ike::IdentityType::key_id;
+  if (is_key_id && values) {
+    values->insert(whole->get_lookup_key());
+    return values;
+  }
+  const bool has_name = absl::StrContains(text, '=') && !absl::StrContains(text, "keyid:");
+  return whole || has_name ? parse_filter_values(spec, texts) : values;
 }
 
 struct ListingFilter {
@@ -229,13 +242,15 @@ Expected<void> list_resources(ApiCall& call) {
   filter.counts_matches = call.query.read_optional("count", parse_boolean).value_or(false);
   for (const ResourceField* field : fields) {
     if (!field->spec.has_flag(FieldFlag::filter)) continue;
-    const auto parse_values = [&](std::string_view text) {
-      return parse_filter(field->spec, text);
-    };
-    if (auto values = call.query.read_optional(field->spec.name, parse_values)) {
-      filter.field_values.emplace_back(field, std::move(*values));
-      if (is_identity_field(field->spec)) filter.step_name_count = max_step_identity_count;
-    }
+    const auto texts = call.query.read_optional_list(field->spec.name, parse_string);
+    if (texts.empty()) continue;
+    ASSIGN_OR_RETURN(FilterValues values,
+                     parse_filter(field->spec, texts).map_error([&](Error error) {
+                       error.field = field->spec.name;
+                       return error;
+                     }));
+    filter.field_values.emplace_back(field, std::move(values));
+    if (is_identity_field(field->spec)) filter.step_name_count = max_step_identity_count;
   }
   return start_page(call, std::move(filter),
                     {type, read_field_selection(call, fields), call.backend.context});

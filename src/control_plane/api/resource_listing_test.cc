@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -57,13 +56,23 @@ TEST_F(ListFilterTest, OtherIdentitiesMatchAsInAHandshake) {
               ElementsAre("t0", "t1", "t2"));
 }
 
-TEST_F(ListFilterTest, KnownIssueKeyIdWithASeparatorNeedsItsHexadecimalForm) {
+TEST_F(ListFilterTest, KeyIdMayContainASeparator) {
   create_tunnels({"keyid:x,y", "keyid:a=b", "office"});
 
-  ASSERT_THAT(list_names("peer_id", "keyid:#782c79,keyid:#613d62"), ElementsAre("t0", "t1"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_names("peer_id", "keyid:x,y").size(), 1U), "Which is: 0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_names("peer_id", "keyid:a=b,office").size(), 2U),
-                          "Which is: 0");
+  EXPECT_THAT(list_names("peer_id", "keyid:#782c79,keyid:#613d62"), ElementsAre("t0", "t1"));
+  EXPECT_THAT(list_names("peer_id", "keyid:x,y"), ElementsAre("t0"));
+  EXPECT_THAT(list_names("peer_id", "keyid:a=b,office"), ElementsAre("t1", "t2"));
+}
+
+TEST_F(ListFilterTest, EachOccurrenceOfARepeatedParameterIsOneValue) {
+  create_tunnels({"keyid:x,y", "keyid:x", "O=Acme, CN=office", "CN=office"});
+
+  const Json page = get_json(tunnels_path + "?peer_id=keyid:x,y&peer_id=O%3DAcme,CN%3Doffice");
+
+  ASSERT_EQ(page["items"].size(), 2);
+  EXPECT_EQ(page["items"][0]["name"], "t0");
+  EXPECT_EQ(page["items"][1]["name"], "t2");
+  EXPECT_EQ(get_json(tunnels_path + "?limit=1&limit=2")["field"], "limit");
 }
 
 TEST_F(ListFilterTest, UnknownAuthenticationIsRefused) {

@@ -35,10 +35,11 @@ FieldSpecs ResourceType::get_filter_specs() const {
   for (const ResourceField& field : fields) {
     const FieldSpec& spec = field.spec;
     if (!spec.has_flag(FieldFlag::filter)) continue;
-    specs.push_back(
-        {spec.name, spec.type,
-         fmt::format("Only those whose {} is one of these comma-separated values", spec.name),
-         FieldFlag::none, spec.value_name});
+    const bool is_identity = spec.value_name == "IDENTITY";  // It may contain commas.
+    specs.push_back({spec.name, spec.type,
+                     fmt::format("Only those whose {} is one of these {}values", spec.name,
+                                 is_identity ? "" : "comma-separated "),
+                     is_identity ? FieldFlag::list : FieldFlag::none, spec.value_name});
   }
   return specs;
 }

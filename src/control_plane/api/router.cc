@@ -48,10 +48,12 @@ Expected<QualifiedName> parse_path_parameters(const Segments& pattern, const Seg
 Expected<FieldReader> parse_query(const boost::urls::url_view& url) {
   nlohmann::json query = nlohmann::json::object();
   for (const auto& parameter : url.params()) {
-    if (!parameter.key.empty() && !query.emplace(parameter.key, parameter.value).second) {
-      return make_error(ErrorCode::invalid_argument, "duplicate query parameter {}",
-                        quote_text(parameter.key));
-    }
+    if (parameter.key.empty()) continue;
+    const auto [value, is_new] = query.emplace(parameter.key, parameter.value);
+    if (is_new) continue;
+    // Only a parameter that takes a list accepts this.
+    if (!value->is_array()) *value = nlohmann::json::array({*value});
+    value->push_back(parameter.value);
   }
   return FieldReader(std::move(query));
 }

@@ -1,5 +1,6 @@
 #include "control_plane/device_config/swanctl_config.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,7 +11,6 @@
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/negotiation.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/crypto/distinguished_name.h"
 
 namespace ipsecgw {
 namespace {
@@ -118,9 +118,9 @@ bool has_text_form(const ike::Identity& name) {
                                                    "postalCode",
                                                    "dnQualifier",
                                                    "unstructuredName"};
-  const auto attributes = crypto::list_name_attributes(name.data);
-  return attributes && attributes->size() <= max_attribute_count &&
-         std::ranges::all_of(*attributes, [&](std::string_view attribute) {
+  const std::vector<std::string> attributes = absl::StrSplit(name.to_string(), ", ");
+  return attributes.size() <= max_attribute_count &&
+         std::ranges::all_of(attributes, [&](std::string_view attribute) {
            return attribute.find_first_of("\\*") == std::string_view::npos &&
                   std::ranges::count(types, attribute.substr(0, attribute.find('='))) != 0;
          });

@@ -52,8 +52,7 @@ CertificateFailure describe_path_error(const crypto::PathError& error) {
 }
 
 Verified<std::vector<Certificate>> validate_chain(const std::vector<Bytes>& encoded_chain,
-                                                  const proto::CaBundle& ca_bundle,
-                                                  WallTime wall_time) {
+                                                  const TrustPolicy& trust, WallTime wall_time) {
   const auto describe_malformed = [](const Error& error) {
     return CertificateFailure{"certificate_invalid", error.message};
   };
@@ -68,10 +67,16 @@ Verified<std::vector<Certificate>> validate_chain(const std::vector<Bytes>& enco
     chain.push_back(std::move(certificate));
   }
   std::vector<Certificate> authorities;
-  for (const std::string& der : ca_bundle.certificates()) {
+  for (const std::string& der : trust.ca_bundle.certificates()) {
     ASSIGN_OR_RETURN(auto certificate,
                      Certificate::parse(as_byte_span(der)).map_error(describe_malformed));
-    authorities.push_back(std::move(certificate));
+    // An authority that was revoked and then renewed with the same key is trusted through the
+    // renewal.
+    const bool is_superseded =
+        std::ranges::binary_search(trust.revoked_ids, certificate.compute_id()) &&
+        std::ranges::count(trust.ca_bundle.key_hashes(),
+                           copy_to_string(certificate.compute_key_hash())) > 0;
+    if (!is_superseded) authorities.push_back(std::move(certificate));
   }
   return crypto::validate_path(chain, authorities, wall_time).map_error(describe_path_error);
 }
@@ -142,7 +147,7 @@ CertificateVerdict verify_certificate_auth(const TrustPolicy& trust, const IkeSa
     return make_unexpected(describe_missing_certificate(identity, peer_payloads));
   }
   ASSIGN_OR_RETURN(const std::vector<Certificate> path,
-                   validate_chain(peer_payloads.certificates, trust.ca_bundle, wall_time));
+                   validate_chain(peer_payloads.certificates, trust, wall_time));
   proto::CertificatePath summary;
   for (const Certificate& certificate : path) {
     const crypto::CertificateId id = certificate.compute_id();

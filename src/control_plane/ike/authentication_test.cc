@@ -1,7 +1,6 @@
 #include "control_plane/ike/authentication.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <openssl/x509v3.h>
 
 #include "control_plane/ike/signature_auth.h"
@@ -93,19 +92,107 @@ TEST_F(CertificateAuthTest, RefusesACertificateForAnotherIdentity) {
                                           "it has ID_FQDN shop.acme.example"));
 }
 
-TEST_F(CertificateAuthTest, KnownIssueAlternativeDirectoryNameIsNoIdentity) {
+TEST_F(CertificateAuthTest, DirectoryNameAndUserPrincipalNameAreIdentities) {
   const auto certificate = crypto::Certificate::parse(credential.chain.front()).value();
   X509* handle = certificate.get_handle();
   GENERAL_NAME* name = GENERAL_NAME_new();
   GENERAL_NAME_set0_value(name, GEN_DIRNAME, X509_NAME_dup(X509_get_issuer_name(handle)));
   GENERAL_NAMES* names = GENERAL_NAMES_new();
   sk_GENERAL_NAME_push(names, name);
+  sk_GENERAL_NAME_push(names, a2i_GENERAL_NAME(nullptr, nullptr, nullptr, GEN_OTHERNAME,
+                                               "msUPN;UTF8:ada@acme.example", 0));
   EXPECT_EQ(X509_add1_ext_i2d(handle, NID_subject_alt_name, names, 0, X509V3_ADD_REPLACE), 1);
   GENERAL_NAMES_free(names);
 
-  const Identity expected = Identity::parse("CN=intermediate").value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_identities(certificate), ::testing::Contains(expected)),
-                          "list_identities");
+  for (const char* text : {"CN=intermediate", "ada@acme.example"}) {
+    EXPECT_THAT(list_identities(certificate), ::testing::Contains(Identity::parse(text).value()));
+  }
+}
+
+// issuer signs it again with another authorityKeyIdentifier, in OpenSSL's syntax, or with none.
+Bytes replace_issuer_identifier(ByteSpan der, const CertifiedKey& issuer, const char* identifier) {
+  const auto certificate = crypto::Certificate::parse(der).value();
+  X509* handle = certificate.get_handle();
+  X509_EXTENSION_free(
+      X509_delete_ext(handle, X509_get_ext_by_NID(handle, NID_authority_key_identifier, -1)));
+  if (identifier != nullptr) {
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer.certificate.get_handle(), handle, nullptr, nullptr, 0);
+    X509_EXTENSION* extension =
+        X509V3_EXT_conf_nid(nullptr, &context, NID_authority_key_identifier, identifier);
+    EXPECT_EQ(X509_add_ext(handle, extension, -1), 1);
+    X509_EXTENSION_free(extension);
+  }
+  EXPECT_GT(X509_sign(handle, issuer.key.get_handle(), EVP_sha256()), 0);
+  return certificate.to_der();
+}
+
+struct RenewedAuthorityTest : CertificateAuthTest {
+  CertifiedKey renew_intermediate(const crypto::PrivateKey& key) {
+    return certify_key(key, {.common_name = "intermediate", .max_path_length = 0}, &authority.root,
+                       gateway.wall_time);
+  }
+
+  // The device sends only certificate.
+  bool is_accepted(const Bytes& certificate, const std::vector<crypto::Certificate>& intermediates,
+                   const std::vector<crypto::CertificateId>& revoked_ids = {}) {
+    SessionPair pair;
+    authority.configure_pair(pair, KeyType::p_256);
+    const auto trust = make_trust_policy(authority.root.certificate);
+    trust->revoked_ids = revoked_ids;
+    for (const crypto::Certificate& intermediate : intermediates) {
+      trust->ca_bundle.add_certificates(copy_to_string(intermediate.to_der()));
+      if (std::ranges::count(revoked_ids, intermediate.compute_id()) > 0) continue;
+      trust->ca_bundle.add_key_hashes(copy_to_string(intermediate.compute_key_hash()));
+    }
+    pair.gateway.policy.trust = trust;
+    credential.chain = {certificate};
+    set_credential(pair.peer.policy, credential);
+    pair.connect_peer();
+    return pair.can_carry_traffic();
+  }
+
+  const crypto::Certificate original = authority.intermediate.certificate;
+  const Bytes device_certificate = credential.chain.front();
+};
+
+TEST_F(RenewedAuthorityTest, AcceptsEitherKeyOfOneNameWithoutAKeyIdentifier) {
+  const auto renewed = renew_intermediate(get_test_key(KeyType::p_384)).certificate;
+  const Bytes certificate =
+      replace_issuer_identifier(device_certificate, authority.intermediate, nullptr);
+
+  EXPECT_TRUE(is_accepted(certificate, {renewed, original}));
+  EXPECT_TRUE(is_accepted(certificate, {original, renewed}));
+  EXPECT_FALSE(is_accepted(certificate, {renewed}));
+}
+
+TEST_F(RenewedAuthorityTest, AcceptsTheSameKeyUnderAnotherSerialNumber) {
+  const Bytes certificate =
+      replace_issuer_identifier(device_certificate, authority.intermediate, "keyid,issuer:always");
+
+  EXPECT_TRUE(
+      is_accepted(certificate, {renew_intermediate(authority.intermediate.key).certificate}));
+}
+
+TEST_F(RenewedAuthorityTest, AcceptsARenewalBesideItsRevokedPredecessor) {
+  const auto renewed = renew_intermediate(authority.intermediate.key).certificate;
+
+  EXPECT_TRUE(is_accepted(device_certificate, {original, renewed}, {original.compute_id()}));
+  EXPECT_FALSE(is_accepted(device_certificate, {original}, {original.compute_id()}));
+}
+
+TEST(RsaSignatureMethodTest, AcceptsEachHash) {
+  using enum crypto::HashAlgorithm;
+  const crypto::PrivateKey& key = get_test_key(KeyType::rsa);
+  for (const crypto::HashAlgorithm hash : {sha1, sha256, sha384, sha512}) {
+    Bytes auth_body{1, 0, 0, 0};
+    std::ranges::copy(
+        key.sign_message({crypto::SignatureFormat::rsa_pkcs1, hash}, as_byte_span("signed")),
+        std::back_inserter(auth_body));
+
+    EXPECT_TRUE(verify_auth_body(key, as_byte_span("signed"), auth_body)) << static_cast<int>(hash);
+    EXPECT_FALSE(verify_auth_body(key, as_byte_span("other"), auth_body));
+  }
 }
 
 TEST_F(CertificateAuthTest, RefusesASignatureByAnotherKey) {

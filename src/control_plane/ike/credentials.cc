@@ -8,6 +8,8 @@ namespace {
 IdentityType get_identity_type(const crypto::AlternativeName& name) {
   if (name.type == crypto::AlternativeName::Type::dns) return IdentityType::fqdn;
   if (name.type == crypto::AlternativeName::Type::email) return IdentityType::email;
+  if (name.type == crypto::AlternativeName::Type::directory_name)
+    return IdentityType::distinguished_name;
   return name.value.size() == 4 ? IdentityType::ipv4 : IdentityType::ipv6;
 }
 

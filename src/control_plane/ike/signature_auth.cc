@@ -12,6 +12,7 @@ using crypto::KeyType;
 using crypto::SignatureFormat;
 using crypto::SignatureScheme;
 
+constexpr std::uint8_t rsa_signature_method = 1;
 constexpr std::uint8_t shared_key_method = 2;
 constexpr std::uint8_t digital_signature_method = 14;
 
@@ -22,7 +23,7 @@ struct FixedSchemeMethod {
 };
 
 constexpr auto fixed_scheme_methods = std::to_array<FixedSchemeMethod>(
-    {{1, KeyType::rsa, {SignatureFormat::rsa_pkcs1, HashAlgorithm::sha1}},
+    {{rsa_signature_method, KeyType::rsa, {SignatureFormat::rsa_pkcs1, HashAlgorithm::sha1}},
      {9, KeyType::p_256, {SignatureFormat::ecdsa_concatenated, HashAlgorithm::sha256}},
      {10, KeyType::p_384, {SignatureFormat::ecdsa_concatenated, HashAlgorithm::sha384}},
      {11, KeyType::p_521, {SignatureFormat::ecdsa_concatenated, HashAlgorithm::sha512}}});
@@ -113,6 +114,14 @@ Expected<void> verify_auth_body(const crypto::PublicKey& key, ByteSpan signed_oc
                                 ByteSpan auth_body) {
   ASSIGN_OR_RETURN(const AuthSignature signature, parse_auth_body(auth_body));
   if (key.verify_signature(signature.scheme, signed_octets, signature.value)) return {};
+  // Method 1 names its hash only within the signature (RFC 7296, section 3.8).
+  const auto is_signed_with = [&](const auto& hash) {
+    return key.verify_signature({SignatureFormat::rsa_pkcs1, hash.first}, signed_octets,
+                                signature.value);
+  };
+  if (auth_body.front() == rsa_signature_method &&
+      std::ranges::any_of(signature_hashes, is_signed_with))
+    return {};
   return make_error(ErrorCode::unauthenticated,
                     "the AUTH payload was not signed with the certificate's key");
 }

@@ -1,4 +1,4 @@
-ipsecgw_add_module(migration SUBDIRECTORIES conversions DEPENDS ipsecgw_store
+ipsecgw_add_module(migration SUBDIRECTORIES conversions DEPENDS ipsecgw_ike ipsecgw_store
                    TEST_DEPENDS ipsecgw_common_testing)
 
 # Each conversions/NN_NAME.cc defines convert_NAME(). They run in the order of the file names.

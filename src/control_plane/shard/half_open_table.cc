@@ -32,10 +32,11 @@ Expected<ike::SaInitRequest, ike::SaInitRefusal> screen_request(
 }  // namespace
 
 HalfOpenTable::HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry,
-                             HandshakeReplicator& replicator)
+                             HandshakeReplicator& replicator, NoProposalHandler on_no_proposal)
     : context_(context),
       telemetry_(telemetry),
       replicator_(replicator),
+      on_no_proposal_(std::move(on_no_proposal)),
       cookie_secret_(context.master_key.derive_key("ike_cookie")),
       expiry_timer_(context.loop) {
   expiry_timer_.start_periodic(1s, [this] { remove_expired_entries(); });
@@ -127,6 +128,7 @@ void HalfOpenTable::refuse_request(const IncarnationId& frontend, const Endpoint
     case ike::SaInitRefusal::Cause::other_group_required:
       return telemetry_.count_refused_message("other_group_required");
     case ike::SaInitRefusal::Cause::no_proposal:
+      on_no_proposal_(peer);
       return telemetry_.report_refused_handshake("no_proposal", peer, refusal.reason);
   }
 }

@@ -49,8 +49,11 @@ class HalfOpenTable {
   // An established tunnel's key exchange waits on the pool behind at most this many handshakes.
   static constexpr std::size_t max_key_exchange_count = 32;
 
+  // Called for a request that offers no suite that the gateway implements.
+  using NoProposalHandler = std::function<void(const Endpoint& peer)>;
+
   HalfOpenTable(ControllerContext& context, ShardTelemetry& telemetry,
-                HandshakeReplicator& replicator);
+                HandshakeReplicator& replicator, NoProposalHandler on_no_proposal);
 
   // header must be that of datagram, an IKE_SA_INIT request.
   void handle_sa_init(const IncarnationId& frontend, const ike::Header& header,
@@ -92,6 +95,7 @@ class HalfOpenTable {
   ControllerContext& context_;
   ShardTelemetry& telemetry_;
   HandshakeReplicator& replicator_;
+  NoProposalHandler on_no_proposal_;
   HandshakeCopies copies_{context_, max_entry_count, entry_lifetime};
   const SecretBytes cookie_secret_;
 

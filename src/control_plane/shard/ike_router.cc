@@ -18,7 +18,8 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
                         std::move(submit_request),
                         std::bind_front(&IkeRouter::send_to_shard, this),
                         [this] { return half_open_.get_cookie_rule(); }},
-      half_open_(context, telemetry, replicator_) {
+      half_open_(context, telemetry, replicator_,
+                 std::bind_front(&IkeRouter::record_unimplemented_proposal, this)) {
   reassembly_timer_.start_periodic(HalfOpenTable::entry_lifetime, [this] {
     reassembler_.discard_expired_requests(context_.loop.get_time());
   });
@@ -27,6 +28,9 @@ IkeRouter::IkeRouter(ControllerContext& context, ShardTelemetry& telemetry,
 void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   const Expected<ike::Header> header = ike::parse_header(as_byte_span(datagram.payload()));
   if (!header) {
+    if (auto message = ike::parse_ikev1_message(as_byte_span(datagram.payload()))) {
+      return refuse_ikev1_message(datagram, std::move(*message));
+    }
     unknown_spi_responder_.handle_unparsed_datagram(datagram);
     return telemetry_.count_refused_message("malformed");
   }
@@ -50,6 +54,33 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   }
   unknown_spi_responder_.handle_datagram(*header, datagram);
   defer_attempt([this, spi, datagram] { return route_datagram(spi, datagram); }, min_retry_delay);
+}
+
+// A message that gets no response may be a device's answer to the gateway's own IKE_SA_INIT.
+void IkeRouter::refuse_ikev1_message(const proto::IkeDatagram& datagram,
+                                     ike::Ikev1Message message) {
+  const Endpoint peer = to_endpoint(datagram.peer());
+  telemetry_.report_refused_handshake("ikev1", peer,
+                                      "it uses IKEv1, and the gateway requires IKEv2");
+  record_events(
+      directory_.list_waiting_tunnels(peer.address, message.identity), "ikev1",
+      "a device with the tunnel's address or peer_id uses IKEv1, and the gateway requires IKEv2");
+  if (message.response)
+    unknown_spi_responder_.send_response(datagram, std::move(*message.response));
+}
+
+void IkeRouter::record_unimplemented_proposal(const Endpoint& peer) {
+  record_events(directory_.list_waiting_tunnels(peer.address), "negotiation_failed",
+                "NO_PROPOSAL_CHOSEN: each IKE proposal of a device with the tunnel's address needs "
+                "an algorithm that the gateway lacks, such as 3DES, MD5 or group 5");
+}
+
+void IkeRouter::record_events(const CandidateTunnels& tunnels, std::string_view kind,
+                              std::string_view message) {
+  for (const proto::TunnelRecord* tunnel : tunnels) {
+    telemetry_.get_event_log().record_event(*tunnel, kind, message, /*is_authenticated=*/false);
+  }
+  telemetry_.get_event_log().widen_next_write(tunnels.size());
 }
 
 void IkeRouter::handle_shard_message(const proto::ShardMessage& message) {
@@ -142,7 +173,8 @@ void IkeRouter::authenticate_request(Handshake& handshake, const ike::AuthReques
     }
     return handle_authentication_failure(
         handshake, datagram, tunnel.error().message,
-        directory_.list_tenant_failures(request, *verdicts, frontend_group));
+        directory_.list_tenant_failures(request, *verdicts, frontend_group,
+                                        to_endpoint(datagram.peer()).address));
   }
   handshake.tunnel = *tunnel;
 }

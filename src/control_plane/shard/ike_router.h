@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control_plane/ike/handshake_reassembler.h"
+#include "control_plane/ike/ikev1_message.h"
 #include "control_plane/shard/half_open_table.h"
 #include "control_plane/shard/remote_access/remote_sign_in.h"
 #include "control_plane/shard/tunnel_directory.h"
@@ -33,6 +34,12 @@ class IkeRouter {
   [[nodiscard]] std::size_t get_copy_count() const { return half_open_.get_copy_count(); }
 
  private:
+  // The device has named no tunnel yet, so each records an event for those that may be its own.
+  void refuse_ikev1_message(const proto::IkeDatagram& datagram, ike::Ikev1Message message);
+  void record_unimplemented_proposal(const Endpoint& peer);
+  void record_events(const CandidateTunnels& tunnels, std::string_view kind,
+                     std::string_view message);
+
   // Does nothing unless this controller holds the unstored handshake of datagram.
   void continue_handshake(const proto::IkeDatagram& datagram);
 

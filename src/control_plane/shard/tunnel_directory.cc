@@ -3,6 +3,7 @@
 #include "control_plane/ike/signature_auth.h"
 #include "control_plane/shard/gateway_credentials.h"
 #include "control_plane/store/verified_identities.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 // Only a damaged record has an identity that does not parse. No peer's key is empty.
 std::string get_lookup_key(const std::string& identity_text) {
   return ike::Identity::parse(identity_text).map(&ike::Identity::get_lookup_key).value_or("");
+}
+
+std::string format_peer_address(const proto::TunnelRecord& tunnel) {
+  return tunnel.peer_address().empty() ? "" : to_ip_address(tunnel.peer_address()).to_string();
 }
 
 std::string format_name(const proto::TunnelRecord& tunnel) {
@@ -24,8 +29,9 @@ AuthenticationFailure describe_ambiguity(const proto::TunnelRecord& first,
                              format_name(first), format_name(second)),
       .tunnel = &first,
       .event_kind = "ambiguous_identity",
-      .event_message =
-          fmt::format("tunnel {} has the same peer_id and pre-shared key", second.name())};
+      .event_message = fmt::format("tunnels {} and {} have the same peer_id and pre-shared key",
+                                   first.name(), second.name()),
+      .has_valid_credential = true};
 }
 
 AuthenticationFailure describe_shared_psk(const proto::TunnelRecord& tunnel) {
@@ -33,7 +39,12 @@ AuthenticationFailure describe_shared_psk(const proto::TunnelRecord& tunnel) {
       "a device that named no gateway_id was refused, because another tenant has had the peer_id "
       "and pre-shared key of tunnel {}",
       format_name(tunnel));
-  return {message, &tunnel, "shared_key", message};
+  return {message,
+          &tunnel,
+          "shared_key",
+          message,
+          /*may_show_peer=*/false,
+          /*has_valid_credential=*/true};
 }
 
 // A candidate with certificates is one that the peer named, or whose tenant has its identity.
@@ -62,6 +73,8 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
       tunnels_by_gateway_id_.remove_entry(get_lookup_key(previous->record.gateway_id()), candidate);
       tunnels_by_peer_id_.erase(PeerEntry{get_lookup_key(previous->record.peer_id()),
                                           previous->record.tenant(), candidate});
+      tunnels_by_peer_address_.erase(
+          PeerEntry{format_peer_address(previous->record), previous->record.tenant(), candidate});
     }
     if (current != nullptr && !current->record.is_deleted() &&
         !current->record.has_remote_session()) {
@@ -69,6 +82,10 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
       tunnels_by_gateway_id_.add_entry(get_lookup_key(current->record.gateway_id()), candidate);
       tunnels_by_peer_id_.emplace(get_lookup_key(current->record.peer_id()),
                                   current->record.tenant(), candidate);
+      if (!current->record.peer_address().empty()) {
+        tunnels_by_peer_address_.emplace(format_peer_address(current->record),
+                                         current->record.tenant(), candidate);
+      }
     }
   };
   const auto index_session = [this](TunnelIndex key, const auto* previous, const auto* current) {
@@ -134,14 +151,17 @@ TunnelDirectory::Match TunnelDirectory::match_psk(const ike::AuthRequest& reques
   }
   if (match == nullptr) {
     const std::string identity = request.initiator_id.to_typed_string();
+    const bool has_signature = ike::has_signature(request.payloads);
     return make_unexpected(AuthenticationFailure{
         .message =
             fmt::format("the pre-shared key of {} is wrong; candidate tunnels: {}, first: {}",
                         identity, candidates.size(), format_name(*candidates.front())),
         .tunnel = candidates.size() == 1 ? candidates.front() : nullptr,
-        .event_kind = "wrong_key",
+        .event_kind = has_signature ? "unexpected_certificate" : "wrong_key",
         .event_message =
-            fmt::format("{} did not authenticate with the tunnel's pre-shared key", identity),
+            identity + (has_signature
+                            ? " used a certificate, but the tunnel's authentication is psk"
+                            : " did not authenticate with the tunnel's pre-shared key"),
         .may_show_peer = find_by_gateway_id(request) != nullptr});
   }
   return match;
@@ -170,7 +190,8 @@ TunnelDirectory::Match TunnelDirectory::match_certificate(
                       format_name(*matches[0]), format_name(*matches[1])),
       .tunnel = matches.front(),
       .event_kind = "ambiguous_identity",
-      .event_message = "another tunnel has the same peer_id and accepts the same certificate"});
+      .event_message = "another tunnel has the same peer_id and accepts the same certificate",
+      .has_valid_credential = true});
 }
 
 Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_peer(
@@ -182,26 +203,93 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::authenticate_p
 
 std::vector<AuthenticationFailure> TunnelDirectory::list_tenant_failures(
     const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
-    const std::string& frontend_group) const {
-  std::vector<AuthenticationFailure> failures;
-  const auto add_failure = [&](const Expected<TunnelReference, AuthenticationFailure>& result) {
-    if (!result && result.error().tunnel != nullptr) failures.push_back(result.error());
-  };
+    const std::string& frontend_group, const IpAddress& source) const {
   if (find_by_gateway_id(request) != nullptr) {
-    add_failure(authenticate_peer(request, verdicts, frontend_group));
-    return failures;
+    const auto result = authenticate_peer(request, verdicts, frontend_group);
+    if (result || result.error().tunnel == nullptr) return {};
+    return {result.error()};
   }
-  std::map<std::string_view, CandidateTunnels> tunnels_by_tenant;
-  for (const auto* tunnel : list_by_peer_id(request.initiator_id.get_lookup_key())) {
+  std::vector<AuthenticationFailure> failures;
+  const TunnelsByTenant tunnels_by_tenant =
+      group_by_tenant(list_by_key(tunnels_by_peer_id_, request.initiator_id.get_lookup_key()));
+  for (const auto& [tenant, tunnels] : tunnels_by_tenant) {
+    std::ranges::move(list_tunnel_failures(request, verdicts, frontend_group, tunnels),
+                      std::back_inserter(failures));
+  }
+  for (const proto::TunnelRecord* tunnel : list_waiting_tunnels(source)) {
+    if (tunnels_by_tenant.contains(tunnel->tenant())) continue;
+    failures.push_back({.tunnel = tunnel,
+                        .event_kind = "identity_mismatch",
+                        .event_message = fmt::format(
+                            "a device at {} sent an identity that none of the tenant's tunnels has "
+                            "as its peer_id; behind a NAT, that may be its private address",
+                            source.to_string())});
+  }
+  return failures;
+}
+
+// Nothing shows which of the tunnels the device was meant for, so each gets the event that it would
+// get alone. One that has an IKE SA is the least likely.
+std::vector<AuthenticationFailure> TunnelDirectory::list_tunnel_failures(
+    const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+    const std::string& frontend_group, CandidateTunnels tunnels) const {
+  const auto select_among = [&](const CandidateTunnels& choices) {
+    return filter_candidates(request, choices).and_then([&](const auto& candidates) {
+      return select_tunnel(request, verdicts, frontend_group, candidates);
+    });
+  };
+  const auto joint_result = select_among(tunnels);
+  if (joint_result) return {};
+  const bool has_valid_credential = joint_result.error().has_valid_credential;
+  const auto is_connected = std::bind_front(&TunnelDirectory::has_ike_sa, this);
+  if (!has_valid_credential && !std::ranges::all_of(tunnels, is_connected))
+    std::erase_if(tunnels, is_connected);
+  std::vector<AuthenticationFailure> failures;
+  for (const proto::TunnelRecord* tunnel : tunnels) {
+    const auto result = select_among({tunnel});
+    const AuthenticationFailure& failure = result ? joint_result.error() : result.error();
+    if (failure.tunnel == nullptr || failure.has_valid_credential != has_valid_credential) continue;
+    failures.emplace_back(failure).tunnel = tunnel;
+    if (failures.size() == max_notified_tunnels_per_tenant) break;
+  }
+  return failures;
+}
+
+CandidateTunnels TunnelDirectory::list_waiting_tunnels(
+    const IpAddress& source, const std::optional<ike::Identity>& identity) const {
+  CandidateTunnels matches = list_by_key(tunnels_by_peer_address_, source.to_string());
+  std::ranges::copy(list_by_key(tunnels_by_peer_id_, source.to_string()),
+                    std::back_inserter(matches));
+  if (identity) {
+    std::ranges::copy(list_by_key(tunnels_by_peer_id_, identity->get_lookup_key()),
+                      std::back_inserter(matches));
+  }
+  CandidateTunnels waiting_tunnels;
+  for (const auto& [tenant, tunnels] : group_by_tenant(matches)) {
+    CandidateTunnels selected;
+    for (const proto::TunnelRecord* tunnel : tunnels) {
+      if (selected.size() < max_notified_tunnels_per_tenant && !has_ike_sa(tunnel) &&
+          std::ranges::count(selected, tunnel) == 0) {
+        selected.push_back(tunnel);
+      }
+    }
+    std::ranges::copy(selected, std::back_inserter(waiting_tunnels));
+  }
+  return waiting_tunnels;
+}
+
+TunnelDirectory::TunnelsByTenant TunnelDirectory::group_by_tenant(const CandidateTunnels& tunnels) {
+  TunnelsByTenant tunnels_by_tenant;
+  for (const proto::TunnelRecord* tunnel : tunnels) {
     tunnels_by_tenant[tunnel->tenant()].push_back(tunnel);
     if (tunnels_by_tenant.size() > max_notified_tenant_count) return {};
   }
-  for (const auto& [tenant, tunnels] : tunnels_by_tenant) {
-    add_failure(filter_candidates(request, tunnels).and_then([&](const auto& candidates) {
-      return select_tunnel(request, verdicts, frontend_group, candidates);
-    }));
-  }
-  return failures;
+  return tunnels_by_tenant;
+}
+
+bool TunnelDirectory::has_ike_sa(const proto::TunnelRecord* tunnel) const {
+  const proto::SessionRecord* session = state_.sessions.find_record(tunnel->index());
+  return session != nullptr && !session->local_ike_spis().empty();
 }
 
 Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::select_tunnel(
@@ -217,7 +305,8 @@ Expected<TunnelReference, AuthenticationFailure> TunnelDirectory::select_tunnel(
         fmt::format("tunnel {} belongs to front-end group '{}', but the peer reached '{}'",
                     format_name(*match), expected_group, frontend_group);
     return make_unexpected(AuthenticationFailure{message, match, "wrong_gateway_address", message,
-                                                 /*may_show_peer=*/true});
+                                                 /*may_show_peer=*/true,
+                                                 /*has_valid_credential=*/true});
   }
   return TunnelReference{match->index(), match->uid()};
 }
@@ -241,7 +330,7 @@ Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::list_candidat
     return make_unexpected(AuthenticationFailure{message, tunnel, "identity_mismatch", message,
                                                  /*may_show_peer=*/true});
   }
-  return filter_candidates(request, list_by_peer_id(peer_key));
+  return filter_candidates(request, list_by_key(tunnels_by_peer_id_, peer_key));
 }
 
 Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::filter_candidates(
@@ -276,23 +365,24 @@ std::optional<std::string> TunnelDirectory::find_verified_tenant(
     const std::vector<std::string> tenants =
         tenants_by_identity_.list_values(identity.get_lookup_key(), 2);
     if (tenants.size() == 1) return tenants.front();
-    if (tenants.size() > 1) break;  // Release 0.2.0 stored such duplicates.
+    if (tenants.size() > 1) break;  // The API refuses that, but a migrated store can have it.
   }
   return std::nullopt;
 }
 
-CandidateTunnels TunnelDirectory::list_by_peer_id(const std::string& peer_key) const {
+CandidateTunnels TunnelDirectory::list_by_key(const absl::btree_set<PeerEntry>& entries,
+                                              const std::string& peer_key) const {
   constexpr Candidate last_candidate{std::numeric_limits<Revision>::max(), 0};
   CandidateTunnels tunnels;
   std::size_t tenant_tunnel_count = 0;
-  auto entry = tunnels_by_peer_id_.lower_bound(PeerEntry{peer_key, "", {}});
-  while (entry != tunnels_by_peer_id_.end() && std::get<0>(*entry) == peer_key) {
+  auto entry = entries.lower_bound(PeerEntry{peer_key, "", {}});
+  while (entry != entries.end() && std::get<0>(*entry) == peer_key) {
     const auto& [key, tenant, candidate] = *entry;
     if (!tunnels.empty() && tunnels.back()->tenant() != tenant) tenant_tunnel_count = 0;
     tunnels.push_back(state_.tunnels.find_record(candidate.second));
     entry = ++tenant_tunnel_count < max_candidates_per_tenant
                 ? std::next(entry)
-                : tunnels_by_peer_id_.lower_bound(PeerEntry{key, tenant, last_candidate});
+                : entries.lower_bound(PeerEntry{key, tenant, last_candidate});
   }
   return tunnels;
 }

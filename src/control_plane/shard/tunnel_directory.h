@@ -1,6 +1,8 @@
 // Finds the tunnel of an IKE message, on any controller.
 #pragma once
 
+#include <map>
+
 #include "control_plane/ike/half_open_sa.h"
 #include "control_plane/shard/credential_checker.h"
 #include "control_plane/shard/secondary_index.h"
@@ -26,6 +28,8 @@ struct AuthenticationFailure {
   // Tenants choose their peer_id freely, so a peer that sent only that may be another tenant's
   // device, whose address must not be shown.
   bool may_show_peer = false;
+  bool has_valid_credential =
+      false;  // It then concerns only the tunnels that have that credential.
 };
 
 class TunnelDirectory {
@@ -35,6 +39,7 @@ class TunnelDirectory {
   static constexpr std::size_t max_candidates_per_tenant = 32;
   // Bounds the writes that one unauthenticated request causes.
   static constexpr std::size_t max_notified_tenant_count = 64;
+  static constexpr std::size_t max_notified_tunnels_per_tenant = 8;
 
   TunnelDirectory(const ClusterState& state, const MasterKey& master_key);
 
@@ -61,20 +66,36 @@ class TunnelDirectory {
       const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
       const std::string& frontend_group) const;
 
-  // For a request that authenticate_peer() refused, returns the failure that each tenant would get
-  // if it were the only one, so that no tenant's events depend on another's tunnels.
+  // For a request from source that authenticate_peer() refused, returns the failures that each
+  // tenant would get if it were the only one, so that no tenant's events depend on another's
+  // tunnels.
   [[nodiscard]] std::vector<AuthenticationFailure> list_tenant_failures(
       const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
-      const std::string& frontend_group) const;
+      const std::string& frontend_group, const IpAddress& source) const;
+
+  // For a failure that precedes IKE_AUTH. Returns the tunnels without an IKE SA whose peer_id or
+  // peer_address is source, or whose peer_id is identity, within the limits on notifications.
+  [[nodiscard]] CandidateTunnels list_waiting_tunnels(
+      const IpAddress& source, const std::optional<ike::Identity>& identity = {}) const;
 
  private:
   // The create_revision and the index of a tunnel.
   using Candidate = std::pair<Revision, TunnelIndex>;
-  // The lookup key of a tunnel's peer_id, and its tenant.
+  // The lookup key of a tunnel's peer_id or the text of its peer_address, and its tenant.
   using PeerEntry = std::tuple<std::string, std::string, Candidate>;
   using Match = Expected<const proto::TunnelRecord*, AuthenticationFailure>;
 
-  [[nodiscard]] CandidateTunnels list_by_peer_id(const std::string& peer_key) const;
+  using TunnelsByTenant = std::map<std::string_view, CandidateTunnels>;
+
+  [[nodiscard]] CandidateTunnels list_by_key(const absl::btree_set<PeerEntry>& entries,
+                                             const std::string& peer_key) const;
+  // Returns nothing if there are more than max_notified_tenant_count tenants.
+  [[nodiscard]] static TunnelsByTenant group_by_tenant(const CandidateTunnels& tunnels);
+  [[nodiscard]] bool has_ike_sa(const proto::TunnelRecord* tunnel) const;
+  // tunnels have the request's peer_id, and one tenant.
+  [[nodiscard]] std::vector<AuthenticationFailure> list_tunnel_failures(
+      const ike::AuthRequest& request, const CredentialVerdicts& verdicts,
+      const std::string& frontend_group, CandidateTunnels tunnels) const;
   [[nodiscard]] std::optional<std::string> find_verified_tenant(
       const ike::AuthRequest& request) const;
   // tunnels have the request's peer_id.
@@ -95,6 +116,7 @@ class TunnelDirectory {
   SecondaryIndex<ike::IkeSpi, TunnelIndex> tunnels_by_proposed_spi_;
   SecondaryIndex<std::string, Candidate> tunnels_by_gateway_id_;
   absl::btree_set<PeerEntry> tunnels_by_peer_id_;
+  absl::btree_set<PeerEntry> tunnels_by_peer_address_;
   SecondaryIndex<std::string, std::string> tenants_by_identity_;
   std::vector<Subscription> subscriptions_;
 };

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "control_plane/ike/encoding/wire.h"
+#include "control_plane/ike/message.h"
 #include "control_plane/shard/testing/shard_cluster.h"
+#include "shared/common/text.h"
 
 namespace ipsecgw {
 namespace {
@@ -38,6 +41,16 @@ struct TunnelEventLogTest : ::testing::Test, ShardCluster {
     peer.start_handshake();
     return peer.address.to_string();
   }
+
+  // Returns a request from first_peer_address, whose peer only records the responses.
+  ike::Datagram make_sa_init_request(TunnelIndex index) {
+    add_peer(index).is_paused = true;
+    ike::Datagram request = connect_tunnel(9).sent_datagrams.front();
+    request.path.local.address = peers.front().address;
+    return request;
+  }
+
+  static constexpr const char* first_peer_address = "198.18.0.1";
 };
 
 TEST_F(TunnelEventLogTest, TunnelWithoutFailuresHasNoRecord) {
@@ -54,12 +67,85 @@ TEST_F(TunnelEventLogTest, ShowsAddressOnlyOfPeerThatSentGatewayId) {
               ElementsAre(AllOf(HasSubstr("wrong_key"), Not(HasSubstr(second_address)))));
 }
 
-TEST_F(TunnelEventLogTest, SharedPeerIdAloneNamesNoTunnel) {
+TEST_F(TunnelEventLogTest, WrongKeyIsRecordedForEachWaitingTunnelWithThePeerId) {
   for (const TunnelIndex index : {1, 2}) create_tunnel(index, {.peer_id = "192.168.1.1"});
-  connect_with_wrong_key(2, /*sends_gateway_id=*/false);
-  EXPECT_THAT(list_events(1), IsEmpty());
-  EXPECT_THAT(list_events(2), IsEmpty());
+  connect_tunnel(3, {.peer_id = "192.168.1.1"});
+
+  const std::string address = connect_with_wrong_key(2, /*sends_gateway_id=*/false);
+
+  for (const TunnelIndex index : {1, 2}) {
+    EXPECT_THAT(list_events(index),
+                ElementsAre(AllOf(HasSubstr("wrong_key"), Not(HasSubstr(address)))));
+  }
+  EXPECT_THAT(list_events(3), IsEmpty());
   EXPECT_EQ(get_metric("ipsecgw_ike_refused_messages_total", "authentication_failed"), 1);
+}
+
+TEST_F(TunnelEventLogTest, AmbiguityIsRecordedOnlyForTheTunnelsThatHaveTheKey) {
+  for (const TunnelIndex index : {1, 2}) create_tunnel(index, {.peer_id = "192.168.1.1"});
+  create_tunnel(3, {.peer_id = "192.168.1.1", .psk = "another pre-shared key"});
+  TestPeer& peer = add_peer(2);
+  peer.policy.remote_id = ike::Identity::parse("192.0.2.1").value();
+
+  peer.start_handshake();
+
+  for (const TunnelIndex index : {1, 2}) {
+    EXPECT_THAT(list_events(index), ElementsAre(HasSubstr("ambiguous_identity")));
+  }
+  EXPECT_THAT(list_events(3), IsEmpty());
+}
+
+TEST_F(TunnelEventLogTest, UnknownIdentityIsRecordedForTheTunnelWithTheSourceAddress) {
+  create_tunnel(1, {.peer_id = first_peer_address});
+  create_tunnel(2);
+  TestPeer& peer = add_peer(1);
+  peer.policy.local_id = ike::Identity::parse("192.168.1.1").value();
+  peer.policy.remote_id = ike::Identity::parse("192.0.2.1").value();
+
+  peer.start_handshake();
+
+  EXPECT_THAT(list_events(1),
+              ElementsAre(AllOf(HasSubstr("identity_mismatch"), Not(HasSubstr("192.168.1.1")))));
+  EXPECT_THAT(list_events(2), IsEmpty());
+}
+
+TEST_F(TunnelEventLogTest, UnimplementedAlgorithmsAreRecordedForTheTunnelWithTheSourceAddress) {
+  create_tunnel(1, {.peer_id = first_peer_address});
+  ike::Datagram request = make_sa_init_request(1);
+  // The peer offers only group 5.
+  ike::Payloads payloads = ike::parse_plain_message(request.payload).value();
+  for (ike::Proposal& proposal : payloads.proposals) proposal.groups = {ike::DhGroup{5}};
+  request.payload = ike::encode_plain_message(ike::parse_header(request.payload).value(), payloads);
+
+  send_from_peer(request);
+
+  EXPECT_THAT(list_events(1), ElementsAre(HasSubstr("NO_PROPOSAL_CHOSEN")));
+}
+
+TEST_F(TunnelEventLogTest, Ikev1IsAnsweredAndRecordedByAddressAndByIdentity) {
+  create_tunnel(1, {.peer_id = first_peer_address});
+  create_tunnel(2, {.peer_id = "a.bc", .tenant = "globex"});
+  create_tunnel(3);
+  ike::Datagram request = make_sa_init_request(1);
+  // Aggressive Mode, with a nonce and the name a.bc.
+  request.payload =
+      ike::copy_to_bytes(as_byte_span(parse_hex_digits("01020304050607080000000000000000"
+                                                       "0a1004000000000000000030"
+                                                       "0500000801020304"
+                                                       "0000000c02000000612e6263")
+                                          .value()));
+
+  send_from_peer(request);
+
+  EXPECT_THAT(list_events(1), ElementsAre(HasSubstr("ikev1: ")));
+  EXPECT_THAT(list_events(2),
+              ElementsAre(AllOf(HasSubstr("IKEv1"), Not(HasSubstr(first_peer_address)))));
+  EXPECT_THAT(list_events(3), IsEmpty());
+  ASSERT_EQ(peers.front().received_datagrams.size(), 1);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(peers.front().received_datagrams[0].payload, "")),
+            "01020304050607080000000000000000"
+            "0b1005000000000000000028"
+            "0000000c0000000101000005");
 }
 
 TEST_F(TunnelEventLogTest, OtherTenantsWithThePeerIdNeitherSuppressNorDelayAnEvent) {
@@ -71,8 +157,8 @@ TEST_F(TunnelEventLogTest, OtherTenantsWithThePeerIdNeitherSuppressNorDelayAnEve
   connect_with_wrong_key(4, /*sends_gateway_id=*/false);
   loop.run_for(TunnelEventLog::write_interval * 3 / 2);
 
-  EXPECT_EQ(state.tunnel_events.get_entries().size(), 2);
-  for (const TunnelIndex index : {1, 4})
+  EXPECT_EQ(state.tunnel_events.get_entries().size(), 4);
+  for (const TunnelIndex index : {1, 2, 3, 4})
     EXPECT_THAT(list_events(index), ElementsAre(HasSubstr("wrong_key")));
 }
 

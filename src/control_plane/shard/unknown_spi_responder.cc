@@ -26,6 +26,12 @@ void UnknownSpiResponder::handle_unparsed_datagram(const proto::IkeDatagram& dat
   send_ike_datagram(context_.transport, to_incarnation_id(datagram.frontend()), *response);
 }
 
+void UnknownSpiResponder::send_response(const proto::IkeDatagram& request, Bytes response) {
+  if (!rate_limiter_.take_tokens(context_.loop.get_time())) return;
+  send_ike_datagram(context_.transport, to_incarnation_id(request.frontend()),
+                    {to_ike_datagram(request).path, std::move(response)});
+}
+
 void UnknownSpiResponder::handle_datagram(const ike::Header& header,
                                           const proto::IkeDatagram& datagram) {
   // The half-open SA of an IKE_AUTH request may be on another controller.

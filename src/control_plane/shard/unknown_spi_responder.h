@@ -22,6 +22,8 @@ class UnknownSpiResponder {
   void handle_datagram(const ike::Header& header, const proto::IkeDatagram& datagram);
   // For a datagram that parse_header() refused. Answers a request of a later IKE version.
   void handle_unparsed_datagram(const proto::IkeDatagram& datagram);
+  // Sends response, which is at most as large as request, within the same limit on the rate.
+  void send_response(const proto::IkeDatagram& request, Bytes response);
 
  private:
   // Returns nullopt if datagram, which has header, is not to be answered.

@@ -58,7 +58,7 @@ TEST_F(UnknownSpiResponderTest, IgnoresSmallRequestsResponsesAndHandshakes) {
 
 TEST_F(UnknownSpiResponderTest, AnswersOnlyRequestsOfALaterMajorVersion) {
   header.exchange_type = ike::ExchangeType::ike_sa_init;
-  version = 0x10;
+  version = 0x10;  // IKEv1 has no such exchange type.
   EXPECT_TRUE(send_copies(1).empty());
   version = 0x30;
   const Bytes response = send_copies(1).at(0).payload;

@@ -1,15 +1,21 @@
 #include "management/cli/field_options.h"
 
+#include <cstdlib>
+
 #include "control_plane/api/client.h"
 #include "management/cli/text_output.h"
 #include "shared/common/file.h"
 #include "shared/common/text.h"
+#include "shared/common/unicode.h"
+#include "shared/crypto/credential_file.h"
+#include "shared/crypto/pem.h"
 
 namespace ipsecgw::cli {
 namespace {
 
 constexpr FieldFlag file_flags = FieldFlag::secret | FieldFlag::file;
 constexpr std::string_view null_device = "/dev/null";
+constexpr const char* password_variable = "IPSECGW_PKCS12_PASSWORD";
 
 std::string get_value_name(const FieldSpec& spec) {
   constexpr auto names_by_type =
@@ -83,17 +89,43 @@ Json read_field(FieldReader& arguments, const FieldSpec& spec) {
   return elements;
 }
 
-// A failed download leaves an empty file, which must not remove a tenant's revocation lists.
-Expected<std::string> read_pem_file(const std::filesystem::path& path) {
-  Expected<std::string> text = read_text_file(path).and_then(parse_utf8);
-  if (text && trim_whitespace(*text).empty()) {
+std::string_view get_pem_label(const FieldSpec& spec) {
+  if (spec.has_flag(FieldFlag::secret)) return crypto::private_key_label;
+  return spec.name == "revocation_lists" ? crypto::revocation_list_label
+                                         : crypto::certificate_label;
+}
+
+// Returns only the objects for the field, so that an authority's private key is sent nowhere.
+Expected<std::string> convert_to_pem(const crypto::CredentialFile& file, const FieldSpec& spec,
+                                     const std::filesystem::path& path) {
+  const std::string_view label = get_pem_label(spec);
+  std::string text;
+  for (const SecretBytes& der : file.get_objects(label)) text += crypto::encode_pem(der, label);
+  if (!text.empty()) return text;
+  return make_error(ErrorCode::invalid_argument, "{} has no {}", path.string(), label);
+}
+
+Expected<std::string> read_pem_file(const FieldSpec& spec, const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string content, read_binary_file(path, max_text_file_size));
+  const char* const password = secure_getenv(password_variable);
+  const auto file =
+      crypto::decode_credential_file(as_byte_span(content), password != nullptr ? password : "");
+  if (!file) {
+    return make_error(ErrorCode::invalid_argument, "{}: {}; set ${} to its password", path.string(),
+                      file.error().message, password_variable);
+  }
+  if (*file) return convert_to_pem(**file, spec, path);
+  if (content.find('\0') != std::string::npos || !parse_utf8(content)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is not PEM in UTF-8, one object in DER, PKCS #7 or PKCS #12",
+                      path.string());
+  }
+  // A failed download leaves an empty file, which must not remove a tenant's revocation lists.
+  if (trim_whitespace(replace_invisible_characters(content)).empty()) {
     return make_error(ErrorCode::invalid_argument, "{} is empty; to remove the value, name {}",
                       path.string(), null_device);
   }
-  if (!text && text.error().code == ErrorCode::invalid_argument) {
-    text.error().message += " (expected PEM; `openssl x509|crl|pkey -inform der` converts DER)";
-  }
-  return text;
+  return content;
 }
 
 }  // namespace
@@ -130,15 +162,17 @@ std::string read_query_arguments(FieldReader& arguments, const FieldSpecs& specs
   const Json fields = read_field_arguments(arguments, specs);
   std::string query;
   for (const auto& field : fields.items()) {
-    query += fmt::format("{}{}={}", query.empty() ? '?' : '&', field.key(),
-                         encode_url_component(field.value().get<std::string>()));
+    for (const Json& value : field.value()) {  // A string iterates as a list of itself.
+      query += fmt::format("{}{}={}", query.empty() ? '?' : '&', field.key(),
+                           encode_url_component(value.get<std::string>()));
+    }
   }
   return query;
 }
 
 Expected<std::string> read_field_file(const FieldSpec& spec, const std::filesystem::path& path) {
   if (path == null_device) return std::string();
-  if (spec.has_flag(FieldFlag::file)) return read_pem_file(path);
+  if (spec.has_flag(FieldFlag::file)) return read_pem_file(spec, path);
   ASSIGN_OR_RETURN(const SecretBytes secret, read_secret_file(path));
   return parse_utf8(as_string_view(secret));
 }

@@ -1,7 +1,7 @@
 ipsecgw_add_module(common DEPENDS ipsecgw_proto
   absl::btree absl::flat_hash_map absl::flat_hash_set absl::strings Boost::headers fmt::fmt
   nlohmann_json::nlohmann_json OpenSSL::Crypto spdlog::spdlog Threads::Threads tl::expected
-  PkgConfig::yaml)
+  PkgConfig::yaml ${ICU_COMMON_LIBRARY})
 target_compile_definitions(ipsecgw_common PRIVATE IPSECGW_VERSION="${PROJECT_VERSION}")
 
 # An executable that links this library overwrites freed memory. Sanitizers bring their own allocator.

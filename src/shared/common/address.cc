@@ -8,11 +8,33 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include <bit>
 #include <limits>
 
 #include "shared/common/text.h"
+#include "shared/common/unicode.h"
 
 namespace ipsecgw {
+namespace {
+
+// Accepts a netmask, and the wildcard mask of an access list. Returns the prefix length.
+Expected<unsigned> parse_mask(const IpAddress& address, std::string_view text) {
+  const Expected<IpAddress> mask = IpAddress::parse(text);
+  if (mask && mask->is_ipv4()) {
+    const auto bits = read_big_endian<std::uint32_t>(mask->get_bytes().data());
+    if (bits == ~0U && read_big_endian<std::uint32_t>(address.get_bytes().data()) == 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "0.0.0.0 with the mask 255.255.255.255 is ambiguous; write /0 or /32");
+    }
+    for (const std::uint32_t netmask : {bits, ~bits}) {
+      if (std::countl_one(netmask) == std::popcount(netmask)) return std::popcount(netmask);
+    }
+  }
+  return make_error(ErrorCode::invalid_argument, "{} is not a netmask such as 255.255.255.0",
+                    quote_text(trim_whitespace(text)));
+}
+
+}  // namespace
 
 Expected<IpAddress> IpAddress::from_bytes(ByteSpan bytes) {
   if (bytes.size() == ipv4_size) return read_ipv4(bytes.data());
@@ -22,7 +44,7 @@ Expected<IpAddress> IpAddress::from_bytes(ByteSpan bytes) {
 }
 
 Expected<IpAddress> IpAddress::parse(std::string_view text) {
-  const std::string trimmed(trim_whitespace(text));
+  const std::string trimmed(trim_whitespace(replace_invisible_characters(text)));
   const bool is_ipv6 = trimmed.find(':') != std::string::npos;
   std::array<std::uint8_t, ipv6_size> bytes{};
   if (trimmed.find('\0') != std::string::npos ||
@@ -49,12 +71,18 @@ std::string IpAddress::to_string() const {
 }
 
 Expected<IpPrefix> IpPrefix::parse(std::string_view text) {
-  const std::size_t slash_index = text.find('/');
-  ASSIGN_OR_RETURN(const IpAddress address, IpAddress::parse(text.substr(0, slash_index)));
+  const std::string visible_text = replace_invisible_characters(text);
+  text = trim_whitespace(visible_text);
+  const std::size_t separator_index =
+      text.find(text.find('/') == std::string_view::npos ? ' ' : '/');
+  ASSIGN_OR_RETURN(const IpAddress address, IpAddress::parse(text.substr(0, separator_index)));
   unsigned length = address.get_bit_count();
-  if (slash_index != std::string_view::npos &&
-      (!absl::SimpleAtoi(std::string(text.substr(slash_index + 1)), &length) ||
-       length > address.get_bit_count())) {
+  const std::string_view suffix = text.substr(std::min(separator_index, text.size() - 1) + 1);
+  if (address.is_ipv4() && suffix.find('.') != std::string_view::npos) {
+    ASSIGN_OR_RETURN(length, parse_mask(address, suffix));
+  } else if (separator_index != std::string_view::npos &&
+             (!absl::SimpleAtoi(std::string(suffix), &length) ||
+              length > address.get_bit_count())) {
     return make_error(ErrorCode::invalid_argument, "prefix length of '{}' is not between 0 and {}",
                       text, address.get_bit_count());
   }

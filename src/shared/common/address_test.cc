@@ -11,6 +11,20 @@ TEST(IpPrefixTest, ParsesToCanonicalForm) {
   EXPECT_EQ(IpPrefix::parse("2001:DB8:0::/32").value().to_string(), "2001:db8::/32");
 }
 
+TEST(IpPrefixTest, AcceptsTheMasksThatRoutersPrint) {
+  for (const char* text :
+       {"10.1.0.0 255.255.254.0", "10.1.0.0/255.255.254.0", "10.1.0.0  0.0.1.255", "10.1.0.0 / 23",
+        "\u200e10.1.0.0\u00a0255.255.254.0\u00a0"}) {
+    EXPECT_EQ(IpPrefix::parse(text).map(&IpPrefix::to_string), "10.1.0.0/23") << text;
+  }
+  EXPECT_EQ(IpPrefix::parse("0.0.0.0 0.0.0.0").value().length, 0);
+  EXPECT_EQ(IpPrefix::parse("10.1.0.7 255.255.255.255").value().length, 32);
+  for (const char* text : {"10.1.0.0 255.0.255.0", "0.0.0.0 255.255.255.255", "10.1.0.0 10.2.0.0",
+                           "10.1.0.0/24 10.2.0.0/24", "2001:db8:: 255.255.0.0"}) {
+    EXPECT_FALSE(IpPrefix::parse(text).has_value()) << text;
+  }
+}
+
 TEST(IpPrefixTest, RejectsInvalidText) {
   for (const char* text : {"", "10.1.0/24", "10.1.0.0/33", "10.1.0.0/", "10.1.0.0/-1", "::/129"}) {
     EXPECT_FALSE(IpPrefix::parse(text).has_value()) << text;

@@ -36,6 +36,25 @@ CertificateId compute_certificate_id(const NameHash& issuer_hash,
       compute_digest(HashAlgorithm::sha256, {issuer_hash, get_string_bytes(serial_number)}).data());
 }
 
+std::optional<AlternativeName> decode_alternative_name(const GENERAL_NAME& name) {
+  using Type = AlternativeName::Type;
+  const auto make_name = [](Type type, const ASN1_STRING* value) {
+    const ByteSpan bytes = get_string_bytes(value);
+    return AlternativeName{type, Bytes(bytes.begin(), bytes.end())};
+  };
+  if (name.type == GEN_DNS) return make_name(Type::dns, name.d.dNSName);
+  if (name.type == GEN_EMAIL) return make_name(Type::email, name.d.rfc822Name);
+  if (name.type == GEN_IPADD) return make_name(Type::ip_address, name.d.iPAddress);
+  if (name.type == GEN_DIRNAME) {
+    return AlternativeName{Type::directory_name, encode_der<i2d_X509_NAME>(name.d.directoryName)};
+  }
+  if (name.type == GEN_OTHERNAME && OBJ_obj2nid(name.d.otherName->type_id) == NID_ms_upn &&
+      name.d.otherName->value->type == V_ASN1_UTF8STRING) {
+    return make_name(Type::email, name.d.otherName->value->value.utf8string);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string format_certificate_time(CertificateTime time) {
@@ -78,15 +97,9 @@ std::vector<AlternativeName> Certificate::list_alternative_names() const {
       X509_get_ext_d2i(get_handle(), NID_subject_alt_name, nullptr, nullptr)));
   std::vector<AlternativeName> names;
   for (int index = 0; index < sk_GENERAL_NAME_num(extension.get()); ++index) {
-    int type = 0;
-    const void* value =
-        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(extension.get(), index), &type);
-    if (type != GEN_DNS && type != GEN_EMAIL && type != GEN_IPADD) continue;
-    const ByteSpan bytes = get_string_bytes(static_cast<const ASN1_STRING*>(value));
-    names.push_back({type == GEN_DNS     ? AlternativeName::Type::dns
-                     : type == GEN_EMAIL ? AlternativeName::Type::email
-                                         : AlternativeName::Type::ip_address,
-                     Bytes(bytes.begin(), bytes.end())});
+    if (auto name = decode_alternative_name(*sk_GENERAL_NAME_value(extension.get(), index))) {
+      names.push_back(std::move(*name));
+    }
   }
   return names;
 }

@@ -21,10 +21,10 @@ using CertificateTime = std::chrono::sys_seconds;
 using CertificateId = std::uint64_t;
 
 struct AlternativeName {
-  enum class Type : std::uint8_t { dns, email, ip_address };
+  enum class Type : std::uint8_t { dns, email, ip_address, directory_name };
 
-  Type type;
-  Bytes value;
+  Type type;    // A user principal name of Active Directory counts as an e-mail address.
+  Bytes value;  // DER for a directory_name.
 };
 
 // Immutable, and cheap to copy.

@@ -1,6 +1,6 @@
 #include "shared/crypto/certificate_path.h"
 
-#include <openssl/x509.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <functional>
@@ -48,15 +48,32 @@ PathError::Cause get_cause(int error_code) {
   }
 }
 
+bool is_issued_by(X509* certificate, const X509* issuer) {
+  return X509_NAME_cmp(X509_get_issuer_name(certificate), X509_get_subject_name(issuer)) == 0 &&
+         X509_verify(certificate, X509_get0_pubkey(issuer)) == 1;
+}
+
+// OpenSSL's own test is by the name and the authorityKeyIdentifier, and it never tries a second
+// issuer. After a renewal, an authority has two keys under one name, or one key under two serial
+// numbers, so only the signature tells. share_key() bounds the cost of that.
+int check_issuer(X509_STORE_CTX* /*context*/, X509* certificate, X509* issuer) {
+  return PublicKey::share_key(X509_get0_pubkey(issuer))
+             ? static_cast<int>(is_issued_by(certificate, issuer))
+             : static_cast<int>(X509_check_issued(issuer, certificate) == X509_V_OK);
+}
+
 Expected<std::vector<Certificate>, PathError> build_path(std::span<const Certificate> chain,
                                                          std::span<const Certificate> authorities,
                                                          WallTime wall_time, unsigned flags) {
   const auto untrusted = create_stack(chain.subspan(1));
   const auto trusted = create_stack(authorities);
+  const OpenSslPointer<X509_STORE, X509_STORE_free> store(
+      check_openssl_object(X509_STORE_new(), "X509_STORE_new"));
+  X509_STORE_set_check_issued(store.get(), check_issuer);
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(
       check_openssl_object(X509_STORE_CTX_new(), "X509_STORE_CTX_new"));
   check_openssl_status(
-      X509_STORE_CTX_init(context.get(), nullptr, chain.front().get_handle(), untrusted.get()),
+      X509_STORE_CTX_init(context.get(), store.get(), chain.front().get_handle(), untrusted.get()),
       "X509_STORE_CTX_init");
   X509_STORE_CTX_set0_trusted_stack(context.get(), trusted.get());
   X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(context.get());
@@ -80,12 +97,6 @@ Expected<std::vector<Certificate>, PathError> build_path(std::span<const Certifi
     path.push_back(share_certificate(sk_X509_value(validated, index)));
   }
   return path;
-}
-
-bool is_issued_by(const Certificate& certificate, const Certificate& issuer) {
-  return X509_NAME_cmp(X509_get_issuer_name(certificate.get_handle()),
-                       X509_get_subject_name(issuer.get_handle())) == 0 &&
-         X509_verify(certificate.get_handle(), X509_get0_pubkey(issuer.get_handle())) == 1;
 }
 
 }  // namespace
@@ -123,8 +134,9 @@ std::vector<Certificate> remove_revoked_authorities(std::vector<Certificate> aut
              authority.get_expiry_time() > std::chrono::floor<std::chrono::seconds>(wall_time);
     };
     if (std::ranges::any_of(authorities, certifies_key)) continue;
-    remove_authorities(
-        [&](const Certificate& authority) { return is_issued_by(authority, issuer); });
+    remove_authorities([&](const Certificate& authority) {
+      return is_issued_by(authority.get_handle(), issuer.get_handle());
+    });
   }
   return authorities;
 }

@@ -5,6 +5,9 @@
 #include <openssl/err.h>
 #include <openssl/x509.h>
 
+#include <algorithm>
+#include <string>
+
 #include "shared/common/bytes.h"
 #include "shared/crypto/distinguished_name.h"
 #include "shared/crypto/openssl_support.h"
@@ -33,6 +36,13 @@ template <auto decode_object>
 [[nodiscard]] auto* decode_der(ByteSpan der) {
   const std::uint8_t* cursor = der.data();
   return decode_object(nullptr, &cursor, std::ssize(der));
+}
+
+// Returns the dotted form, or an empty string if type has none or OpenSSL finds it too long.
+[[nodiscard]] inline std::string format_oid(const ASN1_OBJECT* type) {
+  std::string digits(std::max(OBJ_obj2txt(nullptr, 0, type, /*no_name=*/1), 0), '\0');
+  OBJ_obj2txt(digits.data(), static_cast<int>(digits.size()) + 1, type, /*no_name=*/1);
+  return digits;
 }
 
 // Returns at most 255 bytes of format_distinguished_name().

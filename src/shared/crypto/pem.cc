@@ -4,12 +4,13 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <openssl/pem.h>
 
 #include <optional>
 
 #include "shared/common/file.h"
+#include "shared/common/unicode.h"
+#include "shared/crypto/credential_file.h"
 #include "shared/crypto/der.h"
 
 namespace ipsecgw::crypto {
@@ -53,9 +54,9 @@ Expected<std::vector<SecretBytes>> decode_pem(std::string_view text, std::string
   const OpenSslErrorScope error_scope;
   std::string lines;
   std::size_t boundary_count = 0;
-  for (absl::string_view line :
-       absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-    absl::ConsumePrefix(&line, "\ufeff");  // Each of several concatenated files may have one.
+  // Each of several concatenated files may have a byte order mark.
+  for (absl::string_view line : absl::StrSplit(replace_invisible_characters(text),
+                                               absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
     line = absl::StripAsciiWhitespace(line);
     if (resembles_boundary(line)) ++boundary_count;
     absl::StrAppend(&lines, line, "\n");
@@ -66,6 +67,11 @@ Expected<std::vector<SecretBytes>> decode_pem(std::string_view text, std::string
   std::size_t block_count = 0;
   while (std::optional<PemBlock> block = read_block(input.get())) {
     ++block_count;
+    // A Windows authority labels PKCS #7 as a certificate.
+    if (const auto file = decode_pkcs7(block->content)) {
+      std::ranges::copy(file->get_objects(label), std::back_inserter(contents));
+      continue;
+    }
     if (!block->label.ends_with(label)) continue;
     if (block->is_encrypted) {
       return make_error(ErrorCode::invalid_argument,

@@ -16,7 +16,7 @@ inline constexpr std::string_view private_key_label = "PRIVATE KEY";
 
 // Returns the content of each block whose label ends with label, and fails if there is none
 // or any block is malformed. Ignores other blocks, text between blocks, indentation and blank
-// lines.
+// lines. A block of PKCS #7 stands for the objects in it.
 [[nodiscard]] Expected<std::vector<SecretBytes>> decode_pem(std::string_view text,
                                                             std::string_view label);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/store/tunnel_secrets.h"
+#include "shared/common/unicode.h"
 
 namespace ipsecgw {
 namespace {
@@ -22,7 +23,17 @@ Expected<std::string> parse_hex_psk(std::string_view text) {
   return make_error(ErrorCode::invalid_argument, "expected pairs of hexadecimal digits");
 }
 
-// Release 0.2.0 accepted shorter keys, and a file that declares the stored one must still apply.
+// Returns why text is probably not the key that was meant, or null.
+const char* find_psk_ambiguity(std::string_view text) {
+  if (text.ends_with('\n') || text.ends_with('\r')) return "ends with a line break";
+  if (replace_invisible_characters(text) != text) {
+    return "has an invisible character or a space that is not ASCII, as text from a web page may";
+  }
+  if (text.starts_with("0x") && parse_hex_psk(text)) return "looks like a key in hexadecimal";
+  return nullptr;
+}
+
+// A file that declares the stored key must apply, even if a new key could not be like it.
 bool is_stored_psk(const std::string& psk, const FieldInput& input) {
   if (input.current_record == nullptr) return false;
   const Expected<SecretBytes> stored_psk =
@@ -33,6 +44,11 @@ bool is_stored_psk(const std::string& psk, const FieldInput& input) {
 void set_psk(Tunnel& tunnel, const std::string& psk, FieldInput& input) {
   if (input.body.has_field("psk") && input.body.has_field("psk_hex")) {
     return input.body.reject_field("psk_hex", "cannot be given together with psk");
+  }
+  const char* const ambiguity = input.body.has_field("psk") ? find_psk_ambiguity(psk) : nullptr;
+  if (ambiguity != nullptr && !is_stored_psk(psk, input)) {
+    return input.body.reject_field(
+        "psk", fmt::format("{}; correct it, or give the key's bytes as psk_hex", ambiguity));
   }
   if ((psk.size() < min_psk_size && !is_stored_psk(psk, input)) || psk.size() > max_psk_size) {
     return input.body.reject_field(
@@ -50,10 +66,10 @@ void generate_psk(Tunnel& tunnel, FieldInput& input) {
   encrypt_psk(input.context.master_key, input.context.random, psk, tunnel);
 }
 
-// Returns null unless the key is UTF-8.
+// Returns null unless the key is UTF-8 that set_psk() accepts.
 Json get_psk(const Tunnel& tunnel, const ControllerContext& context) {
   const Expected<SecretBytes> psk = decrypt_psk(context.master_key, tunnel);
-  if (!psk) return nullptr;
+  if (!psk || find_psk_ambiguity(as_string_view(*psk)) != nullptr) return nullptr;
   const Json text = as_string_view(*psk);
   const auto dump_text = [&](Json::error_handler_t handler) {
     return text.dump(-1, ' ', false, handler);

@@ -1,33 +1,29 @@
 #include "control_plane/ike/encoding/identity.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "shared/common/address.h"
 #include "shared/common/text.h"
+#include "shared/common/unicode.h"
 #include "shared/crypto/distinguished_name.h"
+#include "shared/crypto/distinguished_name_parser.h"
 
 namespace ipsecgw::ike {
 namespace {
 
+constexpr std::size_t max_text_size = 8 * Identity::max_distinguished_name_size;
 constexpr std::string_view name_punctuation = ".-_";
-constexpr std::string_view email_punctuation = ".-_+@";
+constexpr std::string_view email_punctuation = ".-_+@'";
 
 bool is_alphanumeric_or(std::string_view punctuation, std::string_view text) {
   return std::all_of(text.begin(), text.end(), [&](char character) {
     return absl::ascii_isalnum(character) || punctuation.find(character) != std::string_view::npos;
   });
-}
-
-// Removes prefix from text, in either letter case, and returns whether it was there.
-bool consume_prefix(std::string& text, const std::string& prefix) {
-  if (!absl::StartsWithIgnoreCase(text, prefix)) return false;
-  text.erase(0, prefix.size());
-  return true;
 }
 
 Expected<Identity> make_identity(IdentityType type, std::string_view data) {
@@ -53,15 +49,21 @@ Expected<Identity> parse_fqdn(std::string_view text) {
 
 Expected<Identity> parse_email(std::string_view text) {
   if (!is_alphanumeric_or(email_punctuation, text) || text.starts_with('@') ||
-      text.ends_with('@') || std::count(text.begin(), text.end(), '@') != 1) {
+      text.starts_with('\'') || text.ends_with('@') || std::ranges::count(text, '@') != 1) {
     return make_error(ErrorCode::invalid_argument,
-                      "expected an e-mail address USER@DOMAIN of letters, digits, '.', '-', '_' "
-                      "and '+'");
+                      "expected an e-mail address USER@DOMAIN of letters, digits and .-_+', or "
+                      "\"keyid:\" followed by other text");
   }
   return make_identity(IdentityType::email, text);
 }
 
-Expected<Identity> parse_hex_key_id(const std::string& digits) {
+Expected<Identity> parse_address(std::string_view text) {
+  ASSIGN_OR_RETURN(const IpAddress address, IpAddress::parse(text));
+  return make_identity(address.is_ipv4() ? IdentityType::ipv4 : IdentityType::ipv6,
+                       as_string_view(address.get_bytes()));
+}
+
+Expected<Identity> parse_hex_key_id(std::string_view digits) {
   const std::optional<std::string> key_id = parse_hex_digits(digits);
   if (!key_id) {
     return make_error(ErrorCode::invalid_argument,
@@ -70,20 +72,76 @@ Expected<Identity> parse_hex_key_id(const std::string& digits) {
   return make_identity(IdentityType::key_id, *key_id);
 }
 
-Expected<Identity> parse_distinguished_name(std::string text) {
-  consume_prefix(text, "subject=");  // As `openssl x509 -subject` prints it.
-  absl::StripAsciiWhitespace(&text);
-  ASSIGN_OR_RETURN(const Bytes der, crypto::encode_distinguished_name(text));
+Expected<Identity> parse_key_id(std::string_view text) {
+  return make_identity(IdentityType::key_id, text);
+}
+
+Expected<Identity> parse_name(std::string_view text) {
+  ASSIGN_OR_RETURN(const Bytes der, crypto::parse_distinguished_name(text));
   return make_identity(IdentityType::distinguished_name, as_string_view(der));
 }
 
-// Returns no attribute unless identity is a well-formed distinguished name.
-std::vector<std::string> list_attributes(const Identity& identity) {
-  if (identity.type != IdentityType::distinguished_name ||
-      identity.data.size() > Identity::max_distinguished_name_size) {
-    return {};
+Expected<Identity> parse_untyped_identity(std::string_view text) {
+  if (text.find('=') != std::string_view::npos) return parse_name(text);
+  if (text.find('@') != std::string_view::npos) return parse_email(text);
+  if (Expected<Identity> address = parse_address(text)) return address;
+  if (text.find_first_not_of(".0123456789") == std::string_view::npos &&
+      std::ranges::count(text, '.') >= 2) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is not an IPv4 address; write four numbers up to 255 without leading "
+                      "zeros, or \"fqdn:\" before a name of digits",
+                      quote_text(text));
   }
-  return crypto::list_name_attributes(identity.data).value_or(std::vector<std::string>());
+  return parse_fqdn(text);
+}
+
+struct TypePrefix {
+  std::string_view text;
+  Expected<Identity> (*parse_value)(std::string_view text);
+};
+
+// The first that matches applies.
+constexpr auto type_prefixes = std::to_array<TypePrefix>({
+    // strongSwan and Libreswan.
+    {"keyid:#", parse_hex_key_id},
+    {"@#", parse_hex_key_id},
+    {"keyid:", parse_key_id},
+    {"@@", parse_email},
+    {"@", parse_fqdn},
+    {"fqdn:", parse_fqdn},
+    {"dns:", parse_fqdn},
+    {"email:", parse_email},
+    {"rfc822:", parse_email},
+    {"userfqdn:", parse_email},
+    {"ipv4:", parse_address},
+    {"ipv6:", parse_address},
+    {"asn1dn:", parse_name},
+    // OpenSSL.
+    {"subject=", parse_name},
+    {"subject:", parse_name},
+    {"dirname:", parse_name},
+    {"ip address:", parse_address},
+    {"ip:", parse_address},
+    // Windows.
+    {"dns name=", parse_fqdn},
+    {"rfc822 name=", parse_email},
+    {"principal name=", parse_email},
+    {"ip address=", parse_address},
+    // Cisco IOS.
+    {"address ", parse_address},
+    {"fqdn ", parse_fqdn},
+    {"key-id ", parse_key_id},
+    // Tunnels' events.
+    {"id_fqdn ", parse_fqdn},
+    {"id_rfc822_addr ", parse_email},
+    {"id_ipv4_addr ", parse_address},
+    {"id_ipv6_addr ", parse_address},
+    {"id_der_asn1_dn ", parse_name},
+});
+
+bool is_distinguished_name(const Identity& identity) {
+  return identity.type == IdentityType::distinguished_name &&
+         identity.data.size() <= Identity::max_distinguished_name_size;
 }
 
 std::optional<IpAddress> get_address(const Identity& identity) {
@@ -117,45 +175,45 @@ std::string get_type_name(IdentityType type) {
 }  // namespace
 
 Expected<Identity> Identity::parse(std::string_view text) {
-  std::string value(text);
-  absl::StripAsciiWhitespace(&value);
-  if (consume_prefix(value, "keyid:#") || consume_prefix(value, "@#")) {
-    return parse_hex_key_id(value);
+  if (text.size() > max_text_size) {
+    return make_error(ErrorCode::invalid_argument,
+                      "identity has {} characters, expected at most {}", text.size(),
+                      max_text_size);
   }
-  if (consume_prefix(value, "keyid:")) return make_identity(IdentityType::key_id, value);
-  if (consume_prefix(value, "fqdn:") || consume_prefix(value, "@")) return parse_fqdn(value);
-  if (absl::StrContains(value, '=')) return parse_distinguished_name(value);
-  if (consume_prefix(value, "email:") || absl::StrContains(value, '@')) return parse_email(value);
-  if (const auto address = IpAddress::parse(value)) {
-    return make_identity(address->is_ipv4() ? IdentityType::ipv4 : IdentityType::ipv6,
-                         as_string_view(address->get_bytes()));
+  const std::string visible_text = replace_invisible_characters(text);
+  const std::string_view value = trim_whitespace(visible_text);
+  for (const auto& [prefix, parse_value] : type_prefixes) {
+    if (equals_ignoring_case(value.substr(0, prefix.size()), prefix)) {
+      return parse_value(trim_whitespace(value.substr(prefix.size())));
+    }
   }
-  return parse_fqdn(value);
+  return parse_untyped_identity(value);
 }
 
+// Only the first two kinds of key start with upper-case letters.
 std::string Identity::get_lookup_key() const {
   if (const auto address = get_address(*this)) return address->to_string();
-  if (std::vector<std::string> attributes = list_attributes(*this); !attributes.empty()) {
-    for (std::string& attribute : attributes) absl::AsciiStrToLower(&attribute);
-    std::ranges::sort(attributes);
-    return fmt::format("DN{}", fmt::join(attributes, ","));
-  }
-  if (!std::all_of(data.begin(), data.end(), absl::ascii_isprint)) {
-    // The key of printable data has no upper case, so it equals neither this one nor a DN's.
-    return fmt::format("HEX{:02x}", fmt::join(data, ""));
-  }
-  std::string text = absl::AsciiStrToLower(copy_to_string(data));
-  if (text.ends_with('.')) text.pop_back();
-  const auto address = IpAddress::parse(text);
-  return address ? address->to_string() : text;
+  const std::string name =
+      is_distinguished_name(*this) ? crypto::fold_distinguished_name(data) : "";
+  if (!name.empty()) return "DN" + name;
+  const std::string_view text = as_string_view(data);
+  std::optional<std::string> folded_text;
+  if (data.size() <= max_size && replace_invisible_characters(text) == text)
+    folded_text = fold_text(text);
+  if (!folded_text) return fmt::format("HEX{:02x}", fmt::join(data, ""));
+  if (folded_text->ends_with('.')) folded_text->pop_back();
+  const auto address = IpAddress::parse(*folded_text);
+  return address ? address->to_string() : *folded_text;
 }
 
 std::string Identity::to_string() const {
   if (const auto address = get_address(*this)) return address->to_string();
-  if (!list_attributes(*this).empty()) return crypto::format_distinguished_name(data).value_or("");
+  std::string name =
+      is_distinguished_name(*this) ? crypto::format_distinguished_name(data).value_or("") : "";
+  if (!name.empty()) return name;
   const ByteSpan bounded_data = ByteSpan(data).first(std::min(data.size(), max_size));
   std::string text = copy_to_string(bounded_data);
-  if (parse(text) == *this) return text;
+  if (is_alphanumeric_or(email_punctuation, text) && parse(text) == *this) return text;
   const std::string_view prefix = type == IdentityType::fqdn     ? "fqdn:"
                                   : type == IdentityType::email  ? "email:"
                                   : type == IdentityType::key_id ? "keyid:"

@@ -25,17 +25,19 @@ struct Identity {
   IdentityType type = IdentityType::fqdn;  // A peer may send a value that is not an enumerator.
   Bytes data;
 
-  // Accepts an IP address, "user@example.com", "office.example.com", "@office.example.com",
-  // "keyid:TEXT", "keyid:#HEX" and "@#HEX", "C=KE, O=Acme, CN=office", and the prefixes "fqdn:" and
-  // "email:". Ignores surrounding white space. The error has no field.
+  // Accepts an IP address, "user@example.com", "office.example.com", "keyid:TEXT", "keyid:#HEX" and
+  // a distinguished name such as "C=KE, O=Acme, CN=office", also after the words by which common
+  // programs and devices name the type, such as "fqdn:" or "DNS Name=". Ignores surrounding white
+  // space and invisible characters. The error has no field.
   [[nodiscard]] static Expected<Identity> parse(std::string_view text);
 
   // Two identities match if and only if their keys are equal. The key ignores the type, because
-  // devices send the same configured text under different types, and it ignores letter case, a
-  // final dot, the spelling of an IP address and the order of a distinguished name's attributes.
+  // devices send the same configured text under different types, and it ignores what RFC 4518 does
+  // (letter case, spacing and Unicode forms), a final dot, the spelling of an IP address and the
+  // order of a distinguished name's attributes.
   [[nodiscard]] std::string get_lookup_key() const;
 
-  // Returns text without quotes or control characters, whatever data holds. If the identity
+  // Returns text without double quotes or control characters, whatever data holds. If the identity
   // came from parse(), parse() reads the text back, and so does strongSwan unless it is a
   // distinguished name. It may contain '#'.
   // Only a distinguished name contains spaces, commas and backslashes.

@@ -1,7 +1,6 @@
 #include "control_plane/ike/encoding/identity.h"
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <openssl/objects.h>
 
 namespace ipsecgw::ike {
@@ -29,12 +28,23 @@ TEST(IdentityTest, ParsesEachTypeAndReadsItsOwnTextBack) {
       {"10.0.0.1", "ID_IPV4_ADDR 10.0.0.1"},
       {"2001:DB8:0::1", "ID_IPV6_ADDR 2001:db8::1"},
       {"vpn+1@example.com", "ID_RFC822_ADDR vpn+1@example.com"},
+      {"O'Neil@example.com", "ID_RFC822_ADDR O'Neil@example.com"},
+      {"DNS Name=office.example", "ID_FQDN office.example"},
+      {"DNS:office.example", "ID_FQDN office.example"},
+      {"Principal Name=ada@example.com", "ID_RFC822_ADDR ada@example.com"},
+      {"IP Address:10.0.0.1", "ID_IPV4_ADDR 10.0.0.1"},
+      {"address 10.0.0.1", "ID_IPV4_ADDR 10.0.0.1"},
+      {"key-id branch-7", "ID_KEY_ID keyid:branch-7"},
+      {"ID_FQDN office.example", "ID_FQDN office.example"},
+      {"\u200eoffice.example\u00a0", "ID_FQDN office.example"},
+      {"keyid:branch\u200b-7\u00a0", "ID_KEY_ID keyid:branch-7"},
+      {"fqdn:010.0.0.1", "ID_FQDN fqdn:010.0.0.1"},
       {"keyid:branch-7", "ID_KEY_ID keyid:branch-7"},
       {"keyid:a b", "ID_KEY_ID keyid:#612062"},
       {"@#00FF", "ID_KEY_ID keyid:#00ff"},
       {"/C=KE/o=Acme, Inc./CN=office", R"(ID_DER_ASN1_DN C=KE, O=Acme\2c Inc., CN=office)"},
       {R"(subject=O = "A, B", E = a@b)", R"(ID_DER_ASN1_DN O=A\2c B, emailAddress=a@b)"},
-      {"CN=a\\\"\n}", R"(ID_DER_ASN1_DN CN=a\22\0a\7d)"},
+      {"CN=a\\\"\\\n}", R"(ID_DER_ASN1_DN CN=a\22\0a\7d)"},
   };
   for (const auto& [text, expected] : cases) {
     const auto identity = Identity::parse(text);
@@ -66,12 +76,53 @@ TEST(IdentityTest, EveryAttributeTypeIsRefusedOrReadBack) {
   EXPECT_GT(accepted_count, 3000);
 }
 
-// Stores have these texts and keys.
-TEST(IdentityTest, ShortAttributeTypesKeepTheirLookupKeys) {
-  EXPECT_EQ(get_key("c3=KEN, n3=404"), "DNc3=ken,n3=404");
-  EXPECT_EQ(get_key("countryCode3c=KEN, countryCode3n=404"), "DNc3=ken,n3=404");
-  EXPECT_EQ(get_key("uniqueIdentifier=7"), "DNuid=7");
+TEST(IdentityTest, ShortAttributeTypesAreNotConfused) {
+  EXPECT_EQ(get_key("c3=KEN, n3=404"), get_key("countryCode3c=KEN, countryCode3n=404"));
+  EXPECT_NE(get_key("uniqueIdentifier=7"), get_key("uid=7"));
   EXPECT_EQ(Identity::parse("uid=7").value().to_string(), "UID=7");
+}
+
+// Tenants' records have these keys.
+TEST(IdentityTest, LookupKeysKeepTheirForm) {
+  EXPECT_EQ(get_key("O=Acme, CN=Zoë"), R"(DN2.5.4.10=acme,2.5.4.3=zo\c3\ab)");
+  EXPECT_EQ(get_key("Office.Example."), "office.example");
+  EXPECT_EQ(get_key("@#00ff"), "HEX00ff");
+}
+
+TEST(IdentityTest, ReadsANameAsWindowsAndRoutersPrintIt) {
+  for (const char* text :
+       {"CN=office; O=Acme; ST=Nairobi", "CN = office\r\nO = Acme\r\nS = Nairobi\r\n",
+        "CN=office,\n  O=Acme,\n\n  ST=Nairobi", "cn=office,o=Acme,st=Nairobi",
+        "Subject: CN = office, O = \"Acme\", ST = Nairobi",
+        "OID.2.5.4.3=office, ORGANIZATIONNAME=Acme, s=Nairobi",
+        "\u200eCN=office,\u00a0O=Ac\u00adme,\u2009S=Nairobi\ufeff"}) {
+    EXPECT_EQ(Identity::parse(text).map(&Identity::to_string), "CN=office, O=Acme, ST=Nairobi")
+        << text;
+  }
+  EXPECT_EQ(get_key("hostname=r1.example+serialNumber=7"),
+            get_key("unstructuredName=r1.example, SERIALNUMBER=7"));
+  EXPECT_EQ(get_key(R"(O="A ""B""; \2c")"), get_key(R"(O=A \22B\22\3b \2c)"));
+}
+
+TEST(IdentityTest, RefusesTextThatCouldMeanTwoThings) {
+  const std::vector<std::pair<std::string_view, std::string_view>> cases{
+      {"CN=office O=Acme", "contains '='"},
+      {"O=Acme, CN=office/emailAddress=a@b", "contains '='"},
+      {"/CN=office, O=Acme", "contains '='"},
+      {"CN=office | O=Acme", "contains '='"},
+      {"O=\u201cAcme\u201d", "typographic"},
+      {"O=\"Acme, CN=office", "not closed"},
+      {"O=Acme\nInc", "expected a name"},
+      {"E=vpn+1@b", "expected a name"},
+      {"CN=a+b=1", "\"b\" is not an attribute type"},
+      {"CN=#130137", "starts with '#'"},
+      {"192.168.001.010", "not an IPv4 address"},
+      {"10.0.0.256", "not an IPv4 address"}};
+  for (const auto& [text, expected] : cases) {
+    const auto identity = Identity::parse(text);
+    ASSERT_FALSE(identity) << text;
+    EXPECT_THAT(identity.error().message, ::testing::HasSubstr(expected));
+  }
 }
 
 TEST(IdentityTest, RejectsInvalidText) {
@@ -85,27 +136,33 @@ TEST(IdentityTest, RejectsInvalidText) {
 TEST(IdentityTest, DistinguishedNamesMatchInAnyOrderAndCase) {
   EXPECT_EQ(get_key("C=KE, O=Acme, CN=Office"), get_key("cn=office,o=ACME,c=KE"));
   EXPECT_NE(get_key("CN=a, O=b"), get_key("CN=a"));
-  EXPECT_NE(get_key("CN=a, O=b"), get_key(R"(CN=a\,O=b)"));
+  EXPECT_NE(get_key("CN=a, O=b"), get_key(R"(CN=a\,O\=b)"));
   EXPECT_NE(get_key("CN=a"), get_key("keyid:DNcn=a"));
 }
 
-TEST(IdentityTest, KnownIssueLetterCaseMattersOutsideAscii) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_key("CN=ZOË"), get_key("CN=Zoë")), "get_key");
+TEST(IdentityTest, LetterCaseSpacingAndUnicodeFormDoNotMatter) {
+  EXPECT_EQ(get_key("CN=ZOË"), get_key("CN=Zoë"));
+  EXPECT_EQ(get_key("CN=Zoe\u0308"), get_key("CN=Zoë"));
+  EXPECT_EQ(get_key("O=STRASSE  1"), get_key(R"(O=\20Straße\c2\a01)"));
+  EXPECT_EQ(get_key("keyid:ZOË@example.com"),
+            make_identity(IdentityType::email, "zoë@example.com").get_lookup_key());
+  EXPECT_NE(get_key("CN=Zoe"), get_key("CN=Zoë"));
+  EXPECT_NE(get_key(R"(CN=ad\00min)"), get_key("CN=admin"));
+  EXPECT_NE(get_key("@#61c2ad62"), get_key("keyid:ab"));
 }
 
-TEST(IdentityTest, PlusSignSeparatesAttributesOnlyBeforeAType) {
+TEST(IdentityTest, PlusSignSeparatesAttributesUnlessItIsEscaped) {
   for (const char* text : {"O=b,CN=a+UID=7", "O = b, CN = a + uid = 7", "/O=b/CN=a+UID=7"}) {
-    EXPECT_EQ(get_key(text), "DNcn=a,o=b,uid=7") << text;
+    EXPECT_EQ(get_key(text), get_key("CN=a, O=b, UID=7")) << text;
   }
-  EXPECT_EQ(get_key("E=vpn+1@b+CN=C++"), R"(DNcn=c\2b\2b,emailaddress=vpn\2b1@b)");
-  EXPECT_EQ(get_key("CN=a+b=1+2=3"), R"(DNcn=a\2bb\3d1\2b2\3d3)");
-  for (const char* text : {R"(CN=a\+UID=7)", R"(CN="a+UID=7")", R"(CN=a\2bUID\3d7)"}) {
-    EXPECT_EQ(get_key(text), R"(DNcn=a\2buid\3d7)") << text;
+  for (const char* text : {R"(CN=a\+UID\=7)", R"(CN="a+UID=7")", R"(CN=a\2bUID\3d7)"}) {
+    EXPECT_EQ(Identity::parse(text).value().to_string(), R"(CN=a\2bUID\3d7)") << text;
   }
 }
 
-TEST(IdentityTest, KnownIssueUnknownTypeAfterAPlusSignIsPartOfTheValue) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_key("CN=a+T=x"), get_key("CN=a+title=x")), "get_key");
+TEST(IdentityTest, EverySpellingOfATypeCountsAfterAPlusSign) {
+  EXPECT_EQ(get_key("CN=a+T=x"), get_key("CN=a+title=x"));
+  EXPECT_EQ(get_key("CN=a+OID.2.5.4.5=7"), get_key("CN=a+serialNumber=7"));
 }
 
 TEST(IdentityTest, MatchesTheSameValueUnderAnyType) {

@@ -19,7 +19,8 @@ void check_printable(const ike::Identity& identity) {
 std::vector<Bytes> make_seeds() {
   return make_text_seeds({"192.0.2.1", "2001:db8::1", "User@example.com", "@office.example.com.",
                           "keyid:branch-7", "keyid:#00ff", "@#c0000201", "fqdn:a", "email:a@b",
-                          "C=KE, O=\"A, B\", CN=a\\2cb", "/O=A/E=a@b"});
+                          "C=KE, O=\"A, B\", CN=a\\2cb", "/O=A/E=a@b",
+                          "CN=Zoë\nS=a+OID.2.5.4.5=7; O=\"\"\"\""});
 }
 
 void run_input(ByteSpan input) {
