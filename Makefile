@@ -12,7 +12,7 @@ STEP_DURATIONS := build/test-durations.txt
 DATA_PATH_OPTION := $(if $(DATA_PATH),--data-path=$(DATA_PATH))
 # The stores of the tests are in memory, because a busy disk stalls etcd for seconds.
 PYTEST := $(AS_ROOT) env PYTEST_DEBUG_TEMPROOT=/dev/shm $(PYTHON) -B -m pytest \
-  --numprocesses $$(($$(nproc) / 3)) --dist loadscope
+  --numprocesses $$(($$(nproc) / 2)) --dist loadgroup
 
 .PHONY: build demo test test-packages lint unit-test end-to-end-test fuzz format clean
 .PHONY: simulator simulation-test simulation-full simulation-mutants pin-mutants

@@ -26,6 +26,14 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
         metafunc.parametrize("data_path", data_paths, scope="module")
 
 
+def pytest_itemcollected(item: pytest.Function) -> None:
+    """Run the tests that share a fixture on one xdist worker, so that their order is fixed."""
+    definitions = item._fixtureinfo.name2fixturedefs
+    if any(definitions[name][-1].scope == "module" for name in definitions if name != "data_path"):
+        data_path = item.callspec.params.get("data_path") if "data_path" in definitions else ""
+        item.add_marker(pytest.mark.xdist_group(f"{item.path.stem}-{data_path}"))
+
+
 def pytest_runtest_setup(item: pytest.Item) -> None:
     """Make the clusters that item or its fixtures start independent of the machine's speed."""
     default_options.clear()

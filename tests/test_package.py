@@ -102,5 +102,6 @@ def test_role_notifies_the_watchdog(cluster: Cluster, role: str, tmp_path: Path)
                  role, "--config", cluster.state_directory / f"config/{role}-2.yaml"],
                 tmp_path / "role.log") as process:
             assert [service_manager.recv(100) for _ in range(3)] == [b"WATCHDOG=1"] * 3
+            service_manager.close()  # Ten unread notifications would block the role.
             process.send_signal(signal.SIGTERM)
             assert process.wait(TIMEOUT_SECONDS) == 0

@@ -5,6 +5,7 @@ import dataclasses
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,7 @@ from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_s
 
 AUTHENTICATION_FAILED = 24
 LONG_PAUSE_SECONDS = 1.5
+CLUSTER_OPTIONS = {"gateway_address": "127.1.0.1", "vxlan_address": "127.1.0.2"}
 
 
 @pytest.fixture(scope="module")
@@ -23,8 +25,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, data_path: str) -> Iterato
     with (contextlib.closing(NetworkNamespace()) as namespace,
           namespace.enter_with_calling_thread(),
           manage_cluster(tmp_path_factory.mktemp("shared") / "cluster") as managed_cluster):
-        managed_cluster.run_json("cluster up", data_path=data_path, gateway_address="127.1.0.1",
-                                 vxlan_address="127.1.0.2")
+        managed_cluster.run_json("cluster up", data_path=data_path, **CLUSTER_OPTIONS)
         yield managed_cluster
 
 
@@ -124,7 +125,13 @@ def test_drain_moves_tunnel_and_undrain_lets_it_return(cluster: Cluster) -> None
         site.check_round_trip()
 
 
-def test_evicted_node_sends_no_stale_packet_when_it_resumes(cluster: Cluster) -> None:
+@pytest.mark.failure_detection
+def test_evicted_node_sends_no_stale_packet_when_it_resumes(
+        tmp_path: Path, data_path: str, resources: contextlib.ExitStack) -> None:
+    namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
+    resources.enter_context(namespace.enter_with_calling_thread())
+    cluster = resources.enter_context(manage_cluster(tmp_path / "cluster"))
+    cluster.run_json("cluster up", data_path=data_path, **CLUSTER_OPTIONS)
     with LoopbackSite(cluster) as site:
         show_command = f"tunnel show {site.tunnel_name}"
         node = cluster.run_json(show_command)["node"]
