@@ -7,11 +7,15 @@ A second repair ended that, and nothing was lost. It did not show in two runs in
 
 **Cause.** Each etcd member compares its own file with the quota, and raises the alarm for the whole store. A compaction passes through the log, but a defragmentation is a request to one member.
 
-**Open.** The command cannot reach that member. Neither alternative was built:
+**Fix.** The command cannot reach that member.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Keep the alarm until every member has answered | One dead member would keep the store full |
-| Let controllers defragment a member and clear the alarm | It blocks that member at a time that no operator chose |
+| Remove the member, so that it must join again | Its etcd exits when it resumes, and the store has one vote less until an operator acts |
+| Let controllers defragment any member of a full store | It blocks that member at a time that no operator chose |
+| The same, but only a member whose file is over twice as large as those of a majority | Chosen. That shows that an operator has repaired the others, and the majority keeps working meanwhile |
 
-**Test.** `test_member_that_was_paused_during_repair_does_not_fill_the_store_again` is an expected failure.
+Changes are still refused from the alarm until a controller has cleared it.
+
+**Test.** `test_member_that_was_paused_during_repair_needs_no_second_repair`.

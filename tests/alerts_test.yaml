@@ -8,6 +8,7 @@ tests:
       - {series: 'etcd_server_has_leader{job="ipsecgw"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_controller_active_frontends{group="a"}', values: 2+0x10 0+0x10}
       - {series: ipsecgw_shard_unconverged_tunnels, values: 0+0x8 5+0x12}
+      - {series: ipsecgw_controller_reconnecting_tunnels, values: 0+0x10 3+0x10}
       - {series: 'up{job="ipsecgw"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_frontend_health{check="all_nodes"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_evictions_total{member="a"}', values: 0+0x4 1+0x5 2+1x10}
@@ -22,7 +23,7 @@ tests:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 13}]
+        exp_samples: [{labels: '{}', value: 14}]
   - name: 90% of the store's quota raises the warning without the critical alert
     interval: 1m
     input_series:

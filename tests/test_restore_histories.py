@@ -62,7 +62,7 @@ def test_restore_keeps_password_throttles(small_cluster: Cluster, tmp_path: Path
 
     small_cluster.run_json(f"store restore {tmp_path}/backup")
 
-    assert run_command([*make_etcdctl_command(small_cluster), "get", key]).stdout
+    assert run_command([*make_etcdctl_command(small_cluster), "get", "--keys-only", key]).stdout
 
 
 def test_later_backup_does_not_get_an_earlier_ones_key(small_cluster: Cluster,
@@ -117,3 +117,29 @@ def test_replacement_refuses_the_vni_of_another_tenant(small_cluster: Cluster,
 
     assert "VNI 100 now belongs to 'other'" in cluster.run_expecting_error(
         f"store restore {tmp_path}/backup --replace", revive="all")
+
+
+def test_tenant_sees_no_audit_entry_of_another_with_its_name(small_cluster: Cluster,
+                                                             tmp_path: Path) -> None:
+    def create_tenant(token_name: str) -> CheckedConnection:
+        cluster.run_json("tenant create shop")
+        return CheckedConnection(cluster,
+                                 cluster.run_json(f"token create shop/{token_name}")["token"])
+
+    def list_resources(api: CheckedConnection) -> set[str]:
+        return {entry["resource"] for entry in api.list_items("/v1/audit")}
+
+    cluster = small_cluster
+    first_api = create_tenant("first")
+    cluster.run_json(f"store backup {tmp_path}/backup")
+    for command in ("token delete shop/first", "tenant delete shop"):
+        cluster.run_json(command)
+    assert list_resources(create_tenant("second")) == {"shop", "shop/second"}
+
+    cluster.run_json(f"store restore {tmp_path}/backup", revive="all")
+
+    entries = first_api.list_items("/v1/audit")
+    assert list_resources(first_api) == {"shop", "shop/first"}
+    assert [entry["operation"] for entry in reversed(entries)] == [
+        "create_tenant", "create_token", "delete_token", "delete_tenant", "create_tenant",
+        "create_token"]

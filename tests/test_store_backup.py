@@ -246,8 +246,6 @@ def test_refused_restore_replaces_a_damaged_cluster_record(new_cluster: Cluster,
     assert new_cluster.run_json("export") == expected_export
 
 
-@pytest.mark.xfail(reason="a node keeps its generation while any stream of it is open",
-                   raises=pytest.fail.Exception, strict=False)
 def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Cluster,
                                                                tmp_path: Path) -> None:
     def count_node_starts() -> int:
@@ -260,10 +258,8 @@ def test_nodes_reload_after_a_restore_while_a_controller_hangs(new_cluster: Clus
     try:
         new_cluster.run_json(f"store restore {tmp_path}/backup --replace")
 
-        try:
-            wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
-        except AssertionError as timeout:
-            pytest.fail(str(timeout))
+        # The node's own check of the hung controller's connection takes 30 s.
+        wait_until(lambda: count_node_starts() > start_count, "node-1 has reloaded", 15)
     finally:
         new_cluster.signal_process("controller-3", signal.SIGCONT)
 

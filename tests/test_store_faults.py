@@ -153,9 +153,7 @@ def test_full_quota_is_named_and_one_command_repairs_it(cluster: Cluster, tmp_pa
         cluster.run_json("tenant create later")
 
 
-@pytest.mark.xfail(reason="`store repair` cannot shrink the file of a paused member",
-                   raises=pytest.fail.Exception, strict=False)
-def test_member_that_was_paused_during_repair_does_not_fill_the_store_again(
+def test_member_that_was_paused_during_repair_needs_no_second_repair(
         new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
     store = ServedStore(new_cluster, resources)
     # Concurrent writes can leave a file above the quota. A lower quota makes that certain.
@@ -173,8 +171,11 @@ def test_member_that_was_paused_during_repair_does_not_fill_the_store_again(
 
     store.wait_for_voters()
 
-    if errors := put_filler(new_cluster, 1) + put_filler(new_cluster, 1):
-        pytest.fail(errors)
+    put_filler(new_cluster, 1)  # store-3 now raises the alarm.
+    wait_until(lambda: int(store.get_reports()["store-3"]["size_bytes"] or 4e6) < 4e6,
+               "its file shrinks")
+    wait_until(lambda: put_filler(new_cluster, 1) == "", "the alarm is cleared")
+    assert put_filler(new_cluster, 1) + put_filler(new_cluster, 1) == ""
 
 
 def start_without_store(cluster: Cluster) -> None:

@@ -4,10 +4,11 @@ import contextlib
 import itertools
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import IPSECGW, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import run_command
 from harness.served_store import CrashPoint, ServedStore
@@ -121,3 +122,15 @@ def test_removed_member_rejoins_only_with_empty_disk(new_cluster: Cluster,
     shutil.rmtree(store.get_data_directory("store-3"))
     store.start_processes("store-3")
     store.wait_for_voters()
+
+
+@pytest.mark.parametrize("version", ["3.4.16", "3.8.0"])
+def test_member_refuses_an_unsupported_etcd(cluster: Cluster, tmp_path: Path, version: str) -> None:
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (tmp_path / "etcd").chmod(0o755)
+
+    result = run_command(["env", f"PATH={tmp_path}", IPSECGW, "serve", "store", "--config",
+                          cluster.state_directory / "config/store-1.yaml"], check=False)
+
+    assert result.returncode != 0
+    assert f"etcd {version}" in result.stderr and "install 3.4 from 3.4.23" in result.stderr

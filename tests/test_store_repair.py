@@ -17,6 +17,7 @@ from harness.loopback_site import LoopbackSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.served_store import FAILURE_TIMEOUT_SECONDS, CrashPoint, ServedStore
 from harness.store import list_tenant_names, make_etcdctl_command, wait_until_sas_are_discarded
+from harness.traffic_history import Exchange
 from harness.wire_record import WireRecord
 
 
@@ -353,6 +354,23 @@ def test_rollback_without_a_change_of_steering_is_detected(
     wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
 
 
+def test_repair_from_a_majority_checks_every_peer(new_cluster: Cluster,
+                                                  resources: contextlib.ExitStack) -> None:
+    store = ServedStore(new_cluster, resources)
+    site = resources.enter_context(LoopbackSite(new_cluster))
+    new_cluster.run_json(f"tunnel update {site.tunnel_name}", dpd_timeout="7s")
+    store.kill_processes(*store.names)
+    store.start_processes(*store.names[:2])
+
+    new_cluster.run_json("store repair", lost="store-3",
+                         config=store.get_config_path("controller-1"))
+
+    # The device stays silent, as if the store had lost the deletion of its SA.
+    assert site.peer.receive_ike_request()[18] == Exchange.INFORMATIONAL
+    command = f"tunnel show {site.tunnel_name}"
+    wait_until(lambda: str(new_cluster.run_json(command)["state"]) == "down", "the tunnel is down")
+
+
 def test_store_that_was_rolled_back_without_controller_has_no_old_sa(
         new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
     store = ServedStore(new_cluster, resources)
@@ -364,16 +382,48 @@ def test_store_that_was_rolled_back_without_controller_has_no_old_sa(
     wait_until_sas_are_discarded(new_cluster, site.tunnel_name)
 
 
-@pytest.mark.xfail(reason="only the repaired store records the repair", raises=AssertionError,
-                   strict=False)
 def test_lost_members_that_resume_are_not_used_while_repaired_store_is_down(
-        new_cluster: Cluster, resources: contextlib.ExitStack) -> None:
+        new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
     store = ServedStore(new_cluster, resources)
     with pause_and_give_up(store, ["store-1", "store-2"]):
         new_cluster.run_json("tenant create after-repair")
+        assert store.get_reports()["store-3"]["generation"] == 1
+        store.update_config("controller-1", store_generation=1)
         store.kill_processes("store-3", "controller-1")
     store.start_processes("controller-1")
 
-    deadline = time.monotonic() + 10
-    while time.monotonic() < deadline:
-        assert not new_cluster.try_command("tenant create in-old-store")
+    store.wait_for_problem("store-1", "store_generation requires 1")
+    wait_until(lambda: "refusing a store member" in store.read_latest_log("controller-1"),
+               "the controller has reached the lost members")
+    assert not new_cluster.try_command("tenant create in-old-store")
+    assert "store_generation" in new_cluster.run_expecting_error(f"store backup {tmp_path}/backup")
+    store.restart_processes(*store.names)
+    store.wait_until_writable()
+    assert "after-repair" in list_tenant_names(new_cluster)
+
+
+def test_each_repair_increments_the_generation_and_an_emptied_store_needs_a_restore(
+        new_cluster: Cluster, resources: contextlib.ExitStack, tmp_path: Path) -> None:
+    store = ServedStore(new_cluster, resources)
+    new_cluster.run_json("tenant create acme")
+    new_cluster.run_json(f"store backup {tmp_path}/backup")
+    config_path = store.get_config_path("controller-1")
+    for generation, names in enumerate((["store-1", "store-2"], ["store-1"]), start=1):
+        store.kill_processes(*store.names)
+        store.start_processes(*names)
+        report = new_cluster.run_json("store repair", config=config_path,
+                                      lost=",".join(sorted(set(store.names) - set(names))))
+        assert report["members"][0]["generation"] == generation
+        store.update_config("controller-1", store_generation=generation)
+        store.start_processes(*set(store.names) - set(names))
+        store.wait_for_voters()
+
+    store.kill_processes(*store.names, "controller-1")
+    shutil.rmtree(new_cluster.state_directory / "data")
+    store.start_processes(*store.names, "controller-1")
+    store.wait_for_problem("store-1", "run `store restore`")
+    wait_until(lambda: new_cluster.try_command(f"store restore {tmp_path}/backup", revive="all"),
+               "a majority of the members answers")
+
+    store.wait_until_writable()
+    assert "acme" in list_tenant_names(new_cluster)

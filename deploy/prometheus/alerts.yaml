@@ -32,6 +32,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some tunnels are not active on their nodes. Run `ipsecgw node list`.
+      - alert: IpsecgwTunnelsWaitToReconnect
+        expr: max(ipsecgw_controller_reconnecting_tunnels) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A restore or repair has discarded the SAs of tunnels that have not reconnected yet. Run `ipsecgw cluster show`.
       - alert: IpsecgwProcessDown
         expr: up{job="ipsecgw"} == 0
         for: 5m

@@ -23,6 +23,7 @@ from harness.process import TIMEOUT_SECONDS
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
 MAX_DATAGRAM_SIZE = 65535
+SA_INIT_REQUEST_FIELDS = bytes([33, 0x20, 34, 0x08])  # First payload, version, exchange and flags.
 VXLAN_INNER_MTU = 1450  # Over IPv4 and Ethernet.
 IPV6_VXLAN_INNER_MTU = 1430
 
@@ -125,11 +126,14 @@ class ScapyPeer:
         return response.removeprefix(self._ike_prefix)
 
     def _receive_datagrams(self, source: socket.socket) -> Iterator[bytes]:
-        """Skip keepalives and identical copies of IKE responses, as a device does."""
+        """Skip keepalives, copies of IKE responses and handshakes, as a pure initiator does."""
         deadline = time.monotonic() + (source.gettimeout() or 0)
         while True:
             datagram = source.recv(MAX_DATAGRAM_SIZE)
-            if datagram != NAT_KEEPALIVE and datagram not in self._responses:
+            # Only an IKE_SA_INIT request has no responder SPI, and an initiator's flag.
+            message = datagram.removeprefix(self._ike_prefix)
+            is_handshake = message[8:20] == bytes(8) + SA_INIT_REQUEST_FIELDS
+            if datagram != NAT_KEEPALIVE and datagram not in self._responses and not is_handshake:
                 yield datagram
             if time.monotonic() > deadline:
                 raise TimeoutError("only keepalives, dummy packets or copies arrived")

@@ -87,6 +87,11 @@ class ServedStore:
                  "--config", self.get_config_path(name)],
                 self.cluster.state_directory / "logs" / f"{name}.{self._start_count}.log"))
 
+    def read_latest_log(self, name: str) -> str:
+        """Return the log of the last start of name by this object."""
+        paths = (self.cluster.state_directory / "logs").glob(f"{name}.*.log")
+        return max(paths, key=lambda path: int(path.suffixes[0][1:])).read_text()
+
     def kill_processes(self, *names: str) -> None:
         unserved_names = [name for name in names if name not in self.processes]
         for name in set(names) - set(unserved_names):

@@ -46,7 +46,11 @@ class AuditPageBuilder {
             call.query
                 .read_optional("page_token",
                                [this](std::string_view text) { return parse_page_token(text); })
-                .value_or(std::numeric_limits<AuditPosition>::max())) {}
+                .value_or(std::numeric_limits<AuditPosition>::max())) {
+    if (const auto* reader = context_.state.tenants.find_record(call.principal.tenant)) {
+      reader_uid_ = reader->uid();
+    }
+  }
 
   [[nodiscard]] const std::string& get_tenant() const { return tenant_; }
 
@@ -75,12 +79,7 @@ class AuditPageBuilder {
   // Returns false if the entry ends the page.
   bool visit_entry(const proto::AuditEntry& entry) {
     if (!tenant_.empty() && entry.tenant() != tenant_) return true;
-    // This entry and the older ones are those of an earlier tenant with the same name.
-    if (!call_->principal.is_operator() && entry.operation() == "delete_tenant" &&
-        entry.error_code() == 0) {
-      send_page(nullptr);
-      return false;
-    }
+    if (!call_->principal.is_operator() && entry.tenant_uid() != reader_uid_) return true;
     if ((operation_ && !equals_ignoring_case(entry.operation(), *operation_)) ||
         (resource_ && !equals_ignoring_case(entry.resource(), *resource_))) {
       return true;
@@ -126,7 +125,8 @@ class AuditPageBuilder {
   std::string tenant_;
   std::optional<std::string> operation_;
   std::optional<std::string> resource_;
-  AuditPosition position_;  // Of the next entry to visit.
+  AuditPosition position_;                   // Of the next entry to visit.
+  std::optional<std::uint64_t> reader_uid_;  // Earlier tenants of its name had others.
   std::size_t item_count_ = 0;
   std::string items_;
 };

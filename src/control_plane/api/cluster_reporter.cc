@@ -9,6 +9,7 @@
 #include "control_plane/placement/node_pool.h"
 #include "control_plane/store/activated_worker.h"
 #include "control_plane/store/lost_members.h"
+#include "control_plane/store/reconnections.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/text.h"
 
@@ -162,6 +163,11 @@ Json ClusterReporter::describe_cluster(bool is_store_available,
   if (const std::size_t count = interruptions_.count_tunnels(); count > 0) {
     add_unready_reason(cluster, fmt::format("{} of {} tunnels have not resumed after a failure",
                                             count, state_.assignments.get_entries().size()));
+  }
+  if (const std::size_t count = count_reconnections(state_); count > 0) {
+    add_unready_reason(
+        cluster, fmt::format("{} of {} tunnels wait to reconnect after a restore or repair", count,
+                             state_.assignments.get_entries().size()));
   }
   cluster["is_ready"] = cluster["unready_reasons"].empty();
   return cluster;

@@ -365,6 +365,26 @@ TEST_F(ConcurrentRequestsTest, RepeatAfterATakeoverAddsNoAuditEntry) {
   EXPECT_THAT(resources, ElementsAre("b", "a", "acme/lan"));
 }
 
+TEST_F(ConcurrentRequestsTest, TenantSeesNoEntryOfAnotherTenantWithItsNameInAnyOrder) {
+  const std::string token = create_tenant_token();
+  proto::AuditRecord record;
+  proto::AuditEntry& entry = *record.add_entries();
+  entry.set_tenant("acme");
+  entry.set_tenant_uid(state.tenants.find_record("acme")->uid() + 1);
+  entry.set_operation("create_user");
+  control_plane.put_record(&ClusterState::audit_log, 1000, record);
+  loop.run_for(1s);
+  std::string body;
+
+  service_.handle_request(
+      {.method = "GET", .target = "/v1/audit"},
+      [&](const HttpResponse& response) { body = response.body; }, compute_token_digest(token));
+  loop.run_for(1s);
+
+  EXPECT_NE(body.find("create_token"), std::string::npos);
+  EXPECT_EQ(body.find("create_user"), std::string::npos);
+}
+
 TEST_F(ConcurrentRequestsTest, AuditLogDropsItsOldestEntries) {
   constexpr std::size_t record_size = AuditTrimmer::slack_entry_count;
   proto::AuditRecord record;

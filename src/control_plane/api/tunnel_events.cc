@@ -4,6 +4,7 @@
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
+#include "control_plane/store/reconnections.h"
 
 namespace ipsecgw {
 namespace {
@@ -13,6 +14,12 @@ using Json = nlohmann::json;
 constexpr std::string_view silent_device_advice =
     "No failure is recorded. Check that the device reaches gateway_address, offers allowed IKE "
     "algorithms, and has peer_id and gateway_id as its local and remote identity.";
+
+constexpr std::string_view reconnection_advice =
+    "The gateway has discarded the tunnel's SAs in a restore or repair, and the device is not at "
+    "fault. It returns when it answers the gateway's handshake, or when its own liveness check "
+    "times "
+    "out. Restarting its connection ends the wait.";
 
 struct Advice {
   std::string_view cause;  // An event's kind, or the IKE notification that starts its message.
@@ -31,6 +38,8 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"authentication_expired",
      "Make the device reauthenticate more often than the tunnel's reauth_lifetime, or raise that."},
     {"unusable_peer_address", "Set the tunnel's peer_address to the device's public address."},
+    {"sas_discarded", reconnection_advice},
+    {"reconnection_timeout", "Restart the device's connection, which may still use the old SAs."},
     {"routes_withdrawn",
      "Check the device and its link. Other tunnels carry its prefixes meanwhile."},
     {"certificate_expired", "Renew that certificate, or correct the clock of its authority."},
@@ -121,6 +130,9 @@ Json list_tunnel_events(const ControllerContext& context, TunnelIndex index) {
       events.push_back(describe_event(event));
   }
   const std::string_view tunnel_state = get_tunnel_state(context, index);
+  if (find_reconnection(state, index) != nullptr) {
+    return Json{{"state", tunnel_state}, {"advice", reconnection_advice}, {"events", events}};
+  }
   const Json advice =
       events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
   return Json{{"state", tunnel_state}, {"advice", advice}, {"events", std::move(events)}};

@@ -22,7 +22,6 @@ AuditTrimmer::AuditTrimmer(const ClusterState& state, CommitQueue& commits)
       });
 }
 
-// An operator's entry outlives all older ones, because delete_tenant hides those from a successor.
 void AuditTrimmer::trim_log() {
   const auto& records = state_.audit_log.get_entries();
   absl::flat_hash_map<std::string_view, std::size_t> tenant_counts;

@@ -24,14 +24,15 @@ bool has_earlier_format(const StoreUpdate& update) {
 ClusterBootstrap::ClusterBootstrap(EventLoop& loop, RandomSource& random, Store& store,
                                    ClusterState& state, MasterKey& master_key, Callback callback,
                                    Task on_new_generation, Task on_earlier_format)
-    : random_(random),
+    : loop_(loop),
+      random_(random),
       store_(store),
       state_(state),
       master_key_(master_key),
       callback_(std::move(callback)),
       on_new_generation_(std::move(on_new_generation)),
       on_earlier_format_(std::move(on_earlier_format)) {
-  store.start_watch(scope_.bind_callback([this, &loop](const StoreUpdate& update) {
+  store.start_watch(scope_.bind_callback([this](const StoreUpdate& update) {
     const bool is_first_update = state_.get_revision() == 0;
     if (ends_generation(update)) {
       scope_.cancel_callbacks();
@@ -43,7 +44,7 @@ ClusterBootstrap::ClusterBootstrap(EventLoop& loop, RandomSource& random, Store&
       scope_.cancel_callbacks();
       callback_(make_unexpected(result.error()));
     } else if (is_first_update) {
-      loop.post_task(scope_.bind_callback([this] { open_cluster_record(); }));
+      loop_.post_task(scope_.bind_callback([this] { open_cluster_record(); }));
     }
   }));
 }
@@ -69,7 +70,7 @@ void ClusterBootstrap::open_cluster_record() {
     }));
   }
   proto::ClusterRecord cluster;
-  cluster.set_generation(generate_cluster_generation(random_));
+  cluster.set_generation(generate_cluster_generation(0, loop_.get_wall_time(), random_));
   set_master_key(cluster, master_key_, random_);
   Transaction transaction;
   state_.cluster.add_put(transaction, "", cluster);

@@ -27,6 +27,7 @@ class ClusterBootstrap {
   void open_cluster_record();
   void follow_key_rotations();
 
+  EventLoop& loop_;
   RandomSource& random_;
   Store& store_;
   ClusterState& state_;

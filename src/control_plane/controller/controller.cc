@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "control_plane/store/reconnections.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -84,6 +85,9 @@ std::vector<Metric> Controller::collect_metrics() const {
             context_.state.get_revision());
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
             context_.state.count_damaged_records());
+  add_gauge("ipsecgw_controller_reconnecting_tunnels",
+            "Tunnels that wait to reconnect since a restore or repair discarded their SAs.",
+            count_reconnections(context_.state));
   metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
   metrics.push_back(make_active_frontend_metric(context_.state, admin_client_));
   return metrics;

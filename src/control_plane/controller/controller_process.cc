@@ -7,9 +7,11 @@
 #include "control_plane/controller/controller.h"
 #include "control_plane/controller/gateway_authority_creator.h"
 #include "control_plane/controller/huge_page_heap.h"
+#include "control_plane/controller/space_repair_finisher.h"
 #include "control_plane/controller/store_migrator.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/etcd_store.h"
+#include "control_plane/store/store_settings.h"
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/blocking_call.h"
 #include "shared/common/field_reader.h"
@@ -51,10 +53,11 @@ class ControllerProcess {
         loop_(
             std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_key_exchange_thread_count)),
         master_key_(config.master_key),
-        store_(create_etcd_store(loop_, random_,
-                                 {config.store_endpoints, config.store_tls, config.member.name,
-                                  [] { restart_process("the store was replaced"); },
-                                  [this] { return reported_revision_; }})) {}
+        store_(
+            create_etcd_store(loop_, random_,
+                              {config.store_endpoints, config.store_tls, config.member.name,
+                               [] { restart_process("the store was replaced"); },
+                               [this] { return reported_revision_; }, config.store_generation})) {}
 
   Expected<void> run_until_signal() {
     Expected<void> status;
@@ -107,6 +110,7 @@ class ControllerProcess {
              !transport_->may_be_reconnecting(id);
     };
     authority_creator_.emplace(*context_);
+    repair_finisher_.emplace(loop_, *store_, config_);
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
     log_info("controller {controller} started as incarnation {incarnation}", member.name,
              incarnation.to_string());
@@ -160,6 +164,7 @@ class ControllerProcess {
   CommandProvisioner provisioner_{loop_, config_.provisioner};
   std::optional<Controller> controller_;
   std::optional<GatewayAuthorityCreator> authority_creator_;
+  std::optional<SpaceRepairFinisher> repair_finisher_;
   std::shared_ptr<void> service_;
 };
 
@@ -172,6 +177,7 @@ Expected<ControllerConfig> read_controller_config(FieldReader& reader) {
       .control_endpoint = reader.read_required("control_endpoint", Endpoint::parse),
       .store_endpoints = reader.read_list("store_endpoints", Endpoint::parse),
       .store_tls = reader.read_required("store_tls", read_tls_credentials),
+      .store_generation = settings::store_generation.read_value(reader),
       .master_key =
           reader.read_required("master_key_file", reader.bind_path(read_master_key_file))};
   config.peer_address_rules = read_peer_address_rules(reader, config);

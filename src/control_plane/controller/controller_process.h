@@ -21,6 +21,7 @@ struct ControllerConfig {
   Endpoint control_endpoint;
   std::vector<Endpoint> store_endpoints;
   TlsCredentials store_tls;
+  std::uint32_t store_generation = 0;
   SecretBytes master_key;  // The versions of a MasterKey.
   PoolOptions pool;
   ProvisionerCommands provisioner;

@@ -26,6 +26,7 @@ void StoreMigrator::start_attempt() {
   loop_.post_background_task(
       [result, &config = config_] {
         StoreClient client(config.store_tls);
+        client.exclude_obsolete_generations(config.store_endpoints, config.store_generation);
         *result = migrate_etcd_store(client, config.store_endpoints, config.member.controllers,
                                      MasterKey(config.master_key));
       },

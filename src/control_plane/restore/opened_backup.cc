@@ -40,6 +40,7 @@ Expected<OpenedBackup> open_backup(proto::Backup backup, const ClusterState& sto
     if (!entry.is_damaged && (entry.record.is_deleted() || entry.record.has_remote_session())) {
       replacements[original->tunnels.get_condition(index).key] = std::nullopt;
       replacements[original->assignments.get_condition(index).key] = std::nullopt;
+      replacements[original->reconnections.get_condition(index).key] = std::nullopt;
     }
   }
   for (proto::Backup::Record& record : std::exchange(*backup.mutable_records(), {})) {

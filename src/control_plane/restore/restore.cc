@@ -67,7 +67,7 @@ Expected<proto::RequestBatchRecord> run_request_batch(StoreClient& client, const
        std::ranges::none_of(result.responses(), [&](const proto::AdminResponse& answer) {
          return to_request_id(answer.request_id()) == to_request_id(batch.requests(0).request_id());
        }))) {
-    return make_error(ErrorCode::aborted, "another restore has started");
+    return make_error(ErrorCode::failed_precondition, "another restore has started");
   }
   etcd::TxnRequest deletion;
   add_revision_comparison(deletion, key, entry.mod_revision());
@@ -152,10 +152,9 @@ Expected<RestoreResult> restore_empty_store(StoreClient& client, const Endpoint&
   return RestoreResult{.has_discarded_sas = true};
 }
 
-}  // namespace
-
-Expected<RestoreResult> restore_backup(StoreClient& client, const Endpoint& endpoint,
-                                       const proto::Backup& backup, const RestoreOptions& options) {
+Expected<RestoreResult> attempt_restore(StoreClient& client, const Endpoint& endpoint,
+                                        const proto::Backup& backup,
+                                        const RestoreOptions& options) {
   ASSIGN_OR_RETURN(auto stored, read_snapshot(client, endpoint));
   const ClusterState& state = stored->state;
   ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, state, options.key_versions));
@@ -180,6 +179,16 @@ Expected<RestoreResult> restore_backup(StoreClient& client, const Endpoint& endp
                       "audit log, usage and SAs, back it up and pass `--replace --revive all`");
   }
   return restore_live_store(client, endpoint, std::move(stored), opened, options);
+}
+
+}  // namespace
+
+Expected<RestoreResult> restore_backup(StoreClient& client, const Endpoint& endpoint,
+                                       const proto::Backup& backup, const RestoreOptions& options) {
+  // A controller may initialize an empty store during the first attempt.
+  Expected<RestoreResult> result = attempt_restore(client, endpoint, backup, options);
+  if (result || result.error().code != ErrorCode::aborted) return result;
+  return attempt_restore(client, endpoint, backup, options);
 }
 
 }  // namespace ipsecgw

@@ -69,6 +69,9 @@ Expected<RestoreKeys> select_restore_keys(const proto::ClusterRecord& backup_clu
   for (std::size_t other = 0; other < master_key.get_version_count(); ++other) {
     result.master_key.add_retired_key(master_key.get_version(other));
   }
+  const proto::ClusterRecord* stored_cluster = stored.cluster.find_record("");
+  result.cluster.set_generation(std::max(
+      backup_cluster.generation(), stored_cluster == nullptr ? 0 : stored_cluster->generation()));
   result.cluster.set_master_key_check(keys.master_key_check());
   backup_keys.push_back(copy_to_secret(master_key.get_version(backup_index)));
   SecureRandom random;

@@ -8,7 +8,7 @@
 namespace ipsecgw {
 
 struct RestoreKeys {
-  proto::ClusterRecord cluster;  // Only its keys are set.
+  proto::ClusterRecord cluster;  // Has the keys, and the later generation of the two sides.
   MasterKey master_key;          // Its only version encrypts. The other keys of both sides decrypt.
 };
 

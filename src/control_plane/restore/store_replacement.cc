@@ -1,6 +1,7 @@
 #include "control_plane/restore/store_replacement.h"
 
 #include "control_plane/store/cluster_record.h"
+#include "control_plane/store/reconnections.h"
 #include "control_plane/store/unknown_vnis.h"
 #include "control_plane/store_admin/key_range.h"
 #include "control_plane/store_admin/tunnel_order.h"
@@ -30,7 +31,8 @@ class GenerationWriter {
         cluster_(std::move(cluster)),
         revision_(stored.cluster_revision) {
     SecureRandom random;
-    cluster_.set_generation(generate_cluster_generation(random));
+    cluster_.set_generation(generate_cluster_generation(cluster_.generation(),
+                                                        std::chrono::system_clock::now(), random));
   }
 
   // After the last request, controllers start.
@@ -39,10 +41,15 @@ class GenerationWriter {
     add_put_operation(request, cluster_record_key, encode_cluster_record(cluster_));
     add_revision_comparison(request, cluster_record_key, revision_);
     const auto response = client_.call_method(endpoint_, etcd_methods::txn, request);
+    if (response && !response->succeeded() && !has_written_) {
+      return make_error(ErrorCode::aborted,
+                        "the store has changed meanwhile; run the restore again");
+    }
     if (!response || !response->succeeded()) {
       return make_error(ErrorCode::unavailable, "the restore has not finished, so run it again: {}",
                         response ? "the store has changed meanwhile" : response.error().message);
     }
+    has_written_ = true;
     revision_ = response->header().revision();
     return {};
   }
@@ -52,6 +59,7 @@ class GenerationWriter {
   Endpoint endpoint_;
   proto::ClusterRecord cluster_;
   Revision revision_;
+  bool has_written_ = false;
 };
 
 void add_entry(std::vector<etcd::KeyValue>& entries, const std::string& key,
@@ -104,6 +112,15 @@ Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
 
 Expected<void> replace_cluster_record(StoreClient& client, const Endpoint& endpoint,
                                       const StoreSnapshot& stored, const RestoreKeys& keys) {
+  std::vector<etcd::KeyValue> reconnections;
+  for (const auto& [index, entry] : stored.state.sessions.get_entries()) {
+    if (const auto write = plan_reconnection(index, entry.record)) {
+      add_entry(reconnections, write->key, *write->value);
+    }
+  }
+  for (const etcd::TxnRequest& request : plan_puts_by_age(reconnections)) {
+    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
+  }
   etcd::TxnRequest request;
   for (const std::string_view table_name : generation_table_names) {
     // A lockout names its user or endpoint by uid, and depends on no SA or process.

@@ -14,8 +14,8 @@ struct StoreSnapshot {
 };
 
 // Deletes every record except the lists of members and retired VNIs, because a member that is cut
-// off keeps forwarding. Fails if a tenant has changed since stored. If it is interrupted,
-// controllers wait until it is run again.
+// off keeps forwarding. Fails with aborted if a tenant or the cluster record has changed since
+// stored. If it is interrupted, controllers wait until it is run again.
 [[nodiscard]] Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
                                            const StoreSnapshot& stored, const OpenedBackup& backup,
                                            const proto::AuditEntry& audit_entry);

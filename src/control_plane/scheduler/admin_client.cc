@@ -27,6 +27,15 @@ void send_edge_directive(ControllerContext& context, const IncarnationId& member
   context.transport.send_message(member, std::move(message));
 }
 
+// A later tenant of the same name must not see the entry.
+void set_audit_tenant(const ClusterState& state, proto::AdminRequest& request) {
+  if (!request.has_audit_entry()) return;
+  const proto::TenantRecord* tenant = state.tenants.find_record(request.audit_entry().tenant());
+  const auto& change = request.has_conditional() ? request.conditional().request() : request;
+  const std::uint64_t uid = tenant != nullptr ? tenant->uid() : change.create_tenant().uid();
+  request.mutable_audit_entry()->set_tenant_uid(uid);
+}
+
 }  // namespace
 
 AdminClient::AdminClient(ControllerContext& context, const PoolOptions& pool_options,
@@ -61,6 +70,7 @@ void AdminClient::handle_message(const Member& sender, const proto::ControlMessa
 void AdminClient::submit_request(proto::AdminRequest request, Callback callback) {
   const RequestId request_id = to_request_id(request.request_id());
   PendingRequest& pending = pending_requests_.try_emplace(request_id, context_.loop).first->second;
+  set_audit_tenant(context_.state, request);
   *pending.message.mutable_admin_request() = std::move(request);
   pending.callbacks.push_back(std::move(callback));
   pending.start_time = context_.loop.get_time();

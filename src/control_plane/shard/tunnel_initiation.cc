@@ -1,6 +1,7 @@
 #include "control_plane/shard/tunnel_initiation.h"
 
 #include "control_plane/shard/gateway_credentials.h"
+#include "control_plane/store/reconnections.h"
 #include "control_plane/store/verified_identities.h"
 #include "shared/common/proto_conversion.h"
 
@@ -23,12 +24,22 @@ void InitiationSchedule::reset_backoff() {
   if (std::exchange(interval_, 0s) > min_interval) cancel_attempt();
 }
 
+std::optional<IpAddress> find_initiation_address(const TunnelRecords& records) {
+  const std::string& peer_address = records.tunnel.record.peer_address();
+  if (!peer_address.empty()) return to_ip_address(peer_address);
+  const proto::ReconnectionRecord* reconnection = find_reconnection(records.state, records.index);
+  if (reconnection == nullptr) return std::nullopt;
+  return to_endpoint(reconnection->peer()).address;
+}
+
 Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
   constexpr std::uint16_t ike_port = 500;
   constexpr std::uint16_t nat_t_port = 4500;
-  const IpAddress address = to_ip_address(context.tunnel.record.peer_address());
-  // The address may have become an internal one since the scheduler accepted it.
-  RETURN_IF_ERROR(context.services.peer_address_filter.check_address(address));
+  const IpAddress address = find_initiation_address(context).value();
+  const bool is_configured = !context.tunnel.record.peer_address().empty();
+  // It may have become an internal one since the scheduler accepted it. A reconnection's address is
+  // no tenant's choice, but one that has completed a handshake.
+  if (is_configured) RETURN_IF_ERROR(context.services.peer_address_filter.check_address(address));
   const proto::FrontendGroupRecord* group =
       context.state.frontend_groups.find_record(context.network.record.frontend_group());
   if (group == nullptr ||
@@ -50,6 +61,12 @@ Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context) {
     return make_error(ErrorCode::failed_precondition,
                       "the gateway does not initiate with a peer_id and pre-shared key that "
                       "another tenant has had; give the tunnel a new psk");
+  }
+  if (!is_configured) {
+    // A NAT forwards only the port that the device has used (RFC 7296, section 2.23).
+    const Endpoint peer = to_endpoint(find_reconnection(context.state, context.index)->peer());
+    const ike::Path path{to_endpoint(group->nat_t_endpoint()), peer, /*is_nat_t_port=*/true};
+    if (peer.port != ike_port) return InitiationPaths{path, path};
   }
   return InitiationPaths{
       {to_endpoint(group->ike_endpoint()), {address, ike_port}},

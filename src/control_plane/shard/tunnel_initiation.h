@@ -1,4 +1,5 @@
-// When, and on which paths, the gateway starts the handshakes of a tunnel with a peer_address.
+// When, and on which paths, the gateway starts the handshakes of a tunnel that has a peer_address
+// or waits to reconnect.
 #pragma once
 
 #include "control_plane/ike/encoding/datagram.h"
@@ -34,7 +35,11 @@ struct InitiationPaths {
   ike::Path nat_t;
 };
 
-// Fails if the gateway must not or cannot send to the peer_address. The error is for the tenant.
+// Returns nullopt if the gateway only responds.
+[[nodiscard]] std::optional<IpAddress> find_initiation_address(const TunnelRecords& records);
+
+// Requires such an address. Fails if the gateway must not or cannot send to it. The error is for
+// the tenant.
 [[nodiscard]] Expected<InitiationPaths> get_initiation_paths(const TunnelContext& context);
 
 }  // namespace ipsecgw

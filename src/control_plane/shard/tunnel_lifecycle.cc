@@ -46,7 +46,8 @@ TimePoint TunnelLifecycle::reconcile_records(const TunnelContext& context) {
   if (service_->placement.take_sa_set_failure()) service_->session.request_write(context);
   const TimePoint session_deadline = service_->session.reconcile_records(
       context, service_->placement.is_sa_set_installed(context));
-  return std::min({standby_deadline, placement_deadline, session_deadline});
+  return std::min({standby_deadline, placement_deadline, session_deadline,
+                   service_->reconnection.reconcile_records(context)});
 }
 
 // A remote client that misses its DELETE signs in again, so its session stays until it has

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "control_plane/shard/tunnel_placement.h"
+#include "control_plane/shard/tunnel_reconnection.h"
 #include "control_plane/shard/tunnel_removal.h"
 #include "control_plane/shard/tunnel_session.h"
 #include "control_plane/shard/tunnel_standby.h"
@@ -31,6 +32,7 @@ class TunnelLifecycle {
   struct InService {
     TunnelPlacement placement;
     TunnelSession session;
+    TunnelReconnection reconnection;
     std::optional<bool> are_routes_withdrawn;  // When the records were last reconciled.
     std::optional<bool> has_shared_psk;
   };

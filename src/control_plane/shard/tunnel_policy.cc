@@ -2,6 +2,7 @@
 
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/shard/remote_access/remote_session.h"
+#include "control_plane/shard/tunnel_initiation.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
@@ -11,7 +12,7 @@ namespace {
 
 void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   const proto::TunnelRecord& tunnel = records.tunnel.record;
-  policy.initiates_handshakes = !tunnel.peer_address().empty();
+  policy.initiates_handshakes = find_initiation_address(records).has_value();
   const proto::FrontendGroupRecord* group =
       records.state.frontend_groups.find_record(records.network.record.frontend_group());
   policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();

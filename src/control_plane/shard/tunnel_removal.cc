@@ -40,6 +40,7 @@ void TunnelRemoval::delete_records(const TunnelContext& context, bool keeps_sess
   Transaction transaction = context.lease.create_transaction();
   context.state.assignments.add_delete(transaction, context.index);
   context.state.placements.add_delete(transaction, context.index);
+  context.state.reconnections.add_delete(transaction, context.index);
   if (!keeps_session) {
     add_tunnel_removal(context.state, transaction, context.tunnel.record);
     context.state.sessions.add_delete(transaction, context.index);

@@ -7,6 +7,7 @@
 #include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/session_record.h"
 #include "control_plane/shard/tunnel_policy.h"
+#include "control_plane/shard/tunnel_reconnection.h"
 #include "control_plane/store/traffic_records.h"
 #include "control_plane/store/tunnel_liveness.h"
 #include "shared/common/proto_conversion.h"
@@ -144,6 +145,10 @@ TimePoint TunnelSession::reconcile_records(const TunnelContext& context, bool is
   queue_distrusted_sa_removal(context);
   queue_policy_change(context);
   queue_group_change(context);
+  const bool predates_repair = is_session_older_than_repair(context);
+  if (!std::exchange(predates_repair_, predates_repair) && predates_repair) {
+    liveness_.record_silence(context.current_time, /*dpd_delay=*/0s);
+  }
   if (liveness_.start_check(context.current_time, context.services.liveness_pacer)) {
     queue_step(context, {&ike::Session::check_liveness});
   }
@@ -269,7 +274,7 @@ void TunnelSession::queue_group_change(const TunnelContext& context) {
 }
 
 void TunnelSession::schedule_handshake(const TunnelContext& context) {
-  if (context.tunnel.record.peer_address().empty()) return initiation_.cancel_attempt();
+  if (!find_initiation_address(context)) return initiation_.cancel_attempt();
   if (!session_) restore_session(context);
   if (!session_->needs_handshake()) return initiation_.cancel_attempt();
   initiation_.schedule_attempt(context.current_time, context.services.controller.random);
@@ -277,9 +282,10 @@ void TunnelSession::schedule_handshake(const TunnelContext& context) {
 
 void TunnelSession::queue_handshake(const TunnelContext& context) {
   initiation_.start_attempt(context.current_time);
-  if (context.tunnel.record.peer_address().empty()) return;
+  if (!find_initiation_address(context)) return;
   const Expected<InitiationPaths> paths = get_initiation_paths(context);
   if (!paths) {
+    if (context.tunnel.record.peer_address().empty()) return;
     return context.services.telemetry.get_event_log().record_event(
         context.tunnel.record, "unusable_peer_address", paths.error().message,
         /*is_authenticated=*/true);
@@ -311,16 +317,16 @@ void TunnelSession::queue_timeout_if_due(const TunnelContext& context) {
 
 bool TunnelSession::poll_initiation_token(const TunnelContext& context) {
   const proto::TunnelRecord& tunnel = context.tunnel.record;
-  if (!tunnel.peer_address().empty() && !session_) restore_session(context);
-  if (tunnel.peer_address().empty() ||
+  const std::optional<IpAddress> address = find_initiation_address(context);
+  if (address && !session_) restore_session(context);
+  if (!address ||
       (initiation_.get_start_time() > context.current_time && !session_->is_connecting())) {
     token_request_.reset();
     return true;
   }
-  const IpAddress address = to_ip_address(tunnel.peer_address());
   if (!token_request_ || token_request_->address != address) {
     token_request_ = context.services.initiation_limiter.request_token(
-        address, tunnel.tenant(),
+        *address, tunnel.tenant(),
         [&work_queue = context.services.work_queue, index = context.index] {
           work_queue.add_ready(index);
         });
@@ -377,6 +383,7 @@ void TunnelSession::store_session(const TunnelContext& context) {
 
 void TunnelSession::run_step(const TunnelContext& context, Step step) {
   if (!session_) restore_session(context);
+  is_response_optional_ = context.tunnel.record.peer_address().empty() && session_->is_connecting();
   if (step.sa_init_revision) {
     step.policy->may_be_abandoned =
         has_unstored_handshake_ || *step.sa_init_revision < get_handshake_revision(context);
@@ -424,7 +431,9 @@ void TunnelSession::HeldDatagram::add_path(const ike::Path& path) {
 
 void TunnelSession::apply_effects(const TunnelContext& context, ike::Effects effects) {
   for (const ike::Event& event : effects.events) {
-    context.services.telemetry.report_ike_event(context.tunnel.record, event);
+    if (event.kind != ike::EventKind::peer_unresponsive || !is_response_optional_) {
+      context.services.telemetry.report_ike_event(context.tunnel.record, event);
+    }
     if (event.kind == ike::EventKind::authentication_failed &&
         event.initiator == ike::Side::local && event.cause.empty()) {
       ++refusal_count_;

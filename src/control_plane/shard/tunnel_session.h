@@ -92,6 +92,8 @@ class TunnelSession {
 
   std::list<Step> queued_steps_;
   bool is_step_running_ = false;
+  // The last step began during a reconnection, whose handshake a device need not answer.
+  bool is_response_optional_ = false;
   std::optional<ike::Effects> unapplied_effects_;
 
   std::optional<std::uint64_t> unstored_state_id_;  // Set while session_ is ahead of the mirror.
@@ -106,6 +108,7 @@ class TunnelSession {
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.
   LivenessSchedule liveness_;
   std::unique_ptr<ClientProbe> probe_;  // Null unless one is running.
+  bool predates_repair_ = false;        // When the records were last reconciled.
 
   std::string frontend_group_;
   std::string sa_group_;  // Of the SAs of session_. It lags until their deletion has run.

@@ -38,7 +38,7 @@ void UnknownSpiResponder::handle_datagram(const ike::Header& header,
   if (header.exchange_type == ike::ExchangeType::ike_auth) return;
   auto response = prepare_response(header, datagram, ike::NotifyType::invalid_ike_spi);
   if (!response) return;
-  context_.store.synchronize_watch(scope_.bind_callback(
+  context_.store.probe_watch(scope_.bind_callback(
       [this, frontend = to_incarnation_id(datagram.frontend()), response = std::move(*response),
        spi = header.get_receiver_spi()](bool is_synchronized) {
         if (is_synchronized && !directory_.is_known_spi(spi)) {

@@ -56,8 +56,11 @@ std::optional<proto::ClusterRecord> decode_cluster_record(const std::string& val
   return cluster;
 }
 
-std::uint64_t generate_cluster_generation(RandomSource& random) {
-  return random.generate_integer<std::uint64_t>() | 1U;
+std::uint64_t generate_cluster_generation(std::uint64_t previous, WallTime time,
+                                          RandomSource& random) {
+  const auto nanoseconds = std::max<std::int64_t>(time.time_since_epoch() / 1ns, 0);
+  return std::max<std::uint64_t>(previous, nanoseconds) + 1 +
+         (random.generate_integer<std::uint64_t>() >> 32U);
 }
 
 void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,

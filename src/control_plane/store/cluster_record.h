@@ -5,6 +5,7 @@
 
 #include "control_plane/store/store.h"
 #include "proto/controller.pb.h"
+#include "shared/common/time.h"
 #include "shared/crypto/master_key.h"
 
 namespace ipsecgw {
@@ -13,8 +14,10 @@ namespace ipsecgw {
 [[nodiscard]] std::string encode_cluster_record(const proto::ClusterRecord& cluster);
 [[nodiscard]] std::optional<proto::ClusterRecord> decode_cluster_record(const std::string& value);
 
-// Never zero, which means unknown.
-[[nodiscard]] std::uint64_t generate_cluster_generation(RandomSource& random);
+// The result exceeds previous and, if the clocks are right, the generation of any earlier store.
+// Two successors of one generation differ.
+[[nodiscard]] std::uint64_t generate_cluster_generation(std::uint64_t previous, WallTime time,
+                                                        RandomSource& random);
 
 void set_master_key(proto::ClusterRecord& cluster, const MasterKey& master_key,
                     RandomSource& random);

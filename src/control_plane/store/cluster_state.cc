@@ -124,6 +124,8 @@ ClusterState::ClusterState()
              &assignments,
              &placements,
              &sessions,
+             &reconnections,
+             &last_repair,
              &handshake_claims,
              &tunnel_events,
              &endpoints,

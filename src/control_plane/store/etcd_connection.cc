@@ -154,6 +154,12 @@ class GrpcEtcdConnection final : public EtcdConnection {
 
 }  // namespace
 
+etcd::TxnRequest make_barrier_request() {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_delete_range()->set_key("absent");
+  return request;
+}
+
 bool has_space_alarm(const etcd::StatusResponse& status) {
   return std::any_of(status.errors().begin(), status.errors().end(), [](const std::string& error) {
     return error.find("NOSPACE") != std::string::npos;

@@ -13,6 +13,11 @@ namespace ipsecgw {
 inline constexpr std::string_view store_full_message =
     "the store is full (etcd's quota is exceeded); run `ipsecgw store repair`";
 
+// Returns a transaction that changes nothing, and that a full store accepts. It passes through the
+// log, so the member that answers it has applied every earlier write. A linearizable read does not
+// ensure that before etcd 3.4.42, 3.5.28 and 3.6.9.
+[[nodiscard]] proto::etcd::TxnRequest make_barrier_request();
+
 [[nodiscard]] bool has_space_alarm(const proto::etcd::StatusResponse& status);
 
 // member_index is taken modulo the number of members. Callbacks run on the event loop, and not

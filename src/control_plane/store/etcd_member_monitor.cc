@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "control_plane/store/former_clusters.h"
+#include "control_plane/store/store_generation.h"
 
 namespace ipsecgw {
 namespace {
@@ -12,7 +12,7 @@ constexpr std::string_view unreachable_fault = "is unreachable";
 // Returns an empty string for a voting member.
 std::string_view describe_fault(const Expected<proto::etcd::StatusResponse>& status) {
   if (!status) {
-    if (status.error().message == former_cluster_message) return "has data that a repair gave up";
+    if (is_obsolete_generation_error(status.error())) return "has data that a repair gave up";
     return status.error().code == ErrorCode::failed_precondition ? "is in standby"
                                                                  : unreachable_fault;
   }

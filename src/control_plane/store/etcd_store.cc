@@ -7,9 +7,9 @@
 #include "control_plane/store/etcd_connection.h"
 #include "control_plane/store/etcd_member_monitor.h"
 #include "control_plane/store/etcd_watcher.h"
-#include "control_plane/store/former_clusters.h"
 #include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
+#include "control_plane/store/store_generation.h"
 #include "control_plane/store/transaction_batch.h"
 #include "shared/common/log.h"
 #include "shared/packet/rate_limiter.h"
@@ -53,8 +53,8 @@ class EtcdStore final : public Store {
         member_count_(options.endpoints.size()),
         on_history_lost_(options.on_history_lost),
         get_reported_revision_(options.get_reported_revision),
-        connection_(
-            exclude_former_clusters(loop, EtcdConnection::create(loop, options), member_count_)),
+        connection_(filter_generations(loop, EtcdConnection::create(loop, options), member_count_,
+                                       options.min_generation)),
         member_monitor_(loop, *connection_, options.endpoints),
         flush_timer_(loop),
         tick_timer_(loop),
@@ -84,6 +84,7 @@ class EtcdStore final : public Store {
   }
 
   void synchronize_watch(SynchronizeCallback callback) override {
+    is_barrier_queued_ = true;
     probe_watch([this, callback = std::move(callback)](bool is_synchronized) {
       if (!is_synchronized) return callback(false);
       unverified_reads_.push_back(
@@ -137,6 +138,7 @@ class EtcdStore final : public Store {
   // A linearizable read of the store's revision, which the watch must then reach.
   struct PendingRead {
     std::vector<SynchronizeCallback> callbacks;
+    bool needs_barrier = false;  // Its callbacks must not act on a stale read.
     std::optional<Revision> revision;
     Attempts attempts;
   };
@@ -260,6 +262,7 @@ class EtcdStore final : public Store {
     last_read_time_ = loop_.get_time();
     read_ = std::make_unique<PendingRead>();
     read_->callbacks = std::exchange(queued_reads_, {});
+    read_->needs_barrier = std::exchange(is_barrier_queued_, false);
     read_->attempts.deadline = last_read_time_ + read_timeout;
     send_read();
   }
@@ -267,6 +270,7 @@ class EtcdStore final : public Store {
   void send_read() {
     proto::etcd::RangeRequest request;
     request.set_key(std::string(cluster_record_key));
+    request.set_serializable(read_->needs_barrier);
     const auto handle_response = [this, known_revision = watcher_->get_revision(),
                                   reported_revision =
                                       get_reported_revision_()](const auto& response) {
@@ -288,8 +292,16 @@ class EtcdStore final : public Store {
       refresh_space_alarm(*read_->attempts.member_index,
                           read_->attempts.scope.bind_callback(accept_revision));
     };
-    connection_->call_range(start_attempt(read_->attempts), request,
-                            read_->attempts.scope.bind_callback(handle_response));
+    const std::size_t member_index = start_attempt(read_->attempts);
+    const auto send_range = [=, this] {
+      connection_->call_range(member_index, request,
+                              read_->attempts.scope.bind_callback(handle_response));
+    };
+    if (!read_->needs_barrier) return send_range();
+    connection_->call_txn(member_index, make_barrier_request(),
+                          read_->attempts.scope.bind_callback([=, this](const auto& result) {
+                            result ? send_range() : fail_attempt(read_->attempts, result.error());
+                          }));
   }
 
   // The read is linearizable, so a member that merely lags never answers with less than
@@ -446,6 +458,7 @@ class EtcdStore final : public Store {
   QueuedCommits queued_commits_;
   std::array<std::unique_ptr<PendingBatch>, slot_count> slots_;
   std::vector<SynchronizeCallback> queued_reads_;
+  bool is_barrier_queued_ = false;
   std::unique_ptr<PendingRead> read_;
   std::list<UnverifiedRead> unverified_reads_;
   bool is_verifying_ = false;

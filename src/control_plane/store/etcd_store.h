@@ -20,6 +20,7 @@ struct EtcdOptions {
   // Returns the highest revision that another process of this cluster generation has seen. A store
   // below it has lost writes, and the Store then ends the generation.
   std::function<Revision()> get_reported_revision = [] { return 0; };
+  std::uint32_t min_generation = 0;  // See store_generation.h.
 };
 
 // Connects in the background. The etcd cluster must hold nothing but this gateway's keys.

@@ -141,6 +141,28 @@ TEST_F(EtcdStoreTest, SnapshotOmitsAnUnmirroredValueThatAReadFinds) {
   EXPECT_EQ(read_value(key + "2"), std::nullopt);
 }
 
+// The read index of etcd 3.4.23 can be stale.
+TEST_F(EtcdStoreTest, SynchronizationPassesThroughTheLog) {
+  const auto connection = EtcdConnection::create(loop_, options_);
+  const auto read_last_log_index = [&] {
+    std::uint64_t last_index = 0;
+    std::size_t pending_count = member_count;
+    for (std::size_t index = 0; index < member_count; ++index) {
+      connection->call_status(index, [&](const auto& status) {
+        if (status) last_index = std::max(last_index, status->raft_index());
+        --pending_count;
+      });
+    }
+    EXPECT_TRUE(run_until(loop_, [&] { return pending_count == 0; }));
+    return last_index;
+  };
+  const std::uint64_t previous_index = read_last_log_index();
+
+  for (int count = 0; count < 10; ++count) synchronize_watch();
+
+  EXPECT_GE(read_last_log_index(), previous_index + 10);
+}
+
 TEST_F(EtcdStoreTest, TransactionWithPriorityOvertakesTheBacklog) {
   std::vector<Transaction> transactions(1000);
   for (std::size_t index = 0; index < transactions.size(); ++index) {

@@ -66,7 +66,7 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
   }
   const auto [reservation_key, reservation] = encode_unknown_vnis_record();
   add_put(writes, reservation_key, reservation);
-  cluster->set_generation(generate_cluster_generation(random));
+  cluster->set_generation(generate_cluster_generation(cluster->generation(), WallTime(), random));
   add_put(writes, std::string(cluster_record_key), encode_cluster_record(*cluster));
   return request;
 }

@@ -96,7 +96,8 @@ class Store {
   // Reports true once the watch handler has seen everything that was committed before this call,
   // or false if the store does not answer.
   virtual void synchronize_watch(SynchronizeCallback callback) = 0;
-  // The same in one round trip less, for a caller that reads nothing: a deletion may be missing.
+  // The same without a write, for a caller that tolerates a stale state: a deletion may be missing,
+  // and so may the latest changes after a pause of a store member.
   virtual void probe_watch(SynchronizeCallback callback) { synchronize_watch(std::move(callback)); }
 
   // Reads the current value of key. If it is absent, the watch handler has seen every write that

@@ -4,6 +4,7 @@
 
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/cluster_state.h"
+#include "control_plane/store/reconnections.h"
 #include "control_plane/store_admin/key_range.h"
 #include "control_plane/store_admin/tunnel_order.h"
 
@@ -28,6 +29,21 @@ Expected<proto::Backup> begin_backup(StoreClient& client, const Endpoint& endpoi
   return backup;
 }
 
+void add_reconnections(const std::vector<proto::etcd::KeyValue>& sessions, proto::Backup& backup) {
+  std::map<std::string, std::string> values;
+  for (const proto::etcd::KeyValue& session : sessions) {
+    if (auto write = plan_reconnection(session.key(), session.value())) {
+      values[write->key] = std::move(*write->value);
+    }
+  }
+  for (const proto::Backup::Record& record : backup.records()) values.erase(record.key());
+  for (const auto& [key, value] : values) {
+    proto::Backup::Record& record = *backup.add_records();
+    record.set_key(key);
+    record.set_value(value);
+  }
+}
+
 }  // namespace
 
 Expected<proto::Backup> create_backup(StoreClient& client, const Endpoint& endpoint) {
@@ -42,6 +58,10 @@ Expected<proto::Backup> create_backup(StoreClient& client, const Endpoint& endpo
       record.set_value(std::move(*entry.mutable_value()));
     }
   }
+  ASSIGN_OR_RETURN(const auto sessions,
+                   read_key_range(client, endpoint, get_prefix_range(get_table_prefix("sessions")),
+                                  backup.revision()));
+  add_reconnections(sessions, backup);
   return backup;
 }
 

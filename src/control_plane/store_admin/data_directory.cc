@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control_plane/store/record_codec.h"
+#include "control_plane/store/store_generation.h"
 #include "control_plane/store_admin/raft_log.h"
 #include "control_plane/store_admin/state_hashes.h"
 #include "shared/common/file.h"
@@ -15,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view former_clusters_file = "member/former_clusters";
 // One empty file has either name. Release 0.3.0 reads it too.
 constexpr std::string_view joining_marker = "joining";
 constexpr std::string_view joined_marker = "joined";
@@ -43,17 +43,6 @@ Expected<void> write_file_durably(const fs::path& path, std::string_view content
   return rename_durably(path, path);
 }
 
-proto::FormerClusters read_former_clusters(const fs::path& data_path) {
-  proto::FormerClusters clusters;
-  const auto content = read_binary_file(data_path / former_clusters_file, max_text_file_size);
-  return content && clusters.ParseFromString(*content) ? clusters : proto::FormerClusters();
-}
-
-Expected<void> write_former_clusters(const fs::path& data_path,
-                                     const proto::FormerClusters& clusters) {
-  return write_file_durably(data_path / former_clusters_file, clusters.SerializeAsString());
-}
-
 Expected<void> inspect_database(const fs::path& member_path, const RaftLog& log,
                                 proto::StoreDisk& disk) {
   // etcd installs the database of a received snapshot after it has logged that snapshot.
@@ -64,6 +53,10 @@ Expected<void> inspect_database(const fs::path& member_path, const RaftLog& log,
   ASSIGN_OR_RETURN(const DatabaseMetadata metadata,
                    read_database_file(path, [&](const proto::etcd::KeyValue& version) {
                      hasher.add_version(version);
+                     if (version.key() == store_generation_key) {
+                       *disk.mutable_generation() =
+                           decode_store_generation(log.cluster_id, version.value());
+                     }
                      if (!has_invalid_checksum(version.key(), version.value())) return;
                      disk.set_damaged_record_count(disk.damaged_record_count() + 1);
                    }));
@@ -81,14 +74,6 @@ Expected<void> inspect_database(const fs::path& member_path, const RaftLog& log,
 
 }  // namespace
 
-bool has_cluster_id(const proto::FormerClusters& clusters, std::uint64_t cluster_id) {
-  return std::ranges::count(clusters.cluster_ids(), cluster_id) > 0;
-}
-
-void add_cluster_id(proto::FormerClusters& clusters, std::uint64_t cluster_id) {
-  if (!has_cluster_id(clusters, cluster_id)) clusters.add_cluster_ids(cluster_id);
-}
-
 Expected<void> DataDirectory::resolve_staged_copies() const {
   const fs::path joined_path = get_join_path() / "member";
   if (is_present(get_join_path() / accepted_marker) && is_present(joined_path)) {
@@ -96,20 +81,7 @@ Expected<void> DataDirectory::resolve_staged_copies() const {
     RETURN_IF_ERROR(rename_durably(joined_path, get_member_path()));
   }
   RETURN_IF_ERROR(delete_directory(get_join_path()));
-  if (is_present(get_rebuild_path())) RETURN_IF_ERROR(import_former_cluster());
   return delete_directory(get_rebuild_path());
-}
-
-// Release 0.3.0 records the cluster that a repair replaced only by leaving its data behind.
-Expected<void> DataDirectory::import_former_cluster() const {
-  const RaftLog former_log = read_raft_log(get_rebuild_path() / "member");
-  const RaftLog log = read_raft_log(get_member_path());
-  if (!former_log.is_forced || log.position.is_empty() || log.cluster_id == former_log.cluster_id) {
-    return {};
-  }
-  proto::FormerClusters clusters = read_former_clusters(path_);
-  add_cluster_id(clusters, former_log.cluster_id);
-  return write_former_clusters(path_, clusters);
 }
 
 proto::StoreDisk DataDirectory::inspect_disk() const {
@@ -125,7 +97,7 @@ proto::StoreDisk DataDirectory::inspect_disk() const {
   disk.mutable_committed_voters()->Add(log.committed_voters.begin(), log.committed_voters.end());
   disk.mutable_latest_voters()->Add(log.latest_voters.begin(), log.latest_voters.end());
   disk.set_is_forced(log.is_forced);
-  *disk.mutable_former_clusters() = read_former_clusters(path_);
+  *disk.mutable_generation() = decode_store_generation(log.cluster_id, "");
   if (const Expected<void> status = inspect_database(get_member_path(), log, disk); !status) {
     disk.set_damage(status.error().message);
   }
@@ -162,12 +134,9 @@ Expected<void> DataDirectory::set_unfinished_join(bool is_unfinished) const {
                        : rename_durably(path_ / joining_marker, path_ / joined_marker);
 }
 
-Expected<void> DataDirectory::commit_join(std::uint64_t cluster_id,
-                                          const proto::FormerClusters& former_clusters) const {
-  RETURN_IF_ERROR(write_former_clusters(get_join_path(), former_clusters));
-  const RaftLog log = read_raft_log(get_member_path());
-  if (!log.position.is_empty() && log.cluster_id != cluster_id &&
-      !has_cluster_id(former_clusters, log.cluster_id)) {
+Expected<void> DataDirectory::commit_join(bool keeps_present_data) const {
+  if (keeps_present_data) {
+    const RaftLog log = read_raft_log(get_member_path());
     const fs::path kept_path = path_ / fmt::format("cluster-{:x}", log.cluster_id);
     log_warning("the data belongs to another etcd cluster, so it is kept in {}",
                 kept_path.string());
@@ -186,8 +155,7 @@ Expected<void> DataDirectory::copy_for_rebuild() const {
                     get_rebuild_path().string(), error.message());
 }
 
-Expected<void> DataDirectory::commit_rebuild(const proto::FormerClusters& former_clusters) const {
-  RETURN_IF_ERROR(write_former_clusters(get_rebuild_path(), former_clusters));
+Expected<void> DataDirectory::commit_rebuild() const {
   return rename_durably(get_rebuild_path() / "member", get_member_path(), RENAME_EXCHANGE);
 }
 

@@ -30,25 +30,19 @@ class DataDirectory {
   // Whether a join may have removed this member from etcd's membership without adding it again.
   [[nodiscard]] bool has_unfinished_join() const;
   [[nodiscard]] Expected<void> set_unfinished_join(bool is_unfinished) const;
-  // Accepts the copy in get_join_path(). The present data is then deleted, unless it belongs to a
-  // cluster other than cluster_id and former_clusters.
-  [[nodiscard]] Expected<void> commit_join(std::uint64_t cluster_id,
-                                           const proto::FormerClusters& former_clusters) const;
+  // Accepts the copy in get_join_path(). The present data is then deleted, or moved to a
+  // subdirectory.
+  [[nodiscard]] Expected<void> commit_join(bool keeps_present_data) const;
 
   // Copies the data to get_rebuild_path().
   [[nodiscard]] Expected<void> copy_for_rebuild() const;
   // Exchanges the data with that in get_rebuild_path().
-  [[nodiscard]] Expected<void> commit_rebuild(const proto::FormerClusters& former_clusters) const;
+  [[nodiscard]] Expected<void> commit_rebuild() const;
 
  private:
   [[nodiscard]] std::filesystem::path get_member_path() const { return path_ / "member"; }
-  [[nodiscard]] Expected<void> import_former_cluster() const;
 
   std::filesystem::path path_;
 };
-
-[[nodiscard]] bool has_cluster_id(const proto::FormerClusters& clusters, std::uint64_t cluster_id);
-// Does nothing if clusters has cluster_id.
-void add_cluster_id(proto::FormerClusters& clusters, std::uint64_t cluster_id);
 
 }  // namespace ipsecgw

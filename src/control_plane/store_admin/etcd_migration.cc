@@ -91,7 +91,6 @@ Expected<void> migrate_etcd_store(StoreClient& client, const std::vector<Endpoin
                                   const MasterKey& master_key) {
   const auto running_controller =
       std::ranges::find_if(controller_endpoints, accepts_tcp_connection);
-  client.exclude_former_clusters(store_endpoints);
   ASSIGN_OR_RETURN(const Endpoint member, client.find_quorum_member(store_endpoints));
   ASSIGN_OR_RETURN(const bool needs_migration, has_earlier_format(client, member));
   if (!needs_migration) return {};

@@ -56,15 +56,16 @@ Expected<void> set_peer_url(const StoreConfig& config, StoreClient& client,
 }
 
 Expected<void> check_membership(const StoreConfig& config, const proto::StoreDisk& disk,
-                                std::uint64_t cluster_id, const etcd::MemberListResponse& list) {
-  if (has_cluster_id(disk.former_clusters(), cluster_id)) {
+                                const JoinSource& source, const etcd::MemberListResponse& list) {
+  if (disk.cluster_id() != source.cluster_id &&
+      is_superseded(source.generation, disk.generation())) {
     return make_error(ErrorCode::failed_precondition,
                       "the running members have the data that `store repair --lost` gave up; "
-                      "restart them together, or give up the repaired store: delete {}, and "
-                      "restart this member and every controller",
+                      "restart them together, or give up the repaired store: delete {}, lower "
+                      "store_generation, and restart this member and every controller",
                       config.data_directory.string());
   }
-  if (disk.cluster_id() != cluster_id ||
+  if (disk.cluster_id() != source.cluster_id ||
       DataDirectory(config.data_directory).has_unfinished_join() ||
       std::ranges::any_of(list.members(),
                           [&](const auto& member) { return is_local_member(config, member); })) {
@@ -194,7 +195,7 @@ class Learner {
       RETURN_IF_ERROR(
           change_member(client_, source_.member, etcd_methods::remove_member, member.id()));
     }
-    RETURN_IF_ERROR(directory.commit_join(source_.cluster_id, source_.former_clusters));
+    RETURN_IF_ERROR(directory.commit_join(source_.keeps_local_data));
     RETURN_IF_ERROR(wait_until([&] {
       // The status shows the outcome.
       std::ignore = change_member(client_, source_.member, etcd_methods::promote_member, id_);
@@ -232,11 +233,8 @@ class Learner {
   // etcd syncs its commit index only with the next entry, and after a crash it ignores a promotion
   // above that index. Applying a second entry shows that the member has synced the first.
   Expected<void> persist_promotion() {
-    etcd::TxnRequest request;
-    request.add_success()->mutable_delete_range()->set_key("absent");
-    RETURN_IF_ERROR(client_.call_method(endpoint_, etcd_methods::txn, request));
-    RETURN_IF_ERROR(client_.call_method(endpoint_, etcd_methods::txn, request));
-    return {};
+    RETURN_IF_ERROR(client_.synchronize_member(endpoint_));
+    return client_.synchronize_member(endpoint_);
   }
 
   const StoreConfig& config_;
@@ -277,8 +275,13 @@ Expected<JoinSource> prepare_join(const StoreConfig& config, StoreClient& client
                                   const proto::StoreDisk& disk, const Endpoint& quorum_member) {
   ASSIGN_OR_RETURN(const auto status, client.call_method(quorum_member, etcd_methods::status));
   ASSIGN_OR_RETURN(const auto list, client.call_method(quorum_member, etcd_methods::list_members));
-  JoinSource source{.cluster_id = status.header().cluster_id()};
-  RETURN_IF_ERROR(check_membership(config, disk, source.cluster_id, list));
+  ASSIGN_OR_RETURN(const auto generation, client.call_method(quorum_member, etcd_methods::range,
+                                                             make_generation_request()));
+  JoinSource source{.cluster_id = status.header().cluster_id(),
+                    .generation = read_store_generation(generation)};
+  source.keeps_local_data = disk.cluster_id() != 0 && disk.cluster_id() != source.cluster_id &&
+                            !is_superseded(disk.generation(), source.generation);
+  RETURN_IF_ERROR(check_membership(config, disk, source, list));
   RETURN_IF_ERROR(set_peer_url(config, client, quorum_member));  // After an interrupted join.
   std::vector<Endpoint> endpoints;
   std::size_t other_voter_count = 0;
@@ -306,17 +309,6 @@ Expected<JoinSource> prepare_join(const StoreConfig& config, StoreClient& client
     if (!source.discards_local_data) return make_unexpected(space.error());
   }
   ASSIGN_OR_RETURN(source.member, select_intact_leader(client, comparison));
-
-  etcd::RangeRequest request;
-  request.set_key(std::string(former_clusters_key));
-  ASSIGN_OR_RETURN(const auto response,
-                   client.call_method(source.member, etcd_methods::range, request));
-  if (!response.kvs().empty()) source.former_clusters.ParseFromString(response.kvs(0).value());
-  if (has_same_cluster) {
-    for (const std::uint64_t id : disk.former_clusters().cluster_ids()) {
-      add_cluster_id(source.former_clusters, id);
-    }
-  }
   return source;
 }
 

@@ -15,7 +15,8 @@ namespace ipsecgw {
 struct JoinSource {
   Endpoint member;  // It has a quorum and intact data. If possible, it is not the leader.
   std::uint64_t cluster_id = 0;
-  proto::FormerClusters former_clusters;
+  proto::StoreGeneration generation;
+  bool keeps_local_data = false;  // It belongs to a store that no repair has given up.
   // The disk has no space for a second copy. Every other voter's data is verified instead.
   bool discards_local_data = false;
 };

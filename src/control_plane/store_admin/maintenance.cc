@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
+#include <set>
 #include <thread>
 
 #include "control_plane/store/etcd_connection.h"
@@ -11,6 +13,7 @@
 #include "control_plane/store_admin/log_erasure.h"
 #include "control_plane/store_admin/member_comparison.h"
 #include "control_plane/store_admin/peer_probe.h"
+#include "control_plane/store_admin/repair_generation.h"
 #include "control_plane/store_admin/standby_server.h"
 #include "shared/common/log.h"
 
@@ -127,6 +130,11 @@ StoreMemberReport inspect_store_member(StoreClient& client, const Endpoint& endp
       .state = status->leader() == id ? StoreMemberState::leader : StoreMemberState::follower,
       .problem = fmt::format("{}", fmt::join(status->errors(), "; ")),
       .etcd_status = *status};
+  if (const auto stored =
+          client.call_method(endpoint, decltype(etcd_methods::range){etcd_methods::range.path, 1s},
+                             make_generation_request())) {
+    report.generation = read_store_generation(*stored).number();
+  }
   if (has_space_alarm(*status)) report.problem = store_full_message;
   if (status->is_learner()) {
     report.state = StoreMemberState::learner;
@@ -156,18 +164,26 @@ std::vector<StoreMemberReport> inspect_store(StoreClient& client,
   return reports;
 }
 
-Expected<void> recover_quorum(StoreClient& client, const std::vector<Endpoint>& endpoints,
-                              const std::vector<std::string>& lost_members) {
-  proto::StandbyRequest request;
-  request.mutable_lost_members()->Add(lost_members.begin(), lost_members.end());
+// A rebuild increments the generation by itself. A start from a majority of the disks cannot.
+Expected<std::uint32_t> recover_quorum(StoreClient& client, const std::vector<Endpoint>& endpoints,
+                                       const proto::StandbyRequest& request) {
+  client.exclude_obsolete_generations({});  // The remaining disks may be old.
+  std::uint32_t latest_number = request.min_generation();
+  std::set<Endpoint> waiting_members;  // Any other one with a quorum is one that was given up.
   std::vector<std::string> reasons;
   for (const TimePoint deadline = Clock::now() + recovery_timeout; Clock::now() < deadline;) {
     reasons.clear();
     for (const Endpoint& endpoint : endpoints) {
       const auto standby = client.call_method(endpoint, standby_method, request);
-      if (standby) reasons.push_back(standby->name() + ": " + standby->wait_reason());
+      if (!standby) continue;
+      reasons.push_back(standby->name() + ": " + standby->wait_reason());
+      latest_number = std::max(latest_number, standby->disk().generation().number());
+      waiting_members.insert(endpoint);
     }
-    if (client.find_quorum_member(endpoints)) return {};
+    if (const auto member =
+            client.find_quorum_member({waiting_members.begin(), waiting_members.end()})) {
+      return raise_store_generation(client, *member, latest_number + 1);
+    }
     std::this_thread::sleep_for(poll_interval);
   }
   if (reasons.empty()) reasons.emplace_back("no member is in standby; restart those that remain");
@@ -194,6 +210,24 @@ Expected<void> remove_store_member(StoreClient& client, const std::vector<Endpoi
     RETURN_IF_ERROR(client.call_method(quorum_member, etcd_methods::remove_member, removal));
   }
   return {};
+}
+
+Expected<void> finish_space_repair(StoreClient& client, const std::vector<Endpoint>& endpoints) {
+  std::multimap<std::int64_t, Endpoint> members_by_size;
+  for (const Endpoint& endpoint : endpoints) {
+    if (!client.check_quorum(endpoint)) continue;
+    ASSIGN_OR_RETURN(const auto status, client.call_method(endpoint, etcd_methods::status));
+    members_by_size.emplace(status.db_size(), endpoint);
+  }
+  if (members_by_size.size() <= endpoints.size() / 2) return {};
+  const auto median = std::next(members_by_size.begin(), std::ssize(endpoints) / 2);
+  const auto first_large = members_by_size.upper_bound(2 * median->first);
+  if (first_large == members_by_size.end()) return {};
+  for (auto member = first_large; member != members_by_size.end(); ++member) {
+    log_warning("shrinking store member {}, which has missed a repair", member->second.to_string());
+    RETURN_IF_ERROR(client.call_method(member->second, etcd_methods::defragment));
+  }
+  return clear_space_alarms(client, median->second);
 }
 
 Expected<void> reclaim_store_space(StoreClient& client, const std::vector<Endpoint>& endpoints) {

@@ -18,6 +18,7 @@ struct StoreMemberReport {
   std::string problem;
   bool needs_operator = false;  // The member is in standby and will not leave it by itself.
   std::optional<proto::etcd::StatusResponse> etcd_status;
+  std::optional<std::uint32_t> generation;
 
   [[nodiscard]] bool is_in_quorum() const { return state <= StoreMemberState::follower; }
 };
@@ -28,10 +29,11 @@ struct StoreMemberReport {
 [[nodiscard]] std::vector<StoreMemberReport> inspect_store(StoreClient& client,
                                                            const std::vector<Endpoint>& endpoints);
 
-// Lets the members in standby start without lost_members, and returns when they have a quorum.
-[[nodiscard]] Expected<void> recover_quorum(StoreClient& client,
-                                            const std::vector<Endpoint>& endpoints,
-                                            const std::vector<std::string>& lost_members);
+// Lets the members in standby start without the lost members of request. Returns the store's new
+// generation when they have a quorum.
+[[nodiscard]] Expected<std::uint32_t> recover_quorum(StoreClient& client,
+                                                     const std::vector<Endpoint>& endpoints,
+                                                     const proto::StandbyRequest& request);
 
 // Removes a stopped member, so that it no longer counts toward the size of a quorum.
 [[nodiscard]] Expected<void> remove_store_member(StoreClient& client,
@@ -42,6 +44,12 @@ struct StoreMemberReport {
 // with which a full store refuses writes. After a rotation of the master key, it then erases the
 // Raft logs, which needs every member.
 [[nodiscard]] Expected<void> reclaim_store_space(StoreClient& client,
+                                                 const std::vector<Endpoint>& endpoints);
+
+// A member that was paused or cut off during reclaim_store_space() keeps its large file, and can
+// raise the alarm again. Shrinks each file that is over twice as large as those of a majority, and
+// then clears the alarm. Does nothing if there is none.
+[[nodiscard]] Expected<void> finish_space_repair(StoreClient& client,
                                                  const std::vector<Endpoint>& endpoints);
 
 }  // namespace ipsecgw

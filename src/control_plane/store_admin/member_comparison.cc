@@ -169,6 +169,7 @@ Expected<Endpoint> find_intact_member(StoreClient& client, const std::vector<End
     log_warning("store member {}: {}", member.to_string(), corrupt_member_message);
   }
   RETURN_IF_ERROR(check_store_format(client, comparison.intact_members.front()));
+  RETURN_IF_ERROR(client.synchronize_member(comparison.intact_members.front()));
   return comparison.intact_members.front();
 }
 

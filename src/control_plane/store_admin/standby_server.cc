@@ -62,9 +62,9 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
     status_ = std::move(status);
   }
 
-  std::set<std::string> get_lost_members() override {
+  proto::StandbyRequest get_repair_request() override {
     const std::scoped_lock lock(mutex_);
-    return Clock::now() < expiry_time_ ? lost_members_ : std::set<std::string>();
+    return Clock::now() < expiry_time_ ? repair_request_ : proto::StandbyRequest();
   }
 
  private:
@@ -86,7 +86,7 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
     grpc::Status status =
         grpc::SerializationTraits<proto::StandbyRequest>::Deserialize(&buffer, &request);
     if (status.ok() && !request.lost_members().empty()) {
-      lost_members_ = {request.lost_members().begin(), request.lost_members().end()};
+      repair_request_ = request;
       expiry_time_ = Clock::now() + lost_members_lifetime;
     }
     const grpc::Slice response(status_.SerializeAsString());
@@ -96,7 +96,7 @@ class GrpcStandbyServer final : public StandbyServer, private grpc::CallbackGene
 
   std::mutex mutex_;
   proto::StandbyStatus status_;
-  std::set<std::string> lost_members_;
+  proto::StandbyRequest repair_request_;
   TimePoint expiry_time_;
   std::unique_ptr<RpcListener> listener_;
   std::unique_ptr<grpc::Server> server_;

@@ -25,7 +25,7 @@ class StandbyServer {
   virtual ~StandbyServer() = default;
 
   virtual void set_status(proto::StandbyStatus status) = 0;
-  [[nodiscard]] virtual std::set<std::string> get_lost_members() = 0;
+  [[nodiscard]] virtual proto::StandbyRequest get_repair_request() = 0;
 };
 
 }  // namespace ipsecgw

@@ -7,7 +7,7 @@
 #include <optional>
 #include <tuple>
 
-#include "control_plane/store_admin/data_directory.h"
+#include "control_plane/store/store_generation.h"
 #include "control_plane/store_admin/raft_log.h"
 #include "control_plane/store_admin/state_hashes.h"
 
@@ -98,7 +98,8 @@ class RestartPlanner {
     const std::set<std::uint64_t> cluster_ids = list_current_clusters();
     if (cluster_ids.size() > 1) return plan_cluster_choice(cluster_ids);
     cluster_members_ = select_members(members_, [&](const MemberObservation& member) {
-      return member.disk.cluster_id() == 0 || cluster_ids.contains(member.disk.cluster_id());
+      return (member.disk.cluster_id() == 0 || cluster_ids.contains(member.disk.cluster_id())) &&
+             !has_abandoned_log(member);
     });
     // The newest log first. Every release must agree on this order.
     std::ranges::sort(cluster_members_, [](const auto& left, const auto& right) {
@@ -122,6 +123,31 @@ class RestartPlanner {
   }
 
  private:
+  // A running member does not report its generation. Without a later one, it counts as the first.
+  [[nodiscard]] proto::StoreGeneration get_cluster_generation(std::uint64_t cluster_id) const {
+    proto::StoreGeneration generation = decode_store_generation(cluster_id, "");
+    for (const MemberObservation& member : members_) {
+      const proto::StoreDisk& disk = member.disk;
+      if (disk.cluster_id() == cluster_id && disk.generation().number() > generation.number()) {
+        generation = disk.generation();
+      }
+    }
+    return generation;
+  }
+
+  // A repair from a majority of old disks stays in its etcd cluster. A lost member can then have a
+  // newer log than the repaired store, although it lacks that store's generation.
+  [[nodiscard]] bool has_abandoned_log(const MemberObservation& member) const {
+    const Members repaired = select_members(members_, [&](const MemberObservation& other) {
+      return !is_lost(other) && other.disk.cluster_id() == member.disk.cluster_id() &&
+             is_superseded(member.disk.generation(), other.disk.generation());
+    });
+    return member.disk.damage().empty() && !repaired.empty() &&
+           std::ranges::all_of(repaired, [&](const MemberObservation& other) {
+             return get_position(other) < get_position(member);
+           });
+  }
+
   // Omits each cluster that a repair has replaced. A running member shows an earlier choice.
   [[nodiscard]] std::set<std::uint64_t> list_current_clusters() const {
     std::set<std::uint64_t> ids;
@@ -129,7 +155,8 @@ class RestartPlanner {
     for (const MemberObservation& member : members_) {
       const std::uint64_t id = member.disk.cluster_id();
       if (id == 0 || is_lost(member) || std::ranges::any_of(members_, [&](const auto& other) {
-            return !is_lost(other) && has_cluster_id(other.disk.former_clusters(), id);
+            return !is_lost(other) && other.disk.cluster_id() != id &&
+                   is_superseded(get_cluster_generation(id), other.disk.generation());
           })) {
         continue;
       }
@@ -283,13 +310,11 @@ class RestartPlanner {
     if (sources.front().name != local_.name) {
       return {StartAction::wait, fmt::format("{} starts first", sources.front().name)};
     }
-    StartPlan plan{StartAction::start_alone};
+    StartPlan plan{.action = StartAction::start_alone,
+                   .replaced_generation = get_cluster_generation(local_.disk.cluster_id())};
     for (const MemberObservation& member : members_) {
-      if (member.disk.cluster_id() != 0) {
-        add_cluster_id(plan.former_clusters, member.disk.cluster_id());
-      }
-      for (const std::uint64_t id : member.disk.former_clusters().cluster_ids()) {
-        add_cluster_id(plan.former_clusters, id);
+      if (is_superseded(plan.replaced_generation, member.disk.generation())) {
+        plan.replaced_generation = member.disk.generation();
       }
     }
     return plan;

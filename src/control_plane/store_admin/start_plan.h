@@ -47,8 +47,7 @@ struct StartPlan {
   std::string wait_reason;
   // With announce_bootstrap, the token from which etcd derives the new cluster's ID.
   std::uint64_t bootstrap_token = 0;
-  // With start_alone, the clusters that the new one replaces.
-  proto::FormerClusters former_clusters;
+  proto::StoreGeneration replaced_generation;  // With start_alone, the latest that is known.
 };
 
 // Whether etcd can start on disk, and is a voter by the log on it.

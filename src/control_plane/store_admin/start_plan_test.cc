@@ -106,8 +106,17 @@ TEST(StartPlanTest, RepairedStoreOutranksNewerLogsOfClusterThatItReplaced) {
   MemberObservation repaired_member = make_voter(7, {2, 5}, {7}, /*cluster_id=*/200);
   Members members{make_voter(1, {9, 90}), make_voter(2, {9, 90}), repaired_member};
   EXPECT_THAT(plan_actions(members), testing::Each(wait_for_operator));
-  members[2].disk.mutable_former_clusters()->add_cluster_ids(100);
+  members[2].disk.mutable_generation()->set_store_id(100);
+  members[2].disk.mutable_generation()->set_number(1);
   EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, StartAction::wait, start));
+}
+
+TEST(StartPlanTest, RepairedMajorityOutranksNewerLogOfLostMember) {
+  Members members{make_voter(1, {9, 90}), make_voter(2, {3, 40}), make_voter(3, {3, 40})};
+  for (MemberObservation& member : members) member.disk.mutable_generation()->set_store_id(100);
+  EXPECT_THAT(plan_actions(members), ElementsAre(start, start, StartAction::wait));
+  for (const int index : {1, 2}) members[index].disk.mutable_generation()->set_number(1);
+  EXPECT_THAT(plan_actions(members), ElementsAre(StartAction::wait, start, start));
 }
 
 TEST(StartPlanTest, OperatorChoosesBetweenUnrelatedClusters) {

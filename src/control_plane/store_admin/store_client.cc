@@ -15,14 +15,21 @@ constexpr Duration quorum_timeout = 1s;
 
 }  // namespace
 
-void StoreClient::exclude_former_clusters(const std::vector<Endpoint>& endpoints) {
+void StoreClient::exclude_obsolete_generations(const std::vector<Endpoint>& endpoints,
+                                               std::uint32_t min_number) {
+  generations_ = GenerationFilter(min_number);
   for (const Endpoint& endpoint : endpoints) {
     proto::etcd::RangeResponse response;
     if (exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout,
-                          FormerClusterSet::make_request(), response)) {
-      former_clusters_.record_response(response);
+                          make_generation_request(), response)) {
+      generations_.record_response(response);
     }
   }
+}
+
+Expected<void> StoreClient::synchronize_member(const Endpoint& endpoint) {
+  RETURN_IF_ERROR(call_method(endpoint, etcd_methods::txn, make_barrier_request()));
+  return {};
 }
 
 Expected<void> StoreClient::check_quorum(const Endpoint& endpoint) {
@@ -31,7 +38,7 @@ Expected<void> StoreClient::check_quorum(const Endpoint& endpoint) {
   proto::etcd::RangeResponse response;
   RETURN_IF_ERROR(
       exchange_messages(endpoint, etcd_methods::range.path, quorum_timeout, request, response));
-  return former_clusters_.check_header(response.header());
+  return generations_.check_cluster(response.header().cluster_id());
 }
 
 Expected<Endpoint> StoreClient::find_quorum_member(const std::vector<Endpoint>& endpoints) {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "control_plane/store/former_clusters.h"
+#include "control_plane/store/store_generation.h"
 #include "proto/etcd.pb.h"
 #include "shared/common/address.h"
 #include "shared/common/time.h"
@@ -62,8 +62,12 @@ class StoreClient {
     return response;
   }
 
-  // From now on, check_quorum() fails for each cluster that one of endpoints names as former.
-  void exclude_former_clusters(const std::vector<Endpoint>& endpoints);
+  // From now on, check_quorum() fails for a cluster whose generation is below min_number or below
+  // that of one of endpoints.
+  void exclude_obsolete_generations(const std::vector<Endpoint>& endpoints,
+                                    std::uint32_t min_number = 0);
+  // The member's later reads have every write that was acknowledged before this call.
+  [[nodiscard]] Expected<void> synchronize_member(const Endpoint& endpoint);
   // Succeeds if the member answers a linearizable read: it votes, has a quorum and has caught up.
   [[nodiscard]] Expected<void> check_quorum(const Endpoint& endpoint);
   // Returns the first of endpoints that passes check_quorum().
@@ -75,7 +79,7 @@ class StoreClient {
                                    google::protobuf::Message& response);
 
   TlsCredentials tls_;
-  FormerClusterSet former_clusters_;
+  GenerationFilter generations_;
   std::map<Endpoint, std::shared_ptr<grpc::Channel>> channels_;
 };
 

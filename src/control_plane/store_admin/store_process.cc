@@ -7,6 +7,7 @@
 
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
+#include "control_plane/store_admin/etcd_version.h"
 #include "control_plane/store_admin/learner_join.h"
 #include "control_plane/store_admin/peer_probe.h"
 #include "control_plane/store_admin/standby_server.h"
@@ -99,14 +100,16 @@ class StoreStarter {
           has_same_cluster ? running_endpoints.begin() : running_endpoints.end(),
           member.client_endpoint);
     }
-    if (running_cluster_ids.size() > 1) client_.exclude_former_clusters(running_endpoints);
+    if (running_cluster_ids.size() > 1) client_.exclude_obsolete_generations(running_endpoints);
     if (!status_.is_bootstrapping()) {
       if (const auto member = client_.find_quorum_member(running_endpoints)) {
         return join_quorum(*member);
       }
     }
     MemberObservation local = to_observation(status_.name(), status_);
-    const std::set<std::string> lost_members = server_->get_lost_members();
+    repair_request_ = server_->get_repair_request();
+    const std::set<std::string> lost_members(repair_request_.lost_members().begin(),
+                                             repair_request_.lost_members().end());
     if (lost_members.contains(local.name)) local.presence = MemberPresence::lost;
     for (MemberObservation& member : others) {
       if (member.presence != MemberPresence::running && lost_members.contains(member.name)) {
@@ -129,7 +132,7 @@ class StoreStarter {
 
   Expected<bool> apply_plan(const StartPlan& plan) {
     if (plan.action == StartAction::start) return true;
-    if (plan.action == StartAction::start_alone) return start_alone(plan.former_clusters);
+    if (plan.action == StartAction::start_alone) return start_alone(plan.replaced_generation);
     if (plan.action == StartAction::announce_damage) status_.mutable_disk()->set_is_suspect(true);
     publish_status(plan);
     return false;
@@ -145,16 +148,17 @@ class StoreStarter {
     server_->set_status(status_);
   }
 
-  Expected<bool> start_alone(const proto::FormerClusters& former_clusters) {
+  Expected<bool> start_alone(proto::StoreGeneration generation) {
+    generation.set_number(std::max(generation.number(), repair_request_.min_generation()) + 1);
     publish_status({StartAction::start_alone, "it rebuilds the store from its own data"});
-    Expected<void> result = stage_rebuilt_store(config_, client_, former_clusters);
+    Expected<void> result = stage_rebuilt_store(config_, client_, generation);
     // A member that returned just before the announcement may have started the former cluster.
     for (const StoreMember& member : config_.other_members) {
       if (result && fetch_cluster_id(member.peer_endpoint, config_.tls.credentials)) {
         result = make_error(ErrorCode::aborted, "{} has started", member.name);
       }
     }
-    if (result) RETURN_IF_ERROR(directory_.commit_rebuild(former_clusters));
+    if (result) RETURN_IF_ERROR(directory_.commit_rebuild());
     RETURN_IF_ERROR(directory_.resolve_staged_copies());
     if (result) return true;
     publish_status({StartAction::wait, "cannot rebuild the store: " + result.error().message});
@@ -185,6 +189,7 @@ class StoreStarter {
   DataDirectory directory_;
   StoreClient client_;
   proto::StandbyStatus status_;
+  proto::StandbyRequest repair_request_;
   std::unique_ptr<StandbyServer> server_;
 };
 
@@ -192,6 +197,7 @@ class StoreStarter {
 
 Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
+  RETURN_IF_ERROR(check_installed_etcd());
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
   // A second process on this directory would delete the staged files of the first. etcd does not
   // inherit the lock, but has its own.

@@ -1,10 +1,12 @@
 #include "control_plane/store_admin/store_rebuild.h"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/cluster_state.h"
+#include "control_plane/store/reconnections.h"
 #include "control_plane/store/unknown_vnis.h"
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
@@ -47,6 +49,17 @@ std::invoke_result_t<Operation, Endpoint> run_with_private_etcd(const StoreConfi
 
 // A store that is in the middle of a restore stays so.
 void start_new_generation(std::vector<etcd::KeyValue>& entries) {
+  std::map<std::string, std::string> reconnections;
+  for (const etcd::KeyValue& entry : entries) {
+    if (auto write = plan_reconnection(entry.key(), entry.value())) {
+      reconnections[write->key] = std::move(*write->value);
+    }
+  }
+  std::erase_if(entries, [&](const auto& entry) { return reconnections.contains(entry.key()); });
+  for (const auto& [key, value] : reconnections) {
+    entries.emplace_back().set_key(key);
+    entries.back().set_value(value);
+  }
   for (const std::string_view table_name : generation_table_names) {
     std::erase_if(entries, [prefix = get_table_prefix(table_name)](const etcd::KeyValue& entry) {
       return entry.key().starts_with(prefix);
@@ -56,7 +69,8 @@ void start_new_generation(std::vector<etcd::KeyValue>& entries) {
     if (entry.key() != cluster_record_key) continue;
     if (auto cluster = decode_cluster_record(entry.value())) {
       SecureRandom random;
-      cluster->set_generation(generate_cluster_generation(random));
+      cluster->set_generation(generate_cluster_generation(
+          cluster->generation(), std::chrono::system_clock::now(), random));
       entry.set_value(encode_cluster_record(*cluster));
     }
   }
@@ -72,9 +86,14 @@ void reserve_unknown_vnis(std::vector<etcd::KeyValue>& entries) {
 
 Expected<void> write_entries_by_age(StoreClient& client, const Endpoint& endpoint,
                                     const std::vector<etcd::KeyValue>& entries) {
+  etcd::CompactionRequest compaction;
   for (const etcd::TxnRequest& request : plan_puts_by_age(entries)) {
-    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
+    ASSIGN_OR_RETURN(const auto response, client.call_method(endpoint, etcd_methods::txn, request));
+    compaction.set_revision(response.header().revision());
   }
+  // This flushes the database, from which the next start reads the generation without the log.
+  compaction.set_physical(true);
+  RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::compact, compaction));
   return {};
 }
 
@@ -83,7 +102,7 @@ Expected<void> write_entries_by_age(StoreClient& client, const Endpoint& endpoin
 // After --force-new-cluster, the database can hold writes that the log no longer does, and members
 // that replay the log would diverge. So that cluster is only read (journal/store-member-start.md).
 Expected<void> stage_rebuilt_store(const StoreConfig& config, StoreClient& client,
-                                   const proto::FormerClusters& former_clusters) {
+                                   const proto::StoreGeneration& generation) {
   log_warning("continuing from this member's data alone, without any SA");
   const DataDirectory directory(config.data_directory);
   RETURN_IF_ERROR(directory.copy_for_rebuild());
@@ -98,9 +117,8 @@ Expected<void> stage_rebuilt_store(const StoreConfig& config, StoreClient& clien
   start_new_generation(entries);
   reserve_unknown_vnis(entries);
   sort_tunnels_by_age(entries);
-  etcd::KeyValue& lineage = entries.emplace_back();
-  lineage.set_key(std::string(former_clusters_key));
-  lineage.set_value(former_clusters.SerializeAsString());
+  entries.emplace_back().set_key(std::string(store_generation_key));
+  entries.back().set_value(encode_store_generation(generation));
   return run_with_private_etcd(
       config, client,
       {fmt::format("--initial-cluster={}={}", config.local_member.name,

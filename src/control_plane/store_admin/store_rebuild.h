@@ -10,6 +10,6 @@ namespace ipsecgw {
 // local member's configuration. One disk may lack acknowledged writes, such as an SA's latest
 // owner, so this is a restore: it keeps no SA. The member's own data is only read.
 [[nodiscard]] Expected<void> stage_rebuilt_store(const StoreConfig& config, StoreClient& client,
-                                                 const proto::FormerClusters& former_clusters);
+                                                 const proto::StoreGeneration& generation);
 
 }  // namespace ipsecgw

@@ -8,6 +8,7 @@
 #include "control_plane/store_admin/maintenance.h"
 #include "control_plane/store_admin/member_comparison.h"
 #include "control_plane/store_admin/record_rewrite.h"
+#include "control_plane/store_admin/repair_generation.h"
 #include "management/cli/connection.h"
 #include "management/cli/text_output.h"
 #include "management/local_cluster/local_cluster.h"
@@ -44,6 +45,7 @@ Json describe_member(const StoreMemberReport& report) {
           {"endpoint", report.endpoint.to_string()},
           {"state", get_state_name(report.state)},
           {"version", status ? Json(status->version()) : Json()},
+          {"generation", report.generation ? Json(*report.generation) : Json()},
           {"revision", status ? Json(status->header().revision()) : Json()},
           {"size_bytes", status ? Json(status->db_size()) : Json()},
           {"used_bytes", status ? Json(status->db_size_in_use()) : Json()},
@@ -59,8 +61,8 @@ Expected<Output> show_store(StoreAccess& store, FieldReader& /*arguments*/) {
     members.push_back(describe_member(report));
   }
   return Output{{{"has_quorum", has_quorum}, {"members", members}},
-                format_table(members, {"name", "endpoint", "state", "version", "revision",
-                                       "size_bytes", "used_bytes", "problem"})};
+                format_table(members, {"name", "endpoint", "state", "version", "generation",
+                                       "revision", "size_bytes", "used_bytes", "problem"})};
 }
 
 Output describe_backup(const std::string& path, const proto::Backup& backup) {
@@ -89,6 +91,8 @@ Expected<Output> restore_store(StoreAccess& store, FieldReader& arguments) {
   RETURN_IF_ERROR(arguments.get_status());
   ASSIGN_OR_RETURN(const proto::Backup backup, read_backup_file(path));
   RETURN_IF_ERROR(find_key_version(backup.cluster(), MasterKey(store.config.master_key)));
+  RETURN_IF_ERROR(
+      adopt_empty_store(store.client, store.config.store_endpoints, store.config.store_generation));
   ASSIGN_OR_RETURN(const auto member,
                    find_intact_member(store.client, store.config.store_endpoints));
   const RestoreOptions options{.revived = revived.value_or(RevivedCredentials::none),
@@ -135,7 +139,15 @@ Expected<Output> repair_store(StoreAccess& store, FieldReader& arguments) {
   } else {
     if (store.local_cluster)
       RETURN_IF_ERROR(restart_store_members(*store.local_cluster, lost_members));
-    RETURN_IF_ERROR(recover_quorum(store.client, endpoints, lost_members));
+    proto::StandbyRequest request;
+    request.mutable_lost_members()->Add(lost_members.begin(), lost_members.end());
+    request.set_min_generation(store.config.store_generation);
+    ASSIGN_OR_RETURN(const std::uint32_t number, recover_quorum(store.client, endpoints, request));
+    fmt::print(stderr,
+               "The store has generation {0}. Set `store_generation: {0}` for the controllers, so "
+               "that none can use the data of the lost members.\n",
+               number);
+    store.client.exclude_obsolete_generations(endpoints, number);
   }
   return show_store(store, arguments);
 }
@@ -168,7 +180,8 @@ Expected<Output> discard_damaged(StoreAccess& store, FieldReader& /*arguments*/)
 Handler bind_store(Expected<Output> (*handler)(StoreAccess&, FieldReader&)) {
   return [handler](FieldReader& arguments) -> Expected<Output> {
     ASSIGN_OR_RETURN(StoreAccess store, open_store(arguments));
-    store.client.exclude_former_clusters(store.config.store_endpoints);
+    store.client.exclude_obsolete_generations(store.config.store_endpoints,
+                                              store.config.store_generation);
     return handler(store, arguments);
   };
 }

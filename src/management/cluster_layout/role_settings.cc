@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control_plane/placement/pool_settings.h"
+#include "control_plane/store/store_settings.h"
 #include "data_plane/frontend/frontend_settings.h"
 #include "data_plane/node/node_settings.h"
 #include "data_plane/packet_io/packet_settings.h"
@@ -71,6 +72,7 @@ const std::vector<RoleSetting>& get_role_settings() {
       bind_setting(settings::placement, {controller}),
       bind_setting(settings::overcommit, {controller}),
       bind_setting(settings::tunnel_index_bits, {controller}),
+      bind_setting(settings::store_generation, {controller}),
   };
   return role_settings;
 }

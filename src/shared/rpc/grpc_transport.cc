@@ -195,7 +195,9 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     if (cluster_generation_ == 0) cluster_generation_ = envelope.cluster_generation();
     if (envelope.cluster_generation() != 0 &&
         envelope.cluster_generation() != cluster_generation_) {
-      if (connection.stream->get_peer_common_name() == "controller") report_other_generation();
+      if (connection.stream->get_peer_common_name() == "controller") {
+        report_other_generation(envelope.cluster_generation());
+      }
       return make_error(ErrorCode::failed_precondition,
                         "cluster_generation is {:016x}, expected {:016x}",
                         envelope.cluster_generation(), cluster_generation_);
@@ -215,11 +217,14 @@ class GrpcTransport final : public Transport, private ControlStream::Listener {
     return {};
   }
 
-  void report_other_generation() const {
+  void report_other_generation(std::uint64_t generation) const {
     const bool has_controller = std::any_of(routes_.begin(), routes_.end(), [](const auto& route) {
       return route.second.role == Role::controller;
     });
-    if (local_member_.role == Role::controller || !has_controller) on_other_generation_();
+    if (local_member_.role == Role::controller || !has_controller ||
+        generation > cluster_generation_) {
+      on_other_generation_();
+    }
   }
 
   void handle_close(ControlStream& stream) override {

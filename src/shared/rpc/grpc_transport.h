@@ -20,7 +20,7 @@ struct GrpcTransportOptions {
   std::optional<Endpoint> listen_endpoint;
   std::uint64_t cluster_generation = 0;
   // Called on each refusal of a controller of another generation. A node or front end gets the call
-  // only while it reaches no controller of its own generation.
+  // for an earlier generation only while it reaches no controller of its own.
   Task on_other_generation = leave_generation;
 };
 

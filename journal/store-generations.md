@@ -1,0 +1,39 @@
+# Ordered generations
+
+## Problem
+
+Two things were random numbers without an order.
+
+- **Which etcd cluster is current.** Members that `store repair --lost` gave up can keep a quorum. A repaired store listed the IDs of the clusters that it replaced, in
+  a key and in a file on each disk. Controllers polled every member for that list each second, and held all responses after a stall. A controller that started while the repaired store was down knew nothing, and used the old one.
+- **The cluster generation**, whose change restarts every process. A node could not tell which of two was newer, so it stayed in the old one while a hung controller's stream was open, for 30 s.
+
+## The store's generation
+
+It is a number that each repair increments, with the ID of the store's first etcd cluster. A store without the key has number 0, so existing stores and role files need no change.
+
+| Option for a controller that starts alone | Verdict |
+|---|---|
+| Ask the members | They are what cannot be trusted |
+| Keep the number on the controller's disk | Controllers have no state, and a replaced machine would forget it |
+| Ask the nodes and front ends | They may have restarted too, and the controller would wait for them |
+| `store_generation` in the role file | Chosen. It costs one distribution for each repair |
+
+A controller still asks every member once at its start, and asks again when an answer has a new cluster ID. So an operator who omits the setting has the protection of 0.4.0, except for the wait of 0.5 s after a stall.
+
+The store's ID is needed because a number alone would let a disk of a store that was repaired once outrank a new store, which was created after every disk was lost.
+
+A repair from a majority of the disks stays in its etcd cluster, so the command writes the number once there is a quorum. A lost member's newer log then no longer outranks the repaired members at the next start.
+If the command is killed between the quorum and that write, the number stays.
+
+## A paused majority cannot be fenced
+
+Take two members and a controller that are cut off from the third member. In one run, the third is down. In another, an operator has repaired the store from it. The three receive the same
+messages in both runs, so they act the same. They must accept changes in the first, or the store would not survive the loss of one member. So they accept changes in the second.
+A lease does not help, because they are the majority that would renew it. A further witness only enlarges the group that must be cut off. The wait of 0.5 s after a stall merely narrowed one such case, and is deleted.
+It is now an assumption that the operator stops the lost machines first.
+
+## The cluster generation
+
+It must be unique as well as ordered: a store that starts empty knows no earlier number, and two restores of one backup must not share one, or nodes would keep their state.
+So it is the larger of the previous value and the time in nanoseconds, plus 32 random bits. A node leaves its generation for a higher one at once. With a wrong clock, it falls back to the earlier rule, so only time is lost.
