@@ -33,10 +33,26 @@ A member fails when it misses over 8 probes in a row while at least half of the 
 One other member with any reply is not enough: a responder that limits its rate drops at random, and at 50% loss one of 400 nodes misses 9 in a row in most seconds.
 If only some of its next hops fail, the limit is 40 probes, because the kernel needs up to 2 s to find a dead router.
 
+A failed member is withdrawn only if another has fewer faults. Requiring one without any kept the first victims of a spreading fault out after it had reached the last member,
+who has no reference and so never gets a verdict.
+
+With keepalived, the holder receives every reply to the group's address. If those stop for all members while the responder still answers the holder's own address, the holder fails.
+When the fault is elsewhere, that costs one move of the addresses: the next holder fails too, and then neither has fewer faults.
+
 Relay nodes do not probe. While one is a member, the front ends stand for it, so the first node that changes to the direct path is judged too.
 
 Nodes leave in steps of less than half, because a front end that misses most nodes takes itself for cut off.
 A new node joins only after its first replies. A loss that withdraws nobody still clears `is_ready`.
+
+## Measured
+
+One run each on a busy 32-core machine, with unoptimized binaries, BIRD and the default `failure_timeout` (`tests/test_edge_probes.py`):
+
+| Fault | Worst outage |
+|---|---|
+| The router drops one direct node's packets for their source address, with ping | 1.15 s |
+| The router drops its packets for their source port, with UDP echo | 1.33 s |
+| The router drops one relay front end's packets for their source address | 0.90 s |
 
 ## A stop beside a starting sibling
 
@@ -47,5 +63,6 @@ With `addressing: local`, stopping the only healthy front end is an outage like 
 ## Limits
 
 - Verdicts need a scheduler. Without one, a front end still tells the nodes to avoid it when it loses a carrier or all input.
-- A filter on input to the group's address alone loses the replies of all members if it is on the machine that receives them, which is reported. On any other machine it is not found.
+- Behind ECMP, no sender can choose the machine that gets a packet for the group's address. A filter on one machine's input for that address alone is reported if that machine receives the replies,
+  and otherwise is not found (`test_filter_on_the_input_of_the_group_address_is_reported`, expected to fail).
 - Without a reference, as for a group's only front end, a fault is reported and nothing moves.

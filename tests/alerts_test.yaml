@@ -7,6 +7,7 @@ tests:
       - {series: ipsecgw_controller_shards, values: 256+0x10 200+0x10}
       - {series: 'etcd_server_has_leader{job="ipsecgw"}', values: 1+0x10 0+0x10}
       - {series: 'ipsecgw_controller_active_frontends{group="a"}', values: 2+0x10 0+0x10}
+      - {series: ipsecgw_controller_outside_faults, values: 0+0x10 1+0x10}
       - {series: ipsecgw_shard_unconverged_tunnels, values: 0+0x8 5+0x12}
       - {series: ipsecgw_controller_reconnecting_tunnels, values: 0+0x10 3+0x10}
       - {series: 'up{job="ipsecgw"}', values: 1+0x10 0+0x10}
@@ -23,7 +24,7 @@ tests:
       - {eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - eval_time: 20m
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: '{}', value: 14}]
+        exp_samples: [{labels: '{}', value: 15}]
   - name: 90% of the store's quota raises the warning without the critical alert
     interval: 1m
     input_series:

@@ -114,6 +114,7 @@ def test_fault_of_all_members_is_reported_and_withdraws_none(deployment: RoutedD
 
     with filter_at_router(deployment, NODES, "ip saddr 192.0.2.1"):
         wait_for_reason(deployment, "nodes 'node-m1', 'node-m2', 'node-m3': no reply from")
+        assert deployment.sum_metric("controller-m1", "ipsecgw_controller_outside_faults") > 0
     wait_until(deployment.is_complete, "the cluster is ready")
     deployment.responders.run_commands("ip address delete 198.18.0.11/32 dev lo")
     wait_for_reason(deployment,
@@ -137,6 +138,26 @@ def test_first_direct_node_stays_out_if_the_router_filters_it(deployment: Routed
         assert "is active" not in deployment.read_log("node-m3")
 
     wait_until(deployment.is_complete, "the node joins")
+
+
+@pytest.mark.xfail(reason="the routers send the replies to another machine", strict=True,
+                   raises=TimeoutError)
+def test_filter_on_the_input_of_the_group_address_is_reported(deployment: RoutedDeployment) -> None:
+    group = deployment.inventory_fields["frontend_groups"][0]
+    group["peer_responders"] = "203.0.113.10"
+    deployment.inventory_fields["data_path"] = "relay"
+    start_cluster(deployment)
+    deployment.namespace.run_commands("ip route add 192.0.2.1 via 192.0.2.14 table 7",
+                                      "ip rule add from 203.0.113.10 table 7")
+
+    deployment.machines[5].run_commands(
+        "nft add table ip edge ; add chain ip edge input { type filter hook input priority 0 ; } ; "
+        "add rule ip edge input ip daddr 192.0.2.1 drop")
+
+    try:
+        wait_until(lambda: not deployment.is_complete(), "the cluster is not ready", timeout=3)
+    except AssertionError as error:
+        raise TimeoutError from error
 
 
 def test_only_the_routes_to_the_responders_decide(deployment: RoutedDeployment) -> None:

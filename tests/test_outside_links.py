@@ -12,6 +12,7 @@ from harness.echo_responder import serve_udp_echo
 from harness.host_traffic import PingTraffic
 from harness.keepalived_site import CORE_ADDRESS, KeepalivedSite
 from harness.namespace import NetworkNamespace
+from harness.namespace_site import VXLAN_ADDRESS
 from harness.process import BINARY_DIRECTORY, wait_until
 from harness.timing import Timing
 from test_frontend_loss import check_tunnel_survives
@@ -86,6 +87,19 @@ def test_keepalived_moves_addresses_until_the_repair(tmp_path: Path, fault: str,
         active.namespace.run_commands("nft delete table ip edge")
         wait_until(lambda: active.passes_check("forwarding"), "the repaired machine is healthy")
         wait_until(lambda: not is_withdrawal_reported(), "the cluster reports no withdrawal")
+
+
+@pytest.mark.interop
+def test_keepalived_moves_an_address_whose_input_is_filtered(tmp_path: Path,
+                                                             timing: Timing) -> None:
+    with contextlib.ExitStack() as resources:
+        site = KeepalivedSite(tmp_path, resources)
+
+        with check_tunnel_survives(site, timing):
+            active, vrrp_backup = site.wait_for_roles()
+            wait_for_steady_traffic(site)
+            drop_packets(active.namespace, [VXLAN_INPUT], VXLAN_ADDRESS)
+            wait_until(lambda: site.wait_for_roles() == (vrrp_backup, active), "the addresses move")
 
 
 @pytest.mark.interop

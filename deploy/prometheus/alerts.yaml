@@ -37,6 +37,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A restore or repair has discarded the SAs of tunnels that have not reconnected yet. Run `ipsecgw cluster show`.
+      - alert: IpsecgwOutsideFault
+        expr: max(ipsecgw_controller_outside_faults) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A front end or node lacks a carrier, or does not reach a responder. Run `ipsecgw cluster show`.
       - alert: IpsecgwProcessDown
         expr: up{job="ipsecgw"} == 0
         for: 5m

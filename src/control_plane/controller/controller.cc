@@ -90,6 +90,9 @@ std::vector<Metric> Controller::collect_metrics() const {
             count_reconnections(context_.state));
   metrics.push_back(make_frontend_metric(admin_client_.get_frontend_usage()));
   metrics.push_back(make_active_frontend_metric(context_.state, admin_client_));
+  add_gauge("ipsecgw_controller_outside_faults",
+            "Lost carriers, and paths to responders on which probes get no reply.",
+            admin_client_.get_edge_monitor().list_problems().size());
   return metrics;
 }
 

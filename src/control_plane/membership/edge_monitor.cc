@@ -3,14 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
 
-// While another next hop or interface works, the kernel gets this long to find a dead router.
-constexpr std::uint64_t partial_loss_probe_count = 5 * EdgePathHistory::probe_count;
+// Covers the time in which a kernel finds a dead router, or routers leave a dead front end.
+constexpr std::uint64_t rerouting_probe_count = 5 * EdgePathHistory::probe_count;
 constexpr std::size_t max_listed_name_count = 3;
 
 std::string describe_loss(const proto::EdgePath& path) {
@@ -47,6 +48,7 @@ void EdgeMonitor::handle_report(const Member& sender, const proto::EdgeReport& r
   const Duration current_time = liveness_.get_observed_time();
   Prober& prober = probers_.try_emplace(sender.incarnation, Prober{sender}).first->second;
   if (report.sequence_number() <= prober.report.sequence_number()) return;
+  if (prober.report.sequence_number() == 0) prober.backup_number = report.sequence_number();
   update_paths(prober, report);
   prober.report = report;
   prober.report.clear_paths();
@@ -63,6 +65,7 @@ void EdgeMonitor::handle_report(const Member& sender, const proto::EdgeReport& r
     return;
   }
 
+  if (!report.holds_virtual_addresses()) prober.backup_number = report.sequence_number();
   if (report.has_overflow()) overflow_times_[report.machine_address()] = current_time;
   for (const proto::EdgePath& path : report.paths()) {
     if (!path.has_source()) continue;
@@ -170,36 +173,74 @@ void EdgeMonitor::mark_failed_paths() {
         continue;
       }
       TestTotals total = totals.at(path.test);
-      // Relay nodes send through the front ends, so they work wherever those do.
-      if (total.answered_count == 0 && has_relay_node)
-        total = totals[{Role::frontend, path.test.second}];
-      if (total.any_steady_count == 0 || 2 * total.any_steady_count < total.answered_count)
+      if (total.answered_count == 0 && is_input_filtered(prober, path)) {
+        path.has_failed = true;
         continue;
+      }
+      // Relay nodes send through the front ends, so they work wherever those do.
+      if (total.answered_count == 0 && has_relay_node) {
+        total = totals[{Role::frontend, path.test.second}];
+      }
+      if (total.any_steady_count == 0 || 2 * total.any_steady_count < total.answered_count) {
+        continue;
+      }
       path.has_failed = summarize_tests(prober).at(path.test).are_all_lost ||
                         (total.all_steady_count > 0 &&
-                         path.history.count_missed_probes(sent_number) > partial_loss_probe_count);
+                         path.history.count_missed_probes(sent_number) > rerouting_probe_count);
     }
   }
 }
 
+// path is lost for every front end. If the responder answers the own address of the machine that
+// holds the virtual addresses, that machine's input is suspect. If the fault is elsewhere, the next
+// holder fails too, and the addresses stay there.
+bool EdgeMonitor::is_input_filtered(const Prober& prober, const Path& path) const {
+  const std::uint64_t sent_number = prober.report.sequence_number();
+  // After a takeover, the paths need probe_count replies to become steady.
+  if (!path.description.has_source() ||
+      sent_number <= prober.backup_number + 2 * EdgePathHistory::probe_count) {
+    return false;
+  }
+  proto::EdgePath own_path = remove_member_fields(path.description);
+  own_path.clear_source();
+  return summarize_tests(prober)[{Role::frontend, own_path.SerializeAsString()}].is_any_steady;
+}
+
+// A lasting loss counts without a verdict too, because the last member to fail has no reference.
+std::size_t EdgeMonitor::count_faults(const Prober& prober) {
+  if (!prober.report.interface_problem().empty()) return std::numeric_limits<std::size_t>::max();
+  std::set<TestId> tests;
+  for (const auto& [id, path] : prober.paths) {
+    if (path.has_failed ||
+        path.history.count_missed_probes(prober.report.sequence_number()) > rerouting_probe_count) {
+      tests.insert(path.test);
+    }
+  }
+  return tests.size();
+}
+
 // Front ends that miss most nodes take themselves for cut off, so nodes leave in several steps.
 std::set<IncarnationId> EdgeMonitor::select_withdrawn_members() const {
-  std::set<std::pair<Role, std::string>> pools_with_survivor;
+  // By role and group, of the members that are ready.
+  std::map<std::pair<Role, std::string>, std::size_t> min_fault_counts;
   int member_node_count = 0;
   for (const auto& [incarnation, prober] : probers_) {
     if (!prober.report.is_ready()) continue;
     if (prober.member.role == Role::node) ++member_node_count;
-    if (prober.problem.empty())
-      pools_with_survivor.emplace(prober.member.role, prober.report.group());
+    const std::size_t count = count_faults(prober);
+    std::size_t& min_count =
+        min_fault_counts.try_emplace({prober.member.role, prober.report.group()}, count)
+            .first->second;
+    min_count = std::min(min_count, count);
   }
   int node_budget = std::max((member_node_count - 1) / 2, 1);
   std::set<IncarnationId> members;
   for (const bool was_withdrawn : {true, false}) {
     for (const auto& [incarnation, prober] : probers_) {
-      if (prober.is_withdrawn != was_withdrawn || prober.problem.empty() ||
-          !pools_with_survivor.contains({prober.member.role, prober.report.group()})) {
+      if (prober.is_withdrawn != was_withdrawn || prober.problem.empty()) continue;
+      const auto min_count = min_fault_counts.find({prober.member.role, prober.report.group()});
+      if (min_count == min_fault_counts.end() || count_faults(prober) <= min_count->second)
         continue;
-      }
       const bool is_member_node = prober.member.role == Role::node && prober.report.is_ready();
       if (!is_member_node || --node_budget >= 0) members.insert(incarnation);
     }

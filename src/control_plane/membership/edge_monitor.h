@@ -18,7 +18,7 @@ namespace ipsecgw {
 //
 // A test is a responder and a kind of source, probed by the members of one role. A member fails it
 // if it gets no replies while the others get all of theirs. It is withdrawn only while a member
-// without a failure can take its traffic.
+// with fewer faults can take its traffic.
 class EdgeMonitor {
  public:
   // Gets a member's directive after each of its reports, and when its verdict changes.
@@ -46,6 +46,7 @@ class EdgeMonitor {
     proto::EdgeReport report;             // Without paths and replies.
     Duration report_time{};               // On liveness_.
     std::map<std::uint64_t, Path> paths;  // By ID.
+    std::uint64_t backup_number = 0;      // Of its latest probe without the virtual addresses.
     bool awaits_directive = false;
     std::string problem;
     bool is_withdrawn = false;
@@ -72,6 +73,8 @@ class EdgeMonitor {
   void remove_silent_members();
   [[nodiscard]] std::map<TestId, TestResult> summarize_tests(const Prober& prober) const;
   void mark_failed_paths();
+  [[nodiscard]] bool is_input_filtered(const Prober& prober, const Path& path) const;
+  [[nodiscard]] static std::size_t count_faults(const Prober& prober);
   [[nodiscard]] std::set<IncarnationId> select_withdrawn_members() const;
   [[nodiscard]] proto::EdgeDirective make_directive(const Prober& prober) const;
 

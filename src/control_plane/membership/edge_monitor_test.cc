@@ -24,6 +24,7 @@ class EdgeMonitorTest : public testing::Test {
     int member;
     int responder;
     int router;
+    bool is_from_own_address = false;
   };
 
   void SetUp() override { ASSERT_THAT(run_for(2s), IsEmpty()); }
@@ -59,8 +60,11 @@ class EdgeMonitorTest : public testing::Test {
     report.set_interface_problem(members_without_carrier_.contains(member) ? "no carrier" : "");
     report.set_interval_milliseconds(is_node ? 300 : 75);
     report.set_sequence_number(sequence_number_);
+    report.set_holds_virtual_addresses(holder_ == member);
     report.set_is_relay_node(relay_nodes_.contains(member));
     for (int responder = 0; responder < 2 && !report.is_relay_node(); ++responder) {
+      if (holder_ && !is_node)
+        add_path({member, responder, 0, /*is_from_own_address=*/true}, report);
       for (int router = 0; router < 2; ++router) {
         if (!is_unresolved_({member, responder, router}))
           add_path({member, responder, router}, report);
@@ -82,7 +86,9 @@ class EdgeMonitorTest : public testing::Test {
     *path.mutable_responder() =
         to_proto(Endpoint{IpAddress::parse(fmt::format("203.0.113.{}", probe.responder)).value()});
     path.set_via(fmt::format("router{}", probe.router));
-    path.set_id(4 * probe.member + 2 * probe.responder + probe.router);
+    path.set_id(8 * probe.member + 2 * probe.responder + probe.router +
+                (probe.is_from_own_address ? 4 : 0));
+    if (probe.is_from_own_address) path.clear_source();
     if (is_dropped_(probe)) return;
     proto::EdgeReply& reply = *replies_.add_replies();
     reply.set_path_id(path.id());
@@ -102,6 +108,7 @@ class EdgeMonitorTest : public testing::Test {
   VirtualEventLoop loop_;
   std::optional<EdgeMonitor> monitor_;
   int member_count_ = 7;
+  std::optional<int> holder_;  // If it is set, front ends also probe from their own addresses.
   std::uint64_t sequence_number_ = 0;
   proto::EdgeReport replies_;
   std::function<bool(const Probe&)> is_dropped_ = [](const Probe&) { return false; };
@@ -158,6 +165,39 @@ TEST_F(EdgeMonitorTest, WithdrawsNoNodeIfAllOfThemFail) {
   is_dropped_ = [](const Probe& probe) { return probe.responder == probe.member % 2; };
   run_for(2s);
   EXPECT_THAT(run_for(5s), IsEmpty());
+}
+
+TEST_F(EdgeMonitorTest, NodesReturnWhenTheLastOneFailsToo) {
+  is_dropped_ = [](const Probe& probe) { return probe.responder == 0 && probe.member > 4; };
+  EXPECT_THAT(run_for(2s), ElementsAre(5, 6));
+  is_dropped_ = [](const Probe& probe) { return probe.responder == 0 && probe.member >= 2; };
+  run_for(4s);
+  EXPECT_THAT(run_for(2s), IsEmpty());
+}
+
+TEST_F(EdgeMonitorTest, ShortLossOfAllRepliesReinstatesNobody) {
+  is_dropped_ = [](const Probe& probe) { return probe.member == 3; };
+  run_for(2s);
+  is_dropped_ = [](const Probe&) { return true; };
+  run_for(2s);
+  EXPECT_THAT(list_withdrawn_members(), ElementsAre(3));
+}
+
+TEST_F(EdgeMonitorTest, DeadResponderDoesNotHideTheFaultOfOneMember) {
+  is_dropped_ = [](const Probe& probe) { return probe.responder == 0; };
+  run_for(5s);
+  is_dropped_ = [](const Probe& probe) { return probe.responder == 0 || probe.member == 3; };
+  EXPECT_THAT(run_for(1100ms), ElementsAre(3));
+}
+
+TEST_F(EdgeMonitorTest, FaultOfTheGroupAddressMovesTheVirtualAddressesOnce) {
+  holder_ = 0;
+  run_for(2s);
+  is_dropped_ = [](const Probe& probe) { return !probe.is_from_own_address; };
+  EXPECT_THAT(run_for(1s), ElementsAre(0));
+  holder_ = 1;
+  EXPECT_THAT(run_for(2s), ElementsAre(0));
+  EXPECT_THAT(run_for(10s), IsEmpty());
 }
 
 TEST_F(EdgeMonitorTest, RelayNodesReplaceTheOnlyDirectNodeUnlessTheFrontendsFailToo) {

@@ -1,10 +1,12 @@
 #include "data_plane/edge_probes/next_hop_prober.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <thread>
 
 #include "data_plane/packet_io/testing/private_network.h"
+#include "data_plane/packet_io/udp_socket.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/testing/test_packets.h"
 
@@ -89,6 +91,15 @@ TEST_F(NextHopProberTest, HasNoNextHopOnAnInterfaceOfTheOtherSide) {
   expect_next_hops("203.0.113.1", {""});
 }
 
+TEST_F(NextHopProberTest, RefusesAMissingInterfaceAndASmallMtuTowardVteps) {
+  PrivateNetwork::run_commands("ip link set out3 mtu 1400");
+  EXPECT_TRUE(check_outside_interfaces({{{"out3"}, {"out1", "lo"}}}, 1500));
+  EXPECT_TRUE(check_outside_interfaces({{{}, {"out3"}}}, 1400));
+  EXPECT_EQ(check_outside_interfaces({{{}, {"out3"}}}, 1401).error().field, "underlay_mtu");
+  EXPECT_THAT(check_outside_interfaces({{{"wan9"}, {}}}, 1500).error().message,
+              testing::HasSubstr("'wan9' of peer_interfaces"));
+}
+
 TEST_F(NextHopProberTest, SideHasAProblemOnlyWithoutAnyCarrier) {
   const OutsideInterfaces interfaces{{{"out1", "missing"}, {}}};
   EXPECT_EQ(find_interface_problem(interfaces), "");
@@ -96,6 +107,54 @@ TEST_F(NextHopProberTest, SideHasAProblemOnlyWithoutAnyCarrier) {
   EXPECT_EQ(find_interface_problem(interfaces),
             "none of peer_interfaces (out1, missing) has a carrier");
 }
+
+// The parameters are the node's address and the responder's.
+using ProbeFrameTest = testing::TestWithParam<std::pair<const char*, const char*>>;
+
+TEST_P(ProbeFrameTest, KernelAcceptsBothKindsOfProbe) {
+  const auto [source_text, responder_text] = GetParam();
+  const Endpoint source{make_address(source_text), 4500};
+  const Endpoint responder{make_address(responder_text), 7};
+  const PrivateNetwork responder_network;
+  const FileDescriptor responder_namespace(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  DropCounters drops;
+  const auto udp_socket =
+      UdpSocket::open({.local_endpoint = responder, .is_transparent = true}, drops).value();
+  const PrivateNetwork node_network;
+  PrivateNetwork::run_commands(
+      fmt::format(R"(
+      ip link add out0 up type veth peer name in0 netns {0}
+      ip address add {1}/24 dev out0 nodad
+      nsenter --net={0} sh -ec "ip link set in0 up; ip address add {2}/24 dev in0 nodad")",
+                  fmt::format("/proc/{}/fd/{}", getpid(), responder_namespace.get_value()),
+                  source_text, responder_text));
+  const auto icmp_socket = UdpSocket::open_icmp_echo({.local_endpoint = source}, drops).value();
+  NextHopProber prober = NextHopProber::open({{{"out0"}, {}}}).value();
+  proto::EdgeDirective directive;
+  for (const Endpoint& target : {responder, Endpoint{responder.address, icmp_responder_port}}) {
+    proto::EdgePath& path = *directive.add_paths();
+    *path.mutable_source() = to_proto(source);
+    *path.mutable_responder() = to_proto(target);
+  }
+
+  for (UdpSocket* socket : {udp_socket.get(), icmp_socket.get()}) {
+    ReceivedBatch batch;
+    for (const TimePoint deadline = Clock::now() + 20s; batch.datagrams.empty();) {
+      ASSERT_LT(Clock::now(), deadline);
+      for (const auto& path : prober.list_paths(directive.paths(), Clock::now())) {
+        prober.send_probe({path, {7, 9}});
+      }
+      std::this_thread::sleep_for(10ms);
+      batch = socket->receive_batch();
+    }
+    EXPECT_EQ(parse_probe_payload(batch.datagrams[0].payload.last(edge_probe_size)),
+              (ProbeId{7, 9}));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, ProbeFrameTest,
+                         testing::Values(std::pair{"10.1.0.1", "10.1.0.2"},
+                                         std::pair{"fd00::1", "fd00::2"}));
 
 }  // namespace
 }  // namespace ipsecgw

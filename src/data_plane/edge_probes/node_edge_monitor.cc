@@ -7,7 +7,6 @@ namespace ipsecgw {
 Expected<std::unique_ptr<NodeEdgeMonitor>> NodeEdgeMonitor::start(
     EventLoop& loop, Transport& transport, const OutsideInterfaces& interfaces,
     Duration failure_timeout, Handlers handlers) {
-  RETURN_IF_ERROR(check_interfaces_exist(interfaces));
   ASSIGN_OR_RETURN(NextHopProber next_hops, NextHopProber::open(interfaces));
   return std::unique_ptr<NodeEdgeMonitor>(new NodeEdgeMonitor(
       loop, transport, interfaces, failure_timeout, std::move(handlers), std::move(next_hops)));

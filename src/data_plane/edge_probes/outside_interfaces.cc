@@ -34,13 +34,21 @@ OutsideInterfaces read_outside_interfaces(FieldReader& reader, std::string_view 
   return interfaces;
 }
 
-Expected<void> check_interfaces_exist(const OutsideInterfaces& interfaces) {
+Expected<void> check_outside_interfaces(const OutsideInterfaces& interfaces,
+                                        std::size_t underlay_mtu) {
   for (std::size_t index = 0; index < edge_side_count; ++index) {
     for (const std::string& name : interfaces[index]) {
       if (if_nametoindex(name.c_str()) != 0) continue;
       return make_system_error(
           fmt::format("find interface '{}' of {}", name, interface_field_names[index]));
     }
+  }
+  for (const std::string& name : interfaces[tenant_side_index]) {
+    const Expected<NetworkInterface> interface = NetworkInterface::read(name);
+    if (!interface || interface->mtu >= underlay_mtu) continue;
+    return make_field_error(ErrorCode::failed_precondition, "underlay_mtu",
+                            "expected at most {}, the MTU of '{}' in tenant_interfaces, got {}",
+                            interface->mtu, name, underlay_mtu);
   }
   return {};
 }

@@ -23,7 +23,9 @@ using OutsideInterfaces = PerEdgeSide<std::vector<std::string>>;
                                                         std::string_view role_name,
                                                         std::string_view condition);
 
-[[nodiscard]] Expected<void> check_interfaces_exist(const OutsideInterfaces& interfaces);
+// Fails if an interface does not exist, or if one toward VTEPs has an MTU below underlay_mtu.
+[[nodiscard]] Expected<void> check_outside_interfaces(const OutsideInterfaces& interfaces,
+                                                      std::size_t underlay_mtu);
 
 // Returns an empty text unless a side has interfaces of which none has a carrier. Never blocks.
 [[nodiscard]] std::string find_interface_problem(const OutsideInterfaces& interfaces);

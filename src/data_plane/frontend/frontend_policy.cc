@@ -65,6 +65,8 @@ proto::EdgeReport FrontendPolicy::make_report(const Observation& observation, bo
   report.set_is_ready(is_ready);
   report.set_has_overflow(std::exchange(overflow_count_, observation.overflow_count) !=
                           observation.overflow_count);
+  report.set_holds_virtual_addresses(address_location_ == AddressLocation::one_machine &&
+                                     !observation.is_vrrp_backup);
   report.set_interface_problem(observation.interface_problem);
   if (observation.status.is_edge_open) {
     report.mutable_paths()->Add(observation.paths.begin(), observation.paths.end());

@@ -89,7 +89,7 @@ class FrontendProcess {
   Expected<void> run_until_signal() {
     SecureRandom random;
     const IncarnationId incarnation = IncarnationId::generate(random);
-    RETURN_IF_ERROR(check_interfaces_exist(config_.edge.interface_names));
+    RETURN_IF_ERROR(check_outside_interfaces(config_.edge.interface_names, config_.underlay_mtu));
     ASSIGN_OR_RETURN(cost_model_, calibrate_frontend(config_, cpu_share_));
     if (config_.data_path == DataPath::direct) {
       FrontendConfig relay_config = config_;

@@ -301,6 +301,9 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
 }
 
 Expected<void> run_node(const NodeConfig& config) {
+  if (config.data_path == DataPath::direct) {
+    RETURN_IF_ERROR(check_outside_interfaces(config.outside_interfaces, config.underlay_mtu));
+  }
   const double cpu_share = std::min(config.cpu_limit, read_thread_cpu_share(config.worker_count));
   ASSIGN_OR_RETURN(const proto::CostModel cost_model,
                    calibrate_worker(config.address, config.mtu, cpu_share, config.data_path));
