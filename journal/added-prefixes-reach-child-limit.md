@@ -1,5 +1,7 @@
 # Prefixes that are added one at a time reach the limit of child SAs
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of devices and clients, in release 0.3.0.
 
 With a device that accepts 10.0.0.0/8, 105 routes were added one at a time. The gateway creates one child SA for each, so the routes from the 101st on

@@ -1,5 +1,7 @@
 # A child SA outlives its lifetime while its rekey is unanswered
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Open.** Found by an independent model tester of the core, in release 0.3.0.
 
 With a `child_lifetime` of 10 s, a device kept sending ESP and either left the gateway's rekey unanswered or answered it with TEMPORARY_FAILURE.

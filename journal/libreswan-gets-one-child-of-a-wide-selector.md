@@ -1,5 +1,7 @@
 # A passive Libreswan gets only one child SA within a wide selector
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of the fixes for [children within a wide selector](reauthentication-dropped-narrow-children.md).
 
 **Symptom.** Libreswan 4.10 had the subnets 10.1.0.0/24 and 10.1.2.0/24 with `narrowing=yes`. The tunnel had 10.1.0.0/16 and `peer_address`. Only the second subnet got a child, in three of three handshakes.

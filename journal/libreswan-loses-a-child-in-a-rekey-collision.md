@@ -1,5 +1,7 @@
 # A rekey collision can stop a Libreswan's child SA (open)
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of prefix changes.
 
 **Symptom.** With a `child_lifetime` of 20 s, both ends rekeyed at about the same time. In three runs, a pair of prefixes then stopped until the run ended, 29 to 62 s later. The tunnel showed `up`.

@@ -1,5 +1,7 @@
 # A merge deleted a rekeyed child that the device did not have yet
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of the fix for [widened prefixes](widened-prefix-stopped-kernel-strongswan.md).
 
 **Symptom.** A strongSwan with kernel ESP rekeyed the children of 20 tunnels while a route was widened. The old addresses stopped until the run ended on 5 of them, and on 1 of 21 in a second run.

@@ -1,5 +1,7 @@
 # An unanswered IKE_AUTH request delays the next handshake
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of clients. **Open.**
 
 **Symptom.** A passive Libreswan was reloaded between the gateway's IKE_SA_INIT and IKE_AUTH requests, while UDP port 4500 was dropped for 8 s. The tunnel stayed down for 146 and 149 s, against 18 s without that reload.

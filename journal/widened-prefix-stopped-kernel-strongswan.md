@@ -1,5 +1,7 @@
 # A widened prefix stopped the old addresses of a strongSwan with kernel ESP
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of the fixes for [OpenIKED's prefixes](added-prefix-stopped-openiked.md), also in release 0.3.0.
 
 **Symptom.** A strongSwan had a wide `remote_ts`. After a route was changed from a /24 to a /23, packets from the /24 were lost until the old child's rekey, with `XfrmInTmplMismatch` on the device. The tunnel showed `up`.

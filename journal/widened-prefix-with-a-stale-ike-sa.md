@@ -1,5 +1,7 @@
 # A widened prefix is requested only on a stale IKE SA
 
+Superseded by [derived requests](derived-child-requests.md), which says what holds now.
+
 **Found by** an independent model tester of the fixes for [widened prefixes](widened-prefix-stopped-kernel-strongswan.md), also in release 0.3.0. **Open.**
 
 **Symptom.** Both ends initiated through a NAT with random source ports, and a strongSwan kept only one of the two IKE SAs. After a route was widened, its new addresses got no packet in 5 of 5 runs, also after the stale IKE SA's removal.

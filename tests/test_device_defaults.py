@@ -9,7 +9,8 @@ import pytest
 from harness.cluster import CLOUD_HOST, ROUTER_MAC
 from harness.laptop import ADDRESS_POOL, ENDPOINT, Laptop, RemoteEndpoint
 from harness.namespace_site import DEVICE_ADDRESS, GATEWAY_ADDRESS, VTEP_ADDRESS
-from harness.office import CLOUD_HOSTS, OFFICE_HOSTS, RESPONDER_ONLY, Office, OfficeSite
+from harness.office import (CLOUD_HOSTS, NO_RESTART, OFFICE_HOSTS, RESPONDER_ONLY, Office,
+                            OfficeSite, get_prefix)
 from harness.process import wait_until
 
 pytestmark = [pytest.mark.interop, pytest.mark.one_data_path]
@@ -110,23 +111,43 @@ def test_gateway_creates_each_child_within_a_wide_selector(office: Office) -> No
     assert len(office.device.list_sa_ids("INSTALLED")) == len(OFFICE_HOSTS)
 
 
-def test_merged_children_are_not_reopened(office: Office) -> None:
+def test_route_beyond_the_selector_limit_is_missing_until_the_device_reconnects(
+        office: Office) -> None:
     """Each route takes 65 of the IKE SA's 1,024 selectors."""
     office.resources.callback(office.site.set_cloud_prefixes, [CLOUD_HOST])
     office.update_tunnel(remote_prefix=",".join(f"10.1.{index}.0/25" for index in range(64)))
     for index in range(len(OFFICE_HOSTS), 64):
         office.namespace.run_commands(f"ip address add 10.1.{index}.1 dev lo")
-    office.connect_device(remote_ts="10.2.0.0/16")
+    office.connect_device(remote_ts="10.2.0.0/16", **NO_RESTART)
 
-    for count in range(2, 15):
+    for count in range(2, 16):
         office.site.set_cloud_prefixes([f"10.2.{index}.1" for index in range(count)])
         wait_until(lambda: f"10.2.{count - 1}.0/24" in office.device.run_swanctl("--list-sas"),
                    "the route has a child SA")
+    office.site.set_cloud_prefixes([f"10.2.{index}.1" for index in range(16)])
 
-    wait_until(lambda: office.read_device_log().count("N(NO_ADD_SAS)") == 14,
-               "each duplicate is refused")
+    assert "Reconnect the device" in office.wait_for_event("negotiation_failed")["advice"]
+    assert office.show_tunnel()["missing_selectors"][0]["network_prefixes"] == ["10.2.15.0/24"]
     office.wait_for_paths(cloud_hosts=CLOUD_HOSTS)
-    assert len(office.device.list_sa_ids("INSTALLED")) == 1
+    assert len(office.device.list_sa_ids("INSTALLED")) == 15
+    office.device.run_swanctl("--terminate --ike acme-office")
+    office.device.run_swanctl("--initiate --child acme-office")
+    wait_until(lambda: str(office.show_tunnel()["coverage"]) == "full", "every route is covered")
+
+
+def test_gateway_replaces_a_child_that_an_initiating_device_deletes(office: Office) -> None:
+    config = office.get_device_config(**NO_RESTART)
+    child = re.findall(r"(?s)      acme-office \{.*?\}\n", config)[0]
+    office.set_prefixes(OFFICE_HOSTS[:2], [CLOUD_HOST])
+    office.start_device(config.replace(child, "".join(
+        re.sub("local_ts = .*", f"local_ts = {get_prefix(host)}",
+               child.replace("acme-office", f"c{index}"))
+        for index, host in enumerate(OFFICE_HOSTS[:2]))))
+    office.wait_for_paths(OFFICE_HOSTS[:2])
+
+    office.device.run_swanctl("--terminate --child c1")
+
+    office.wait_for_paths(OFFICE_HOSTS[:2])
 
 
 def test_fourth_ike_sa_starts_no_loop_of_handshakes(office: Office) -> None:

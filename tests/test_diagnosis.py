@@ -7,9 +7,10 @@ from collections.abc import Iterator
 import pytest
 
 from harness.api import CheckedConnection
-from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, ROUTER_MAC, Resource
+from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, OFFICE_HOST, ROUTER_MAC, Resource,
+                             scrape_metrics)
 from harness.namespace_site import VTEP_ADDRESS
-from harness.office import Office, OfficeSite, probe_path
+from harness.office import CLOUD_HOSTS, NO_RESTART, Office, OfficeSite, probe_path
 from harness.process import run_command, wait_until
 
 pytestmark = pytest.mark.interop
@@ -89,6 +90,46 @@ def test_diagnosis_names_the_leg_that_fails(site: OfficeSite,
     api = site.gateway.call_function(lambda: CheckedConnection(site.cluster, token))
     result = api.call_api("GET", "/v1/tenants/acme/tunnels/office/diagnose")
     assert result["failed_leg"] == "vtep" and VTEP_ADDRESS not in str(result)
+
+
+def test_route_without_a_child_sa_is_named_until_the_device_accepts_it(
+        site: OfficeSite, resources: contextlib.ExitStack) -> None:
+    def find_failure(leg: str) -> str:
+        return next((check["detail"] for check in diagnose_tunnel(site)["checks"]
+                     if (check["leg"], check["status"]) == (leg, "failed")), "")
+
+    def count_partial_tunnels() -> float:
+        return sum(scrape_metrics(process).get("ipsecgw_shard_partial_tunnels", 0)
+                   for name, process in processes.items() if name.startswith("controller"))
+
+    processes = site.cluster.list_processes()
+    site.cluster.run_json("network update acme/prod", selector=CLOUD_PREFIX)
+    resources.callback(site.cluster.run_json, "network update acme/prod", selector=CLOUD_PREFIX)
+    resources.callback(site.set_cloud_prefixes, [CLOUD_HOST])
+    office = Office(site, resources)
+    office.connect_device(**NO_RESTART)
+    assert office.show_tunnel()["coverage"] == "full"
+
+    site.set_cloud_prefixes(CLOUD_HOSTS)
+    site.cluster.run_json("network update acme/prod", selector=f"{CLOUD_PREFIX},10.2.2.0/24")
+
+    assert "10.2.2.0/24" in wait_until(lambda: find_failure("selectors"), "the leg fails")
+    assert "TS_UNACCEPTABLE" in wait_until(lambda: find_failure("events"), "the refusal is shown")
+    assert not any(office.probe_paths(OFFICE_HOST, CLOUD_HOSTS[1]))
+    assert "selector_mismatch" in wait_until(lambda: find_failure("drops"), "the drop is shown")
+    [tunnel] = site.cluster.run_json("tunnel list", coverage="partial")["tunnels"]
+    assert (tunnel["state"], tunnel["missing_selectors"]) == (
+        "up", [{"network_prefixes": ["10.2.2.0/24"], "remote_prefixes": ["10.1.0.0/24"]}])
+    for command in ("show acme/office", "list", "events acme/office"):
+        assert "up (partial)" in site.cluster.run_text(f"tunnel {command}")
+    assert "leg that fails is selectors" in site.cluster.run_text("tunnel diagnose acme/office")
+    assert site.gateway.call_function(count_partial_tunnels) == 1
+
+    office.kill_device()
+    office.connect_device()
+    assert office.show_tunnel()["coverage"] == "full"
+    wait_until(lambda: not find_failure("selectors") + find_failure("events"), "the fault is over")
+    assert site.gateway.call_function(count_partial_tunnels) == 0
 
 
 def test_front_end_charges_its_drops_to_the_tunnel(site: OfficeSite,

@@ -89,7 +89,10 @@ def test_field_case_03_gateway_rekeys_with_the_narrowed_selectors(office: Office
         office.replace_sa("INSTALLED")
         office.wait_for_paths()
 
-    offered_selectors = re.findall(r"received: (\S+) =>", office.read_device_log())
+    # The gateway's other requests are for the prefixes that have no child SA.
+    rekeys = re.findall(r"(?s)parsed CREATE_CHILD_SA request \d+ \[[^\n]*REKEY_SA.*?generating",
+                        office.read_device_log())
+    offered_selectors = re.findall(r"received: (\S+) =>", "".join(rekeys))
     assert set(offered_selectors) == {"10.1.0.0/24", "10.2.0.0/24"}
 
 

@@ -11,7 +11,6 @@ from harness.cluster import CLOUD_HOST, CLOUD_PREFIX, ROUTER_MAC, make_tunnel_op
 from harness.guest import Guest
 from harness.kernel_devices import CertifiedLibreswan, Libreswan
 from harness.namespace_site import DEVICE_ADDRESS, VTEP_ADDRESS, NamespaceSite
-from harness.process import wait_until
 
 pytestmark = pytest.mark.interop
 
@@ -86,34 +85,6 @@ def test_regenerated_file_replaces_the_loaded_connections(device: Device) -> Non
         for cloud_host in (CLOUD_HOST, added_cloud_host):
             check_ping(guest, host, cloud_host)
     assert "acme-reload.1+1" not in guest.run_script("ipsec auto --status")
-
-
-@pytest.mark.acceptance
-@pytest.mark.xfail(reason="see journal/libreswan-gets-one-child-of-a-wide-selector.md",
-                   raises=pytest.fail.Exception, strict=True)
-def test_gateway_creates_each_libreswan_child_within_a_wide_selector(device: Device) -> None:
-    site, guest = device
-    address, prefixes = "203.0.113.2", ["10.3.0.0/24", "10.3.2.0/24"]
-    site.gateway.run_commands(f"ip route add {address} via {DEVICE_ADDRESS}")
-    site.office.run_commands(f"ip route add {address} via 198.18.1.2")
-    guest.run_script(f"ip address add {address}/32 dev eth0\nipsec whack --listen")
-    site.cluster.run_json("tunnel create acme/wide", **make_tunnel_options(
-        remote_prefix=",".join(prefixes), committed_rate="1mbit", peer_id="wide.example"))
-    config = site.cluster.run_text("tunnel device-config acme/wide", device="libreswan")
-    config = config.replace("left=%defaultroute", f"left={address}\n    narrowing=yes")
-    Libreswan(guest, site.cluster, "acme/wide").load_config(config.replace("--start", "--add"))
-
-    def count_connected_prefixes() -> int:
-        policies = guest.run_script("/bin/ip xfrm policy")
-        return sum(f"dst {prefix}" in policies for prefix in prefixes)
-
-    site.cluster.run_json("tunnel update acme/wide", remote_prefix="10.3.0.0/16",
-                          peer_address=address)
-    wait_until(count_connected_prefixes, "the device has a child SA")
-    time.sleep(15)  # Covers the first retries of a refused request.
-
-    if (prefix_count := count_connected_prefixes()) != len(prefixes):
-        pytest.fail(f"{prefix_count} of {len(prefixes)} prefixes have a child SA")
 
 
 @pytest.mark.acceptance

@@ -5,6 +5,7 @@
 #include "control_plane/api/api_call.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
 #include "control_plane/api/mtu_diagnosis.h"
+#include "control_plane/api/symptom_diagnosis.h"
 #include "control_plane/api/tunnel_events.h"
 #include "control_plane/store/traffic_records.h"
 #include "shared/common/proto_conversion.h"
@@ -65,6 +66,11 @@ class Diagnosis {
     add_check("router_mac", check_router_macs());
     add_check("device_mtu", device_mtu_);
     add_check("vtep_mtu", vtep_mtu_);
+    add_check("selectors", check_selectors(state_, tunnel_.index()));
+    const WallTime wall_time = context_.loop.get_wall_time();
+    add_check("events", check_recent_events(
+                            list_tunnel_events(context_, tunnel_.index()).at("events"), wall_time));
+    add_check("drops", check_recent_drops(totals_, has_unrouted_packets_, wall_time));
     const auto add_drops = [&](const char* scope, const std::string& reason, std::uint64_t count) {
       result["drops"].push_back({{"scope", scope}, {"reason", reason}, {"packets", count}});
     };
@@ -84,6 +90,8 @@ class Diagnosis {
     }
     for (const proto::NetworkDrops& drops : response.network_drops()) {
       network_drop_counts_[drops.reason()] += drops.packet_count();
+      if (drops.reason() == "no_route" && drops.age_milliseconds() < max_drop_age_milliseconds)
+        has_unrouted_packets_ = true;
       const auto has_source = [&](const proto::VxlanRoute& route) {
         return route.vtep().address() == drops.source_address();
       };
@@ -180,6 +188,7 @@ class Diagnosis {
   std::size_t disconnected_count_ = 0;
   std::map<std::string, std::set<MacAddress>> macs_by_vtep_;  // By the address of each probed one.
   std::map<std::string, std::uint64_t> network_drop_counts_;
+  bool has_unrouted_packets_ = false;
   std::optional<IpAddress> unknown_vtep_;
 };
 
@@ -216,12 +225,10 @@ ResourceAction make_diagnose_action(const std::string& example_name) {
           .access = OperationAccess::tenant,
           .handler = diagnose_tunnel,
           .result = {{"failed_leg", text, "The first leg that has failed", FieldFlag::nullable},
-                     make_object_spec(
-                         "checks", "One for each leg", FieldFlag::list,
-                         {{"leg", text,
-                           "node, frontends, device, vtep, router_mac, device_mtu or vtep_mtu"},
-                          {"status", text, "ok, failed or unknown"},
-                          {"detail", text, "What was found, and what to change"}}),
+                     make_object_spec("checks", "One for each leg", FieldFlag::list,
+                                      {{"leg", text, "Such as node, device, vtep or selectors"},
+                                       {"status", text, "ok, failed or unknown"},
+                                       {"detail", text, "What was found, and what to change"}}),
                      make_object_spec("drops", "Packets that the gateway dropped", FieldFlag::list,
                                       {{"scope", text, "tunnel or network"},
                                        {"reason", text, "Such as no_route or unknown_vtep"},

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control_plane/api/fields/timestamp.h"
+#include "control_plane/api/fields/tunnel_coverage_fields.h"
 #include "control_plane/api/fields/tunnel_status_fields.h"
 #include "control_plane/store/reconnections.h"
 
@@ -69,7 +70,9 @@ constexpr auto advice_table = std::to_array<Advice>({
     {"TS_UNACCEPTABLE",
      "Set the device's local subnets to the tunnel's remote_prefixes (shown as remote), and its "
      "remote subnets to the network's prefixes (shown as local)."},
-    {"NO_ADDITIONAL_SAS", "Configure fewer and wider subnets on the device."},
+    {"NO_ADDITIONAL_SAS",
+     "Reconnect the device, which replaces the child SAs of added prefixes, or configure fewer "
+     "and wider subnets on it."},
     {"INVALID_KE_PAYLOAD", "A device normally retries at once. If not, make that group its first."},
 });
 
@@ -130,12 +133,14 @@ Json list_tunnel_events(const ControllerContext& context, TunnelIndex index) {
       events.push_back(describe_event(event));
   }
   const std::string_view tunnel_state = get_tunnel_state(context, index);
-  if (find_reconnection(state, index) != nullptr) {
-    return Json{{"state", tunnel_state}, {"advice", reconnection_advice}, {"events", events}};
-  }
-  const Json advice =
-      events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
-  return Json{{"state", tunnel_state}, {"advice", advice}, {"events", std::move(events)}};
+  const std::string_view coverage = get_tunnel_coverage(state, index);
+  Json advice = events.empty() && tunnel_state == "down" ? Json(silent_device_advice) : Json();
+  if (coverage == "partial") advice = describe_missing_selectors(state, index);
+  if (find_reconnection(state, index) != nullptr) advice = reconnection_advice;
+  return Json{{"state", tunnel_state},
+              {"coverage", coverage},
+              {"advice", advice},
+              {"events", std::move(events)}};
 }
 
 Json list_endpoint_events(const ClusterState& state, const proto::RemoteEndpointRecord& endpoint) {

@@ -194,7 +194,9 @@ ResourceAction make_events_action(const std::string& example_name) {
           .access = OperationAccess::tenant,
           .handler = get_events,
           .result = {{"state", FieldType::text, "pending, down, up or recovering"},
-                     {"advice", FieldType::text, "What to check if it is down without an event",
+                     {"coverage", FieldType::text, "none, partial or full"},
+                     {"advice", FieldType::text,
+                      "What to check if it is down without an event, or its coverage is partial",
                       nullable},
                      make_object_spec("events", "Oldest first", list, event)},
           .example = example_name};
@@ -213,7 +215,7 @@ ResourceType make_tunnel_type() {
           .request_deletion = request_tunnel_deletion,
           .actions = {make_move_action(example_name), make_device_config_action(),
                       make_events_action(example_name), make_diagnose_action(example_name)},
-          .columns = {"state", "node", "network", "committed_rate", "remote_prefixes"},
+          .columns = {"state", "coverage", "node", "network", "committed_rate", "remote_prefixes"},
           .example_name = example_name,
           .creation_example =
               "--network prod --peer-id office.acme.example \\\n"

@@ -68,6 +68,9 @@ interface Tunnel {
   tenant: string;
   name: string;
   state: string;
+  coverage: string;
+  missing_selectors: {network_prefixes: string[]; remote_prefixes: string[]}[];
+  has_more_missing_selectors: boolean;
   network: string;
   peer_id: string;
   peer_endpoint: string | null;

@@ -1,9 +1,8 @@
 // CREATE_CHILD_SA for children, with the collision rules of RFC 7296, sections 2.8.1 and 2.25.
-#include "control_plane/ike/child_merge.h"
 #include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/limits.h"
-#include "control_plane/ike/policy_enforcement.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -53,22 +52,22 @@ Negotiated<ChildSa*> find_rekeyed_child(SessionState& state, const IkeSa& sa,
 
 Negotiated<ChildSa*> accept_child_response(Transition& transition, const IkeSa& sa,
                                            const CreateChildTask& task, const Payloads& response) {
-  ChildConstraints constraints{
-      Role::initiator,      sa.chain_id,           task.child_offer.selectors,
-      task.key_share.group, task.rekeyed_child_id, task.child_offer.is_merge};
-  ASSIGN_OR_RETURN(ChildTerms terms, negotiate_child(transition, constraints, response));
+  ChildConstraints constraints{Role::initiator, sa.chain_id, task.child_offer.selectors,
+                               task.key_share.group, task.rekeyed_child_id};
+  Negotiated<ChildTerms> terms = negotiate_child(transition, constraints, response);
   if (task.rekeyed_child_id == 0) {
     // OpenIKED answers with all its selectors, and sends the packets of all on its newest child.
     constraints.allowed_selectors = get_policy_selectors(transition.policy);
-    constraints.is_merge = true;
-    const auto wider_terms = negotiate_child(transition, constraints, response);
+    constraints.replaces_covered_children = true;
+    auto wider_terms = negotiate_child(transition, constraints, response);
     if (wider_terms && !task.child_offer.selectors.contains(wider_terms->selectors))
-      terms = *wider_terms;
+      terms = std::move(wider_terms);
   }
+  if (!terms) return make_unexpected(terms.error());
   KeyShare share = task.key_share;
-  share.group = terms.selection.suite.group;  // The peer may have declined PFS.
+  share.group = terms->selection.suite.group;  // The peer may have declined PFS.
   ASSIGN_OR_RETURN(const KeyAgreement agreement, agree_on_keys(share, Role::initiator, response));
-  return &add_child(transition, sa, terms, task.child_offer.inbound_spi, agreement);
+  return &add_child(transition, sa, *terms, task.child_offer.inbound_spi, agreement);
 }
 
 // Of two simultaneous rekeys, the one with the lowest nonce is redundant and its initiator deletes
@@ -92,31 +91,22 @@ void complete_rekey(Transition& transition, const CreateChildTask& task, const N
   report_child(transition, EventKind::child_rekeyed, Side::local, new_child);
 }
 
-// Otherwise they would cross the peer's own requests, and the duplicates would fill the IKE SA.
-void postpone_optional_plans(Transition& transition, ChainId chain_id) {
-  for (PlannedChild& planned : transition.state.planned_children) {
-    if (planned.chain_id == chain_id && planned.is_optional && !planned.is_merge) {
-      planned.start_time = transition.context.wall_time + PlannedChild::peer_request_timeout;
-    }
-  }
-}
-
 void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Failure failure) {
   NotifyType& type = failure.notify.type;
   // The peer will know the child once it receives the response that created it.
-  if (type == NotifyType::child_sa_not_found && child.awaits_confirmation) {
+  if (type == NotifyType::child_sa_not_found && child.id == sa.last_response_child_id &&
+      transition.context.wall_time < child.get_response_deadline()) {
     type = NotifyType::temporary_failure;
   }
   transition.report_failure(Side::local, failure);
   if (type == NotifyType::child_sa_not_found ||
       (child.is_discarded() && type != NotifyType::temporary_failure)) {
     transition.begin_deletion(child, "it cannot be rekeyed, so a new child replaces it");
-    transition.state.plan_child({child.chain_id, child.selectors, immediate_time});
   } else if (!transition.reschedule_rekey(child.lifecycle, failure)) {
     transition.begin_deletion(child, "its lifetime ended and the peer refused to rekey it");
     // A handshake can create a child where CREATE_CHILD_SA cannot (section 2.8).
     transition.begin_deletion(sa, "the lifetime of one of its children ended without a rekey");
-  } else if (child.is_discarded() && child.lifecycle.postponed_rekey_count == 1) {
+  } else if (child.is_discarded() && child.lifecycle.failed_rekey_count == 1) {
     // The child carries no packets until the retry, and a crossed exchange ends in one round trip.
     constexpr int delay_divisor = 3;
     const WallTime current_time = transition.context.wall_time;
@@ -128,19 +118,40 @@ void handle_rekey_failure(Transition& transition, IkeSa& sa, ChildSa& child, Fai
 void handle_failure(Transition& transition, IkeSa& sa, const CreateChildTask& task,
                     const Failure& failure) {
   if (task.rekeyed_child_id == 0) {
-    const ChildOffer& offer = task.child_offer;
-    if (offer.is_optional && failure.notify.type == NotifyType::ts_unacceptable) return;
     transition.report_failure(Side::local, failure);
-    if (offer.is_optional && failure.notify.type != NotifyType::temporary_failure) return;
-    transition.state.plan_child({sa.chain_id, offer.selectors,
-                                 transition.choose_retry_time(failure), offer.is_optional,
-                                 offer.is_merge});
-    return;
+    return record_child_refusal(transition, sa.chain_id, task.child_offer.selectors, failure);
   }
   // If the peer has rekeyed or deleted the child meanwhile, the failure is expected.
   ChildSa* child = transition.state.find_child(task.rekeyed_child_id);
   if (child != nullptr && child->lifecycle.is_established()) {
     handle_rekey_failure(transition, sa, *child, failure);
+  }
+}
+
+void complete_creation(Transition& transition, IkeSa& sa, const CreateChildTask& task,
+                       ChildSa& new_child) {
+  const ChildSelectors& requested = task.child_offer.selectors;
+  if (!new_child.selectors.overlaps(requested)) {
+    // It keeps its keys, because the peer sends on it until the DELETE arrives.
+    new_child.lifecycle.phase = SaPhase::deleting;
+    return handle_failure(transition, sa, task,
+                          {{NotifyType::ts_unacceptable},
+                           fmt::format("the peer answered a request for {} with {}",
+                                       requested.to_string(), new_child.selectors.to_string())});
+  }
+  report_child(transition, EventKind::child_created, Side::local, new_child);
+  record_child_acceptance(transition);
+  if (requested.contains(new_child.selectors)) {
+    if (get_rekey_selectors(transition.policy, new_child).is_empty())
+      transition.begin_deletion(new_child, std::string(excluded_selectors_reason));
+    return;
+  }
+  // Such a peer would send all packets on the successor of a narrower child.
+  for (ChildSa& child : transition.state.children) {
+    if (&child != &new_child && child.chain_id == sa.chain_id && child.lifecycle.is_established() &&
+        is_covered_by(transition.policy, child, new_child.selectors)) {
+      child.lifecycle.phase = SaPhase::deleting;
+    }
   }
 }
 
@@ -173,23 +184,21 @@ bool retry_with_next_group(Transition& transition, IkeSa& sa, const CreateChildT
 
 }  // namespace
 
-void start_child_creation(Transition& transition, IkeSa& sa, const PlannedChild& planned) {
-  ChildSelectors selectors = planned.selectors.narrow_to(get_policy_selectors(transition.policy));
-  // The usual cause of INVALID_SYNTAX is a PFS group that the peer does not use.
-  const bool is_omitted = transition.state.omits_optional_requests && planned.is_optional &&
-                          planned.group == DhGroup::none;
-  if (selectors.is_empty() || is_omitted) return;
-  selectors = plan_excess_selectors(transition.state,
-                                    {sa.chain_id, selectors, immediate_time, planned.is_optional});
-  if (!planned.is_merge && transition.state.has_covering_child(sa.chain_id, selectors)) return;
-  DhGroup group = planned.group;
-  if (group == DhGroup::none) group = transition.state.find_child_group(sa.chain_id);
-  if (group == DhGroup::none) group = sa.keys.suite.group;
-  send_child_request(transition, sa,
-                     {allocate_inbound_spi(transition), std::move(selectors), planned.is_optional,
-                      planned.is_merge},
-                     nullptr, choose_group(transition.policy.esp.groups, group),
-                     /*retry_count=*/0);
+void start_child_creation(Transition& transition, IkeSa& sa) {
+  transition.effects.must_store = true;
+  if (std::optional<ChildSelectors> selectors = take_child_request(transition)) {
+    const auto room = check_child_limits(transition, {Role::initiator, sa.chain_id}, *selectors);
+    if (room) {
+      DhGroup group = transition.state.find_child_group(sa.chain_id);
+      if (group == DhGroup::none) group = sa.keys.suite.group;
+      return send_child_request(
+          transition, sa, {allocate_inbound_spi(transition), std::move(*selectors)}, nullptr,
+          choose_group(transition.policy.esp.groups, group), /*retry_count=*/0);
+    }
+    transition.report_failure(Side::local, room.error());
+    record_child_refusal(transition, sa.chain_id, *selectors, room.error());
+  }
+  schedule_child_request(transition);
 }
 
 // The request has the negotiated selectors, because a peer that narrowed may refuse wider ones.
@@ -217,8 +226,6 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     constraints.rekeyed_child_id = old_child->id;
   }
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
-  if (old_child == nullptr)
-    RETURN_IF_ERROR(check_duplicate_child(transition, sa.chain_id, terms.selectors));
   KeyShare share = KeyShare::generate(terms.selection.suite.group, transition.context.random);
   auto* task = sa.find_task<CreateChildTask>();
   const bool is_collision =
@@ -238,8 +245,9 @@ Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
     old_child->successor_id = child.id;
     if (is_collision) task->collision_nonce = agreement.nonces.get_lowest();
   } else {
-    postpone_optional_plans(transition, sa.chain_id);
+    await_peer_creations(transition);
   }
+  sa.last_response_child_id = child.id;
   Payloads response;
   share.add_to_payloads(response);
   add_child_answer(terms, child.inbound_spi, response);
@@ -266,18 +274,8 @@ void finish_task(Transition& transition, IkeSa& sa, const CreateChildTask& task,
   } else if (!child) {
     delete_rejected_child(transition, sa.chain_id, task.child_offer.inbound_spi);
     handle_failure(transition, sa, task, child.error());
-    if (child.error().notify.type == NotifyType::no_additional_sas)
-      plan_merge(transition, sa.chain_id);
   } else if (task.rekeyed_child_id == 0) {
-    report_child(transition, EventKind::child_created, Side::local, **child);
-    if (task.child_offer.is_merge) return complete_merge(transition, **child);
-    resolve_overlaps(transition, task.child_offer, **child);
-    plan_remaining_children(transition, task.child_offer, **child);
-    // A peer with the same limits still has room for the merged child.
-    if (!check_child_limits(transition, {Role::initiator, sa.chain_id}, (*child)->selectors,
-                            /*new_child_count=*/2)) {
-      plan_merge(transition, sa.chain_id);
-    }
+    complete_creation(transition, sa, task, **child);
   } else {
     complete_rekey(transition, task, {task.key_share.nonce, response.payloads.nonce}, **child);
   }

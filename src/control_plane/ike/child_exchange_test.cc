@@ -222,7 +222,9 @@ TEST_F(ChildExchangeTest, ReplacesADiscardedChildThatThePeerLearnsOfOnlyLater) {
 }
 
 TEST_F(ChildExchangeTest, CreatesAChildAfreshIfThePeerLostIt) {
+  gateway.policy.requests_missing_children = true;
   connect_peer();
+  run_for(1min);
   // The peer deletes the child, and the gateway's state is then rolled back to before that.
   gateway.fails_over_before_each_message = false;
   const Session earlier_session = gateway.session;
@@ -245,6 +247,8 @@ TEST_F(ChildExchangeTest, RefusesChildrenAboveTheLimitButStillRekeys) {
     peer.policy.local_prefixes.push_back(IpPrefix::parse(fmt::format("10.1.0.{}", index)).value());
   }
   connect_peer();
+  peer.start_child_creation();  // By itself, it makes no request above the limit.
+  run_until_idle();
   EXPECT_THAT(gateway.get_event_reason(EventKind::negotiation_failed),
               HasSubstr("NO_ADDITIONAL_SAS"));
   peer.start_child_rekey();

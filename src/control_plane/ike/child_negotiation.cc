@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control_plane/ike/child_merge.h"
 #include "control_plane/ike/limits.h"
 #include "control_plane/ike/selector_partition.h"
 
@@ -51,7 +50,6 @@ void omit_excess_selectors(const SessionState& state, ChainId chain_id, ChildTer
     return !state.has_covering_child(chain_id, part);
   });
   terms.selectors = parts.front();
-  terms.omitted_selectors.assign(parts.begin() + 1, parts.end());
 }
 
 bool is_inbound_spi_used(const SessionState& state, Spi spi) {
@@ -67,7 +65,7 @@ ChildSelectors get_policy_selectors(const Policy& policy) {
 
 ChildSelectors get_rekey_selectors(const Policy& policy, const ChildSa& child) {
   const ChildSelectors narrowed = child.selectors.narrow_to(get_policy_selectors(policy));
-  if (policy.keeps_excluded_children) return narrowed.is_empty() ? child.selectors : narrowed;
+  if (policy.peer_has_one_child) return narrowed.is_empty() ? child.selectors : narrowed;
   // Libreswan refuses a part of a selector (RFC 7296, section 2.9.2). Session::get_children()
   // narrows it.
   ChildSelectors selectors = child.selectors;
@@ -94,14 +92,6 @@ Spi allocate_inbound_spi(Transition& transition) {
   return spi;
 }
 
-ChildSelectors plan_excess_selectors(SessionState& state, const PlannedChild& planned) {
-  const std::vector<ChildSelectors> parts = partition_selectors(planned.selectors);
-  for (const ChildSelectors& part : std::span(parts).subspan(1)) {
-    state.plan_child({planned.chain_id, part, immediate_time, planned.is_optional});
-  }
-  return parts.front();
-}
-
 void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
                      std::optional<DhGroup> offered_group, Payloads& request) {
   request.proposals = make_child_proposals(policy, offer.inbound_spi, offered_group);
@@ -111,19 +101,23 @@ void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
   request.notifies.push_back({NotifyType::non_first_fragments_also});
 }
 
+bool is_covered_by(const Policy& policy, const ChildSa& child, const ChildSelectors& selectors) {
+  return selectors.contains(child.selectors.narrow_to(get_policy_selectors(policy)));
+}
+
 Negotiated<void> check_child_limits(const Transition& transition,
                                     const ChildConstraints& constraints,
-                                    const ChildSelectors& selectors, std::size_t new_child_count) {
-  std::size_t child_count = new_child_count;
-  std::size_t selector_count = new_child_count * selectors.get_count();
+                                    const ChildSelectors& selectors) {
+  std::size_t child_count = 1;
+  std::size_t selector_count = selectors.get_count();
   // In a collision, the successor of the rekeyed child stands in for it. Successors come later.
   SaId exempt_id = constraints.rekeyed_child_id;
   for (const ChildSa& child : transition.state.children) {
     if (child.id == exempt_id) {
       exempt_id = child.successor_id;
     } else if (child.chain_id == constraints.chain_id && child.lifecycle.is_established() &&
-               !(constraints.is_merge &&
-                 is_replaced_by_merge(transition.policy, child, selectors))) {
+               !(constraints.replaces_covered_children &&
+                 is_covered_by(transition.policy, child, selectors))) {
       ++child_count;
       selector_count += child.selectors.get_count();
     }
@@ -151,8 +145,7 @@ Negotiated<ChildTerms> negotiate_child(const Transition& transition,
   if (constraints.local_role == Role::responder && constraints.rekeyed_child_id == 0) {
     omit_excess_selectors(transition.state, constraints.chain_id, terms);
   }
-  RETURN_IF_ERROR(
-      check_child_limits(transition, constraints, terms.selectors, /*new_child_count=*/1));
+  RETURN_IF_ERROR(check_child_limits(transition, constraints, terms.selectors));
   return terms;
 }
 
@@ -168,17 +161,9 @@ void add_child_answer(const ChildTerms& terms, Spi inbound_spi, Payloads& respon
 
 ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
                    Spi inbound_spi, const KeyAgreement& agreement) {
-  // The delay lets the peer request them itself.
-  for (const ChildSelectors& selectors : terms.omitted_selectors) {
-    if (!transition.state.has_room_for_plan()) break;
-    transition.state.plan_child(
-        {sa.chain_id, selectors, transition.choose_retry_time({{NotifyType::temporary_failure}})});
-  }
   const EspSuite& suite = terms.selection.suite;
-  // Covers strongSwan's first retransmission of a request whose response was lost.
-  constexpr Duration partial_confirmation_timeout = 10s;
   Lifecycle lifecycle = transition.start_lifecycle(transition.policy.child_lifetime);
-  lifecycle.phase_end_time = transition.context.wall_time + partial_confirmation_timeout;
+  lifecycle.phase_end_time = transition.context.wall_time + ChildSa::confirmation_timeout;
   const bool is_responder = agreement.local_role == Role::responder;
   ChildKeys keys = derive_child_keys(sa.keys, agreement.local_role, suite, agreement.shared_secret,
                                      agreement.nonces);

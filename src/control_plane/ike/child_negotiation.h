@@ -10,8 +10,7 @@ namespace ipsecgw::ike {
 struct ChildTerms {
   Selection<EspSuite> selection;
   ChildSelectors selectors;
-  bool accepts_later_fragments = false;           // The peer sent NON_FIRST_FRAGMENTS_ALSO.
-  std::vector<ChildSelectors> omitted_selectors;  // The response has no room for them.
+  bool accepts_later_fragments = false;  // The peer sent NON_FIRST_FRAGMENTS_ALSO.
 };
 
 // What the local end brings to the negotiation of one child.
@@ -22,7 +21,8 @@ struct ChildConstraints {
   // The group of the request's KE payload, or none. nullopt in IKE_AUTH, which ignores groups.
   std::optional<DhGroup> offered_group;
   SaId rekeyed_child_id = 0;
-  bool is_merge = false;
+  // The new child replaces the children that it contains.
+  bool replaces_covered_children = false;
 };
 
 inline constexpr std::string_view excluded_selectors_reason =
@@ -33,19 +33,18 @@ inline constexpr std::string_view excluded_selectors_reason =
 [[nodiscard]] ChildSelectors get_rekey_selectors(const Policy& policy, const ChildSa& child);
 [[nodiscard]] Spi allocate_inbound_spi(Transition& transition);
 
-// Returns the part of planned that one request has room for, and plans children for the rest.
-[[nodiscard]] ChildSelectors plan_excess_selectors(SessionState& state,
-                                                   const PlannedChild& planned);
-
 // Sets the SA and TS payloads of request. offered_group is as in ChildConstraints.
 void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
                      std::optional<DhGroup> offered_group, Payloads& request);
 
-// Fails if the chain has no room for new_child_count children with selectors.
+// Whether a child with selectors has every packet that policy still allows on child.
+[[nodiscard]] bool is_covered_by(const Policy& policy, const ChildSa& child,
+                                 const ChildSelectors& selectors);
+
+// Fails if the chain has no room for a child with selectors.
 [[nodiscard]] Negotiated<void> check_child_limits(const Transition& transition,
                                                   const ChildConstraints& constraints,
-                                                  const ChildSelectors& selectors,
-                                                  std::size_t new_child_count);
+                                                  const ChildSelectors& selectors);
 
 // Selects from the peer's request, or checks the peer's response.
 [[nodiscard]] Negotiated<ChildTerms> negotiate_child(const Transition& transition,
@@ -55,7 +54,7 @@ void add_child_offer(const EspPolicy& policy, const ChildOffer& offer,
 // Sets the SA and TS payloads of response.
 void add_child_answer(const ChildTerms& terms, Spi inbound_spi, Payloads& response);
 
-// Adds an established child to the chain of sa, and plans those for omitted_selectors.
+// Adds an established child to the chain of sa.
 ChildSa& add_child(Transition& transition, const IkeSa& sa, const ChildTerms& terms,
                    Spi inbound_spi, const KeyAgreement& agreement);
 

@@ -6,6 +6,7 @@
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/mobike.h"
+#include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
 
 namespace ipsecgw::ike {
@@ -26,7 +27,8 @@ Expected<PayloadChain> decrypt_peer_message(Transition& transition, IkeSa& sa, B
 }
 
 // With a window of one, a new request proves that the peer received all earlier responses.
-void confirm_children(Transition& transition, const IkeSa& sa) {
+void confirm_children(Transition& transition, IkeSa& sa) {
+  sa.last_response_child_id = 0;
   if (!sa.lifecycle.is_established()) return;
   for (ChildSa& child : transition.state.children) {
     if (child.chain_id == sa.chain_id) transition.confirm_child(child);
@@ -59,7 +61,7 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   confirm_children(transition, sa);
   transition.effects.has_new_peer_request =
       std::ranges::none_of(transition.state.children, [&](const ChildSa& child) {
-        return child.chain_id != sa.chain_id && transition.state.is_outbound_enabled(child);
+        return child.chain_id != sa.chain_id && is_outbound_enabled(transition.state, child);
       });
   if (!is_liveness_check) {
     transition.effects.must_store = true;
@@ -134,8 +136,8 @@ void process_response(Transition& transition, IkeSa& sa, const PayloadChain& cha
     transition.report_failure(Side::local,
                               {{NotifyType::invalid_syntax}, "the peer refused a request"});
     const auto* task = std::get_if<CreateChildTask>(&request.task);
-    if (task != nullptr && task->child_offer.is_optional)
-      transition.state.omits_optional_requests = true;
+    if (task != nullptr && task->rekeyed_child_id == 0)
+      transition.state.child_requests.is_suspended = true;
     close_ike_sa(transition, sa, "the peer answered with INVALID_SYNTAX");
     return;
   }

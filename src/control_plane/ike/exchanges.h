@@ -26,7 +26,7 @@ void answer_sign_in(Transition& transition, const HalfOpenSa& half_open_sa, Byte
 void finish_task(Transition& transition, IkeSa& sa, const AuthTask& task, const Response& response);
 
 // child_exchange.cc: CREATE_CHILD_SA for a new or rekeyed child (sections 1.3.1 and 1.3.3).
-void start_child_creation(Transition& transition, IkeSa& sa, const PlannedChild& planned);
+void start_child_creation(Transition& transition, IkeSa& sa);
 void start_child_rekey(Transition& transition, IkeSa& sa, ChildSa& child);
 [[nodiscard]] Negotiated<Payloads> answer_child_request(Transition& transition, IkeSa& sa,
                                                         const Payloads& request);

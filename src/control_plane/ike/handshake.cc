@@ -1,6 +1,7 @@
 // IKE_SA_INIT and IKE_AUTH. The responder's IKE_SA_INIT is in half_open_sa.cc.
 #include "control_plane/ike/authentication.h"
 #include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/credentials.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "control_plane/ike/exchanges.h"
@@ -83,19 +84,6 @@ bool retry_sa_init(Transition& transition, IkeSa& sa, const Payloads& response) 
   return true;
 }
 
-// Returns the selectors of the first child, and plans the others.
-ChildSelectors plan_children(Transition& transition, ChainId chain_id) {
-  ChildSelectors all = get_policy_selectors(transition.policy);
-  if (!transition.policy.creates_child_per_prefix_pair)
-    return plan_excess_selectors(transition.state, {chain_id, all});
-  for (std::size_t index = 1; index < all.local.size() * all.remote.size(); ++index) {
-    const ChildSelectors pair{{all.local[index / all.remote.size()]},
-                              {all.remote[index % all.remote.size()]}};
-    transition.state.planned_children.push_back({chain_id, pair, immediate_time});
-  }
-  return {{all.local.front()}, {all.remote.front()}};
-}
-
 void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
   const Policy& policy = transition.policy;
   Payloads request;
@@ -109,7 +97,7 @@ void start_auth(Transition& transition, IkeSa& sa, Transcript transcript) {
     request.notifies.push_back({NotifyType::initial_contact});
   }
   AuthTask task{std::move(transcript),
-                {allocate_inbound_spi(transition), plan_children(transition, sa.chain_id)}};
+                {allocate_inbound_spi(transition), get_first_child_selectors(policy)}};
   add_child_offer(policy.esp, task.child_offer, std::nullopt, request);
   sa.request.reset();
   transition.send_encrypted_request(sa, ExchangeType::ike_auth, request, std::move(task));
@@ -149,11 +137,10 @@ Negotiated<void> accept_first_child(Transition& transition, const IkeSa& sa, con
     return make_unexpected(terms.error());
   }
   add_first_child(transition, sa, *terms, offer.inbound_spi, task.transcript.nonces);
-  plan_remaining_children(transition, offer, transition.state.children.back());
   return {};
 }
 
-Negotiated<void> answer_first_child(Transition& transition, const IkeSa& sa, const Nonces& nonces,
+Negotiated<void> answer_first_child(Transition& transition, IkeSa& sa, const Nonces& nonces,
                                     const Payloads& request, Payloads& response) {
   if (request.proposals.empty() && !request.initiator_selectors && !request.responder_selectors) {
     return {};  // A childless IKE SA (RFC 6023).
@@ -163,6 +150,7 @@ Negotiated<void> answer_first_child(Transition& transition, const IkeSa& sa, con
   ASSIGN_OR_RETURN(const ChildTerms terms, negotiate_child(transition, constraints, request));
   const Spi inbound_spi = allocate_inbound_spi(transition);
   add_first_child(transition, sa, terms, inbound_spi, nonces);
+  sa.last_response_child_id = transition.state.children.back().id;
   add_child_answer(terms, inbound_spi, response);
   return {};
 }

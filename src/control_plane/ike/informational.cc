@@ -1,6 +1,7 @@
 // INFORMATIONAL exchanges: deletion (RFC 7296, section 1.4.1) and liveness checks (section 2.4).
+#include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/exchanges.h"
-#include "control_plane/ike/policy_enforcement.h"
+#include "control_plane/ike/message.h"
 
 namespace ipsecgw::ike {
 namespace {
@@ -26,6 +27,16 @@ bool is_deletion_pending(const IkeSa& sa, const ChildSa& child) {
   return task != nullptr && std::ranges::count(task->child_ids, child.id) > 0;
 }
 
+// A peer that lacks the last response ignores the DELETE of the child that it created. It must not
+// get that child afterwards, so a refusal answers its retransmissions.
+void withdraw_last_response(Transition& transition, IkeSa& sa) {
+  sa.last_response_child_id = 0;
+  // The peer processes no request before it has the IKE_AUTH response.
+  if (parse_header(sa.last_response).value().exchange_type != ExchangeType::create_child_sa) return;
+  transition.store_response(sa, ExchangeType::create_child_sa, sa.next_peer_message_id - 1,
+                            {.notifies = {{NotifyType::temporary_failure}}});
+}
+
 }  // namespace
 
 void start_child_deletion(Transition& transition, IkeSa& sa) {
@@ -33,6 +44,7 @@ void start_child_deletion(Transition& transition, IkeSa& sa) {
   Payloads request;
   for (const ChildSa& child : transition.state.children) {
     if (child.chain_id != sa.chain_id || child.lifecycle.phase != SaPhase::deleting) continue;
+    if (child.id == sa.last_response_child_id) withdraw_last_response(transition, sa);
     task.child_ids.push_back(child.id);
     request.deleted_spis.push_back(child.inbound_spi);
   }
@@ -70,7 +82,7 @@ Payloads answer_informational(Transition& transition, IkeSa& sa, const Payloads&
     if (child->lifecycle.is_established() && !reinstate_predecessor(transition.state, *child)) {
       transition.report_event(EventKind::child_deleted, Side::peer, "the peer deleted it",
                               child->id);
-      replace_deleted_child(transition, *child);
+      await_peer_replacement(transition);
     }
     transition.mark_lingering(child->lifecycle, transition.policy.inbound_linger_time);
   }
@@ -95,7 +107,6 @@ void finish_task(Transition& transition, IkeSa& sa, const DeleteIkeTask& /*task*
 }
 
 void close_ike_sa(Transition& transition, IkeSa& sa, std::string reason) {
-  transition.state.replan_requested_child(sa);
   sa.request.reset();
   // During a collision, the peer deletes its redundant successor and the chain continues.
   if (sa.lifecycle.is_established() && !transition.state.has_pending_ike_rekey(sa.chain_id)) {

@@ -20,7 +20,7 @@ inline constexpr std::size_t max_transient_selector_count = 2048;
 // How often a request is repeated after COOKIE or INVALID_KE_PAYLOAD.
 inline constexpr unsigned max_retry_count = 5;
 
-// After about seven minutes, TEMPORARY_FAILURE counts as a refusal (RFC 7296, section 2.25).
-inline constexpr unsigned max_postponed_rekey_count = 200;
+// The refused requests for additional children that end a round of them.
+inline constexpr std::size_t max_refused_request_count = 32;
 
 }  // namespace ipsecgw::ike

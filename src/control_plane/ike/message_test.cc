@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "control_plane/ike/limits.h"
 #include "control_plane/ike/nat_detection.h"
 #include "control_plane/ike/testing/session_pair.h"
 #include "shared/common/testing/hex.h"
@@ -260,7 +259,8 @@ TEST_F(AuthenticatedMessageTest, AnswersNonFirstFragmentsAlsoOnlyIfTheRequestHas
 TEST_F(AuthenticatedMessageTest, EndlessTemporaryFailureDoesNotKeepAnExpiredChild) {
   const std::vector child_ids{gateway.get_outbound_children().at(0).sa_id()};
   gateway.run_step(&Session::apply_usage_limits, child_ids, child_ids);
-  for (unsigned count = 0; count <= max_postponed_rekey_count; ++count) {
+  gateway.policy.set_request_timeout(30s);
+  for (Duration postponement{}; postponement <= 30s; postponement += 3s) {
     ASSERT_TRUE(can_carry_traffic());
     advance_clocks(3s);
     gateway.run_due_timeout();

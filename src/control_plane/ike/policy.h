@@ -69,22 +69,21 @@ struct Policy {
   // Proposed as traffic selectors, and what the peer's selectors are narrowed to. 1 to 255 each.
   std::vector<IpPrefix> local_prefixes;
   std::vector<IpPrefix> remote_prefixes;
-  // An initiator creates one child for each pair of prefixes instead of one child for all.
+  // The session requests one child for each pair of prefixes instead of one child for all.
   bool creates_child_per_prefix_pair = false;
   // An initiator that has no other IKE SA says so, and the responder drops its older ones.
   bool sends_initial_contact = true;
   // For a responder: the handshake started before an earlier one was accepted, so the peer may have
   // abandoned it for that one. It then displaces no SA, and its own liveness is checked.
   bool may_be_abandoned = false;
-  // The caller starts a handshake whenever Session::needs_handshake(), and the session replaces its
-  // last child.
+  // The caller starts a handshake whenever Session::needs_handshake().
   bool initiates_handshakes = false;
-  // The session requests children for added prefixes, and for those that the peer narrows away
-  // from a request, as a device that has one child for each pair of prefixes does.
+  // The session requests children for the addresses that have none. See child_requests.h.
   bool requests_missing_children = false;
-  // A child that the prefixes exclude entirely stays, and is rekeyed with its negotiated selectors.
+  // The peer may accept no second child, so none is requested unless the prefixes need several. A
+  // child that the prefixes exclude entirely stays, and is rekeyed with its negotiated selectors.
   // It carries nothing until one of its prefixes returns.
-  bool keeps_excluded_children = false;
+  bool peer_has_one_child = false;
 
   IkePolicy ike;
   EspPolicy esp;
@@ -123,6 +122,12 @@ struct Policy {
       return *last_transmission_timeout;
     }
     return (1U << std::min(transmission_index, 4U)) * retransmission_timeout;
+  }
+  [[nodiscard]] Duration get_request_timeout() const {
+    Duration timeout{};
+    for (unsigned index = 0; index < max_transmission_count; ++index)
+      timeout += get_transmission_timeout(index);
+    return timeout;
   }
   // Makes the transmissions of a request take timeout in all.
   void set_request_timeout(Duration timeout) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control_plane/ike/child_negotiation.h"
 #include "control_plane/ike/encoding/wire.h"
 #include "proto/certificates.pb.h"
 
@@ -53,26 +52,6 @@ void limit_authentication(Transition& transition, Reauthentication& reauthentica
   }
 }
 
-bool can_replace_other_sas(const IkeSa& sa) {
-  return sa.lifecycle.is_established() && !sa.reauthentication.is_requested() &&
-         sa.keys.is_initiator();
-}
-
-// After crossed handshakes, the replacement of sa already exists and may lack some of its children.
-void plan_replacement_children(Transition& transition, const IkeSa& sa) {
-  SessionState& state = transition.state;
-  const ChildSelectors allowed = get_policy_selectors(transition.policy);
-  for (const IkeSa& replacement : state.ike_sas) {
-    if (!can_replace_other_sas(replacement)) continue;
-    for (const ChildSa& child : state.children) {
-      if (child.chain_id != sa.chain_id || !child.lifecycle.is_established()) continue;
-      const ChildSelectors selectors = child.selectors.narrow_to(allowed);
-      if (!selectors.is_empty())
-        state.plan_child({replacement.chain_id, selectors, immediate_time});
-    }
-  }
-}
-
 // The period starts now, so a clock that jumps ahead only makes the request early.
 void start_notice_period(Transition& transition, IkeSa& sa) {
   Reauthentication& reauthentication = sa.reauthentication;
@@ -86,7 +65,6 @@ void start_notice_period(Transition& transition, IkeSa& sa) {
   reauthentication.time =
       transition.context.wall_time + get_notice_period(reauthentication.lifetime);
   schedule_notice(transition, reauthentication, get_notice_period(reauthentication.lifetime));
-  if (transition.policy.requests_missing_children) plan_replacement_children(transition, sa);
 }
 
 void expire_authentication(Transition& transition, IkeSa& sa) {
@@ -103,20 +81,26 @@ void expire_authentication(Transition& transition, IkeSa& sa) {
   transition.begin_deletion(sa, "its authentication expired");
 }
 
-// A plan with a later start time is one that the peer has refused.
-bool has_created_children(const SessionState& state, const IkeSa& sa) {
+// A later start_time means that the peer has refused the children that sa lacks.
+bool has_created_children(const SessionState& state, const IkeSa& sa, WallTime wall_time) {
+  const ChildRequests& requests = state.child_requests;
   return sa.get_pending_inbound_spi() == 0 &&
          std::ranges::any_of(state.children,
                              [&](const ChildSa& child) {
                                return child.chain_id == sa.chain_id &&
                                       child.lifecycle.is_established();
                              }) &&
-         std::ranges::none_of(state.planned_children, [&](const PlannedChild& planned) {
-           return planned.chain_id == sa.chain_id && planned.start_time == immediate_time;
-         });
+         (!requests.start_time ||
+          (requests.chain_id == sa.chain_id && *requests.start_time > wall_time &&
+           requests.hold_end_time <= wall_time));
 }
 
 }  // namespace
+
+bool can_replace_other_sas(const IkeSa& sa) {
+  return sa.lifecycle.is_established() && !sa.reauthentication.is_requested() &&
+         sa.keys.is_initiator();
+}
 
 // A replaced SA is included, because its pending rekey can still give it a successor.
 void schedule_reauthentication(Transition& transition) {
@@ -175,7 +159,8 @@ void request_reauthentication(Transition& transition, IkeSa& sa) {
 void delete_reauthenticated_sas(Transition& transition) {
   auto& sas = transition.state.ike_sas;
   const auto is_replacement = [&](const IkeSa& sa) {
-    return can_replace_other_sas(sa) && has_created_children(transition.state, sa);
+    return can_replace_other_sas(sa) &&
+           has_created_children(transition.state, sa, transition.context.wall_time);
   };
   for (IkeSa& sa : sas) {
     if (sa.lifecycle.is_established() && sa.reauthentication.is_requested() &&

@@ -15,6 +15,8 @@ void advance_reauthentication(Transition& transition);
 // Tells the peer the rest of that period. sa has no pending request.
 void request_reauthentication(Transition& transition, IkeSa& sa);
 
+// Whether sa comes from a handshake of the local end that is not due for reauthentication.
+[[nodiscard]] bool can_replace_other_sas(const IkeSa& sa);
 // Deletes each IKE SA whose traffic a newer handshake of the local end has taken over.
 void delete_reauthenticated_sas(Transition& transition);
 

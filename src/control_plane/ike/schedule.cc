@@ -1,6 +1,7 @@
 #include "control_plane/ike/schedule.h"
 
 #include "control_plane/ike/exchanges.h"
+#include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/reauthentication.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // These time out after 3 s by default, which is also the longest outage that a failover may cause.
 constexpr unsigned liveness_transmission_count = 2;
+// These time out after 15 s by default. A peer that has lost its half-open IKE SA stays silent, and
+// only another handshake reaches it.
+constexpr unsigned max_auth_transmission_count = 4;
 
 // In order of priority among jobs with the same start time.
 enum class JobKind {
@@ -27,9 +31,17 @@ enum class JobKind {
 struct Job {
   WallTime start_time;
   JobKind kind;
-  SaId child_id = 0;                            // For rekey_child.
-  const PlannedChild* planned_child = nullptr;  // For create_child.
+  SaId child_id = 0;  // For rekey_child.
 };
+
+// A peer that does not delete the child that it has rekeyed may have discarded the successor, as
+// Libreswan 4.10 can in a collision. A rekey of the successor finds that out.
+bool is_peer_rekey_unfinished(const SessionState& state, const IkeSa& sa, const ChildSa& child) {
+  return child.id == sa.last_response_child_id && child.lifecycle.failed_rekey_count == 0 &&
+         std::ranges::any_of(state.children, [&](const ChildSa& other) {
+           return other.successor_id == child.id && other.lifecycle.phase == SaPhase::replaced;
+         });
+}
 
 std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
   if (sa.request) return std::nullopt;
@@ -57,23 +69,17 @@ std::optional<Job> find_next_job(const SessionState& state, const IkeSa& sa) {
     if (child.chain_id != sa.chain_id) continue;
     if (child.lifecycle.phase == SaPhase::deleting) {
       consider_job({immediate_time, JobKind::delete_children});
-    } else if (child.lifecycle.is_established() && child.lifecycle.rekey_time) {
-      consider_job({*child.lifecycle.rekey_time, JobKind::rekey_child, child.id});
+    } else if (child.lifecycle.is_established() && !has_competing_request(state, child)) {
+      if (child.lifecycle.rekey_time)
+        consider_job({*child.lifecycle.rekey_time, JobKind::rekey_child, child.id});
+      if (is_peer_rekey_unfinished(state, sa, child))
+        consider_job({child.get_response_deadline(), JobKind::rekey_child, child.id});
     }
   }
-  for (const PlannedChild& planned : state.planned_children) {
-    if (planned.chain_id == sa.chain_id) {
-      consider_job({planned.start_time, JobKind::create_child, 0, &planned});
-    }
-  }
+  const ChildRequests& requests = state.child_requests;
+  if (requests.start_time && requests.chain_id == sa.chain_id)
+    consider_job({*requests.start_time, JobKind::create_child});
   return next;
-}
-
-void start_planned_child(Transition& transition, IkeSa& sa, const PlannedChild* planned_child) {
-  start_child_creation(transition, sa, *planned_child);
-  transition.state.planned_children.remove_if(
-      [&](const PlannedChild& element) { return &element == planned_child; });
-  transition.effects.must_store = true;
 }
 
 void start_job(Transition& transition, IkeSa& sa, const Job& job) {
@@ -91,7 +97,7 @@ void start_job(Transition& transition, IkeSa& sa, const Job& job) {
     case JobKind::rekey_child:
       return start_child_rekey(transition, sa, *transition.state.find_child(job.child_id));
     case JobKind::create_child:
-      return start_planned_child(transition, sa, job.planned_child);
+      return start_child_creation(transition, sa);
     case JobKind::rekey_ike_sa:
       return start_ike_rekey(transition, sa);
   }
@@ -116,7 +122,7 @@ void mark_unconfirmed(Transition& transition, IkeSa& sa) {
   SessionState& state = transition.state;
   const auto has_outbound_child = [&](const IkeSa& owner) {
     return std::ranges::any_of(state.children, [&](const ChildSa& child) {
-      return child.chain_id == owner.chain_id && state.is_outbound_enabled(child);
+      return child.chain_id == owner.chain_id && is_outbound_enabled(state, child);
     });
   };
   if (has_outbound_child(sa)) {
@@ -133,12 +139,17 @@ void mark_unconfirmed(Transition& transition, IkeSa& sa) {
 // Transmissions are counted instead of time, so a process that was paused drops no SA.
 void expire_request(Transition& transition, IkeSa& sa) {
   if (!sa.request || sa.request->timeout_time > transition.context.current_time) return;
-  if (transition.policy.confirms_liveness && sa.lifecycle.is_established() &&
+  const Policy& policy = transition.policy;
+  if ((policy.confirms_liveness || transition.state.count_established_ike_sas() > 1) &&
+      sa.lifecycle.is_established() &&
       sa.request->transmission_count >= liveness_transmission_count &&
       !sa.is_liveness_unconfirmed) {
     mark_unconfirmed(transition, sa);
   }
-  if (sa.request->transmission_count < transition.policy.max_transmission_count) {
+  const bool is_repeatable_handshake =
+      policy.initiates_handshakes && sa.find_task<AuthTask>() != nullptr;
+  if (sa.request->transmission_count < policy.max_transmission_count &&
+      !(is_repeatable_handshake && sa.request->transmission_count >= max_auth_transmission_count)) {
     transition.transmit_request(sa);
     return;
   }
@@ -191,8 +202,10 @@ std::optional<TimePoint> find_next_deadline(const SessionState& state, TimePoint
   }
   for (const ChildSa& child : state.children) {
     consider_wall_time(get_phase_end_time(child.lifecycle));
-    if (child.awaits_confirmation && state.is_outbound_enabled(child))
+    if (child.awaits_confirmation && child.lifecycle.is_established() &&
+        child.lifecycle.phase_end_time > state.last_step_time) {
       consider_wall_time(child.lifecycle.phase_end_time);
+    }
   }
   if (deadline == TimePoint::max()) return std::nullopt;
   return std::max(deadline, current_time);

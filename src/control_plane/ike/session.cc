@@ -1,10 +1,12 @@
 #include "control_plane/ike/session.h"
 
 #include "control_plane/ike/child_negotiation.h"
+#include "control_plane/ike/child_requests.h"
 #include "control_plane/ike/credentials.h"
 #include "control_plane/ike/dispatch.h"
 #include "control_plane/ike/exchanges.h"
 #include "control_plane/ike/invariants.h"
+#include "control_plane/ike/outbound_selection.h"
 #include "control_plane/ike/path_check.h"
 #include "control_plane/ike/peer_probe.h"
 #include "control_plane/ike/policy_enforcement.h"
@@ -19,8 +21,25 @@ Effects finish_step(Transition& transition, bool allows_key_exchange = false) {
   advance_reauthentication(transition);
   if (transition.effects.must_store) enforce_policy(transition);
   restore_invariants(transition);
+  // A confirmation changes the ranks, and so which children cross.
+  if (transition.effects.must_store) schedule_child_request(transition);
   start_due_requests(transition, allows_key_exchange);
+  if (transition.effects.must_store && transition.policy.requests_missing_children)
+    rekey_children_of_unknown_order(transition);
   return std::move(transition.effects);
+}
+
+// The peer's policies have the negotiated selectors. messages is the encoded form of narrowed.
+void set_specificities(const SelectorList& negotiated, const SelectorList& narrowed,
+                       google::protobuf::RepeatedPtrField<proto::TrafficSelector>& messages) {
+  auto message = messages.begin();
+  for (const TrafficSelector& selector : narrowed) {
+    for (const TrafficSelector& outer : negotiated) {
+      if (outer.contains(selector))
+        message->set_specificity(std::max(message->specificity(), get_specificity(outer)));
+    }
+    ++message;
+  }
 }
 
 bool is_connecting_sa(const IkeSa& sa) { return sa.lifecycle.phase == SaPhase::connecting; }
@@ -215,14 +234,33 @@ std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy
   for (const ChildSa& child : state_.children) {
     if (child.is_discarded()) continue;
     proto::ChildSaParameters& parameters = children.emplace_back();
-    encode_child_parameters(
-        child, policy != nullptr ? child.selectors.narrow_to(allowed) : child.selectors,
-        parameters);
-    parameters.set_is_outbound_enabled(state_.is_outbound_enabled(child));
-    if (child.awaits_confirmation && parameters.is_outbound_enabled())
-      std::rotate(children.begin(), children.end() - 1, children.end());
+    const ChildSelectors narrowed =
+        policy != nullptr ? child.selectors.narrow_to(allowed) : child.selectors;
+    encode_child_parameters(child, narrowed, parameters);
+    parameters.set_is_outbound_enabled(is_outbound_enabled(state_, child));
+    parameters.set_outbound_rank(get_outbound_rank(state_, child));
+    set_specificities(child.selectors.local, narrowed.local, *parameters.mutable_local_selectors());
+    set_specificities(child.selectors.remote, narrowed.remote,
+                      *parameters.mutable_remote_selectors());
   }
   return children;
+}
+
+MissingSelectors Session::find_missing_selectors(const Policy& policy) const {
+  const bool has_answering_sa = !is_liveness_unconfirmed();
+  std::vector<const ChildSelectors*> covered;
+  for (const ChildSa& child : state_.children) {
+    const IkeSa* sa = find_path_owner(state_, child.id);
+    if (get_outbound_rank(state_, child) != 0 &&
+        !(has_answering_sa && sa != nullptr && sa->is_liveness_unconfirmed)) {
+      covered.push_back(&child.selectors);
+    }
+  }
+  const ChildSelectors required = get_policy_selectors(policy);
+  MissingSelectors missing = ike::find_missing_selectors(required, covered);
+  std::ranges::move(find_crossed_selectors(state_, required),
+                    std::back_inserter(missing.remainders));
+  return missing;
 }
 
 std::vector<Spi> Session::get_pending_inbound_spis() const {
@@ -258,18 +296,18 @@ std::vector<IkeSpi> Session::get_proposed_ike_spis() const {
 }
 
 std::optional<Path> Session::get_path(SaId child_id) const {
-  const IkeSa* sa = state_.find_path_owner(child_id);
+  const IkeSa* sa = find_path_owner(state_, child_id);
   return sa != nullptr ? std::optional(sa->path) : std::nullopt;
 }
 
 bool Session::uses_encapsulation(SaId child_id) const {
-  const IkeSa* sa = state_.find_path_owner(child_id);
+  const IkeSa* sa = find_path_owner(state_, child_id);
   return sa != nullptr && sa->uses_encapsulation;
 }
 
 bool Session::is_established() const {
   return std::ranges::any_of(
-      state_.children, [&](const ChildSa& child) { return state_.is_outbound_enabled(child); });
+      state_.children, [&](const ChildSa& child) { return is_outbound_enabled(state_, child); });
 }
 
 bool Session::is_connecting() const {

@@ -7,6 +7,7 @@
 
 #include "control_plane/ike/auth_verdict.h"
 #include "control_plane/ike/half_open_sa.h"
+#include "control_plane/ike/selector_coverage.h"
 #include "control_plane/ike/session_state.h"
 #include "control_plane/ike/step.h"
 #include "proto/types.pb.h"
@@ -78,7 +79,7 @@ class Session {
                                    std::span<const Endpoint> other_endpoints);
   [[nodiscard]] Effects drop_peer(const StepContext& context);
   // Call it after a change of the policy. It abandons a handshake that awaits IKE_SA_INIT's
-  // response, deletes the children of removed prefixes and plans those of added ones.
+  // response, deletes the children of removed prefixes and requests those of added ones.
   [[nodiscard]] Effects apply_policy(const StepContext& context);
   // Removes the children at once. The session is empty when the peer has answered or timed out.
   [[nodiscard]] Effects delete_all_sas(const StepContext& context);
@@ -88,12 +89,14 @@ class Session {
   // As delete_all_sas(), for the IKE SAs whose certificates the policy's trust no longer accepts.
   [[nodiscard]] Effects delete_distrusted_sas(const StepContext& context);
 
-  // The children that ESP must hold, with keys. Of those with is_outbound_enabled that match a
-  // packet, the last carries it. They are oldest first, after any such that the peer may still
-  // lack. With a policy, the selectors are narrowed to its prefixes, which may have changed since
-  // they were negotiated.
+  // The children that ESP must hold, with keys, oldest first. outbound_selection.h says which one
+  // carries a packet. With a policy, the selectors are narrowed to its prefixes, which may have
+  // changed since they were negotiated.
   [[nodiscard]] std::vector<proto::ChildSaParameters> get_children(
       const Policy* policy = nullptr) const;
+  // The addresses of policy that no child can send to. While some IKE SA answers, the children of
+  // those that do not answer count as absent.
+  [[nodiscard]] MissingSelectors find_missing_selectors(const Policy& policy) const;
   // The SPIs of requested children, on which the peer may send before its response arrives.
   [[nodiscard]] std::vector<Spi> get_pending_inbound_spis() const;
   [[nodiscard]] std::vector<IkeSpi> get_local_ike_spis() const;
@@ -104,7 +107,7 @@ class Session {
   // Of each IKE SA that a certificate authenticated and that is not being deleted.
   [[nodiscard]] std::vector<const proto::CertificatePath*> list_peer_certificates() const;
   // The path of the IKE SA of child_id, which its ESP uses too. By default, or if that IKE SA is
-  // deleted, that of the newest child that sends, or else of the newest authenticated IKE SA.
+  // deleted, that of the child of highest rank, or else of the newest authenticated IKE SA.
   [[nodiscard]] std::optional<Path> get_path(SaId child_id = 0) const;
   // Whether ESP on that path is encapsulated in UDP. Always so with forces_encapsulation.
   [[nodiscard]] bool uses_encapsulation(SaId child_id = 0) const;

@@ -19,6 +19,7 @@ void move_timers_back(Duration offset, SessionState& state) {
   const auto move_lifecycle = [&](Lifecycle& lifecycle) {
     if (lifecycle.rekey_time) move_time(*lifecycle.rekey_time);
     if (lifecycle.expiry_time) move_time(*lifecycle.expiry_time);
+    if (lifecycle.postponement_end_time) move_time(*lifecycle.postponement_end_time);
     move_time(lifecycle.phase_end_time);
   };
   for (IkeSa& sa : state.ike_sas) {
@@ -28,35 +29,10 @@ void move_timers_back(Duration offset, SessionState& state) {
     if (sa.reauthentication.notice_time) move_time(*sa.reauthentication.notice_time);
   }
   for (ChildSa& child : state.children) move_lifecycle(child.lifecycle);
-  for (PlannedChild& planned : state.planned_children) move_time(planned.start_time);
-  move_time(state.duplicate_refusal_end_time);
-}
-
-bool can_send(const ChildSa& child) {
-  return child.lifecycle.is_usable() && !child.is_discarded() && !child.awaits_confirmation;
-}
-
-bool is_liveness_unconfirmed(const SessionState& state, const ChildSa& child) {
-  return std::ranges::any_of(state.ike_sas, [&](const IkeSa& sa) {
-    return sa.is_liveness_unconfirmed && sa.chain_id == child.chain_id &&
-           sa.lifecycle.is_established();
-  });
-}
-
-// A child whose device does not answer is no candidate if that of another device covers it.
-bool is_outbound_candidate(const SessionState& state, const ChildSa& child) {
-  if (!child.lifecycle.is_usable() || child.is_discarded()) return false;
-  // One that the peer may lack carries only the packets that no other does.
-  if (child.awaits_confirmation) {
-    return std::ranges::none_of(state.children, [&](const ChildSa& other) {
-      return can_send(other) && other.selectors.contains(child.selectors);
-    });
-  }
-  return !is_liveness_unconfirmed(state, child) ||
-         std::ranges::none_of(state.children, [&](const ChildSa& other) {
-           return can_send(other) && !is_liveness_unconfirmed(state, other) &&
-                  other.selectors.contains(child.selectors);
-         });
+  ChildRequests& requests = state.child_requests;
+  if (requests.start_time) move_time(*requests.start_time);
+  move_time(requests.hold_end_time);
+  move_time(requests.next_round_time);
 }
 
 }  // namespace
@@ -90,24 +66,6 @@ void SessionState::set_wall_time(WallTime wall_time) {
   last_step_time = wall_time;
 }
 
-void SessionState::plan_child(PlannedChild planned) {
-  if (has_covering_child(planned.chain_id, planned.selectors)) return;
-  for (PlannedChild& other : planned_children) {
-    if (other.chain_id != planned.chain_id || other.selectors != planned.selectors) continue;
-    other.start_time = std::min(other.start_time, planned.start_time);
-    other.is_optional = other.is_optional && planned.is_optional;
-    return;
-  }
-  planned_children.push_back(std::move(planned));
-}
-
-void SessionState::replan_requested_child(const IkeSa& sa) {
-  const auto* task = sa.find_task<CreateChildTask>();
-  if (!sa.lifecycle.is_established() || task == nullptr || task->rekeyed_child_id != 0) return;
-  const ChildOffer& offer = task->child_offer;
-  plan_child({sa.chain_id, offer.selectors, immediate_time, offer.is_optional, offer.is_merge});
-}
-
 IkeSa* SessionState::find_ike_sa(IkeSpi local_spi) {
   return find_newest(ike_sas,
                      [&](const IkeSa& sa) { return sa.keys.get_local_spi() == local_spi; });
@@ -123,18 +81,12 @@ const IkeSa* SessionState::find_newest_usable_ike_sa() const {
   return find_newest(ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_usable(); });
 }
 
-const IkeSa* SessionState::find_path_owner(SaId child_id) const {
-  for (const ChildSa* child :
-       {find_newest(children, [&](const ChildSa& other) { return other.id == child_id; }),
-        find_newest(children,
-                    [&](const ChildSa& other) { return is_outbound_candidate(*this, other); })}) {
-    if (child == nullptr) continue;
-    const IkeSa* sa = find_newest(ike_sas, [&](const IkeSa& other) {
-      return other.chain_id == child->chain_id && other.lifecycle.is_usable();
-    });
-    if (sa != nullptr) return sa;
-  }
-  return find_newest_usable_ike_sa();
+const IkeSa* SessionState::find_active_ike_sa() const {
+  const IkeSa* answering_sa = find_newest(ike_sas, [](const IkeSa& sa) {
+    return sa.lifecycle.is_established() && !sa.is_liveness_unconfirmed;
+  });
+  if (answering_sa != nullptr) return answering_sa;
+  return find_newest(ike_sas, [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
 }
 
 ChildSa* SessionState::find_child(SaId child_id) {
@@ -159,17 +111,13 @@ DhGroup SessionState::find_child_group(ChainId chain_id) const {
   return DhGroup::none;
 }
 
-bool SessionState::is_at_ike_sa_limit() const {
-  const auto is_established = [](const IkeSa& sa) { return sa.lifecycle.is_established(); };
-  return std::cmp_greater_equal(std::ranges::count_if(ike_sas, is_established),
-                                max_established_ike_sa_count);
+std::size_t SessionState::count_established_ike_sas() const {
+  return std::ranges::count_if(ike_sas,
+                               [](const IkeSa& sa) { return sa.lifecycle.is_established(); });
 }
 
-bool SessionState::has_room_for_plan() const {
-  std::size_t selector_count = 0;
-  for (const PlannedChild& planned : planned_children)
-    selector_count += planned.selectors.get_count();
-  return selector_count < max_transient_selector_count;
+bool SessionState::is_at_ike_sa_limit() const {
+  return count_established_ike_sas() >= max_established_ike_sa_count;
 }
 
 bool SessionState::has_covering_child(ChainId chain_id, const ChildSelectors& selectors) const {
@@ -184,14 +132,6 @@ bool SessionState::has_pending_ike_rekey(ChainId chain_id) const {
     return sa.chain_id == chain_id && sa.lifecycle.is_usable() &&
            sa.find_task<RekeyIkeTask>() != nullptr;
   });
-}
-
-bool SessionState::is_outbound_enabled(const ChildSa& child) const {
-  return is_outbound_candidate(*this, child) &&
-         &child == find_newest(children, [&](const ChildSa& other) {
-           return (&other == &child || !other.awaits_confirmation) &&
-                  other.selectors.contains(child.selectors) && is_outbound_candidate(*this, other);
-         });
 }
 
 }  // namespace ipsecgw::ike

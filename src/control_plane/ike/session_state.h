@@ -42,8 +42,9 @@ struct Lifecycle {
   SaPhase phase = SaPhase::established;
   std::optional<WallTime> rekey_time;
   std::optional<WallTime> expiry_time;  // Takes effect only when the peer refuses a rekey.
-  WallTime phase_end_time;              // For replaced, lingering and has_substitute().
-  unsigned postponed_rekey_count = 0;   // Not stored. Each was a TEMPORARY_FAILURE.
+  std::optional<WallTime> postponement_end_time;  // From then on, TEMPORARY_FAILURE is a refusal.
+  WallTime phase_end_time;                        // For replaced, lingering and has_substitute().
+  unsigned failed_rekey_count = 0;                // Not stored.
 
   [[nodiscard]] bool is_established() const { return phase == SaPhase::established; }
   // Whether neither end has begun to delete the SA.
@@ -51,6 +52,10 @@ struct Lifecycle {
 };
 
 struct ChildSa {
+  // From the creation to phase_end_time. It covers strongSwan's first retransmission of a request
+  // whose response was lost.
+  static constexpr Duration confirmation_timeout = 10s;
+
   SaId id = 0;
   ChainId chain_id = 0;
   Lifecycle lifecycle;
@@ -68,28 +73,34 @@ struct ChildSa {
 
   // A discarded child remains only so that it can be named in its rekey and its deletion.
   [[nodiscard]] bool is_discarded() const { return keys.inbound.empty(); }
+  // For an established child: 30 s after its creation, which covers three such retransmissions.
+  [[nodiscard]] WallTime get_response_deadline() const {
+    return lifecycle.phase_end_time + 2 * confirmation_timeout;
+  }
 };
 
-// A child that the local end is to request.
-struct PlannedChild {
-  // Optional plans wait this long for the peer's next request, since most peers restore their
-  // children.
-  static constexpr Duration peer_request_timeout = 5s;
+// The backoff of the requests for additional children. See child_requests.h.
+struct ChildRequests {
+  ChainId chain_id = 0;                // Of the IKE SA that sends them.
+  std::optional<WallTime> start_time;  // Derived. nullopt if there is nothing to request.
+  WallTime hold_end_time;              // Until then, the peer may request the children itself.
 
-  ChainId chain_id = 0;  // Zero for a child that ended with its IKE SA, until there is another.
-  ChildSelectors selectors;
-  WallTime start_time;
-  // The peer need not have a child within selectors, so its refusal is final and is no failure.
-  bool is_optional = false;
-  bool is_merge = false;          // See child_merge.h.
-  DhGroup group = DhGroup::none;  // The first choice for PFS. none selects a group in use.
+  // A round requests each missing address once. It ends when the peer has refused the rest.
+  std::vector<ChildSelectors> refused_selectors;
+  WallTime next_round_time;
+  unsigned round_count = 0;  // Since the policy changed or the peer accepted a request.
+  // A request has got INVALID_SYNTAX, which ends the IKE SA. Until the policy changes, only an IKE
+  // SA without children sends one.
+  bool is_suspended = false;
+
+  // Of recent children that were narrower than the policy, oldest first. They only shape requests,
+  // for a peer that accepts nothing but its exact subnets.
+  std::vector<ChildSelectors> known_selectors;
 };
 
 struct ChildOffer {
   Spi inbound_spi = 0;
   ChildSelectors selectors;
-  bool is_optional = false;  // See PlannedChild.
-  bool is_merge = false;
 };
 
 // One type for each kind of request: what is needed to process its response. If the peer rekeys the
@@ -191,6 +202,7 @@ struct IkeSa {
   Bytes last_response;  // Its message ID is next_peer_message_id - 1.
   std::vector<Bytes> later_response_fragments;
   bool is_last_response_for_liveness = false;
+  SaId last_response_child_id = 0;  // The child that it created, which the peer may still lack.
 
   // A rekey preserves these.
   bool uses_mobike = false;
@@ -236,21 +248,15 @@ struct HandshakeHistory {
 };
 
 struct SessionState {
-  // Each is in order of creation. Lists, because a step adds SAs while it refers to others.
+  // Each is in order of creation, but the IKE SAs of a chain are adjacent. Lists, because a step
+  // adds SAs while it refers to others.
   std::list<IkeSa> ike_sas;
   std::list<ChildSa> children;
-  std::list<PlannedChild> planned_children;
+  ChildRequests child_requests;
 
   HandshakeHistory handshake_history;
   EvictionHistory eviction_history;  // Not stored, because a loop fills it again.
-  ChildSelectors policy_selectors;   // At the latest handshake or Session::apply_policy().
-  // A prefix has been widened since a requested child last covered all of policy_selectors.
-  bool has_widened_prefix = false;
-  bool may_merge_children = false;  // The prefixes have changed since the last merge was planned.
-  WallTime duplicate_refusal_end_time;  // See check_duplicate_child().
-  // One has got INVALID_SYNTAX, which ends the IKE SA, since the prefixes last changed. Those with
-  // a known group are still made.
-  bool omits_optional_requests = false;
+  ChildSelectors policy_selectors;   // At the latest step that changed the durable state.
   Spi last_inbound_spi = 0;
   WallTime last_step_time;
 
@@ -258,33 +264,25 @@ struct SessionState {
   // Sets last_step_time. If the clock has jumped back, moves every timer back with it.
   void set_wall_time(WallTime wall_time);
 
-  // Does nothing if a child of the chain covers the selectors, or a plan for the chain has them.
-  void plan_child(PlannedChild planned);
-  // For an established IKE SA that is about to end: plans the additional child that it requests.
-  void replan_requested_child(const IkeSa& sa);
-
   // Each returns null if there is no match.
   [[nodiscard]] IkeSa* find_ike_sa(IkeSpi local_spi);
   [[nodiscard]] IkeSa* find_established_ike_sa(ChainId chain_id);
   [[nodiscard]] const IkeSa* find_newest_usable_ike_sa() const;
-  // See Session::get_path().
-  [[nodiscard]] const IkeSa* find_path_owner(SaId child_id) const;
+  // Of the established ones, that of the latest handshake that answers, or else of the latest.
+  [[nodiscard]] const IkeSa* find_active_ike_sa() const;
   [[nodiscard]] ChildSa* find_child(SaId child_id);
   // Finds a child by the SPI under which the peer names it. Skips deleted children.
   [[nodiscard]] ChildSa* find_child(ChainId chain_id, Spi outbound_spi);
 
   // Returns a PFS group of the chain's children that is not its IKE SA's, or none.
   [[nodiscard]] DhGroup find_child_group(ChainId chain_id) const;
+  [[nodiscard]] std::size_t count_established_ike_sas() const;
   // Whether one more established IKE SA would delete the oldest.
   [[nodiscard]] bool is_at_ike_sa_limit() const;
-  // Bounds the plans whose number and size the peer's choice of selectors decides.
-  [[nodiscard]] bool has_room_for_plan() const;
   // Whether one established child of the chain contains selectors.
   [[nodiscard]] bool has_covering_child(ChainId chain_id, const ChildSelectors& selectors) const;
   // Whether a usable IKE SA of the chain awaits the response to its rekey.
   [[nodiscard]] bool has_pending_ike_rekey(ChainId chain_id) const;
-  // Whether child can carry outbound packets and no newer child takes them all.
-  [[nodiscard]] bool is_outbound_enabled(const ChildSa& child) const;
 };
 
 }  // namespace ipsecgw::ike

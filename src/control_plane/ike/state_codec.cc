@@ -85,6 +85,8 @@ void encode_value(const Lifecycle& lifecycle, stored::Lifecycle* message) {
   message->set_phase(static_cast<std::uint32_t>(lifecycle.phase));
   if (lifecycle.rekey_time) message->set_rekey_time(encode_time(*lifecycle.rekey_time));
   if (lifecycle.expiry_time) message->set_expiry_time(encode_time(*lifecycle.expiry_time));
+  if (lifecycle.postponement_end_time)
+    message->set_postponement_end_time(encode_time(*lifecycle.postponement_end_time));
   message->set_phase_end_time(encode_time(lifecycle.phase_end_time));
 }
 
@@ -93,6 +95,8 @@ Lifecycle decode_value(const stored::Lifecycle& message) {
                       .phase_end_time = decode_time(message.phase_end_time())};
   if (message.has_rekey_time()) lifecycle.rekey_time = decode_time(message.rekey_time());
   if (message.has_expiry_time()) lifecycle.expiry_time = decode_time(message.expiry_time());
+  if (message.has_postponement_end_time())
+    lifecycle.postponement_end_time = decode_time(message.postponement_end_time());
   return lifecycle;
 }
 
@@ -144,16 +148,40 @@ KeyShare decode_value(const stored::KeyShare& message) {
           {decode_secret(message.private_key()), decode_bytes(message.public_value())}};
 }
 
+void encode_value(const ChildRequests& requests, stored::ChildRequests* message) {
+  message->set_chain_id(requests.chain_id);
+  if (requests.start_time) message->set_start_time(encode_time(*requests.start_time));
+  message->set_hold_end_time(encode_time(requests.hold_end_time));
+  for (const ChildSelectors& selectors : requests.refused_selectors)
+    encode_stored_selectors(selectors, message->add_refused_selectors());
+  message->set_next_round_time(encode_time(requests.next_round_time));
+  message->set_round_count(requests.round_count);
+  message->set_is_suspended(requests.is_suspended);
+  for (const ChildSelectors& selectors : requests.known_selectors)
+    encode_stored_selectors(selectors, message->add_known_selectors());
+}
+
+ChildRequests decode_value(const stored::ChildRequests& message) {
+  ChildRequests requests{.chain_id = message.chain_id(),
+                         .hold_end_time = decode_time(message.hold_end_time()),
+                         .next_round_time = decode_time(message.next_round_time()),
+                         .round_count = message.round_count(),
+                         .is_suspended = message.is_suspended()};
+  if (message.has_start_time()) requests.start_time = decode_time(message.start_time());
+  for (const auto& selectors : message.refused_selectors())
+    requests.refused_selectors.push_back(decode_selectors(selectors));
+  for (const auto& selectors : message.known_selectors())
+    requests.known_selectors.push_back(decode_selectors(selectors));
+  return requests;
+}
+
 void encode_value(const ChildOffer& offer, stored::ChildOffer* message) {
   message->set_inbound_spi(offer.inbound_spi);
   encode_stored_selectors(offer.selectors, message);
-  message->set_is_optional(offer.is_optional);
-  message->set_is_merge(offer.is_merge);
 }
 
 ChildOffer decode_value(const stored::ChildOffer& message) {
-  return {message.inbound_spi(), decode_selectors(message), message.is_optional(),
-          message.is_merge()};
+  return {message.inbound_spi(), decode_selectors(message)};
 }
 
 struct TaskEncoder {
@@ -268,6 +296,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   message->set_next_peer_message_id(sa.next_peer_message_id);
   encode_value(sa.last_response, message->mutable_last_response());
   message->set_is_last_response_for_liveness(sa.is_last_response_for_liveness);
+  message->set_last_response_child_id(sa.last_response_child_id);
   encode_value(sa.later_response_fragments, message->mutable_later_response_fragments());
   message->set_uses_mobike(sa.uses_mobike);
   message->set_max_message_size(static_cast<std::uint32_t>(sa.max_message_size));
@@ -284,7 +313,8 @@ IkeSa decode_value(const stored::IkeSa& message) {
            .next_peer_message_id = message.next_peer_message_id(),
            .last_response = decode_bytes(message.last_response()),
            .later_response_fragments = decode_value(message.later_response_fragments()),
-           .is_last_response_for_liveness = message.is_last_response_for_liveness()};
+           .is_last_response_for_liveness = message.is_last_response_for_liveness(),
+           .last_response_child_id = message.last_response_child_id()};
   sa.requested_child_origin = decode_value(message.requested_child_origin());
   sa.uses_mobike = message.uses_mobike();
   sa.max_message_size = message.max_message_size();
@@ -418,24 +448,12 @@ SecretBytes Session::serialize_state() const {
   stored::Session& message = stored_state.message;
   for (const IkeSa& sa : state_.ike_sas) encode_value(sa, message.add_ike_sas());
   for (const ChildSa& child : state_.children) encode_value(child, message.add_children());
-  for (const PlannedChild& planned : state_.planned_children) {
-    stored::PlannedChild* element = message.add_planned_children();
-    element->set_chain_id(planned.chain_id);
-    encode_stored_selectors(planned.selectors, element);
-    element->set_start_time(encode_time(planned.start_time));
-    element->set_is_optional(planned.is_optional);
-    element->set_is_merge(planned.is_merge);
-    element->set_group(static_cast<TransformCode>(planned.group));
-  }
+  encode_value(state_.child_requests, message.mutable_child_requests());
   for (const HandshakeHistory::Entry& entry : state_.handshake_history.entries) {
     stored::AcceptedHandshake* element = message.add_accepted_handshakes();
     element->set_store_revision(entry.store_revision);
     element->set_local_spi(entry.local_spi);
   }
-  message.set_may_merge_children(state_.may_merge_children);
-  message.set_duplicate_refusal_end_time(encode_time(state_.duplicate_refusal_end_time));
-  message.set_omits_optional_requests(state_.omits_optional_requests);
-  message.set_has_widened_prefix(state_.has_widened_prefix);
   message.set_min_store_revision(state_.handshake_history.min_store_revision);
   encode_value(state_.policy_selectors.local, message.mutable_local_policy_selectors());
   encode_value(state_.policy_selectors.remote, message.mutable_remote_policy_selectors());
@@ -454,21 +472,13 @@ Expected<Session> Session::restore_state(ByteSpan serialized) {
   for (const auto& child : message.children()) state.children.push_back(decode_value(child));
   for (const IkeSa& sa : state.ike_sas) RETURN_IF_ERROR(check_suite(sa.keys.suite));
   for (const ChildSa& child : state.children) RETURN_IF_ERROR(check_suite(child.suite));
-  for (const auto& planned : message.planned_children()) {
-    state.planned_children.push_back({planned.chain_id(), decode_selectors(planned),
-                                      decode_time(planned.start_time()), planned.is_optional(),
-                                      planned.is_merge(), DhGroup{planned.group()}});
-  }
+  state.child_requests = decode_value(message.child_requests());
   for (const auto& entry : message.accepted_handshakes()) {
     state.handshake_history.entries.push_back({entry.store_revision(), entry.local_spi()});
   }
   state.handshake_history.min_store_revision = message.min_store_revision();
   state.policy_selectors = {decode_value(message.local_policy_selectors()),
                             decode_value(message.remote_policy_selectors())};
-  state.may_merge_children = message.may_merge_children();
-  state.duplicate_refusal_end_time = decode_time(message.duplicate_refusal_end_time());
-  state.omits_optional_requests = message.omits_optional_requests();
-  state.has_widened_prefix = message.has_widened_prefix();
   state.last_inbound_spi = message.last_inbound_spi();
   state.last_step_time = decode_time(message.last_step_time());
   return session;

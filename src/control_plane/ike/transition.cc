@@ -1,8 +1,8 @@
 #include "control_plane/ike/transition.h"
 
+#include <algorithm>
 #include <cmath>
 
-#include "control_plane/ike/limits.h"
 #include "control_plane/ike/message.h"
 
 namespace ipsecgw::ike {
@@ -108,12 +108,17 @@ void Transition::transmit_request_on_path(const IkeSa& sa, const Path& path) {
 
 void Transition::send_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
                                const Payloads& payloads, const Path& path) {
+  store_response(sa, exchange_type, message_id, payloads);
+  transmit_last_response(sa, path);
+}
+
+void Transition::store_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
+                                const Payloads& payloads) const {
   const Header header = make_header(sa.keys, exchange_type, message_id, /*is_response=*/true);
   EncryptedMessage message = encrypt_payloads(context, sa, sa.keys, header, payloads);
   sa.last_response = std::move(message.first_datagram);
   sa.later_response_fragments = std::move(message.later_fragments);
   sa.next_peer_message_id = message_id + 1;
-  transmit_last_response(sa, path);
 }
 
 void Transition::transmit_last_response(const IkeSa& sa, const Path& path) {
@@ -126,7 +131,9 @@ void Transition::transmit_last_response(const IkeSa& sa, const Path& path) {
 
 IkeSa& Transition::add_ike_sa(ChainId chain_id, IkeSaKeys keys, const Path& path,
                               bool uses_encapsulation) {
-  IkeSa& sa = state.ike_sas.emplace_back();
+  auto& sas = state.ike_sas;
+  const auto predecessor = std::ranges::find(sas.rbegin(), sas.rend(), chain_id, &IkeSa::chain_id);
+  IkeSa& sa = *sas.emplace(predecessor == sas.rend() ? sas.end() : predecessor.base());
   sa.chain_id = chain_id;
   sa.lifecycle = start_lifecycle(policy.ike_lifetime);
   sa.keys = std::move(keys);
@@ -172,11 +179,18 @@ WallTime Transition::choose_retry_time(const Failure& failure) const {
 // Time alone never expires an SA, so a clock that jumps ahead causes a rekey and nothing worse.
 bool Transition::reschedule_rekey(Lifecycle& lifecycle, const Failure& failure) const {
   lifecycle.rekey_time = choose_retry_time(failure);
-  const bool is_postponed =
-      is_temporary(failure) && ++lifecycle.postponed_rekey_count <= max_postponed_rekey_count;
-  if (is_postponed || !lifecycle.expiry_time) return true;
-  lifecycle.rekey_time = std::min(lifecycle.rekey_time, lifecycle.expiry_time);
-  return context.wall_time < *lifecycle.expiry_time;
+  ++lifecycle.failed_rekey_count;
+  if (!lifecycle.expiry_time) return true;
+  if (!is_temporary(failure)) {
+    lifecycle.rekey_time = std::min(lifecycle.rekey_time, lifecycle.expiry_time);
+    return context.wall_time < *lifecycle.expiry_time;
+  }
+  if (context.wall_time < *lifecycle.expiry_time) return true;
+  // RFC 7296, section 2.25: a peer that keeps postponing counts as one that does not answer.
+  if (!lifecycle.postponement_end_time)
+    lifecycle.postponement_end_time = context.wall_time + policy.get_request_timeout();
+  lifecycle.rekey_time = std::min(lifecycle.rekey_time, lifecycle.postponement_end_time);
+  return context.wall_time < *lifecycle.postponement_end_time;
 }
 
 void Transition::confirm_child(ChildSa& child) {
@@ -184,7 +198,6 @@ void Transition::confirm_child(ChildSa& child) {
 }
 
 void Transition::begin_deletion(IkeSa& sa, std::string reason) {
-  state.replan_requested_child(sa);
   if (sa.lifecycle.is_established()) {
     report_event(EventKind::ike_sa_deleted, Side::local, std::move(reason));
   }

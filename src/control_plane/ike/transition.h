@@ -25,9 +25,11 @@ struct Transition {
   // Answers the peer's request with message_id, and keeps the response for retransmission.
   void send_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
                      const Payloads& payloads, const Path& path);
+  void store_response(IkeSa& sa, ExchangeType exchange_type, MessageId message_id,
+                      const Payloads& payloads) const;
   void transmit_last_response(const IkeSa& sa, const Path& path);
 
-  // Adds an established IKE SA.
+  // Adds an established IKE SA, after the others of its chain.
   IkeSa& add_ike_sa(ChainId chain_id, IkeSaKeys keys, const Path& path, bool uses_encapsulation);
   void restart_liveness_timer(IkeSa& sa) const;
 

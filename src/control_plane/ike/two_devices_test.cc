@@ -1,5 +1,4 @@
 // Two devices at different addresses, each with an IKE SA of one session.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control_plane/ike/testing/session_pair.h"
@@ -56,10 +55,21 @@ TEST_F(TwoDevicesTest, WidenedPrefixIsNotRequestedFromTheOlderDevice) {
   gateway.policy.remote_prefixes = parse_prefixes({"10.1.0.0/23"});
 
   gateway.run_step(&Session::apply_policy);
+  advance_clocks(5s);
   gateway.run_due_timeout();
 
   ASSERT_EQ(gateway.output_queue.size(), 1U);
   EXPECT_EQ(gateway.output_queue.front().path.remote.address, newer_address_);
+}
+
+TEST_F(TwoDevicesTest, ChildRekeyOfTheOlderDeviceTakesNoPackets) {
+  peer.start_child_rekey();
+  for (SessionHost* sender : {&peer, &gateway, &peer}) deliver_from(*sender);
+
+  ASSERT_EQ(gateway.count_events(EventKind::child_rekeyed), 1U);
+  const auto children = gateway.get_outbound_children();
+  ASSERT_EQ(children.size(), 1U);
+  EXPECT_EQ(gateway.session.get_path(children[0].sa_id())->remote.address, newer_address_);
 }
 
 TEST(SecondDeviceTest, PacketsGoToTheFirstUntilTheSecondConfirmsItsChild) {
@@ -112,8 +122,7 @@ TEST_F(TwoDevicesTest, PacketsGoToTheOlderDeviceWhileTheNewerDoesNotAnswer) {
   EXPECT_EQ(gateway.get_outbound_children().at(0).sa_id(), children[1].sa_id());
 }
 
-// See journal/widened-prefix-stopped-kernel-strongswan.md.
-TEST(SecondDeviceTest, KnownIssuePacketsStayOnASilentDeviceWithAWiderChild) {
+TEST(SecondDeviceTest, PacketsLeaveASilentDeviceWithAWiderChild) {
   SessionPair pair;
   pair.peer.policy.sends_initial_contact = false;
   pair.peer.policy.local_prefixes = parse_prefixes({"10.1.0.0/23"});
@@ -132,8 +141,11 @@ TEST(SecondDeviceTest, KnownIssuePacketsStayOnASilentDeviceWithAWiderChild) {
   pair.gateway.run_step(&Session::check_liveness);
   pair.run_for(10s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pair.gateway.get_outbound_children().back().sa_id(), older_id),
-                          "older_id");
+  const auto children = pair.gateway.get_outbound_children();
+  ASSERT_EQ(children.size(), 2U);
+  EXPECT_EQ(children[0].sa_id(), older_id);
+  EXPECT_GT(children[0].outbound_rank(), children[1].outbound_rank());
+  EXPECT_EQ(pair.gateway.session.find_missing_selectors(pair.gateway.policy).remainders.size(), 1U);
 }
 
 TEST_F(TwoDevicesTest, PacketsDoNotGoToAnOlderDeviceThatWasNotChecked) {

@@ -41,8 +41,7 @@ const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
 // first_epoch comes from the stored set, never from memory: of several attempts to store one child
 // SA under different placements, only the store knows which was applied.
 proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& session,
-                           const proto::SaSet& stored_set) {
-  const ike::Policy policy = create_ike_policy(context);
+                           const ike::Policy& policy, const proto::SaSet& stored_set) {
   proto::SaSet sa_set;
   const std::optional<ike::Path> path = session.get_path();
   if (path && !session.uses_encapsulation()) {
@@ -95,12 +94,34 @@ void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) 
   }
 }
 
+void summarize_missing_selectors(const ike::MissingSelectors& missing,
+                                 proto::SessionRecord& record) {
+  constexpr std::size_t max_pair_count = 8;
+  constexpr std::size_t max_prefix_count = 32;
+  record.set_has_more_missing_selectors(missing.is_truncated);
+  const auto add_prefixes = [&](const ike::SelectorList& selectors, auto& prefixes) {
+    for (const ike::TrafficSelector& selector : selectors) {
+      if (std::cmp_equal(prefixes.size(), max_prefix_count))
+        return record.set_has_more_missing_selectors(true);
+      *prefixes.Add() = to_proto(selector.get_covering_prefix());
+    }
+  };
+  for (const auto* pairs : {&missing.whole_pairs, &missing.remainders}) {
+    for (const ike::ChildSelectors& pair : *pairs) {
+      if (std::cmp_equal(record.missing_selectors_size(), max_pair_count))
+        return record.set_has_more_missing_selectors(true);
+      proto::MissingSelectors& summary = *record.add_missing_selectors();
+      add_prefixes(pair.local, *summary.mutable_network_prefixes());
+      add_prefixes(pair.remote, *summary.mutable_remote_prefixes());
+    }
+  }
+}
+
 void summarize_session(const TunnelContext& context, const ike::Session& session,
                        proto::SessionRecord& record) {
   for (const ike::IkeSpi spi : session.get_local_ike_spis()) record.add_local_ike_spis(spi);
   for (const ike::IkeSpi spi : session.get_proposed_ike_spis()) record.add_proposed_ike_spis(spi);
   for (const auto* path : session.list_peer_certificates()) *record.add_peer_certificates() = *path;
-  record.set_is_liveness_unconfirmed(session.is_liveness_unconfirmed());
   if (const auto path = session.get_path()) *record.mutable_peer() = to_proto(path->remote);
   const WallTime wall_time = context.services.lifetime_clock.get_time();
   record.set_write_unix_milliseconds(wall_time.time_since_epoch() / 1ms);
@@ -155,7 +176,8 @@ Expected<Transaction> create_session_write(const TunnelContext& context,
                                            bool has_new_handshake, Revision policy_revision,
                                            const std::string& frontend_group) {
   ASSIGN_OR_RETURN(const proto::SaSet stored_set, read_replaced_sa_set(context, session));
-  const proto::SaSet sa_set = create_sa_set(context, session, stored_set);
+  const ike::Policy policy = create_ike_policy(context);
+  const proto::SaSet sa_set = create_sa_set(context, session, policy, stored_set);
 
   proto::SessionRecord record;
   record.set_state_id(state_id);
@@ -167,6 +189,9 @@ Expected<Transaction> create_session_write(const TunnelContext& context,
   record.set_encrypted_sa_set(encrypt_field(context, sa_set_label, serialize_sa_set(sa_set)));
   summarize_session(context, session, record);
   summarize_sa_set(sa_set, record);
+  record.set_is_liveness_unconfirmed(policy.confirms_liveness && session.is_liveness_unconfirmed());
+  if (record.child_sa_count() > 0 && !policy.peer_has_one_child)
+    summarize_missing_selectors(session.find_missing_selectors(policy), record);
 
   Transaction transaction = context.create_transaction();
   context.state.sessions.add_put(transaction, context.index, record);

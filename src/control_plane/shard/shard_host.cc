@@ -108,6 +108,11 @@ class ShardHost::Implementation {
     metrics.push_back(make_gauge("ipsecgw_shard_unconverged_tunnels",
                                  "Of those, tunnels that are not active on their assigned worker.",
                                  unconverged_tunnels_.size()));
+    metrics.push_back(make_gauge("ipsecgw_shard_partial_tunnels",
+                                 "Of those, tunnels that are up and lack a child SA for a prefix.",
+                                 std::ranges::count_if(partial_tunnels_, [this](TunnelIndex index) {
+                                   return is_partial_tunnel(index);
+                                 })));
     metrics.push_back(make_gauge("ipsecgw_ike_half_open_sas", "Handshakes that are not yet stored.",
                                  router_.get_half_open_count()));
     metrics.push_back(make_gauge("ipsecgw_ike_handshake_copies",
@@ -153,7 +158,18 @@ class ShardHost::Implementation {
     });
   }
 
+  [[nodiscard]] bool is_partial_tunnel(TunnelIndex index) const {
+    const proto::SessionRecord* session = state_.sessions.find_record(index);
+    return shards_.at(get_shard_index(index)) && session != nullptr &&
+           !session->is_liveness_unconfirmed() && !session->missing_selectors().empty();
+  }
+
   TimePoint reconcile_tunnel(TunnelIndex index) {
+    if (is_partial_tunnel(index)) {
+      partial_tunnels_.insert(index);
+    } else {
+      partial_tunnels_.erase(index);
+    }
     const std::optional<RunningTunnel> tunnel = find_tunnel(index);
     const bool is_closing = tunnel && tunnel->context.tunnel.record.is_deleted() &&
                             tunnel->context.assignment == nullptr;
@@ -344,6 +360,7 @@ class ShardHost::Implementation {
   std::array<std::optional<Shard>, shard_count> shards_;
   absl::btree_set<TunnelIndex> unconverged_tunnels_;
   SecondaryIndex<Vni, TunnelIndex> closing_tunnels_;    // Deleted ones that only have IKE SAs left.
+  absl::flat_hash_set<TunnelIndex> partial_tunnels_;    // May have some of shards that it lost.
   absl::flat_hash_set<TunnelIndex> outdated_standbys_;  // Tunnels whose copy is unconfirmed.
   StandbyActivator activator_{services_};
   std::map<OwnerId, std::bitset<shard_count>> pending_activations_;

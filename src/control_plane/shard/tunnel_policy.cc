@@ -16,9 +16,8 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   const proto::FrontendGroupRecord* group =
       records.state.frontend_groups.find_record(records.network.record.frontend_group());
   policy.ike.forces_encapsulation = group == nullptr || !group->accepts_raw_esp();
-  // A remote client accepts only one child, and does not replace it.
-  policy.requests_missing_children = !tunnel.has_remote_session();
-  policy.keeps_excluded_children = tunnel.has_remote_session();
+  policy.requests_missing_children = true;
+  policy.peer_has_one_child = tunnel.has_remote_session();
   policy.confirms_liveness = tunnel.route_priority() != 0;
   if (tunnel.is_deleted()) {
     policy.set_request_timeout(session_closing_timeout);

@@ -1,5 +1,7 @@
 #include "data_plane/esp/selector_matcher.h"
 
+#include <algorithm>
+
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw::esp {
@@ -22,7 +24,8 @@ SelectorMatcher::Selector::Selector(const proto::TrafficSelector& selector)
     : addresses(to_ip_address(selector.first_address()), to_ip_address(selector.last_address())),
       ip_protocol(static_cast<std::uint8_t>(selector.ip_protocol())),
       first_port(static_cast<std::uint16_t>(selector.first_port())),
-      last_port(static_cast<std::uint16_t>(selector.last_port())) {}
+      last_port(static_cast<std::uint16_t>(selector.last_port())),
+      specificity(selector.specificity()) {}
 
 inline bool SelectorMatcher::Selector::matches_endpoint(const IpPacketInfo& packet,
                                                         const IpAddress& address,
@@ -38,8 +41,28 @@ inline bool SelectorMatcher::Selector::matches_endpoint(const IpPacketInfo& pack
 
 SelectorMatcher::SelectorMatcher(const proto::ChildSaParameters& parameters)
     : local_selectors_(parameters.local_selectors().begin(), parameters.local_selectors().end()),
-      remote_selectors_(parameters.remote_selectors().begin(),
-                        parameters.remote_selectors().end()) {}
+      remote_selectors_(parameters.remote_selectors().begin(), parameters.remote_selectors().end()),
+      outbound_rank_(parameters.outbound_rank()) {}
+
+std::uint64_t SelectorMatcher::get_outbound_preference(const IpPacketInfo& packet) const {
+  const auto find_specificity = [&](const Selectors& selectors, const IpAddress& address,
+                                    std::uint16_t port, bool is_destination) {
+    std::uint32_t specificity = 0;
+    for (const Selector& selector : selectors) {
+      if (packet.is_fragment && !packet.has_ports
+              ? selector.addresses.contains(address)
+              : selector.matches_endpoint(packet, address, port, is_destination)) {
+        specificity = std::max(specificity, selector.specificity);
+      }
+    }
+    return specificity;
+  };
+  return (std::uint64_t{outbound_rank_} << 32U) +
+         find_specificity(local_selectors_, packet.source, packet.source_port,
+                          /*is_destination=*/false) +
+         find_specificity(remote_selectors_, packet.destination, packet.destination_port,
+                          /*is_destination=*/true);
+}
 
 bool SelectorMatcher::matches_packet(const Selectors& sources, const Selectors& destinations,
                                      const IpPacketInfo& packet) {

@@ -24,6 +24,9 @@ class SelectorMatcher {
   [[nodiscard]] bool matches_outbound(const IpPacketInfo& packet) const {
     return matches_packet(local_selectors_, remote_selectors_, packet);
   }
+  // Of several child SAs that match an outbound packet, the one with the highest value carries it.
+  // For a fragment without ports, the selectors' ports do not count.
+  [[nodiscard]] std::uint64_t get_outbound_preference(const IpPacketInfo& packet) const;
 
  private:
   struct Selector {
@@ -35,6 +38,7 @@ class SelectorMatcher {
     std::uint8_t ip_protocol;
     std::uint16_t first_port;
     std::uint16_t last_port;
+    std::uint32_t specificity;
   };
   using Selectors = absl::InlinedVector<Selector, 1>;
 
@@ -43,6 +47,7 @@ class SelectorMatcher {
 
   Selectors local_selectors_;
   Selectors remote_selectors_;
+  std::uint32_t outbound_rank_ = 0;
 };
 
 }  // namespace ipsecgw::esp

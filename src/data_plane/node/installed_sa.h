@@ -73,6 +73,9 @@ class InstalledSa {
     return is_outbound_enabled_ && (packet.is_fragment ? admit_outbound_fragment(packet)
                                                        : selectors_.matches_outbound(packet));
   }
+  [[nodiscard]] std::uint64_t get_outbound_preference(const IpPacketInfo& packet) const {
+    return selectors_.get_outbound_preference(packet);
+  }
   // Whether an outbound packet matches the selectors only because of its ports.
   [[nodiscard]] bool requires_ports(const IpPacketInfo& packet) const;
   // For a packet that decrypt_packet() has returned: whether it is an ICMP error that matches the

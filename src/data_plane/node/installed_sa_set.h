@@ -29,8 +29,17 @@ class InstalledSaSet {
   [[nodiscard]] InstalledSa* find_inbound_sa(Spi spi) const {
     return find_child([&](const Child& child) { return child.inbound_spi == spi; });
   }
+  // Linux accepts a packet only on the SA that matches it most specifically, and then the newest.
   [[nodiscard]] InstalledSa* find_outbound_sa(const IpPacketInfo& packet) const {
-    return find_child([&](const Child& child) { return child.sa->can_send(packet); });
+    InstalledSa* best_sa = nullptr;
+    for (const Child& child : children_) {
+      if (child.sa->can_send(packet) &&
+          (best_sa == nullptr ||
+           child.sa->get_outbound_preference(packet) > best_sa->get_outbound_preference(packet))) {
+        best_sa = child.sa.get();
+      }
+    }
+    return best_sa;
   }
   // Whether the keys of spi are announced and have not arrived.
   [[nodiscard]] bool is_pending(Spi spi) const {

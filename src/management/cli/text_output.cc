@@ -61,6 +61,13 @@ std::string format_event(const Json& event) {
   return text;
 }
 
+// A tunnel that lacks child SAs has the state "up" in the API.
+std::string_view get_state_suffix(std::string_view name, const Json& object) {
+  const bool is_partial = name == "state" && object.value("state", Json()) == "up" &&
+                          object.value("coverage", Json()) == "partial";
+  return is_partial ? " (partial)" : "";
+}
+
 // Returns the parts of value that each get a line: the elements of a list, or the lines of text.
 Json split_into_lines(const Json& value) {
   if (value.is_array() && !value.empty()) return value;
@@ -86,13 +93,14 @@ std::string format_value(std::string_view name, const Json& value) {
 
 std::string format_table(const Json& objects, std::vector<std::string> columns) {
   std::erase_if(columns, [&](const std::string& name) {
-    return !objects.empty() && !objects[0].contains(name);
+    return name == "coverage" || (!objects.empty() && !objects[0].contains(name));
   });
   std::vector<Row> rows{columns};
   for (std::string& heading : rows.front()) absl::AsciiStrToUpper(&heading);
   for (const Json& object : objects) {
     Row& row = rows.emplace_back();
-    for (const std::string& name : columns) row.push_back(format_cell(name, object.at(name)));
+    for (const std::string& name : columns)
+      row.push_back(format_cell(name, object.at(name)).append(get_state_suffix(name, object)));
   }
   return align_rows(rows);
 }
@@ -107,7 +115,8 @@ std::string format_fields(const Json& object, std::vector<std::string> leading_f
     if (!object.contains(name)) continue;
     std::string label = name + ":";
     for (const Json& element : split_into_lines(object.at(name))) {
-      rows.push_back({std::exchange(label, ""), format_value(name, element)});
+      rows.push_back({std::exchange(label, ""),
+                      format_value(name, element).append(get_state_suffix(name, object))});
     }
   }
   return align_rows(rows);
@@ -121,12 +130,14 @@ std::string format_events(const Json& result, std::string_view noun) {
   if (const Json advice = result.value("advice", Json()); !advice.is_null()) {
     text += format_value("advice", advice) + '\n';
   }
-  return text + fmt::format("The {} is {}.\n", noun, state);
+  return text + fmt::format("The {} is {}{}.\n", noun, state, get_state_suffix("state", result));
 }
 
 std::string format_diagnosis(const Json& result) {
   std::string text;
+  Row unknown_legs;
   for (const Json& check : result.at("checks")) {
+    if (check.value("status", "") == "unknown") unknown_legs.push_back(check.value("leg", ""));
     text += fmt::format("{:12}{:9}{}\n", check.value("leg", ""), check.value("status", ""),
                         format_value("detail", check.at("detail")));
   }
@@ -134,7 +145,10 @@ std::string format_diagnosis(const Json& result) {
     text +=
         "\nDropped packets:\n" + format_table(result.at("drops"), {"scope", "reason", "packets"});
   }
-  if (result.at("failed_leg").is_null()) return text + "\nNo check has found a fault.\n";
+  if (result.at("failed_leg").is_null()) {
+    if (unknown_legs.empty()) return text + "\nNo check has found a fault.\n";
+    return text + fmt::format("\nThese legs may be at fault: {}.\n", fmt::join(unknown_legs, ", "));
+  }
   return text + fmt::format("\nThe first leg that fails is {}.\n", result.value("failed_leg", ""));
 }
 

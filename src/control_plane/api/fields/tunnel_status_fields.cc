@@ -1,5 +1,6 @@
 #include "control_plane/api/fields/tunnel_status_fields.h"
 
+#include "control_plane/api/fields/tunnel_coverage_fields.h"
 #include "control_plane/api/fields/tunnel_traffic_fields.h"
 #include "control_plane/membership/node_records.h"
 #include "control_plane/store/activated_worker.h"
@@ -85,6 +86,7 @@ void add_tunnel_status_fields(FieldTable<Tunnel>& fields) {
                     [](const Tunnel& tunnel, const ControllerContext& context) {
                       return get_tunnel_state(context, tunnel.index());
                     });
+  add_tunnel_coverage_fields(fields);
   add_field({"node", FieldType::text, "The node that holds it", placement | filter, "NODE"},
             get_tunnel_node);
   add_field({"worker", FieldType::integer, "The worker's index in that node", placement},
@@ -110,9 +112,7 @@ const char* get_tunnel_state(const ControllerContext& context, TunnelIndex index
       context.is_member_silent(get_incarnation(*state.nodes.find_record(worker->owner)))) {
     return "recovering";
   }
-  const proto::SessionRecord* session = state.sessions.find_record(index);
-  if (session == nullptr || session->is_liveness_unconfirmed()) return "down";
-  return session->child_sa_count() > 0 ? "up" : "down";
+  return get_tunnel_coverage(state, index) == "none" ? "down" : "up";
 }
 
 }  // namespace ipsecgw

@@ -92,6 +92,11 @@ export function createStatistic({label, value, detail, className = ""}) {
     createElement("span", {class: "muted", title: detail}, detail));
 }
 
+/** @param {Tunnel} tunnel */
+export function getTunnelStatus({state, coverage}) {
+  return state === "up" && coverage === "partial" ? "partial" : state;
+}
+
 /** @param {string} state */
 export function createBadge(state) {
   return createElement("span", {"class": "badge", "data-state": state}, state);

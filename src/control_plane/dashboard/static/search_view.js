@@ -1,17 +1,20 @@
 import {fetchJson} from "./api.js";
-import {createBadge, createElement, createSelect, createTunnelLink, updateChildren} from "./dom.js";
+import {
+  createBadge, createElement, createSelect, createTunnelLink, getTunnelStatus, updateChildren,
+} from "./dom.js";
 import {formatBytes, formatCount, formatQuantity, formatRate} from "./format.js";
 
 const PAGE_SIZE = 50;
 const DEBOUNCE_DELAY_MS = 100;
-const FIELDS = "state,node,network,peer_id,committed_rate,inbound_bytes,outbound_bytes";
+const FIELDS =
+  "state,coverage,node,network,peer_id,committed_rate,inbound_bytes,outbound_bytes";
 const STATES =
   {"": "Any state", "up": "Up", "down": "Down", "pending": "Pending", "recovering": "Recovering"};
 
 /** @type {{heading: string, getCell: (tunnel: Tunnel) => Node | string, className?: string}[]} */
 const COLUMNS = [
   {heading: "Tunnel", getCell: ({tenant, name}) => createTunnelLink(`${tenant}/${name}`)},
-  {heading: "State", getCell: (row) => createBadge(row.state)},
+  {heading: "State", getCell: (row) => createBadge(getTunnelStatus(row))},
   {heading: "Node", getCell: (row) => row.node || "–"},
   {heading: "Network", getCell: (row) => row.network},
   {heading: "Peer identity", getCell: (row) => row.peer_id},

@@ -1,6 +1,8 @@
 import {fetchJson} from "./api.js";
 import {TimeChart} from "./chart.js";
-import {createBadge, createCard, createElement, createStatistic, updateChildren} from "./dom.js";
+import {
+  createBadge, createCard, createElement, createStatistic, getTunnelStatus, updateChildren,
+} from "./dom.js";
 import {
   formatBytes, formatCount, formatDateTime, formatPercent, formatQuantity, formatRate,
 } from "./format.js";
@@ -104,6 +106,14 @@ function listStatistics(tunnel) {
   ];
 }
 
+/** @param {Tunnel} tunnel */
+function describeMissingSelectors(tunnel) {
+  if (tunnel.coverage !== "partial") return undefined;
+  const pairs = tunnel.missing_selectors.map(
+    (pair) => `${pair.network_prefixes.join(", ")} ↔ ${pair.remote_prefixes.join(", ")}`);
+  return pairs.join("; ") + (tunnel.has_more_missing_selectors ? "; and more" : "");
+}
+
 /**
  * Omits the fields that a tenant's token does not get.
  * @param {Tunnel} tunnel
@@ -118,6 +128,7 @@ function listProperties(tunnel, tenant) {
     "Fallback node": tunnel.fallback_node,
     "Network": tunnel.network,
     "Remote prefixes": tunnel.remote_prefixes.join(", "),
+    "Without a child SA": describeMissingSelectors(tunnel),
     "Peer identity": tunnel.peer_id,
     "Peer endpoint": tunnel.peer_endpoint,
     "Authentication": tunnel.authentication,
@@ -177,7 +188,7 @@ export function createTunnelView(tenant, name) {
     const [tunnel, {events, advice}, owner] = await Promise.all([fetchJson(path, signal),
       fetchJson(`${path}/events`, signal), fetchJson(tenantPath, signal)]);
     eventList.dataset.empty = advice || "No event yet.";
-    updateChildren(state, [tunnel.state], createBadge);
+    updateChildren(state, [getTunnelStatus(tunnel)], createBadge);
     updateChildren(statistics, listStatistics(tunnel), createStatistic);
     updateChildren(properties, listProperties(tunnel, owner), ([label, value]) => createElement(
       "div", {}, createElement("dt", {}, label), createElement("dd", {}, value || "–")));

@@ -3,6 +3,7 @@
 #include <absl/numeric/int128.h>
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 
 namespace ipsecgw::ike {
@@ -38,36 +39,13 @@ std::optional<TrafficSelector> intersect_selectors(const TrafficSelector& left,
   return common;
 }
 
-bool is_subset(const TrafficSelector& inner, const TrafficSelector& outer) {
-  return outer.first_address <= inner.first_address && inner.last_address <= outer.last_address &&
-         (outer.ip_protocol == 0 || outer.ip_protocol == inner.ip_protocol) &&
-         has_ports_within(inner, outer);
+bool is_within_any(const TrafficSelector& selector, const SelectorList& others) {
+  return std::ranges::any_of(others, [&](const auto& other) { return other.contains(selector); });
 }
 
 bool is_subset(const SelectorList& inner, const SelectorList& outer) {
   return std::ranges::all_of(inner,
                              [&](const auto& element) { return is_within_any(element, outer); });
-}
-
-void append_address_difference(const TrafficSelector& selector, const SelectorList& others,
-                               SelectorList& difference) {
-  bool has_overlap = false;
-  for (const TrafficSelector& other : others) {
-    if (other.first_address <= selector.first_address &&
-        selector.last_address <= other.last_address)
-      return;
-    has_overlap = has_overlap || (other.first_address <= selector.last_address &&
-                                  selector.first_address <= other.last_address);
-  }
-  if (!has_overlap) return difference.push_back(selector);
-  unsigned length = 1;  // Of the longest prefixes that together have the whole range.
-  while (selector.first_address.fill_host_bits(length, true) >= selector.last_address) ++length;
-  TrafficSelector lower_half = selector;
-  TrafficSelector upper_half = selector;
-  lower_half.last_address = selector.first_address.fill_host_bits(length, true);
-  upper_half.first_address = selector.last_address.fill_host_bits(length, false);
-  append_address_difference(lower_half, others, difference);
-  append_address_difference(upper_half, others, difference);
 }
 
 // A selector's addresses as integers, without their family. They rule out most of the pairs of two
@@ -103,7 +81,7 @@ SelectorList narrow_list(const SelectorList& offered, const SelectorList& allowe
       if (std::ranges::any_of(narrowed_ranges,
                               [&](const auto& other) { return range.overlaps(other); })) {
         if (is_within_any(*common, narrowed)) continue;
-        std::erase_if(narrowed, [&](const auto& element) { return is_subset(element, *common); });
+        std::erase_if(narrowed, [&](const auto& element) { return common->contains(element); });
       }
       if (narrowed.size() == ChildSelectors::max_list_size) return narrowed;
       narrowed.push_back(*common);
@@ -121,15 +99,6 @@ SelectorList convert_prefixes(std::span<const IpPrefix> prefixes) {
   return selectors;
 }
 
-std::string format_address_range(const IpAddress& first, const IpAddress& last) {
-  for (unsigned length = 0; length <= first.get_bit_count(); ++length) {
-    if (last.fill_host_bits(length, false) == first && first.fill_host_bits(length, true) == last) {
-      return fmt::format("{}/{}", first.to_string(), length);
-    }
-  }
-  return fmt::format("{}-{}", first.to_string(), last.to_string());
-}
-
 std::string format_list(const SelectorList& selectors) {
   constexpr std::size_t max_shown_count = 8;
   if (selectors.empty()) return "none";
@@ -145,24 +114,31 @@ std::string format_list(const SelectorList& selectors) {
 
 }  // namespace
 
-bool is_within_any(const TrafficSelector& selector, const SelectorList& others) {
-  return std::ranges::any_of(others, [&](const auto& other) { return is_subset(selector, other); });
-}
-
-SelectorList subtract_addresses(const SelectorList& selectors, const SelectorList& others) {
-  SelectorList difference;
-  for (const TrafficSelector& selector : selectors)
-    append_address_difference(selector, others, difference);
-  return difference;
-}
-
 bool overlaps_any(const TrafficSelector& selector, const SelectorList& others) {
   return std::ranges::any_of(
       others, [&](const auto& other) { return intersect_selectors(selector, other).has_value(); });
 }
 
+bool TrafficSelector::contains(const TrafficSelector& other) const {
+  return first_address <= other.first_address && other.last_address <= last_address &&
+         (ip_protocol == 0 || ip_protocol == other.ip_protocol) && has_ports_within(other, *this);
+}
+
+IpPrefix TrafficSelector::get_covering_prefix() const {
+  const ByteSpan first = first_address.get_bytes();
+  const ByteSpan last = last_address.get_bytes();
+  unsigned length = 0;
+  for (std::size_t index = 0; index < first.size() && length == 8 * index; ++index)
+    length += std::countl_zero(static_cast<std::uint8_t>(first[index] ^ last[index]));
+  return {first_address.fill_host_bits(length, false), static_cast<std::uint8_t>(length)};
+}
+
 std::string TrafficSelector::to_string() const {
-  std::string text = format_address_range(first_address, last_address);
+  const IpPrefix prefix = get_covering_prefix();
+  std::string text =
+      prefix.address == first_address && prefix.get_last_address() == last_address
+          ? fmt::format("{}/{}", first_address.to_string(), prefix.length)
+          : fmt::format("{}-{}", first_address.to_string(), last_address.to_string());
   if (*this != TrafficSelector{first_address, last_address}) {
     text += fmt::format("[{}/{}-{}]", ip_protocol, first_port, last_port);
   }
@@ -176,6 +152,14 @@ ChildSelectors ChildSelectors::from_prefixes(std::span<const IpPrefix> local_pre
 
 bool ChildSelectors::contains(const ChildSelectors& other) const {
   return is_subset(other.local, local) && is_subset(other.remote, remote);
+}
+
+bool ChildSelectors::overlaps(const ChildSelectors& other) const {
+  const auto has_overlap = [](const SelectorList& left, const SelectorList& right) {
+    return std::ranges::any_of(left,
+                               [&](const auto& selector) { return overlaps_any(selector, right); });
+  };
+  return has_overlap(local, other.local) && has_overlap(remote, other.remote);
 }
 
 ChildSelectors ChildSelectors::narrow_to(const ChildSelectors& allowed) const {

@@ -17,17 +17,16 @@ struct TrafficSelector {
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0xffff;
 
+  [[nodiscard]] bool contains(const TrafficSelector& other) const;
+  // Returns the longest prefix that has all of its addresses.
+  [[nodiscard]] IpPrefix get_covering_prefix() const;
   [[nodiscard]] std::string to_string() const;
   bool operator==(const TrafficSelector&) const = default;
 };
 
 using SelectorList = std::vector<TrafficSelector>;
 
-[[nodiscard]] bool is_within_any(const TrafficSelector& selector, const SelectorList& others);
 [[nodiscard]] bool overlaps_any(const TrafficSelector& selector, const SelectorList& others);
-// Returns the addresses of selectors that no element of others has. A prefix yields prefixes.
-[[nodiscard]] SelectorList subtract_addresses(const SelectorList& selectors,
-                                              const SelectorList& others);
 
 // The traffic of one child: every packet between an element of local and an element of remote.
 struct ChildSelectors {
@@ -43,6 +42,8 @@ struct ChildSelectors {
   [[nodiscard]] std::size_t get_count() const { return local.size() + remote.size(); }
   // Whether each selector of other lies within one selector of this object.
   [[nodiscard]] bool contains(const ChildSelectors& other) const;
+  // Whether some packet matches both.
+  [[nodiscard]] bool overlaps(const ChildSelectors& other) const;
   // Returns the intersection with allowed, without selectors that lie within another.
   [[nodiscard]] ChildSelectors narrow_to(const ChildSelectors& allowed) const;
   [[nodiscard]] std::string to_string() const;

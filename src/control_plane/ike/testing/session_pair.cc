@@ -11,6 +11,7 @@ namespace {
 std::string serialize_shared_fields(proto::ChildSaParameters child, bool is_receiver) {
   child.clear_sa_id();
   child.clear_is_outbound_enabled();
+  child.clear_outbound_rank();
   if (is_receiver) {
     const Spi inbound_spi = child.inbound_spi();
     child.set_inbound_spi(child.outbound_spi());
@@ -106,15 +107,20 @@ void SessionHost::edit_stored_state(const std::function<void(proto::ike::Session
 }
 
 void SessionHost::start_child_creation() {
-  edit_stored_state([](proto::ike::Session& state) {
-    state.clear_children();
+  // The request is derived from a state without children, which then return.
+  google::protobuf::RepeatedPtrField<proto::ike::ChildSa> children;
+  edit_stored_state([&](proto::ike::Session& state) {
+    children.Swap(state.mutable_children());
     state.clear_local_policy_selectors();
-    state.clear_remote_policy_selectors();
+    state.clear_child_requests();
   });
   const bool requests_missing_children = std::exchange(policy.requests_missing_children, true);
   run_step(&Session::apply_policy);
+  edit_stored_state(
+      [](proto::ike::Session& state) { state.mutable_child_requests()->set_start_time(0); });
   policy.requests_missing_children = requests_missing_children;
   run_due_timeout();
+  edit_stored_state([&](proto::ike::Session& state) { children.Swap(state.mutable_children()); });
 }
 
 void SessionHost::start_child_deletion(SaId child_id) {

@@ -39,7 +39,7 @@ class SessionHost {
   // Each sends the request at once if the IKE SA is idle.
   void start_child_rekey();
   void start_ike_rekey();
-  // Forgets every child, and requests one with the selectors of policy.
+  // Requests a child with the selectors of policy, even if it overlaps others.
   void start_child_creation();
   // Edits the stored state, since a Session has no such command. Ignores an unknown child_id.
   void start_child_deletion(SaId child_id);

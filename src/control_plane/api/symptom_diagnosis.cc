@@ -1,0 +1,96 @@
+#include "control_plane/api/symptom_diagnosis.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "control_plane/api/fields/timestamp.h"
+#include "control_plane/api/fields/tunnel_coverage_fields.h"
+
+namespace ipsecgw {
+namespace {
+
+// Above the 60 s after which a refused exchange is repeated, and the 30 s between traffic totals.
+constexpr Duration max_symptom_age = 2min;
+
+struct DropExplanation {
+  std::string_view reason;
+  std::string_view status;  // "unknown" if working tunnels have such drops too.
+  std::string_view text;
+};
+
+// Any other reason is a failure.
+constexpr auto drop_explanations = std::to_array<DropExplanation>({
+    {"dummy_packet", "ok", ""},
+    {"tunnel_down", "ok", ""},  // The leg `device` says whether that still holds.
+    {"selector_mismatch", "failed",
+     "their addresses have no child SA, or are outside the tunnel's remote_prefixes or the "
+     "network's selectors"},
+    {"no_route", "failed", "the network has no route to their destination"},
+    {"above_peak_rate", "failed", "raise the peak_rate of the tunnel or its tenant"},
+    {"above_fair_share", "failed", "raise the tunnel's committed_rate"},
+    {"authentication_failed", "failed", "they were corrupted on the path, or forged"},
+    {"above_tunnel_mtu", "unknown", "their senders must act on the gateway's ICMP errors"},
+    {"hop_limit_exceeded", "unknown", "a traceroute or a routing loop"},
+    {"replayed", "unknown", "the path duplicates or reorders packets"},
+    {"unknown_spi", "unknown", "the device uses a child SA that has ended"},
+});
+
+std::int64_t get_oldest_symptom_time(WallTime wall_time) {
+  return (wall_time - max_symptom_age).time_since_epoch() / 1ms;
+}
+
+}  // namespace
+
+Finding check_selectors(const ClusterState& state, TunnelIndex index) {
+  const std::string_view coverage = get_tunnel_coverage(state, index);
+  if (coverage == "none") return {"unknown", "The tunnel has no working child SA."};
+  if (coverage == "partial") return {"failed", describe_missing_selectors(state, index)};
+  return {"ok", "Every pair of prefixes has a child SA."};
+}
+
+Finding check_recent_events(const nlohmann::json& events, WallTime wall_time) {
+  // Timestamps of this form compare as text.
+  const std::string oldest_time = format_timestamp(get_oldest_symptom_time(wall_time));
+  for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    const std::string kind = event->value("kind", "");
+    if (event->value("last_time", "") < oldest_time || kind == "ike_sa_established" ||
+        kind == "child_created") {
+      break;
+    }
+    const nlohmann::json& advice = event->at("advice");
+    if (!advice.is_string() && kind != "negotiation_failed") continue;
+    return {"failed", fmt::format("{} at {}: {}.{}", kind, event->value("last_time", ""),
+                                  event->value("message", ""),
+                                  advice.is_string() ? " " + advice.get<std::string>() : "")};
+  }
+  return {"ok", "No failure in the last 2 minutes is newer than the tunnel's latest SA."};
+}
+
+Finding check_recent_drops(const proto::TunnelTraffic& totals, bool has_unrouted_packets,
+                           WallTime wall_time) {
+  std::string_view status = "ok";
+  std::vector<std::string> causes;
+  for (const proto::DropCount& drop : totals.drops()) {
+    const auto known =
+        std::ranges::find(drop_explanations, drop.reason(), &DropExplanation::reason);
+    const DropExplanation explanation =
+        known != drop_explanations.end()
+            ? *known
+            : DropExplanation{"", "failed", "if it lasts, tell the operator"};
+    const std::int64_t drop_time = totals.unix_milliseconds() - drop.age_seconds() * 1000L;
+    if (drop_time < get_oldest_symptom_time(wall_time) || explanation.status == "ok") continue;
+    if (status != "failed") status = explanation.status;
+    causes.push_back(fmt::format("{} ({})", drop.reason(), explanation.text));
+  }
+  std::string detail =
+      causes.empty() ? "No drop of the last 2 minutes shows a fault of the tunnel."
+                     : fmt::format("Packets were dropped recently as {}.", fmt::join(causes, "; "));
+  // Every network has such drops, if only of multicast packets.
+  if (has_unrouted_packets)
+    detail +=
+        " The network also sent packets to addresses that are in no tunnel's remote_prefixes.";
+  return {status, std::move(detail)};
+}
+
+}  // namespace ipsecgw

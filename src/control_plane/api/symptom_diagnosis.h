@@ -1,0 +1,21 @@
+// The legs of a diagnosis that read what the gateway has recorded about a tunnel.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "control_plane/api/diagnosis_finding.h"
+#include "control_plane/store/cluster_state.h"
+#include "shared/common/time.h"
+
+namespace ipsecgw {
+
+[[nodiscard]] Finding check_selectors(const ClusterState& state, TunnelIndex index);
+
+// events are those of list_tunnel_events().
+[[nodiscard]] Finding check_recent_events(const nlohmann::json& events, WallTime wall_time);
+
+// has_unrouted_packets: no tunnel was found for a recent packet of the network.
+[[nodiscard]] Finding check_recent_drops(const proto::TunnelTraffic& totals,
+                                         bool has_unrouted_packets, WallTime wall_time);
+
+}  // namespace ipsecgw
