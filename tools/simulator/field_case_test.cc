@@ -6,8 +6,8 @@
 #include "control_plane/scheduler/testing/admin_requests.h"
 #include "shared/common/proto_conversion.h"
 #include "simulator/faults.h"
+#include "simulator/scripted_site.h"
 #include "simulator/simulation.h"
-#include "simulator/testing/scripted_site.h"
 
 namespace ipsecgw::simulator {
 namespace {

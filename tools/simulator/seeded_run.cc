@@ -5,6 +5,7 @@
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
 #include "simulator/outside_link_faults.h"
+#include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
 #include "simulator/workload.h"
 
@@ -114,11 +115,23 @@ RunResult run_with_site_fault(std::uint64_t seed, bool is_verbose) {
   return simulation.finish_run();
 }
 
+RunResult run_with_prefix_changes(std::uint64_t seed, bool is_verbose) {
+  ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/false);
+  options.is_verbose = is_verbose;
+  // Such a run lasts minutes of virtual time, whose cost grows with the cluster.
+  options.controller_count = std::min<std::size_t>(options.controller_count, 2);
+  options.node_count = std::min<std::size_t>(options.node_count, 3);
+  options.frontend_count = options.workers_per_node = 1;
+  Simulation simulation(options);
+  return run_prefix_changes(simulation);
+}
+
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool is_verbose) {
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
+  if (seed % 16 == 7) return run_with_prefix_changes(seed, is_verbose);
   const bool has_isolated_faults = seed % 4 == 0;
   ClusterOptions options = sample_cluster_options(seed, has_isolated_faults);
   options.is_verbose = is_verbose;

@@ -1,4 +1,4 @@
-#include "simulator/testing/scripted_site.h"
+#include "simulator/scripted_site.h"
 
 #include "control_plane/store/tunnel_secrets.h"
 #include "data_plane/steering/ike_queue.h"
@@ -34,6 +34,12 @@ ScriptedSite::ScriptedSite(Cluster& cluster, const proto::TunnelRecord& tunnel)
   });
 }
 
+void ScriptedSite::run_command(const std::function<void(ike::SessionHost&)>& command) {
+  set_clocks();
+  command(device);
+  finish_step();
+}
+
 void ScriptedSite::start_handshake() {
   run_step(&ike::Session::start_handshake, ike_path_, nat_t_path_);
 }
@@ -42,19 +48,29 @@ void ScriptedSite::rekey_child() {
   run_step(&ike::Session::rekey_child, device.get_outbound_children().at(0).sa_id());
 }
 
+void ScriptedSite::send_packets(std::size_t packet_size) {
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    if (is_office_sending) send_esp_packet(create_packet(index, true, packet_size));
+    send_vxlan_packet(create_packet(index, false, packet_size));
+  }
+}
+
 void ScriptedSite::start_traffic(Duration interval, std::size_t packet_size) {
-  traffic_timer_.start_periodic(interval, [this, packet_size] {
-    for (const auto& [office_host, cloud_host] : flows) {
-      if (is_office_sending) send_esp_packet(create_packet(office_host, cloud_host, packet_size));
-      send_vxlan_packet(create_packet(cloud_host, office_host, packet_size));
-    }
-  });
+  traffic_timer_.start_periodic(interval, [this, packet_size] { send_packets(packet_size); });
+}
+
+std::set<std::size_t> ScriptedSite::list_failed_flows(TimePoint start_time) const {
+  std::set<std::size_t> indexes;
+  for (const auto& [number, packet] : missing_packets_) {
+    if (packet.time >= start_time) indexes.insert(packet.flow_index);
+  }
+  return indexes;
 }
 
 std::vector<TimePoint> ScriptedSite::list_missing_packets() const {
   std::vector<TimePoint> times;
   times.reserve(missing_packets_.size());
-  for (const auto& [number, send_time] : missing_packets_) times.push_back(send_time);
+  for (const auto& [number, packet] : missing_packets_) times.push_back(packet.time);
   return times;
 }
 
@@ -89,11 +105,15 @@ void ScriptedSite::finish_step() {
 
 void ScriptedSite::install_children() {
   std::map<Spi, Child> previous_children = std::exchange(children_, {});
-  for (const proto::ChildSaParameters& parameters : device.session.get_children()) {
+  std::vector<proto::ChildSaParameters> installed = device.session.get_children();
+  std::erase_if(installed,
+                [&](const auto& child) { return expired_child_ids.contains(child.sa_id()); });
+  for (const proto::ChildSaParameters& parameters : installed) {
     children_.insert(previous_children.extract(parameters.inbound_spi()));
     Child& child = children_.try_emplace(parameters.inbound_spi(), parameters).first->second;
     child.is_outbound_enabled = parameters.is_outbound_enabled();
   }
+  policies_ = ike::LinuxPolicies(std::move(installed));
 }
 
 void ScriptedSite::apply_ike_rule(ByteSpan message, bool is_from_gateway, Task deliver_message) {
@@ -119,19 +139,23 @@ void ScriptedSite::send_ike_message(const ike::Datagram& datagram) {
 }
 
 // The last eight bytes number the packet.
-Bytes ScriptedSite::create_packet(const IpAddress& source, const IpAddress& destination,
-                                  std::size_t size) {
+Bytes ScriptedSite::create_packet(std::size_t flow_index, bool is_from_office, std::size_t size) {
+  auto [source, destination] = flows[flow_index];
+  if (!is_from_office) std::swap(source, destination);
   Bytes packet(size);
   write_big_endian(&packet[size - sizeof(std::uint64_t)], ++sent_packet_count_);
   write_udp_packet_headers(packet, {source, 9}, {destination, 9});
-  missing_packets_.emplace(sent_packet_count_, cluster_.loop.get_time());
+  missing_packets_.emplace(sent_packet_count_, SentPacket{cluster_.loop.get_time(), flow_index});
   return packet;
 }
 
 void ScriptedSite::send_esp_packet(const Bytes& packet) {
   const IpPacketInfo info = parse_ip_packet(packet).value();
+  const proto::ChildSaParameters* policy_child =
+      has_linux_policies ? policies_.find_outbound_child(info.source, info.destination) : nullptr;
   for (auto& [spi, child] : children_) {
-    if (!child.is_outbound_enabled || !child.selectors.matches_outbound(info) ||
+    if ((policy_child != nullptr && policy_child->inbound_spi() != spi) ||
+        !child.is_outbound_enabled || !child.selectors.matches_outbound(info) ||
         child.next_number > esp::get_max_sequence_number(child.outbound.uses_esn())) {
       continue;
     }
@@ -186,6 +210,10 @@ void ScriptedSite::handle_esp_packet(ByteSpan packet) {
     if (!inner || !child.selectors.matches_inbound(inner->info)) continue;
     if (number == 0 || !child.received_numbers.insert(number).second) {
       cluster_.trace.report_violation("P1", "sequence number {} wrapped or was used twice", number);
+    }
+    if (has_linux_policies &&
+        !policies_.accepts_inbound(header.spi, inner->info.destination, inner->info.source)) {
+      return;
     }
     highest_gateway_sequence_number = std::max(highest_gateway_sequence_number, number);
     return record_arrival(inner->bytes);

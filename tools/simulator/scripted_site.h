@@ -3,6 +3,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
+#include "control_plane/ike/testing/linux_policies.h"
 #include "control_plane/ike/testing/session_pair.h"
 #include "data_plane/esp/selector_matcher.h"
 #include "data_plane/esp/transform.h"
@@ -28,18 +31,21 @@ class ScriptedSite {
   // As SessionHost::run_step(), and sends the result.
   template <typename Method, typename... Args>
   void run_step(Method method, const Args&... args) {
-    set_clocks();
-    device.run_step(method, args...);
-    finish_step();
+    run_command([&](ike::SessionHost& host) { host.run_step(method, args...); });
   }
+  void run_command(const std::function<void(ike::SessionHost&)>& command);
   void start_handshake();
   void rekey_child();
 
-  // Sends one packet of packet_size bytes each way on each flow in every interval.
+  // Sends one packet of packet_size bytes each way on each flow.
+  void send_packets(std::size_t packet_size = 100);
+  // Calls send_packets() in every interval.
   void start_traffic(Duration interval, std::size_t packet_size = 100);
   void stop_traffic() { traffic_timer_.cancel(); }
   // Returns the send time of each packet that has not arrived.
   [[nodiscard]] std::vector<TimePoint> list_missing_packets() const;
+  // Returns the index of each flow that misses a packet that was sent at or after start_time.
+  [[nodiscard]] std::set<std::size_t> list_failed_flows(TimePoint start_time) const;
 
   void replay_last_packets(const Endpoint& source);
   void set_next_sequence_number(std::uint64_t number);
@@ -49,6 +55,8 @@ class ScriptedSite {
   Endpoint nat_t_mapping{device.address, 4500};  // As the gateway sees the device's port 4500.
   std::vector<Flow> flows;
   bool is_office_sending = true;
+  bool has_linux_policies = false;
+  std::set<SaId> expired_child_ids;  // They carry no packets, although IKE may still have them.
   std::size_t ike_message_count = 0;
   std::size_t delivered_packet_count = 0;
   std::uint64_t highest_gateway_sequence_number = 0;
@@ -65,14 +73,18 @@ class ScriptedSite {
     absl::flat_hash_set<std::uint64_t> received_numbers;
   };
 
+  struct SentPacket {
+    TimePoint time;
+    std::size_t flow_index;
+  };
+
   void set_clocks();
   void finish_step();
   void install_children();
   void apply_ike_rule(ByteSpan message, bool is_from_gateway, Task deliver_message);
   void send_ike_message(const ike::Datagram& datagram);
 
-  [[nodiscard]] Bytes create_packet(const IpAddress& source, const IpAddress& destination,
-                                    std::size_t size);
+  [[nodiscard]] Bytes create_packet(std::size_t flow_index, bool is_from_office, std::size_t size);
   void send_esp_packet(const Bytes& packet);
   void send_vxlan_packet(Bytes packet);
 
@@ -86,7 +98,8 @@ class ScriptedSite {
   const ike::Path ike_path_;
   const ike::Path nat_t_path_;
   std::map<Spi, Child> children_;  // By inbound SPI.
-  std::map<std::uint64_t, TimePoint> missing_packets_;
+  ike::LinuxPolicies policies_{{}};
+  std::map<std::uint64_t, SentPacket> missing_packets_;
   std::uint64_t sent_packet_count_ = 0;
   EdgeDatagram last_ike_datagram_;
   EdgeDatagram last_esp_datagram_;
