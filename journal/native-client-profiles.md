@@ -27,6 +27,8 @@ strongSwan's page `windowsCertRequirements` says that Windows fails with error 1
 | `DNSProtocol`, `CertificateType` and `ServerCertificateIssuerCommonName` | Apple's schema |
 | `openssl pkcs12 -legacy`, and `::/0` with an IPv6 pool | strongSwan, `appleIkev2Profile` and `ios`. Both are only documented, since the gateway must not widen an endpoint's routes |
 
+The script for a certificate ran twice in PowerShell on Linux, with the VPN and certificate-store cmdlets replaced by functions that print their arguments. It added one line to the `hosts` file, and changed only its own section of the phone book.
+
 ## User names
 
 `alice.smith@retail.example` could not be created, and `RETAIL\alice` found no user. Names may now contain `@`. A Windows domain is ignored at sign-in, because some clients always send one.

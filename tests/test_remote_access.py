@@ -103,7 +103,7 @@ def test_gateway_certificate_has_the_host_name_of_the_windows_script(
         endpoint: RemoteEndpoint) -> None:
     laptop = Laptop(endpoint, "password")
     script = endpoint.cluster.run_text(f"user device-config {laptop.user}", device="windows")
-    [host_name] = re.findall("-ServerAddress '([^']+)'", script)
+    [host_name] = re.findall(r"-ServerAddress '([\w-]+\.ipsecgw\.internal)'", script)
 
     laptop.sign_in(connection_settings=WITHOUT_RESPONDER_ID,
                    typed_name=f"alice@{endpoint.gateway_id}")

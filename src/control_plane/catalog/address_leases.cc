@@ -141,15 +141,17 @@ std::vector<const AddressLeases::Holder*> AddressLeases::sample_holders(
     const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
     std::uint64_t seed, std::size_t max_count) const {
   const std::vector<HostRange> ranges = list_host_ranges(endpoint, requested_address.get_family());
-  std::uint64_t address_count = 0;
-  for (const HostRange& range : ranges) address_count += range.size;
+  if (ranges.empty()) return {};
+  const HostRange& range = ranges[seed % ranges.size()];
+  const Vni vni = endpoint.vni();
+  const auto first = holders_.lower_bound({vni, requested_address.fill_host_bits(0, false)});
+  const auto end = holders_.upper_bound({vni, requested_address.fill_host_bits(0, true)});
+  const auto start =
+      holders_.lower_bound({vni, range.get_address(seed / ranges.size() % range.size)});
   std::vector<const Holder*> holders;
-  for (std::uint64_t count = 0; count < std::min(max_count, address_count); ++count) {
-    std::uint64_t index = (seed % address_count + count) % address_count;
-    auto range = ranges.begin();
-    for (; index >= range->size; ++range) index -= range->size;
-    if (const Holder* holder = find_holder(endpoint.vni(), range->get_address(index))) {
-      holders.push_back(holder);
+  for (auto [lease, last] : {std::pair(start, end), std::pair(first, start)}) {
+    for (; lease != last && max_count > 0; ++lease, --max_count) {
+      if (!lease->second.has_ended) holders.push_back(&lease->second);
     }
   }
   return holders;

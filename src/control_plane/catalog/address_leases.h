@@ -45,7 +45,8 @@ class AddressLeases {
   // Whether an address is about to become free.
   [[nodiscard]] bool has_ended_holder(const proto::RemoteEndpointRecord& endpoint,
                                       const IpAddress& requested_address) const;
-  // Returns the holders of at most max_count consecutive addresses, from one that seed selects.
+  // Returns the open sessions among at most max_count consecutive leases of that family, from an
+  // address that seed selects.
   [[nodiscard]] std::vector<const Holder*> sample_holders(
       const proto::RemoteEndpointRecord& endpoint, const IpAddress& requested_address,
       std::uint64_t seed, std::size_t max_count) const;

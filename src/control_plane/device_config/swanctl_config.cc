@@ -224,14 +224,14 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
                                       const ike::TunnelSelectors& selectors,
                                       const proto::FrontendGroupRecord& group,
                                       const SwanctlAuthentication& authentication) {
-  const bool is_laptop = tunnel.remote_prefixes().empty();
-  // A laptop that reopened a session which max_sessions has ended would end the next one. A gateway
+  const bool is_remote_client = tunnel.remote_prefixes().empty();
+  // A remote client must not reopen a session that an administrator has ended. A gateway
   // that initiates replaces the SAs that it closes, so the device would add duplicates.
-  const bool reopens_closed_sa = !is_laptop && tunnel.peer_address().empty();
+  const bool reopens_closed_sa = !is_remote_client && tunnel.peer_address().empty();
   std::vector<std::string> device_prefixes;
   std::ranges::transform(selectors.device_prefixes, std::back_inserter(device_prefixes),
                          &IpPrefix::to_string);
-  if (is_laptop) device_prefixes.emplace_back("dynamic");
+  if (is_remote_client) device_prefixes.emplace_back("dynamic");
   std::vector<std::string> network_prefixes;
   std::ranges::transform(selectors.gateway_prefixes, std::back_inserter(network_prefixes),
                          &IpPrefix::to_string);
@@ -248,7 +248,8 @@ std::string render_swanctl_connection(const proto::TunnelRecord& tunnel,
       fmt::arg("child_hard_lifetime",
                tunnel.child_lifetime_seconds() + get_rekey_margin(tunnel.child_lifetime_seconds())),
       fmt::arg("close_action", reopens_closed_sa ? "start" : "none"),
-      fmt::arg("mobike", is_laptop ? "yes" : "no"), fmt::arg("notice", authentication.notice),
+      fmt::arg("mobike", is_remote_client ? "yes" : "no"),
+      fmt::arg("notice", authentication.notice),
       fmt::arg("authentication", authentication.sections),
       fmt::arg("device_prefixes", fmt::join(device_prefixes, ", ")),
       fmt::arg("network_prefixes", fmt::join(network_prefixes, ", ")),

@@ -9,7 +9,7 @@ namespace ipsecgw {
 
 // A backup whose secrets are under the master key of the store that it is restored to.
 struct OpenedBackup {
-  // Without laptops' sessions, which end with their SAs, and without deleted tunnels.
+  // Without remote clients' sessions, which end with their SAs, and without deleted tunnels.
   proto::Backup backup;
   std::unique_ptr<ClusterState>
       state;  // Of those records. Tunnels' create_revisions give their age.

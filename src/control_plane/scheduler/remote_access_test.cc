@@ -537,6 +537,22 @@ TEST_F(RemoteAccessTest, SessionReplacesOnlyADeadOneAtTheQuota) {
   EXPECT_THAT(list_leases(), ElementsAre(Pair("s3", "10.9.0.7/32")));
 }
 
+TEST_F(RemoteAccessTest, SessionReplacesOnlyADeadOneOfAnotherUserAtTheQuota) {
+  ASSERT_EQ(create_endpoint({"10.9.0.0/16"}), "ok");
+  for (const char* user : {"alice", "bob"}) ASSERT_EQ(create_user(user), "ok");
+  ASSERT_EQ(set_max_tunnels(2), "ok");
+  for (const char* address : {"10.9.0.1", "10.9.255.1"}) {
+    ASSERT_EQ(get_outcome(make_sign_in("alice", {address})), "ok");
+  }
+  EXPECT_THAT(get_outcome(make_sign_in("bob")), HasSubstr("max_tunnels"));
+  loop.run_for(5s);
+
+  dead_sessions_ = {1};
+
+  EXPECT_EQ(get_outcome(make_sign_in("bob")), "ok");
+  EXPECT_THAT(list_leases(), ElementsAre(Key("s2"), Key("s4")));
+}
+
 TEST_F(RemoteAccessTest, SessionReplacesOneOfAnotherNetworkAtTheQuota) {
   ASSERT_NO_FATAL_FAILURE(connect_user_of_two_networks(/*bits_per_second=*/1'000'000));
   ASSERT_EQ(set_max_tunnels(1), "ok");

@@ -10,7 +10,7 @@
 namespace ipsecgw {
 namespace {
 
-// The sign-ins that start in one such interval share a sample of their endpoint's exhausted pools.
+// The sign-ins that start in one such interval share a sample of their endpoint's sessions.
 constexpr Duration sample_interval = 1s;
 
 proto::IpPrefix to_lease(const IpAddress& address) {
@@ -96,7 +96,10 @@ std::optional<Expected<Change>> SessionAdmission::poll_outcome(
   if (result.client_session != nullptr) {
     return renew_session(request, endpoint, *result.client_session);
   }
-  if (result.is_pending) return std::nullopt;
+  if (result.is_pending || (change.error().code == ErrorCode::quota_exceeded &&
+                            !probe_pools(request, endpoint, selection.addresses))) {
+    return std::nullopt;
+  }
   return change;
 }
 

@@ -15,7 +15,8 @@ namespace ipsecgw {
 // a session: it probes those that it conflicts with, and waits until each has answered or ended.
 class SessionAdmission {
  public:
-  // A sign-in that finds a pool exhausted probes at most this many sessions of other users.
+  // For each address family, a sign-in that finds a pool or a quota exhausted probes at most this
+  // many sessions of other users.
   static constexpr std::size_t max_sampled_session_count = 16;
 
   SessionAdmission(ControllerContext& context, ResourceModel& model, const CommitQueue& commits,

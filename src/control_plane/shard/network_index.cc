@@ -21,7 +21,7 @@ bool have_equal_routes(const proto::TunnelRecord& left, const proto::TunnelRecor
                        });
 }
 
-// A laptop's routes are fixed at its sign-in, so they do not follow the offices.
+// A remote client's routes are fixed at its sign-in, so they do not follow the offices.
 bool has_transit_selectors(const TunnelRecords& records) {
   return records.network.record.allows_transit() && !records.tunnel.record.has_remote_session();
 }

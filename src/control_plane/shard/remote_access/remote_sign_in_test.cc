@@ -490,7 +490,7 @@ TEST_F(RemoteSignInTest, FailuresFromManySourcesLockAUserOutOnlyAtNewAddresses) 
   };
   TestPeer& known_peer = *receiver;
   ASSERT_TRUE(sign_in_as(user_name, "correct"));
-  // The laptop roams. These are no addresses of a sign-in, so they displace none.
+  // The client roams. These are no addresses of a sign-in, so they displace none.
   for (int count = 0; count < 4; ++count) {
     proto::SessionRecord session = *state.sessions.find_record(session_index);
     session.mutable_peer()->set_address(to_proto(add_peer(1).address));

@@ -60,5 +60,24 @@ TEST(UserDirectoryTest, FindsNamesAsDirectoriesWriteThem) {
   }
 }
 
+TEST(UserDirectoryTest, OrganizationalUnitOfASubjectNamesTheEndpoint) {
+  ClusterState state;
+  proto::RemoteEndpointRecord endpoint;
+  endpoint.set_vni(1);
+  endpoint.set_gateway_id("r1.ipsecgw.internal");
+  Transaction transaction;
+  state.endpoints.add_put(transaction, 1, endpoint);
+  const StoreWrite& write = transaction.writes.front();
+  ASSERT_TRUE(state.apply_update({1, {{write.key, write.value, 1, 1}}}));
+  const UserDirectory directory(state);
+
+  for (const char* subject : {"CN=robert, OU=@r1.ipsecgw.internal",
+                              "OU=@R1.ipsecgw.internal, CN=robert@retail.example"}) {
+    EXPECT_NE(directory.find_endpoint_by_realm(ike::Identity::parse(subject).value().to_string()),
+              nullptr)
+        << subject;
+  }
+}
+
 }  // namespace
 }  // namespace ipsecgw
