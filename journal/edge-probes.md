@@ -62,7 +62,7 @@ With `addressing: local`, stopping the only healthy front end is an outage like 
 
 ## Limits
 
-- Verdicts need a scheduler. Without one, a front end still tells the nodes to avoid it when it loses a carrier or all input.
+- Verdicts need a scheduler. Without one, a front end still tells the nodes to avoid it when it loses a carrier, all input, or one side's replies to its own address.
 - Behind ECMP, no sender can choose the machine that gets a packet for the group's address. A filter on one machine's input for that address alone is reported if that machine receives the replies,
   and otherwise is not found (`test_filter_on_the_input_of_the_group_address_is_reported`, expected to fail).
 - Without a reference, as for a group's only front end, a fault is reported and nothing moves.

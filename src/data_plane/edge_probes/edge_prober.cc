@@ -1,5 +1,7 @@
 #include "data_plane/edge_probes/edge_prober.h"
 
+#include <fmt/format.h>
+
 #include "shared/common/log.h"
 #include "shared/packet/rendezvous_hash.h"
 

@@ -1,5 +1,6 @@
 #include "data_plane/edge_probes/next_hop_prober.h"
 
+#include <fmt/format.h>
 #include <net/if.h>
 
 #include "shared/common/proto_conversion.h"

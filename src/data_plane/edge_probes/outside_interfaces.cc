@@ -1,6 +1,7 @@
 #include "data_plane/edge_probes/outside_interfaces.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <net/if.h>
 
 #include "data_plane/packet_io/routing/network_interface.h"

@@ -1,6 +1,7 @@
 #include "data_plane/edge_probes/responders.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include "data_plane/edge_probes/probe_format.h"
 #include "shared/common/field_reader.h"

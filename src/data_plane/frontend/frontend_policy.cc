@@ -52,10 +52,28 @@ FrontendPolicy::Decision FrontendPolicy::handle_observation(const Observation& o
 
   // Output follows input, so that whatever moves the addresses moves both directions.
   ingress_.record_interval(observation.input.has_traffic, observation.sent_count, current_time);
-  decision.declines_egress = !decision.takes_traffic || observation.is_vrrp_backup ||
+  // If every front end declines, nodes use all of them, so this needs no scheduler.
+  const bool has_lost_side = detect_lost_side(observation.input, decision.round);
+  decision.declines_egress = !decision.takes_traffic ||
+                             (has_lost_side && prober_.is_directive_expired()) ||
+                             observation.is_vrrp_backup ||
                              (address_location_ == AddressLocation::load_balancer &&
                               ingress_.has_lost_ingress(current_time));
   return decision;
+}
+
+bool FrontendPolicy::detect_lost_side(const EdgeInput& input, const EdgeProber::Round& round) {
+  constexpr int max_unanswered_round_count = 8;
+  for (std::optional<int>& count : unanswered_round_counts_) {
+    if (count) *count = std::min(*count, max_unanswered_round_count) + 1;
+  }
+  for (const EdgeProbe& probe : round.probes) {
+    if (!probe.path.has_source() &&
+        std::ranges::count(input.replies, probe.id.path_id, &ProbeId::path_id) != 0) {
+      unanswered_round_counts_.at(probe.path.side_index()) = 0;
+    }
+  }
+  return std::ranges::max(unanswered_round_counts_) > max_unanswered_round_count;
 }
 
 proto::EdgeReport FrontendPolicy::make_report(const Observation& observation, bool is_ready) {

@@ -56,12 +56,15 @@ class FrontendPolicy {
 
  private:
   [[nodiscard]] proto::EdgeReport make_report(const Observation& observation, bool is_ready);
+  // Returns whether a side that has had replies to the machine's own address no longer gets any.
+  [[nodiscard]] bool detect_lost_side(const EdgeInput& input, const EdgeProber::Round& round);
 
   const proto::FrontendRecord frontend_;
   const AddressLocation address_location_;
   HealthChecks health_;
   IngressMonitor ingress_;
   EdgeProber prober_;
+  PerEdgeSide<std::optional<int>> unanswered_round_counts_;  // From the first such reply.
   bool has_opened_edge_ = false;
   std::uint64_t overflow_count_ = 0;
 };

@@ -45,6 +45,20 @@ TEST_F(FrontendPolicyTest, TakesNoTrafficWithoutACarrierEvenWithoutAScheduler) {
   EXPECT_FALSE(policy_.get_health_checks().run_checks(time_).has_outside_links);
 }
 
+TEST_F(FrontendPolicyTest, WithoutASchedulerDeclinesEgressWhileASideGetsNoReplies) {
+  observation_.paths.emplace_back().set_side_index(tenant_side_index);
+  const FrontendPolicy::Decision decision = observe_for(timings.edge_directive_lifetime);
+  EXPECT_FALSE(decision.declines_egress);  // A sibling may receive the replies.
+  const std::vector replies{decision.round.probes.at(0).id};
+  observation_.input.replies = replies;
+  EXPECT_FALSE(observe_for(1s).declines_egress);
+
+  observation_.input.replies.clear();
+  EXPECT_TRUE(observe_for(1s).declines_egress);
+  observation_.input.replies = replies;
+  EXPECT_FALSE(observe_for(timings.heartbeat_interval).declines_egress);
+}
+
 TEST_F(FrontendPolicyTest, VrrpBackupIsReadyAndDeclinesEgress) {
   observation_.is_vrrp_backup = true;
   EXPECT_TRUE(observe_for(1s).takes_traffic);
