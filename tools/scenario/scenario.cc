@@ -1,5 +1,7 @@
 #include "scenario/scenario.h"
 
+#include <nlohmann/json.hpp>
+
 #include "checker/test_packet.h"
 #include "control_plane/ike/algorithm_policy.h"
 #include "control_plane/ike/encoding/algorithm_names.h"

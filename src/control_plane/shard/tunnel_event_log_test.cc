@@ -1,5 +1,6 @@
 #include "control_plane/shard/tunnel_event_log.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "control_plane/ike/encoding/wire.h"

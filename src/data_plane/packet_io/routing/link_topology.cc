@@ -97,8 +97,8 @@ unsigned LinkTopology::count_receive_queues(
 }
 
 bool LinkTopology::uses_bond(const std::string& name) const {
-  const std::string kind = find_link(name).second.kind;
-  return kind == "bond" || kind == "team" ||
+  const auto [index, link] = find_link(name);
+  return link.kind == "bond" || link.kind == "team" ||
          std::ranges::any_of(list_lower_links(name),
                              [this](const std::string& lower) { return uses_bond(lower); });
 }
