@@ -20,6 +20,18 @@ The two rules about credentials stay, because the address may since have passed 
 The same record tells which tunnels were up, which readiness and the metric need. A count of all tunnels that are down would include those that never connected. It expires after 5 minutes,
 so that a device that has been gone since the backup does not keep the cluster unready.
 
+A controller that detects a rollback ends the generation in one transaction, which has no room for a record for each tunnel. It therefore leaves the sessions and marks them as discarded
+in the cluster record. The controllers replace them before they start.
+
+## Result
+
+Unoptimized build on a loaded machine, with `store restore --replace` on a local cluster:
+
+| Device | Outage |
+|---|---|
+| strongSwan, ten pings a second, three runs | 3.5, 2.9 and 3.4 s |
+| Libreswan and OpenIKED with raw ESP, one run, until the first reply that was polled for | At most 5.6 and 6.7 s |
+
 ## A repair that keeps the SAs
 
 A majority of old disks can list SAs that devices have deleted. The repair writes one record, and each shard sends a liveness check on every IKE SA that was stored before it.

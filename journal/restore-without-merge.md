@@ -41,3 +41,8 @@ without such evidence counts as another one, which is the safe error.
 
 A revived tunnel gets a new uid, because its deleted predecessor may still be on a node, and be reported under the old one. So tunnels are matched by `gateway_id`.
 The cost is that it no longer keeps its age and totals.
+
+## Result
+
+A restore of an unchanged cluster lost 0 of 150 pings of a strongSwan. With 300 tenants and 3,000 tunnels, in one run of an unoptimized build on a loaded machine, a restore took 1.5 s without
+a change, 7.3 s to delete them all, and 10.3 s to create them again.

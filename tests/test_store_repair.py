@@ -325,6 +325,7 @@ def test_controller_discards_sas_of_store_that_was_rolled_back(
     roll_back_majority(store, site, record, tmp_path / "old", restarts_controller=False)
 
     assert new_cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up"
+    assert "1 of 1 tunnels wait to reconnect" in new_cluster.run_text("cluster show")
     record.check_promises_after_move()
     record.reconnect_device()
 

@@ -4,6 +4,7 @@
 
 #include "control_plane/migration/store_migration.h"
 #include "control_plane/store/cluster_record.h"
+#include "control_plane/store/reconnections.h"
 #include "shared/common/log.h"
 
 namespace ipsecgw {
@@ -64,6 +65,7 @@ void ClusterBootstrap::open_cluster_record() {
     if (cluster->is_restoring()) {
       return log_warning("waiting until `ipsecgw store restore` has finished");
     }
+    if (cluster->has_discarded_sessions()) return replace_discarded_sessions();
     return callback_(open_master_key(*cluster, master_key_).map([&] {
       follow_key_rotations();
       return cluster->generation();
@@ -77,6 +79,33 @@ void ClusterBootstrap::open_cluster_record() {
   store_.commit_transaction(
       std::move(transaction),
       scope_.bind_callback([this](CommitOutcome /*outcome*/) { open_cluster_record(); }));
+}
+
+// Every controller does this. The condition keeps a slow one from deleting a new session.
+void ClusterBootstrap::replace_discarded_sessions() {
+  std::vector<Transaction> transactions;
+  for (const auto& [index, entry] : state_.sessions.get_entries()) {
+    if (transactions.empty() ||
+        transactions.back().writes.size() + 2 > Transaction::max_operation_count) {
+      transactions.push_back({.conditions = {state_.cluster.get_condition("")}});
+    }
+    std::vector<StoreWrite>& writes = transactions.back().writes;
+    writes.push_back({state_.sessions.get_condition(index).key, std::nullopt});
+    if (auto write = plan_reconnection(index, entry.record)) writes.push_back(std::move(*write));
+  }
+  if (transactions.empty()) {
+    proto::ClusterRecord cluster = *state_.cluster.find_record("");
+    cluster.clear_has_discarded_sessions();
+    state_.cluster.add_put(transactions.emplace_back(), "", cluster);
+  }
+  const auto pending_count = std::make_shared<std::size_t>(transactions.size());
+  for (Transaction& transaction : transactions) {
+    store_.commit_transaction(
+        std::move(transaction),
+        scope_.bind_callback([this, pending_count](CommitOutcome /*outcome*/) {
+          if (--*pending_count == 0) open_cluster_record();
+        }));
+  }
 }
 
 void ClusterBootstrap::follow_key_rotations() {

@@ -25,6 +25,7 @@ class ClusterBootstrap {
  private:
   [[nodiscard]] bool ends_generation(const StoreUpdate& update) const;
   void open_cluster_record();
+  void replace_discarded_sessions();
   void follow_key_rotations();
 
   EventLoop& loop_;

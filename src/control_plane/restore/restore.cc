@@ -22,8 +22,9 @@ constexpr Duration batch_poll_interval = 10ms;
 
 Expected<std::unique_ptr<StoreSnapshot>> read_snapshot(StoreClient& client,
                                                        const Endpoint& endpoint) {
-  ASSIGN_OR_RETURN(auto entries,
-                   read_key_range(client, endpoint, get_prefix_range(store_key_prefix)));
+  ASSIGN_OR_RETURN(auto entries, read_key_range(client, endpoint,
+                                                {std::string(store_key_prefix),
+                                                 std::string(first_unmirrored_key)}));
   auto snapshot = std::make_unique<StoreSnapshot>();
   StoreUpdate update;
   for (etcd::KeyValue& entry : entries) {

@@ -1,7 +1,6 @@
 #include "control_plane/restore/store_replacement.h"
 
 #include "control_plane/store/cluster_record.h"
-#include "control_plane/store/reconnections.h"
 #include "control_plane/store/unknown_vnis.h"
 #include "control_plane/store_admin/key_range.h"
 #include "control_plane/store_admin/tunnel_order.h"
@@ -112,22 +111,15 @@ Expected<void> replace_store(StoreClient& client, const Endpoint& endpoint,
 
 Expected<void> replace_cluster_record(StoreClient& client, const Endpoint& endpoint,
                                       const StoreSnapshot& stored, const RestoreKeys& keys) {
-  std::vector<etcd::KeyValue> reconnections;
-  for (const auto& [index, entry] : stored.state.sessions.get_entries()) {
-    if (const auto write = plan_reconnection(index, entry.record)) {
-      add_entry(reconnections, write->key, *write->value);
-    }
-  }
-  for (const etcd::TxnRequest& request : plan_puts_by_age(reconnections)) {
-    RETURN_IF_ERROR(client.call_method(endpoint, etcd_methods::txn, request));
-  }
+  proto::ClusterRecord cluster = keys.cluster;
+  cluster.set_has_discarded_sessions(true);
   etcd::TxnRequest request;
   for (const std::string_view table_name : generation_table_names) {
     // A lockout names its user or endpoint by uid, and depends on no SA or process.
-    if (table_name == "password_throttles") continue;
+    if (table_name == "password_throttles" || table_name == "sessions") continue;
     add_range_deletion(request, get_prefix_range(get_table_prefix(table_name)));
   }
-  return GenerationWriter(client, endpoint, stored, keys.cluster)
+  return GenerationWriter(client, endpoint, stored, cluster)
       .commit_request(std::move(request), /*is_last=*/true);
 }
 

@@ -59,6 +59,7 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
   // etcd charges only top-level puts to its quota.
   etcd::TxnRequest& writes = *request.add_success()->mutable_txn();
   for (const std::string_view table_name : generation_table_names) {
+    if (table_name == "sessions") continue;
     etcd::DeleteRangeRequest& deletion = *writes.add_success()->mutable_delete_range();
     deletion.set_key(get_table_prefix(table_name));
     deletion.set_range_end(deletion.key());
@@ -66,6 +67,7 @@ etcd::TxnRequest RollbackFence::plan_new_generation(const std::string& stored_va
   }
   const auto [reservation_key, reservation] = encode_unknown_vnis_record();
   add_put(writes, reservation_key, reservation);
+  cluster->set_has_discarded_sessions(true);
   cluster->set_generation(generate_cluster_generation(cluster->generation(), WallTime(), random));
   add_put(writes, std::string(cluster_record_key), encode_cluster_record(*cluster));
   return request;
