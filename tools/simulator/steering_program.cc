@@ -25,7 +25,8 @@ bool SteeringProgram::steer_datagram(const SteeringTable& table, const ReceivedD
                              .counter = link.counter++,
                              .link_id = make_link_id(local_id_, worker),
                              .source = datagram.source,
-                             .destination = datagram.destination};
+                             .destination = datagram.destination,
+                             .network_uid = packet.network_uid};
   link_output_.send_datagram(link.endpoint, make_steered_datagram(fields, datagram.payload));
   return true;
 }

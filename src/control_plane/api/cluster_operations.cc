@@ -4,6 +4,7 @@
 #include "control_plane/api/api_call.h"
 #include "control_plane/scheduler/admin_service.h"
 #include "control_plane/store/lost_members.h"
+#include "control_plane/store/unknown_vnis.h"
 
 namespace ipsecgw {
 namespace {
@@ -99,9 +100,11 @@ Expected<void> set_draining(bool is_draining, ApiCall& call) {
   });
 }
 
-Expected<void> commit_member_removal(const Transaction& transaction, ApiCall& call) {
-  const auto send_result = call.bind_continuation([](ApiCall& change) {
-    return change.send_json({{"was_lost", true}});
+// result_name is the field of the response that says that the call has changed something.
+Expected<void> commit_roster_change(const Transaction& transaction, const char* result_name,
+                                    ApiCall& call) {
+  const auto send_result = call.bind_continuation([result_name](ApiCall& change) {
+    return change.send_json({{result_name, true}});
   });
   call.backend.context.store.commit_transaction(
       transaction, call.backend.scope.bind_callback([send_result](CommitOutcome outcome) {
@@ -124,8 +127,22 @@ Expected<void> forget_member(ApiCall& call) {
   }
   if (transaction.writes.empty()) return call.send_json({{"was_lost", false}});
   // The audit entry is stored first, so that no fault leaves the change without it.
-  call.store_audit_entry(call.make_audit_entry(name), call.bind_continuation(std::bind_front(
-                                                          commit_member_removal, transaction)));
+  call.store_audit_entry(
+      call.make_audit_entry(name),
+      call.bind_continuation(std::bind_front(commit_roster_change, transaction, "was_lost")));
+  return {};
+}
+
+Expected<void> confirm_frontends(ApiCall& call) {
+  RETURN_IF_ERROR(call.finish_reading());
+  RETURN_IF_ERROR(call.check_store_available());
+  const ClusterState& state = call.backend.context.state;
+  if (!needs_frontend_confirmation(state)) return call.send_json({{"was_needed", false}});
+  Transaction transaction;
+  add_frontend_confirmation(state, transaction);
+  call.store_audit_entry(
+      call.make_audit_entry(""),
+      call.bind_continuation(std::bind_front(commit_roster_change, transaction, "was_needed")));
   return {};
 }
 
@@ -161,6 +178,14 @@ std::vector<ApiOperation> make_cluster_operations() {
        .body = {{"name", text, "The name of the process", required}},
        .result = make_schema_spec(
            "ForgottenMember", {{"was_lost", boolean, "False if the call has changed nothing"}})},
+      {.id = "confirm_frontends",
+       .method = "POST",
+       .path = "/v1/cluster/confirm-frontends",
+       .summary = "State that no front end runs but the live and the lost ones",
+       .handler = confirm_frontends,
+       .result =
+           make_schema_spec("FrontendConfirmation",
+                            {{"was_needed", boolean, "False if the call has changed nothing"}})},
       {.id = "get_cluster",
        .method = "GET",
        .path = "/v1/cluster",

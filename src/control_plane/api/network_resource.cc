@@ -123,6 +123,11 @@ void add_settings(FieldTable<Network>& fields) {
       "frontend_group", parse_resource_name,
       [](Network& network, const std::string& group) { network.set_frontend_group(group); },
       &Network::frontend_group);
+  fields.add_setting(
+      {"is_suspended", FieldType::boolean,
+       "Whether it carries no packet. The gateway sets it if the VNI last had another tenant",
+       operator_write | filter, "", nullptr, "--suspended"},
+      "is_suspended", parse_boolean, &Network::set_is_suspended, &Network::is_suspended);
 }
 
 void add_status_fields(FieldTable<Network>& fields) {

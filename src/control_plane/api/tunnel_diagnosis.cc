@@ -135,6 +135,9 @@ class Diagnosis {
   }
 
   [[nodiscard]] Finding check_vteps() const {
+    if (network_.is_suspended()) {
+      return {"failed", "The network is suspended. An operator must check whose VNI it has."};
+    }
     if (unknown_vtep_) {
       return {"failed",
               fmt::format("Packets with VNI {} come from {}, which is the vtep of no route.",

@@ -5,6 +5,7 @@
 
 #include "control_plane/controller/cluster_bootstrap.h"
 #include "control_plane/controller/controller.h"
+#include "control_plane/controller/frontend_journal.h"
 #include "control_plane/controller/gateway_authority_creator.h"
 #include "control_plane/controller/huge_page_heap.h"
 #include "control_plane/controller/space_repair_finisher.h"
@@ -15,6 +16,7 @@
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/blocking_call.h"
 #include "shared/common/field_reader.h"
+#include "shared/common/file.h"
 #include "shared/common/liveness_timings.h"
 #include "shared/common/log.h"
 #include "shared/common/process.h"
@@ -95,6 +97,10 @@ class ControllerProcess {
     announce_master_key(incarnation);
     context_.emplace(ControllerContext{loop_, random_, *transport_, *store_, state_, master_key_,
                                        config_.peer_address_rules, member.controllers.size()});
+    if (const auto& directory = config_.frontend_journal_directory) {
+      RETURN_IF_ERROR(create_private_directory(*directory));
+      frontend_journal_.emplace(*context_, *directory);
+    }
     controller_.emplace(*context_, LeaseOptions{member.controllers.size(), member.failure_timeout},
                         config_.pool, &provisioner_);
     controller_->set_revision_observer([this](Revision revision) {
@@ -162,6 +168,7 @@ class ControllerProcess {
   std::unique_ptr<Transport> transport_;
   std::optional<ControllerContext> context_;
   CommandProvisioner provisioner_{loop_, config_.provisioner};
+  std::optional<FrontendJournal> frontend_journal_;
   std::optional<Controller> controller_;
   std::optional<GatewayAuthorityCreator> authority_creator_;
   std::optional<SpaceRepairFinisher> repair_finisher_;
@@ -181,6 +188,9 @@ Expected<ControllerConfig> read_controller_config(FieldReader& reader) {
       .master_key =
           reader.read_required("master_key_file", reader.bind_path(read_master_key_file))};
   config.peer_address_rules = read_peer_address_rules(reader, config);
+  if (const auto directory = reader.read_optional("frontend_journal_directory", parse_string)) {
+    config.frontend_journal_directory = reader.resolve_path(*directory);
+  }
   const auto read_pool = [](FieldReader& fields) { return read_pool_options(fields, {}); };
   config.pool = reader.read_optional("pool", read_pool).value_or(PoolOptions{});
   if (config.pool.max_node_count > 0) {

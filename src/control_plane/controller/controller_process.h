@@ -24,6 +24,7 @@ struct ControllerConfig {
   std::uint32_t store_generation = 0;
   SecretBytes master_key;  // The versions of a MasterKey.
   PoolOptions pool;
+  std::optional<std::filesystem::path> frontend_journal_directory;  // See FrontendJournal.
   ProvisionerCommands provisioner;
   PeerAddressRules peer_address_rules;
 };

@@ -67,6 +67,7 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
   const proto::TunnelRecord& record = *state.tunnels.find_record(index);
   proto::SteeringTunnel& tunnel = *update.add_tunnels();
   tunnel.set_vni(record.vni());
+  tunnel.set_network_uid(network->uid());
   *tunnel.mutable_remote_prefixes() = record.remote_prefixes();
   tunnel.set_route_priority(record.route_priority());
   const proto::SessionRecord* session = state.sessions.find_record(index);
@@ -212,7 +213,9 @@ void SteeringPublisher::watch_tables() {
       state.networks.add_listener([=, this](Vni vni, const auto* previous, const auto* current) {
         mark_pending(network_changes_, vni);
         if (previous != nullptr && current != nullptr &&
-            previous->record.frontend_group() != current->record.frontend_group()) {
+            (previous->record.frontend_group() != current->record.frontend_group() ||
+             previous->record.uid() != current->record.uid() ||
+             previous->record.is_suspended() != current->record.is_suspended())) {
           mark_tenant_tunnels(current->record.tenant());
         }
       }));

@@ -19,7 +19,7 @@ using FieldNames = std::initializer_list<std::string_view>;
 // No update names these. They identify a record, or the scheduler maintains them.
 constexpr auto unrestored_field_names = std::to_array<std::string_view>(
     {"uid", "index", "vni", "has_shared_psk", "former_reauth_lifetime_seconds",
-     "reauth_lifetime_change_count"});
+     "reauth_lifetime_change_count", "is_suspended"});
 
 RecordPaths list_changed_fields(const google::protobuf::Message& record,
                                 const google::protobuf::Message& current) {

@@ -32,6 +32,7 @@ AdminService::AdminService(ControllerContext& context, const Lease& lease,
                            SignInAcceptor accept_sign_in)
     : loop_(context.loop),
       transport_(context.transport),
+      random_(context.random),
       state_(context.state),
       responses_(state_,
                  [this](const proto::AdminResponse& response) {
@@ -154,6 +155,26 @@ void AdminService::handle_node_status(const proto::NodeStatus& status) {
 void AdminService::handle_frontend_status(const proto::FrontendStatus& status) {
   unreported_frontends_.erase(to_incarnation_id(status.frontend().incarnation()));
   reservations_.set_frontend_withdrawn(status.frontend(), status.is_unready());
+  for (const auto& [vni, uid] : status.contested_networks()) suspend_network(vni, uid);
+}
+
+// The front end repeats its report until it sees the result.
+void AdminService::suspend_network(Vni vni, NetworkUid uid) {
+  const proto::NetworkRecord* network = state_.networks.find_record(vni);
+  if (!is_loaded_ || drain_planner_ || network == nullptr || network->uid() != uid ||
+      network->is_suspended() ||
+      commits_.has_queued_write(state_.networks.get_condition(vni).key)) {
+    return;
+  }
+  proto::AdminRequest request;
+  proto::UpdateNetworkRequest& update = *request.mutable_update_network();
+  update.mutable_network()->set_tenant(network->tenant());
+  update.mutable_network()->set_name(network->name());
+  update.mutable_network()->set_is_suspended(true);
+  update.add_paths("is_suspended");
+  if (Expected<Change> change = model_.execute_request(request)) {
+    commits_.enqueue_change(std::move(*change));
+  }
 }
 
 void AdminService::handle_load(const proto::NodeLoad& summary) {
@@ -275,7 +296,14 @@ Expected<Change> AdminService::finish_drain(const std::set<std::string>& names,
 Expected<Change> AdminService::execute_request(const proto::AdminRequest& request) {
   if (request.has_move_tunnel()) return move_tunnel(request.move_tunnel());
   if (request.has_set_draining()) return undrain_nodes(request.set_draining());
+  if (request.has_create_network()) return create_network(request);
   if (request.has_delete_network()) return delete_network(request);
+  return model_.execute_request(request);
+}
+
+Expected<Change> AdminService::create_network(proto::AdminRequest request) {
+  // Front ends use zero for a network that carries no packet.
+  request.mutable_create_network()->set_uid(random_.generate_integer<NetworkUid>() | 1U);
   return model_.execute_request(request);
 }
 

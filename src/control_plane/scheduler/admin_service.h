@@ -67,6 +67,7 @@ class AdminService {
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
   void release_capacity(TunnelIndex index);
+  [[nodiscard]] Expected<Change> create_network(proto::AdminRequest request);
   [[nodiscard]] Expected<Change> delete_network(const proto::AdminRequest& request);
   [[nodiscard]] Expected<Change> move_tunnel(const proto::MoveTunnelRequest& request);
   [[nodiscard]] Expected<Change> undrain_nodes(const proto::SetDrainingRequest& request);
@@ -74,6 +75,7 @@ class AdminService {
                                               const Expected<void>& plan);
 
   // Grows the pool if it can, and then marks refusal as temporary.
+  void suspend_network(Vni vni, NetworkUid uid);
   [[nodiscard]] Error request_capacity(Error refusal, std::size_t node_count);
   // Whether a node is missing that may still return.
   [[nodiscard]] bool is_pool_recovering() const;
@@ -90,6 +92,7 @@ class AdminService {
 
   EventLoop& loop_;
   Transport& transport_;
+  RandomSource& random_;
   const ClusterState& state_;
   TimePoint node_change_time_ = loop_.get_time();
   absl::flat_hash_map<RequestId, std::optional<proto::AuditEntry>> unstored_requests_;

@@ -63,10 +63,22 @@ std::optional<Vni> find_reservation(const ClusterState& state,
   return std::nullopt;
 }
 
-Expected<void> make_reserved_error(Vni key, const std::set<std::string>& members) {
+bool is_awaiting_confirmation(const ClusterState& state, Vni key) {
+  return key == unknown_vnis_key && needs_frontend_confirmation(state);
+}
+
+Expected<void> make_reserved_error(const ClusterState& state, Vni key,
+                                   const std::set<std::string>& members) {
+  if (members.empty() && is_awaiting_confirmation(state, key)) {
+    return make_field_error(
+        ErrorCode::already_exists, "vni",
+        "the store has restarted or was restored, so it may have lost a network of this VNI and a "
+        "front end that still forwards it; stop each front end that `ipsecgw cluster show` does "
+        "not list, and run `ipsecgw cluster confirm-frontends`");
+  }
   constexpr std::size_t max_listed_member_count = 8;
   const std::string network = key == unknown_vnis_key
-                                  ? "a network of this VNI that the store has lost"
+                                  ? "a network of this VNI that the store may have lost"
                                   : fmt::format("the deleted network of VNI {}", key);
   if (members.empty()) {
     return make_field_error(ErrorCode::already_exists, "vni",
@@ -89,7 +101,8 @@ Expected<void> check_vni_releasable(const ClusterState& state,
   const std::optional<Vni> key = find_reservation(state, network);
   if (!key) return {};
   const std::set<std::string> members = list_absent_members(state);
-  return members.empty() ? Expected<void>() : make_reserved_error(*key, members);
+  if (members.empty() && !is_awaiting_confirmation(state, *key)) return {};
+  return make_reserved_error(state, *key, members);
 }
 
 RetiredVnis::RetiredVnis(EventLoop& loop, const ClusterState& state, CommitQueue& commits)
@@ -139,11 +152,14 @@ Expected<void> RetiredVnis::check_vni(const proto::NetworkRecord& network) const
   const Vni key = reservation.value_or(network.vni());
   const auto entry = unconfirmed_members_.find(key);
   return make_reserved_error(
-      key, entry != unconfirmed_members_.end() ? entry->second : list_absent_members(state_));
+      state_, key,
+      entry != unconfirmed_members_.end() ? entry->second : list_absent_members(state_));
 }
 
 void RetiredVnis::handle_subscription(const IncarnationId& frontend,
                                       const proto::SteeringSubscription& subscription) {
+  // Such a table may be from writes that the store has lost. Otherwise a later report counts.
+  if (subscription.complete_revision() > state_.get_revision()) return;
   Revision& revision = table_revisions_[frontend];
   revision = std::max(revision, subscription.complete_revision());
 }
@@ -173,7 +189,7 @@ void RetiredVnis::release_vnis() {
 
 void RetiredVnis::release_if_confirmed(Vni vni, Revision revision, std::set<std::string> members) {
   // A tunnel's record outlasts its copies on the active nodes.
-  if (deleted_tunnel_counts_.contains(vni) ||
+  if (deleted_tunnel_counts_.contains(vni) || is_awaiting_confirmation(state_, vni) ||
       commits_.has_queued_write(state_.retired_vnis.get_condition(vni).key)) {
     return;
   }

@@ -1,4 +1,4 @@
-// The data plane knows a network only by its VNI, and keeps forwarding without a controller. So the
+// VTEPs know a network only by its VNI, and the data plane forwards without a controller. So the
 // VNI of a deleted network is reserved for its tenant until every member has dropped the network.
 #pragma once
 

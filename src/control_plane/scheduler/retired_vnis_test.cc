@@ -113,6 +113,17 @@ TEST_F(RetiredVnisTest, UnknownVnisAreReservedUntilEveryMemberHasReturned) {
   EXPECT_THAT(reuse_vni("acme"), HasSubstr("node 'n0'"));
 
   control_plane.add_node({.name = "n0"});
+  EXPECT_THAT(create_network(), HasSubstr("cluster confirm-frontends"));
+
+  control_plane.put_record(&ClusterState::expected_frontends, "edge-1", {});
+  Transaction confirmation;
+  add_frontend_confirmation(state, confirmation);
+  control_plane.get_controller(0).store.commit_transaction(confirmation, [](CommitOutcome) {});
+  EXPECT_THAT(create_network(), HasSubstr("front end 'edge-1'"));
+
+  Transaction removal;
+  state.expected_frontends.add_delete(removal, "edge-1");
+  control_plane.get_controller(0).store.commit_transaction(removal, [](CommitOutcome) {});
   EXPECT_EQ(create_network(), "ok");
 }
 

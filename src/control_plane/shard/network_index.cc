@@ -83,6 +83,7 @@ void NetworkIndex::fill_network(const TunnelRecords& records, const proto::NodeD
   const proto::NetworkRecord& record = records.network.record;
   proto::NetworkRecord& network = *spec.mutable_network();
   network.set_vni(record.vni());
+  network.set_uid(record.uid());
   network.set_tenant(record.tenant());
   network.set_gateway_mac(record.gateway_mac());
   network.set_frontend_group(record.frontend_group());
@@ -273,6 +274,7 @@ proto::RouteTableVersion NetworkIndex::get_version(const Stored<proto::NetworkRe
   proto::RouteTableVersion version;
   version.set_vni(vni);
   version.set_network_create_revision(network.create_revision);
+  version.set_network_uid(network.record.uid());
   version.set_kind(kind);
   version.set_revision(
       kind == proto::ROUTE_TABLE_KIND_VTEP

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "control_plane/store_admin/cold_start_recorder.h"
 #include "control_plane/store_admin/data_directory.h"
 #include "control_plane/store_admin/etcd_command.h"
 #include "control_plane/store_admin/etcd_version.h"
@@ -43,8 +44,11 @@ MemberObservation to_observation(const std::string& name, const proto::StandbySt
 
 class StoreStarter {
  public:
-  explicit StoreStarter(const StoreConfig& config)
-      : config_(config), directory_(config.data_directory), client_(config.tls.credentials) {
+  StoreStarter(const StoreConfig& config, const ColdStartRecorder& cold_starts)
+      : config_(config),
+        cold_starts_(cold_starts),
+        directory_(config.data_directory),
+        client_(config.tls.credentials) {
     status_.set_name(config.local_member.name);
     status_.set_wait_reason("it is starting");
     status_.set_proposed_token(SecureRandom().generate_integer<std::uint64_t>() | 1U);
@@ -131,8 +135,11 @@ class StoreStarter {
   }
 
   Expected<bool> apply_plan(const StartPlan& plan) {
-    if (plan.action == StartAction::start) return true;
     if (plan.action == StartAction::start_alone) return start_alone(plan.replaced_generation);
+    if (plan.action == StartAction::start) {
+      if (!status_.is_bootstrapping()) RETURN_IF_ERROR(cold_starts_.record_cold_start());
+      return true;
+    }
     if (plan.action == StartAction::announce_damage) status_.mutable_disk()->set_is_suspect(true);
     publish_status(plan);
     return false;
@@ -186,6 +193,7 @@ class StoreStarter {
   }
 
   const StoreConfig& config_;
+  const ColdStartRecorder& cold_starts_;
   DataDirectory directory_;
   StoreClient client_;
   proto::StandbyStatus status_;
@@ -198,6 +206,7 @@ class StoreStarter {
 Expected<void> run_store(const StoreConfig& config) {
   clear_etcd_environment();
   RETURN_IF_ERROR(check_installed_etcd());
+  ASSIGN_OR_RETURN(const auto cold_starts, ColdStartRecorder::start(config));
   RETURN_IF_ERROR(create_private_directory(config.data_directory));
   // A second process on this directory would delete the staged files of the first. etcd does not
   // inherit the lock, but has its own.
@@ -205,7 +214,7 @@ Expected<void> run_store(const StoreConfig& config) {
   if (flock(lock.get_value(), LOCK_EX | LOCK_NB) != 0) {
     return make_system_error("cannot lock " + config.data_directory.string());
   }
-  ASSIGN_OR_RETURN(const auto options, StoreStarter(config).prepare_data_directory());
+  ASSIGN_OR_RETURN(const auto options, StoreStarter(config, cold_starts).prepare_data_directory());
   log_info("starting etcd as voting member {}", config.local_member.name);
   return execute_command(make_etcd_command(config, options));
 }

@@ -14,6 +14,7 @@
 #include "shared/common/asio_event_loop.h"
 #include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/restart_state.h"
 #include "shared/rpc/grpc_transport.h"
 #include "shared/server/process_monitor.h"
 
@@ -151,9 +152,17 @@ class FrontendProcess {
   }
 
   Expected<void> start_control(const IncarnationId& incarnation) {
-    ASSIGN_OR_RETURN(transport_, create_grpc_transport(loop_, {.role = Role::frontend,
-                                                               .incarnation = incarnation,
-                                                               .member = config_.member}));
+    ASSIGN_OR_RETURN(const std::string vni_history, take_restart_state());
+    const auto leave_with_history = [this] {
+      const Expected<void> status = save_restart_state(control_->get_vni_history().export_state());
+      if (!status) log_error("the tenants of VNIs are forgotten: {}", status.error().message);
+      leave_generation();
+    };
+    ASSIGN_OR_RETURN(transport_,
+                     create_grpc_transport(loop_, {.role = Role::frontend,
+                                                   .incarnation = incarnation,
+                                                   .member = config_.member,
+                                                   .on_other_generation = leave_with_history}));
     // Once the watchdog is open, a sibling kills this process if it blocks.
     const std::vector<InterfaceUse> interface_uses =
         read_interface_uses(list_network_loads(config_));
@@ -179,6 +188,7 @@ class FrontendProcess {
     control_.emplace(loop_, *transport_, record, config_.member.failure_timeout,
                      std::bind_front(&ForwarderThread::post_message, forwarder_.get()),
                      control_drops_);
+    control_->get_vni_history() = VniHistory(vni_history);
     policy_.emplace(record, get_address_location(config_), config_.member.failure_timeout,
                     loop_.get_time());
     transport_->set_message_handler(std::bind_front(&FrontendProcess::handle_message, this));

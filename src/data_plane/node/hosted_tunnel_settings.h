@@ -21,6 +21,7 @@ struct HostedTunnelSettings {
     return is_within(tunnel_prefixes, address) || routes.is_behind_vtep(address);
   }
 
+  NetworkUid network_uid = 0;
   Vni vni = 0;
   MacAddress gateway_mac;
   TunnelMtus mtus;

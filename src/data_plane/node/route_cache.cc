@@ -73,7 +73,7 @@ RouteCache::CommandsByController RouteCache::apply_update(const proto::RouteTabl
 }
 
 RouteCache::TableKey RouteCache::get_key(const proto::RouteTableVersion& version) {
-  return {version.vni(), version.network_create_revision(), version.kind()};
+  return {version.vni(), version.network_uid(), version.network_create_revision(), version.kind()};
 }
 
 std::shared_ptr<const IndexedRouteTable> RouteCache::resolve_table(

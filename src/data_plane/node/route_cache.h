@@ -40,7 +40,7 @@ class RouteCache {
   [[nodiscard]] CommandsByController apply_update(const proto::RouteTableUpdate& update);
 
  private:
-  using TableKey = std::tuple<Vni, Revision, proto::RouteTableKind>;
+  using TableKey = std::tuple<Vni, NetworkUid, Revision, proto::RouteTableKind>;
   struct WaitingCommand {
     IncarnationId controller;
     proto::AcquireCommand command;

@@ -15,7 +15,8 @@ std::vector<IpPrefix> read_outermost_prefixes(const PrefixMessages& messages) {
 }
 
 HostedTunnelSettings make_settings(const proto::TunnelSpec& spec, const SharedRoutes& routes) {
-  return {.vni = spec.network().vni(),
+  return {.network_uid = spec.network().uid(),
+          .vni = spec.network().vni(),
           .gateway_mac = to_mac_address(spec.network().gateway_mac()),
           .mtus = TunnelMtus::from_setting(spec.mtu()),
           .allows_transit = spec.network().allows_transit(),

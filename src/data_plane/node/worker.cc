@@ -12,7 +12,7 @@ namespace {
 // A transmit ring of 256 full-sized packets lasts 120 microseconds at 25 Gbit/s.
 constexpr Duration flush_retry_interval = 50us;
 // Of a steered VXLAN datagram with IPv4 and TCP inside.
-constexpr std::size_t headers_size = 106;
+constexpr std::size_t headers_size = 114;
 
 std::unique_ptr<PacketOutput> create_output(EdgeOutput* edge_output, LinkPort& link) {
   if (edge_output == nullptr) return std::make_unique<RelayAdapter>(link);
@@ -132,7 +132,7 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
 void Worker::handle_drop_report(const ReceivedRecord& record) {
   const std::optional<DropReport> report = parse_drop_report(record.payload);
   HostedTunnel* tunnel = tunnels_.find_tunnel(record.tunnel_index);
-  if (!report || tunnel == nullptr || tunnel->settings.vni != record.vni) return;
+  if (!report || tunnel == nullptr || tunnel->settings.network_uid != record.network_uid) return;
   tunnel->traffic.drops.count_drop(report->reason, report->packet_count);
 }
 

@@ -29,7 +29,7 @@ void DropAccounts::count_verdict(const SteeringPacket& packet, SteeringVerdict v
 void DropAccounts::count_tunnel_drop(TunnelIndex index, DropReason reason,
                                      std::uint64_t packet_count) {
   const auto [entry, is_new] = unreported_drops_.try_emplace({index, reason});
-  if (is_new) entry->second.vni = table_.find_commitment(index).value_or(TunnelCommitment()).vni;
+  if (is_new) entry->second.network_uid = table_.get_network_uid(index);
   entry->second.packet_count += packet_count;
 }
 
@@ -55,7 +55,9 @@ bool DropAccounts::send_report(TunnelIndex index, DropReason reason, const Tunne
     return false;
   }
   port_.write_record(*worker,
-                     {.type = LinkRecordType::drop_report, .tunnel_index = index, .vni = drops.vni},
+                     {.type = LinkRecordType::drop_report,
+                      .tunnel_index = index,
+                      .network_uid = drops.network_uid},
                      encode_drop_report({reason, drops.packet_count}));
   return true;
 }

@@ -27,7 +27,8 @@ class DropAccounts {
 
  private:
   struct TunnelDrops {
-    Vni vni = 0;  // Detects that the index has passed to a tunnel of another network.
+    NetworkUid network_uid =
+        0;  // Detects that the index has passed to a tunnel of another network.
     std::uint64_t packet_count = 0;
   };
   struct NetworkDrops {

@@ -94,7 +94,9 @@ void FrontendControl::handle_update(const IncarnationId& controller,
   if (!subscription_.has_publisher()) select_publisher();
   if (!is_next_update(subscription_, update)) return;
 
-  send_to_forwarder_(controller, message);
+  proto::ControlMessage filtered_message = message;
+  vni_history_.filter_update(*filtered_message.mutable_steering_update());
+  send_to_forwarder_(controller, filtered_message);
   is_table_complete_ = update.is_complete();
   subscription_.set_revision(update.revision());
   if (update.is_complete()) subscription_.set_complete_revision(update.revision());
@@ -141,6 +143,8 @@ void FrontendControl::send_status(const std::set<OwnerId>& silent_owners,
   *status.mutable_frontend() = frontend_;
   status.set_sequence_number(++status_count_);
   status.set_is_unready(loop_.get_time() < unready_end_time_);
+  for (const auto& [vni, uid] : vni_history_.get_contested_networks())
+    (*status.mutable_contested_networks())[vni] = uid;
   status.set_steered_packet_count(received_count.packet_count);
   status.set_steered_byte_count(received_count.byte_count);
   for (const OwnerId& owner : silent_owners) *status.add_silent_owners() = to_proto(owner);

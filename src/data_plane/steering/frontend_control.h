@@ -2,6 +2,7 @@
 
 #include "data_plane/steering/controller_tracker.h"
 #include "data_plane/steering/forwarder_events.h"
+#include "data_plane/steering/vni_history.h"
 #include "shared/common/event_loop.h"
 #include "shared/packet/drop_reason.h"
 #include "shared/rpc/transport.h"
@@ -26,6 +27,8 @@ class FrontendControl {
   void handle_events(ForwarderEvents events);
   // Sets whether the front end could take over another's traffic, which its statuses report.
   void set_ready(bool is_ready);
+
+  [[nodiscard]] VniHistory& get_vni_history() { return vni_history_; }
 
   [[nodiscard]] bool has_responsive_controller() const {
     return !controllers_.get_responsive_controllers().empty();
@@ -55,6 +58,7 @@ class FrontendControl {
   const ForwarderChannel send_to_forwarder_;
   DropCounters& drops_;
   ControllerTracker controllers_;
+  VniHistory vni_history_;
   proto::SteeringSubscription subscription_;
   Revision publisher_revision_ = 0;
   Revision required_revision_ = 0;

@@ -15,7 +15,7 @@ void sort_and_deduplicate(auto& values) {
 }  // namespace
 
 NetworkConfiguration::NetworkConfiguration(const proto::NetworkRecord& record)
-    : gateway_mac_(to_mac_address(record.gateway_mac())) {
+    : uid_(record.uid()), gateway_mac_(to_mac_address(record.gateway_mac())) {
   std::vector<IpPrefix> prefixes;
   for (const proto::VxlanRoute& route : record.routes()) {
     vteps_.push_back(to_endpoint(route.vtep()));

@@ -6,6 +6,7 @@
 
 #include "proto/configuration.pb.h"
 #include "shared/common/address.h"
+#include "shared/common/identifiers.h"
 
 namespace ipsecgw {
 
@@ -17,6 +18,7 @@ class NetworkConfiguration {
   explicit NetworkConfiguration(const proto::NetworkRecord& record);
 
   [[nodiscard]] bool is_empty() const { return vteps_.empty(); }
+  [[nodiscard]] NetworkUid get_uid() const { return uid_; }
   [[nodiscard]] const MacAddress& get_gateway_mac() const { return gateway_mac_; }
   // Returns null unless address is that of one of the network's VTEPs.
   [[nodiscard]] const Endpoint* find_vtep(const IpAddress& address) const;
@@ -43,6 +45,7 @@ class NetworkConfiguration {
   [[nodiscard]] int get_route_length(const IpAddress& address) const;
 
   absl::InlinedVector<Endpoint, 1> vteps_;
+  NetworkUid uid_ = 0;
   MacAddress gateway_mac_;
   std::vector<MacAddress> router_macs_;
   std::vector<IpAddress> first_hosts_;

@@ -280,10 +280,11 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
   return {};
 }
 
-PacketRouter::Verdict PacketRouter::steer_esp_packet(const ReceivedRecord& record) {
+PacketRouter::Verdict PacketRouter::steer_esp_packet(ReceivedRecord record) {
   SteeringPacket packet =
       make_steering_packet(record.endpoint.address, record.payload, /*is_from_tenant=*/false);
   RETURN_IF_ERROR(check_verdict(packet, select_tunnel(table_, record.payload, packet)));
+  record.network_uid = packet.network_uid;
   return steer_record(packet, record);
 }
 
@@ -297,6 +298,7 @@ PacketRouter::Verdict PacketRouter::steer_tenant_packet(SteeringPacket& packet,
       .type = LinkRecordType::tenant_packet,
       .tunnel_index = packet.tunnel_index,
       .vni = packet.vni,
+      .network_uid = packet.network_uid,
       // A small aggregate looks like a single packet.
       .is_from_aggregate = offload != PendingOffload::none && info.protocol == ip_protocol_tcp};
   if (offload != PendingOffload::tcp_segmentation) {
@@ -314,7 +316,8 @@ PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord&
   // A worker may still hold a deleted tunnel after its VNI has passed to another tenant.
   const std::optional<TunnelCommitment> source = table_.find_commitment(record.tunnel_index);
   const TenantNetwork* network = table_.find_network(headers.vni);
-  if (!source || source->vni != headers.vni || network == nullptr) {
+  if (!source || source->vni != headers.vni || network == nullptr ||
+      network->get_entry().uid != record.network_uid) {
     return make_unexpected(DropReason::vni_mismatch);
   }
   SteeringPacket packet{.source = network->get_entry().first_vtep,
@@ -327,7 +330,8 @@ PacketRouter::Verdict PacketRouter::steer_transit_datagram(const ReceivedRecord&
   }
   const LinkRecord header{.type = LinkRecordType::tenant_packet,
                           .tunnel_index = packet.tunnel_index,
-                          .vni = packet.vni};
+                          .vni = packet.vni,
+                          .network_uid = record.network_uid};
   // It has no sender, because both tunnels may be on one worker.
   return steer_record(packet, {header, /*sender=*/{}, record.payload.subspan(vxlan_headers_size)});
 }

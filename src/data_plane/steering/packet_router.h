@@ -88,7 +88,7 @@ class PacketRouter {
   Verdict handle_link_record(const ReceivedRecord& record);
 
   Verdict queue_edge_datagram(const ReceivedRecord& record);
-  Verdict steer_esp_packet(const ReceivedRecord& record);
+  Verdict steer_esp_packet(ReceivedRecord record);
   Verdict steer_tenant_packet(SteeringPacket& packet, MutableByteSpan bytes, std::uint8_t ds_field);
   Verdict steer_transit_datagram(const ReceivedRecord& record);
   Verdict steer_record(SteeringPacket& packet, const ReceivedRecord& record);

@@ -96,6 +96,25 @@ TEST_F(PacketRouterTest, SteersTransitOnlyToAnotherTunnelOfTheSameNetwork) {
   EXPECT_EQ(counters_.drops.get_count(DropReason::vni_mismatch), 2U);
 }
 
+TEST_F(PacketRouterTest, RefusesTransitFromAnEarlierNetworkOfTheSameVniAndIndex) {
+  start_forwarding();
+  proto::SteeringUpdate update = make_next_update();
+  (*update.add_networks() = make_network_record(100, "198.51.100.2:4789")).set_uid(8);
+  apply_update(update);
+  const Bytes packet = make_udp_packet("10.1.2.5:1", "10.1.1.5:2");
+  for (const NetworkUid uid : {7, 8}) {
+    workers_[0].port.write_record(frontend_link_id_,
+                                  {.type = transit_datagram, .tunnel_index = 2, .network_uid = uid},
+                                  encapsulate_packet(100, packet));
+  }
+  receive_segments(workers_[0]);
+  finish_iteration();
+
+  const LinkRecord expected{.type = tenant_packet, .tunnel_index = 1, .vni = 100, .network_uid = 8};
+  EXPECT_THAT(workers_[0].records, ElementsAre(Pair(expected, packet)));
+  EXPECT_EQ(counters_.drops.get_count(DropReason::vni_mismatch), 1U);
+}
+
 TEST_F(PacketRouterTest, CountsEachDropUnderItsReason) {
   using enum DropReason;
   const Bytes packet = make_udp_packet("10.2.0.2:1", "10.1.1.5:2");

@@ -34,6 +34,11 @@ IPSECGW_STEERING_INLINE __u32 get_tunnel_target(const SteeringContext* context,
   return context->table.get_workers().get_target(tunnel_index);
 }
 
+IPSECGW_STEERING_INLINE __u64 get_tunnel_network_uid(const SteeringContext* context,
+                                                     __u32 tunnel_index) {
+  return context->table.get_network_uid(tunnel_index);
+}
+
 IPSECGW_STEERING_INLINE int is_worker_live(const SteeringContext* context, __u32 slot) {
   return context->table.get_workers().is_live(slot);
 }

@@ -56,6 +56,7 @@ struct InlineRoute {
 // Most networks have one VTEP and one or two prefixes, and so need no NetworkKey.
 struct NetworkEntry {
   struct SteeringAddress first_vtep;
+  __u64 uid;
   __u32 level_masks[2];  // Indexed by is_ipv4. Each has a bit for every level with a bucket.
   struct InlineRoute inline_routes[inline_route_count];  // Longest first.
 };
@@ -125,6 +126,7 @@ struct SteeringPacket {
   // It is from a VTEP of the network, and may be ARP or a neighbor solicitation.
   __u32 may_be_neighbor_request;
   __u32 worker_slot;
+  __u64 network_uid;  // Of the VNI, or for ESP of the tunnel.
 };
 
 IPSECGW_STEERING_INLINE struct SteeringAddress map_ipv4_address(__u32 address) {

@@ -17,6 +17,9 @@ IPSECGW_STEERING_INLINE const struct NetworkValue* find_network_value(
     const struct SteeringContext* context, const struct NetworkKey* key);
 IPSECGW_STEERING_INLINE __u32 get_tunnel_target(const struct SteeringContext* context,
                                                 __u32 tunnel_index);
+// Returns zero if the tunnel is unknown.
+IPSECGW_STEERING_INLINE __u64 get_tunnel_network_uid(const struct SteeringContext* context,
+                                                     __u32 tunnel_index);
 IPSECGW_STEERING_INLINE int is_worker_live(const struct SteeringContext* context, __u32 slot);
 
 enum {
@@ -241,6 +244,7 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict find_tenant_tunnel(struct SteeringC
   packet->vni = (__u32)headers.vxlan[4] << 16U | (__u32)headers.vxlan[5] << 8U | headers.vxlan[6];
   const struct NetworkEntry* network = find_network_entry(context, packet->vni);
   if (!network) return verdict_unknown_vni;
+  packet->network_uid = network->uid;
   if (!is_same_address(network->first_vtep, packet->source) &&
       !find_prefix_value(context, network_key_vtep, packet->vni, packet->source, 0, 128)) {
     return verdict_unknown_vtep;
@@ -254,7 +258,7 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict find_tenant_tunnel(struct SteeringC
   return verdict_unsupported_ether_type;
 }
 
-// The first stage. It sets tunnel_index and payload_size.
+// The first stage. It sets tunnel_index, network_uid and payload_size.
 IPSECGW_STEERING_INLINE enum SteeringVerdict find_packet_tunnel(struct SteeringContext* context,
                                                                 struct SteeringPacket* packet) {
   if (packet->is_from_tenant) return find_tenant_tunnel(context, packet);
@@ -264,6 +268,7 @@ IPSECGW_STEERING_INLINE enum SteeringVerdict find_packet_tunnel(struct SteeringC
     return verdict_malformed_esp;
   }
   packet->tunnel_index = IPSECGW_FROM_BIG_ENDIAN(32, spi) >> steering_spi_slot_bits;
+  packet->network_uid = get_tunnel_network_uid(context, packet->tunnel_index);
   packet->payload_size = packet->size;
   return verdict_accepted;
 }

@@ -50,6 +50,7 @@ inline constexpr double committed_rate_factor = 1.25;
 // In packets per second.
 struct TunnelCommitment {
   Vni vni = 0;
+  NetworkUid network_uid = 0;
   std::optional<IpAddress> peer_address;
   std::uint64_t inbound_rate = 0;
   std::uint64_t outbound_rate = 0;

@@ -18,6 +18,7 @@ std::vector<typename Map::key_type> find_stale_keys(const Map& entries,
 
 TunnelCommitment read_commitment(const proto::SteeringTunnel& message) {
   TunnelCommitment commitment{.vni = message.vni(),
+                              .network_uid = message.network_uid(),
                               .inbound_rate = message.committed_packets_per_second(),
                               .outbound_rate = message.outbound_committed_packets_per_second(),
                               .shared_rate = message.shared_packets_per_second()};
@@ -38,7 +39,15 @@ std::vector<Vni> SteeringTable::apply_update(const proto::SteeringUpdate& update
   for (const Vni vni : removed_vnis) remove_network(vni);
   for (const TunnelIndex index : update.removed_tunnel_indexes()) remove_tunnel(index);
   for (const proto::SteeringNode& node : update.nodes()) set_node(node);
-  for (auto& network : networks) set_network(network.first, std::move(network.second));
+  for (auto& network : networks) {
+    const Vni vni = network.first;
+    const TenantNetwork* previous = find_network(vni);
+    if (previous != nullptr && previous->get_entry().uid != network.second.get_uid()) {
+      remove_network(vni);
+      removed_vnis.push_back(vni);
+    }
+    set_network(vni, std::move(network.second));
+  }
   for (const proto::SteeringTunnel& tunnel : update.tunnels()) set_tunnel(tunnel);
   if (update.is_complete() && !update.is_resumed() && complete_stream_number_ != stream_number_) {
     complete_stream_number_ = stream_number_;
@@ -125,6 +134,8 @@ void SteeringTable::set_tunnel(const proto::SteeringTunnel& message) {
   tunnel.stream_number = stream_number_;
   const TunnelCommitment previous_commitment =
       std::exchange(tunnel.commitment, read_commitment(message));
+  if (index >= network_uids_.size()) network_uids_.resize(index + 1);
+  network_uids_[index] = message.network_uid();
   if (mirror_ != nullptr && tunnel.commitment != previous_commitment) {
     mirror_->set_commitment(index, &tunnel.commitment);
   }
@@ -183,6 +194,7 @@ void SteeringTable::remove_tunnel(TunnelIndex tunnel_index) {
   remove_from_owner(iterator->second);
   workers_.set_target(tunnel_index, std::nullopt);
   if (mirror_ != nullptr) mirror_->set_commitment(tunnel_index, nullptr);
+  network_uids_[tunnel_index] = 0;
   tunnels_.erase(iterator);
 }
 

@@ -35,7 +35,7 @@ class SteeringTable {
 
   // update is the first of a stream, or follows the last one applied. The entries of an earlier
   // stream stay in use until the new one is complete. networks replaces update.networks().
-  // Returns the VNIs of the networks that it removes.
+  // Returns the VNIs of the networks that it removes or replaces.
   std::vector<Vni> apply_update(const proto::SteeringUpdate& update,
                                 NetworkConfigurations networks);
 
@@ -64,6 +64,10 @@ class SteeringTable {
   // Returns nullopt if the tunnel has no target. The worker's node may have been removed.
   [[nodiscard]] std::optional<LinkMemberId> find_worker(TunnelIndex tunnel_index) const {
     return workers_.find_worker(tunnel_index);
+  }
+  // Returns zero if the tunnel is unknown.
+  [[nodiscard]] NetworkUid get_network_uid(TunnelIndex tunnel_index) const {
+    return tunnel_index < network_uids_.size() ? network_uids_[tunnel_index] : 0;
   }
   [[nodiscard]] const WorkerTable& get_workers() const { return workers_; }
   [[nodiscard]] SteeringMirror* get_mirror() const { return mirror_; }
@@ -121,6 +125,7 @@ class SteeringTable {
   absl::node_hash_map<Vni, Network> networks_;
   absl::btree_map<TunnelIndex, Tunnel> tunnels_;
   absl::flat_hash_map<OwnerId, std::size_t> tunnel_counts_;  // Without zeros.
+  std::vector<NetworkUid> network_uids_;  // By tunnel index, because each ESP packet needs one.
   WorkerTable workers_;
 };
 

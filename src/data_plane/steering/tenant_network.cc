@@ -32,6 +32,7 @@ std::span<const Endpoint> get_further_vteps(const NetworkConfiguration& configur
 
 void TenantNetwork::set_configuration(NetworkConfiguration configuration) {
   const NetworkConfiguration previous = std::exchange(configuration_, std::move(configuration));
+  entry_.uid = configuration_.get_uid();
   if (is_configured())
     entry_.first_vtep = to_steering_address(configuration_.get_vteps()[0].address);
   mirror_vteps(configuration_, previous, &empty_value);

@@ -83,6 +83,13 @@ Expected<bool> is_listed_member(ApiClient& client, const std::string& name) {
   return false;
 }
 
+Expected<Output> confirm_frontends(FieldReader& arguments) {
+  ASSIGN_OR_RETURN(const auto client, create_api_client(arguments));
+  ASSIGN_OR_RETURN(const Json result,
+                   client->post_resource("/v1/cluster/confirm-frontends", Json::object()));
+  return Output{result};
+}
+
 // A member that has just stopped is lost only after its eviction.
 Expected<Output> forget_member(FieldReader& arguments) {
   constexpr Duration eviction_timeout = 4min;  // Exceeds three times the longest failure_timeout.
@@ -196,6 +203,10 @@ CommandGroup make_cluster_commands() {
         {{"NAME", "", "Name of the process", Arity::required}},
         forget_member,
         "frontend-2"},
+       {"confirm-frontends",
+        "State that no front end runs but the live and the lost ones",
+        {},
+        confirm_frontends},
        make_node_command("start-node", "Start a node's process, as the autoscaler does",
                          &LocalCluster::start_node),
        make_node_command("stop-node", "Stop a node's process without draining it",

@@ -26,7 +26,10 @@ OrderedJson make_role_config(const std::filesystem::path& directory, const Manif
                              const ProcessRecord& process) {
   OrderedJson file = make_role_file(manifest.get_cluster_layout(), manifest.get_layout(process));
   file.update(manifest.options.settings.make_role_fields(process.role));
-  if (process.role == ProcessRole::controller) add_provisioner(directory, manifest, file);
+  if (process.role == ProcessRole::controller) {
+    add_provisioner(directory, manifest, file);
+    file["frontend_journal_directory"] = "../frontends";
+  }
   if (process.role == ProcessRole::frontend) {
     set_edge_endpoints(manifest.get_edge_endpoints(), file);
     // The caller's namespace is the only router, and nothing is known to be beyond it.

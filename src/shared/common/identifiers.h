@@ -40,6 +40,7 @@ using OwnerId = Id128<struct OwnerTag>;
 using WorkerIndex = std::uint32_t;
 using ShardIndex = std::uint32_t;
 using Vni = std::uint32_t;
+using NetworkUid = std::uint64_t;  // See NetworkRecord.uid.
 using Spi = std::uint32_t;
 
 // In [1, max_tunnel_index]. The index of a deleted tunnel is reused.

@@ -234,7 +234,8 @@ void KernelSteering::set_commitment(TunnelIndex tunnel_index, const TunnelCommit
       .own_intervals = {get_committed_interval(commitment->inbound_rate),
                         get_committed_interval(commitment->outbound_rate)},
       .shared_interval = get_committed_interval(commitment->shared_rate),
-      .vni = commitment->vni};
+      .vni = commitment->vni,
+      .network_uid = commitment->network_uid};
   set_entry(commitments_, tunnel_index, &entry);
 }
 

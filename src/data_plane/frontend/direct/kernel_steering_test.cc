@@ -218,6 +218,7 @@ class KernelSteeringTest : protected SteeringMachine, public ForwarderFixture {
     write_big_endian(&expected[4], counter);
     EXPECT_TRUE(used_counters_.emplace(worker.id, counter).second) << "counter=" << counter;
     write_big_endian(&expected[8], make_link_id(frontend_link_id_, make_link_member_id(worker.id)));
+    write_big_endian(&expected[16], record.network_uid);
     expected.insert(expected.end(), packet.begin(), packet.end());
     EXPECT_EQ(result.packet, make_datagram_packet(make_endpoint("10.9.0.1:1"), worker.endpoint,
                                                   expected, /*has_udp_checksum=*/false));

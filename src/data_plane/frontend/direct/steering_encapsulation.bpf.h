@@ -79,7 +79,7 @@ static __always_inline int write_headers(const struct SteeringContext* context,
     __u16 padding;
     __u16 mac_addresses[ETH_ALEN];
     __be16 ether_type;
-    __be32 words[16];
+    __be32 words[18];
   } headers;
   __builtin_memcpy(headers.mac_addresses, worker->mac_addresses, sizeof(headers.mac_addresses));
   headers.ether_type = bpf_htons(is_ipv4 ? ETH_P_IP : ETH_P_IPV6);
@@ -132,7 +132,8 @@ static __always_inline int write_encapsulation(const struct SteeringContext* con
       .tunnel_index = {index >> 16 | (frame->is_excess ? steered_excess_flag : 0), index >> 8,
                        index},
       .counter = bpf_htonl(frame->counter),
-      .link_id = worker->link_id};
+      .link_id = worker->link_id,
+      .network_uid = bpf_cpu_to_be64(packet->network_uid)};
   return config.is_link_ipv4 ? write_headers(context, frame, &steered, worker, 1)
                              : write_headers(context, frame, &steered, worker, 0);
 }

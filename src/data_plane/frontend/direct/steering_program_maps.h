@@ -59,6 +59,7 @@ struct CommitmentEntry {
   __u32 own_intervals[steering_side_count];
   __u32 shared_interval;
   __u32 vni;
+  __u64 network_uid;
 };
 
 // The program creates one when it first polices or drops a packet of a tunnel or a network.

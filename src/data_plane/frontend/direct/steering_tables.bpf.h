@@ -90,6 +90,13 @@ IPSECGW_STEERING_INLINE __u32 get_tunnel_target(__attribute__((unused))
   return pair ? pair->targets[tunnel_index % 2] : 0;
 }
 
+IPSECGW_STEERING_INLINE __u64 get_tunnel_network_uid(__attribute__((unused))
+                                                     const struct SteeringContext* context,
+                                                     __u32 tunnel_index) {
+  const struct CommitmentEntry* entry = bpf_map_lookup_elem(&commitments, &tunnel_index);
+  return entry ? entry->network_uid : 0;
+}
+
 static __always_inline struct WorkerEntry* find_worker_entry(__u32 slot) {
   return bpf_map_lookup_elem(&workers, &slot);
 }

@@ -10,10 +10,11 @@ Expected<MutableByteSpan, DropReason> RelayAdapter::reserve_datagram(const Outpu
                                                                      std::size_t payload_size) {
   if (!link_.has_member(header.egress.frontend)) return make_unexpected(DropReason::no_frontend);
   if (header.transit_source != 0) [[unlikely]] {
-    return link_.reserve_record(
-        header.egress.frontend,
-        {.type = LinkRecordType::transit_datagram, .tunnel_index = header.transit_source},
-        payload_size);
+    return link_.reserve_record(header.egress.frontend,
+                                {.type = LinkRecordType::transit_datagram,
+                                 .tunnel_index = header.transit_source,
+                                 .network_uid = header.network_uid},
+                                payload_size);
   }
   const bool is_vxlan = header.source_port == GatewayPort::vxlan;
   return link_.reserve_record(
@@ -51,6 +52,7 @@ Expected<void, DropReason> RelayAdapter::return_packet(FrontendId frontend, cons
        .endpoint = packet.is_esp ? packet.source : Endpoint(),
        .tunnel_index = packet.tunnel_index,
        .vni = packet.vni,
+       .network_uid = packet.network_uid,
        .ds_field = packet.is_esp ? packet.outer_ds_field : std::uint8_t{0},
        .is_from_aggregate = packet.is_from_aggregate},
       packet.bytes);

@@ -17,6 +17,7 @@ inline void append_packet(const ReceivedRecord& record, std::vector<Packet>& pac
   packet.ingress = record.sender;
   packet.tunnel_index = record.tunnel_index;
   packet.vni = record.vni;
+  packet.network_uid = record.network_uid;
   packet.source = record.endpoint;
   packet.is_esp = record.type == LinkRecordType::esp_packet;
   packet.is_from_aggregate = record.is_from_aggregate;

@@ -34,6 +34,7 @@ Expected<void, DropReason> remove_outer_headers(const SteeredPacket& steered, Pa
   packet.bytes = bytes.first(size).subspan(payload_offset);
   packet.ingress = steered.sender;
   packet.tunnel_index = steered.tunnel_index;
+  packet.network_uid = steered.network_uid;
   if (is_ipv4) {
     packet.source.address = IpAddress::read_ipv4(&bytes[offsetof(iphdr, saddr)]);
   } else {

@@ -62,6 +62,7 @@ Expected<void, DropReason> DeliveryStage::commit_packet(const HostedTunnel& tunn
   header.ds_field = get_ds_field(packet) & ecn_mask;
   header.flow_hash = hash_inner_flow(info);
   header.transit_source = is_transit ? tunnel.index : 0;
+  header.network_uid = tunnel.settings.network_uid;
   return {};
 }
 

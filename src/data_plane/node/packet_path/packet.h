@@ -18,6 +18,7 @@ struct Packet {
   TimePoint arrival_time;        // Set by its admission.
   TunnelIndex tunnel_index = 0;  // For ESP, the classification takes it from the SPI.
   Vni vni = 0;                   // Of a tenant packet.
+  NetworkUid network_uid = 0;    // According to its ingress.
   Endpoint source;               // The peer, or a steered tenant packet's VTEP.
   bool is_esp = false;
   bool is_steered = false;         // It has passed no thread of its ingress.

@@ -35,6 +35,7 @@ struct OutputHeader {
   std::uint16_t flow_hash = 0;        // Of the inner packet of VXLAN.
   // If nonzero, the VXLAN payload is from this tunnel, and egress.frontend steers it to another.
   TunnelIndex transit_source = 0;
+  NetworkUid network_uid = 0;  // Of transit_source.
 };
 
 // A position in a tunnel's output. It completes once everything before it has left the gateway.

@@ -31,10 +31,14 @@ std::uint8_t get_visible_ds_field(const Packet& packet) {
   return packet.bytes.size() < ipv4_header_size ? 0 : get_ds_field(packet.bytes);
 }
 
-// A front end with a stale table may name the index of another tenant's tunnel. Such a packet must
-// not appear in that tunnel's totals or budgets.
-Expected<void, DropReason> check_tenant_network(const HostedTunnel& tunnel, const Packet& packet) {
-  if (packet.vni != tunnel.settings.vni) return make_unexpected(DropReason::vni_mismatch);
+// If the front end or this worker is out of date, the tunnel's index, its SPIs and its VNI may all
+// belong to another tenant by now. Such a packet must not appear in the tunnel's totals or budgets.
+Expected<void, DropReason> check_network(const HostedTunnel& tunnel, const Packet& packet) {
+  if (packet.network_uid != tunnel.settings.network_uid ||
+      (!packet.is_esp && packet.vni != tunnel.settings.vni)) {
+    return make_unexpected(DropReason::vni_mismatch);
+  }
+  if (packet.is_esp) return {};
   if (packet.is_steered && !tunnel.settings.routes.has_vtep(packet.source.address)) {
     return make_unexpected(DropReason::unknown_vtep);
   }
@@ -104,10 +108,8 @@ void PacketPath::classify_packets(std::span<Packet> packets) {
 }
 
 void PacketPath::admit_packet(HostedTunnel& tunnel, Packet& packet) {
-  if (!packet.is_esp) {
-    const auto check = check_tenant_network(tunnel, packet);
-    if (!check) return context_.counters.drops.count_drop(check.error());
-  }
+  const auto check = check_network(tunnel, packet);
+  if (!check) return context_.counters.drops.count_drop(check.error());
   packet.is_expedited = is_expedited_forwarding(get_visible_ds_field(packet));
   const MeteredPacket metered_packet = to_metered_packet(tunnel, packet);
   if (enforcer_.is_overloaded()) [[unlikely]] {

@@ -503,5 +503,25 @@ TEST_F(RelayEgressTest, SwitchesEgressWhileItsFrontendIsSilent) {
   EXPECT_EQ(frontends[egress_index].get_egress_count(), 2);
 }
 
+TEST_P(PacketPathTest, RefusesPacketsOfAnotherNetworkWithTheSameVniIndexAndSpi) {
+  constexpr NetworkUid uid = 0x0102'0304'0506'0708;
+  command.mutable_spec()->mutable_network()->set_uid(uid);
+  place_tunnel(worker);
+  PacketId id = 0;
+  for (const NetworkUid frontend_uid : {NetworkUid{0}, uid ^ (NetworkUid{1} << 63U), uid}) {
+    LinkRecord esp_record = make_esp_record();
+    LinkRecord tenant_record = make_tenant_record();
+    esp_record.network_uid = tenant_record.network_uid = frontend_uid;
+    ++id;
+    frontends[0].steer_packet(
+        esp_record, make_esp_packet(command.sa_set().child_sas(0), id, make_inbound_packet(id)));
+    frontends[0].steer_packet(tenant_record, make_outbound_packet(id));
+  }
+
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(id));
+  EXPECT_THAT(collect_sent_packets(), ElementsAre(testing::Field(&DecryptedPacket::id, id)));
+  EXPECT_EQ(get_drop_count(worker, DropReason::vni_mismatch), 4);
+}
+
 }  // namespace
 }  // namespace ipsecgw

@@ -30,7 +30,8 @@ using PacketResult = Expected<std::size_t, DropReason>;
   return {.bytes = bytes,
           .ingress = tunnel.egress.get_egress().frontend,
           .tunnel_index = tunnel.index,
-          .vni = tunnel.settings.vni};
+          .vni = tunnel.settings.vni,
+          .network_uid = tunnel.settings.network_uid};
 }
 
 // Whether routers may fragment the outer packet, which copies DF (RFC 4301, section 8.1). An IPv6

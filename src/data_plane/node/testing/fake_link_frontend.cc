@@ -66,12 +66,14 @@ void FakeLinkFrontend::send_record(const WorkerId& worker, const LinkRecord& rec
                                    ByteSpan payload) {
   const bool is_steered = data_path_ == DataPath::direct && !record.is_forwarded;
   if (is_steered && record.type == LinkRecordType::esp_packet) {
-    const auto fields = make_steered_fields(worker, steered_kind_esp, /*index=*/0, record.endpoint);
+    auto fields = make_steered_fields(worker, steered_kind_esp, /*index=*/0, record.endpoint);
+    fields.network_uid = record.network_uid;
     socket_->send_datagram(worker_endpoints_.at(worker), make_steered_datagram(fields, payload));
   } else if (is_steered && record.type == LinkRecordType::tenant_packet &&
              !record.is_from_aggregate) {
-    const auto fields = make_steered_fields(worker, steered_kind_tenant, record.tunnel_index,
-                                            make_endpoint(test_vtep));
+    auto fields = make_steered_fields(worker, steered_kind_tenant, record.tunnel_index,
+                                      make_endpoint(test_vtep));
+    fields.network_uid = record.network_uid;
     socket_->send_datagram(
         worker_endpoints_.at(worker),
         make_steered_datagram(

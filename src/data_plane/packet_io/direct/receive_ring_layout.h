@@ -5,7 +5,7 @@
 
 enum {
   max_receive_ring_count = 1024,
-  max_steered_headers_size = 64,  // SteeredHeader, IPv6 and UDP.
+  max_steered_headers_size = 72,  // SteeredHeader, IPv6 and UDP.
   // An aggregate that is steered on this machine stays whole even if its headers take it past 64
   // KiB.
   max_ring_payload_size = 0xffff + max_steered_headers_size,

@@ -27,5 +27,6 @@ struct SteeredHeader {
   // Unique on this link until it wraps. Each CPU takes ranges of values, and may leave some unused.
   // The segments of a GSO aggregate share one value.
   __be32 counter;
-  __be64 link_id;  // make_link_id(front end, worker)
+  __be64 link_id;      // make_link_id(front end, worker)
+  __be64 network_uid;  // As in LinkRecord.
 };

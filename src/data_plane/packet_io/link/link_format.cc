@@ -7,6 +7,7 @@ namespace ipsecgw {
 namespace {
 
 constexpr std::uint16_t link_version = 1;
+constexpr std::uint64_t max_counter = (std::uint64_t{1} << 48U) - 1;
 constexpr std::size_t record_prefix_size = 4;
 constexpr std::uint8_t forwarded_flag = 0x01;
 constexpr std::uint8_t ipv6_flag = 0x02;
@@ -18,18 +19,26 @@ constexpr std::uint8_t has_dscp_flag = 0x20;
 constexpr std::uint8_t constant_flag = 0x40;
 constexpr std::uint8_t allows_fragmentation_flag = 0x80;
 
-enum class FieldLayout { unknown, empty, endpoint, tunnel_and_vni, tunnel_and_epoch };
+enum class FieldLayout {
+  unknown,
+  empty,
+  endpoint,
+  endpoint_and_network,
+  tunnel_and_network,
+  tunnel_and_epoch
+};
 
 FieldLayout get_field_layout(LinkRecordType type) {
   switch (type) {
     case LinkRecordType::esp_packet:
+      return FieldLayout::endpoint_and_network;
     case LinkRecordType::peer_datagram:
     case LinkRecordType::vtep_datagram:
       return FieldLayout::endpoint;
     case LinkRecordType::tenant_packet:
     case LinkRecordType::transit_datagram:
     case LinkRecordType::drop_report:
-      return FieldLayout::tunnel_and_vni;
+      return FieldLayout::tunnel_and_network;
     case LinkRecordType::end_marker:
     case LinkRecordType::echo_request:
     case LinkRecordType::echo_response:
@@ -42,6 +51,11 @@ FieldLayout get_field_layout(LinkRecordType type) {
   return FieldLayout::unknown;
 }
 
+// It is then the first field.
+bool has_network_uid(FieldLayout layout) {
+  return layout == FieldLayout::endpoint_and_network || layout == FieldLayout::tunnel_and_network;
+}
+
 }  // namespace
 
 std::uint64_t make_link_id(LinkMemberId sender, LinkMemberId recipient) {
@@ -52,7 +66,8 @@ void write_segment_header(MutableByteSpan output, const SegmentHeader& header) {
   write_big_endian(&output[0], link_version);
   write_big_endian(&output[2], header.continuation_size);
   write_big_endian(&output[4], header.link_id);
-  write_big_endian(&output[12], header.counter);
+  write_big_endian(&output[12], static_cast<std::uint16_t>(header.counter >> 32U));
+  write_big_endian(&output[14], static_cast<std::uint32_t>(header.counter));
 }
 
 std::optional<SegmentHeader> parse_segment_header(ByteSpan segment) {
@@ -62,17 +77,21 @@ std::optional<SegmentHeader> parse_segment_header(ByteSpan segment) {
   }
   const SegmentHeader header{.continuation_size = read_big_endian<std::uint16_t>(&segment[2]),
                              .link_id = read_big_endian<std::uint64_t>(&segment[4]),
-                             .counter = read_big_endian<std::uint64_t>(&segment[12])};
+                             .counter = read_big_endian<std::uint64_t>(&segment[10]) & max_counter};
   if (header.continuation_size > segment.size() - segment_header_size) return std::nullopt;
   return header;
 }
 
 std::size_t get_record_header_size(const LinkRecord& record) {
-  const std::size_t common_size = record_prefix_size + (has_dscp(record.ds_field) ? 1 : 0);
-  switch (get_field_layout(record.type)) {
+  const FieldLayout layout = get_field_layout(record.type);
+  const std::size_t common_size = record_prefix_size +
+                                  (has_network_uid(layout) ? sizeof(NetworkUid) : 0) +
+                                  (has_dscp(record.ds_field) ? 1 : 0);
+  switch (layout) {
+    case FieldLayout::endpoint_and_network:
     case FieldLayout::endpoint:
       return common_size + sizeof(Endpoint::port) + record.endpoint.address.get_bytes().size();
-    case FieldLayout::tunnel_and_vni:
+    case FieldLayout::tunnel_and_network:
       return common_size + sizeof(TunnelIndex) + sizeof(Vni);
     case FieldLayout::tunnel_and_epoch:
       return common_size + sizeof(TunnelIndex) + sizeof(Epoch);
@@ -95,13 +114,19 @@ void write_record_header(MutableByteSpan output, const LinkRecord& record) {
   }
   if (record.uses_ike_port) output[3] |= ike_port_flag;
   std::uint8_t* fields = output.data() + record_prefix_size;
-  switch (get_field_layout(record.type)) {
+  const FieldLayout layout = get_field_layout(record.type);
+  if (has_network_uid(layout)) {
+    write_big_endian(fields, record.network_uid);
+    fields += sizeof(NetworkUid);
+  }
+  switch (layout) {
+    case FieldLayout::endpoint_and_network:
     case FieldLayout::endpoint:
       if (!record.endpoint.address.is_ipv4()) output[3] |= ipv6_flag;
       write_big_endian(fields, record.endpoint.port);
       std::ranges::copy(record.endpoint.address.get_bytes(), fields + sizeof(Endpoint::port));
       break;
-    case FieldLayout::tunnel_and_vni:
+    case FieldLayout::tunnel_and_network:
       write_big_endian(fields, record.tunnel_index);
       write_big_endian(fields + sizeof(TunnelIndex), record.vni);
       break;
@@ -130,7 +155,9 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   record.allows_fragmentation = (input[3] & allows_fragmentation_flag) != 0;
   const bool has_ds_field = (input[3] & has_dscp_flag) != 0;
   const FieldLayout layout = get_field_layout(record.type);
-  const bool has_ipv6_endpoint = layout == FieldLayout::endpoint && (input[3] & ipv6_flag) != 0;
+  const bool has_endpoint =
+      layout == FieldLayout::endpoint || layout == FieldLayout::endpoint_and_network;
+  const bool has_ipv6_endpoint = has_endpoint && (input[3] & ipv6_flag) != 0;
   const std::size_t header_size =
       get_record_header_size({.type = record.type}) + (has_ds_field ? 1 : 0) +
       (has_ipv6_endpoint ? IpAddress::ipv6_size - IpAddress::ipv4_size : 0);
@@ -140,12 +167,16 @@ bool parse_record(MutableByteSpan input, ReceivedRecord& record) {
   record.ds_field = has_ds_field ? input[header_size - 1] : (input[3] >> ecn_shift) & ecn_mask;
 
   const std::uint8_t* fields = input.data() + record_prefix_size;
-  if (layout == FieldLayout::endpoint) {
+  if (has_network_uid(layout)) {
+    record.network_uid = read_big_endian<NetworkUid>(fields);
+    fields += sizeof(NetworkUid);
+  }
+  if (has_endpoint) {
     const std::uint8_t* address = fields + sizeof(Endpoint::port);
     record.endpoint = {
         has_ipv6_endpoint ? IpAddress::read_ipv6(address) : IpAddress::read_ipv4(address),
         read_big_endian<std::uint16_t>(fields)};
-  } else if (layout == FieldLayout::tunnel_and_vni) {
+  } else if (layout == FieldLayout::tunnel_and_network) {
     record.tunnel_index = read_big_endian<TunnelIndex>(fields);
     record.vni = read_big_endian<Vni>(fields + sizeof(TunnelIndex));
   } else if (layout == FieldLayout::tunnel_and_epoch) {

@@ -1,6 +1,6 @@
 // The wire format of a link. Integers are big-endian, and sizes are in bytes.
 //
-//   segment: version (2) | continuation_size (2) | link_id (8) | counter (8) | part of the stream
+//   segment: version (2) | continuation_size (2) | link_id (8) | counter (6) | part of the stream
 //   stream:  record | record | ...
 //   record:  size (2) | type (1) | flags (1) | the fields of its type | payload
 //   flags:   no DF | 1 | has DSCP | from aggregate | ECN (2 bits) | IPv6 | forwarded
@@ -16,13 +16,13 @@
 
 namespace ipsecgw {
 
-inline constexpr std::size_t segment_header_size = 20;
+inline constexpr std::size_t segment_header_size = 18;
 
 struct SegmentHeader {
   // The number of bytes after this header that continue a record of the previous segment.
   std::uint16_t continuation_size = 0;
   std::uint64_t link_id = 0;
-  std::uint64_t counter = 0;  // From 1, and never repeated under one link_id.
+  std::uint64_t counter = 0;  // From 1, below 2^48, and never repeated under one link_id.
 };
 
 // Names one direction between two ports. Only members of the cluster can compute it.

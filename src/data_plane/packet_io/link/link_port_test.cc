@@ -53,8 +53,14 @@ class LinkPortTest : public testing::Test {
 TEST_F(LinkPortTest, CarriesTheFieldsOfEveryRecordType) {
   using enum LinkRecordType;
   const std::vector<LinkRecord> records = {
-      {.type = esp_packet, .is_forwarded = true, .endpoint = make_endpoint("192.0.2.7:4500")},
-      {.type = tenant_packet, .tunnel_index = max_tunnel_index, .vni = 0xffffff},
+      {.type = esp_packet,
+       .is_forwarded = true,
+       .endpoint = make_endpoint("192.0.2.7:4500"),
+       .network_uid = 0x0102'0304'0506'0708},
+      {.type = tenant_packet,
+       .tunnel_index = max_tunnel_index,
+       .vni = 0xffffff,
+       .network_uid = UINT64_MAX},
       {.type = peer_datagram, .endpoint = make_endpoint("[2001:db8::7]:4500"), .ds_field = 0xb9},
       {.type = vtep_datagram,
        .endpoint = make_endpoint("198.51.100.2:4789"),
@@ -164,13 +170,13 @@ TEST_F(LinkPortTest, RejectsSegmentFromAnotherEndpoint) {
 
 TEST_F(LinkPortTest, RejectsMalformedSegments) {
   const std::vector<std::pair<std::string, std::function<void(Bytes&)>>> cases = {
-      {"truncated header", [](Bytes& segment) { segment.resize(19); }},
+      {"truncated header", [](Bytes& segment) { segment.resize(17); }},
       {"unknown version", [](Bytes& segment) { segment[1] = 2; }},
       {"continuation beyond the end", [](Bytes& segment) { segment[2] = 1; }},
-      {"record size 0", [](Bytes& segment) { segment[21] = 0; }},
-      {"record shorter than its fields", [](Bytes& segment) { segment[21] = 9; }},
-      {"unknown record type", [](Bytes& segment) { segment[22] = 99; }},
-      {"truncated IPv6 endpoint", [](Bytes& segment) { segment[23] = 2; }}};
+      {"record size 0", [](Bytes& segment) { segment[19] = 0; }},
+      {"record shorter than its fields", [](Bytes& segment) { segment[19] = 9; }},
+      {"unknown record type", [](Bytes& segment) { segment[20] = 99; }},
+      {"truncated IPv6 endpoint", [](Bytes& segment) { segment[21] = 2; }}};
   std::uint64_t expected_count = 0;
   for (const auto& [name, corrupt_segment] : cases) {
     auto segments = send_payloads({make_payload(5)});

@@ -58,6 +58,7 @@ Expected<SteeredPacket, DropReason> LinkReader::read_steered_datagram(
       .sender = link->sender,
       .is_esp = is_esp,
       .tunnel_index = read_big_endian<std::uint32_t>(payload.data()) & max_tunnel_index,
+      .network_uid = read_big_endian<NetworkUid>(&payload[offsetof(SteeredHeader, network_uid)]),
       .ip_packet = ip_packet,
       .segment_size = datagram.segment_size};
 }

@@ -16,8 +16,8 @@ inline constexpr std::size_t max_steered_packet_size = max_link_payload_size - 2
 enum class LinkRecordType : std::uint8_t {
   // From a front end to a worker. A worker that has released the tunnel may return either to a
   // front end with is_forwarded set, and that front end steers it again unless it would go back.
-  esp_packet = 1,     // endpoint (the peer), payload (from the SPI on), is_forwarded.
-  tenant_packet = 2,  // tunnel_index, vni, payload (exactly one IP packet), is_forwarded.
+  esp_packet = 1,     // endpoint (the peer), network_uid, payload (from the SPI on), is_forwarded.
+  tenant_packet = 2,  // tunnel_index, vni, network_uid, payload (one IP packet), is_forwarded.
 
   // From a worker to a front end: endpoint (the destination), payload (the whole UDP payload).
   peer_datagram = 3,  // Leaves by the NAT-T socket, or as raw ESP to raw_esp_port.
@@ -39,9 +39,9 @@ enum class LinkRecordType : std::uint8_t {
   loss_probe = 16,
 
   // From a worker to a front end, which steers it like a VTEP's datagram: tunnel_index (the tunnel
-  // that it came from), payload (a VXLAN payload).
+  // that it came from), network_uid, payload (a VXLAN payload).
   transit_datagram = 17,
-  // To a worker that knows loss_probe: tunnel_index, vni, payload (see drop_report.h).
+  // To a worker that knows loss_probe: tunnel_index, network_uid, payload (see drop_report.h).
   drop_report = 18,
 };
 
@@ -54,6 +54,7 @@ struct LinkRecord {
   Endpoint endpoint;
   TunnelIndex tunnel_index = 0;
   Vni vni = 0;
+  NetworkUid network_uid = 0;  // Of the network to which the sender attributes the payload.
   Epoch epoch = 0;
   // DSCP and ECN of the outer header of an esp_packet, peer_datagram or vtep_datagram.
   std::uint8_t ds_field = 0;
@@ -76,6 +77,7 @@ struct SteeredPacket {
   LinkMemberId sender{};
   bool is_esp = false;  // Otherwise it is VXLAN.
   TunnelIndex tunnel_index = 0;
+  NetworkUid network_uid = 0;
   ByteSpan ip_packet;
   std::size_t segment_size = 0;  // As in ReceivedDatagram.
 };

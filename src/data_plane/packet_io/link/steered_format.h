@@ -15,6 +15,7 @@ struct SteeredFields {
   Endpoint source;
   Endpoint destination;
   std::uint8_t ds_field = 0;
+  NetworkUid network_uid = 0;
 };
 
 // Returns what a steering program sends for a packet with payload, for measurements and tests.

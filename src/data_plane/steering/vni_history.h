@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "proto/steering.pb.h"
+#include "shared/common/identifiers.h"
+
+namespace ipsecgw {
+
+// A store that has lost writes may name a VNI's earlier tenant, while the VTEPs have its later one.
+// A front end therefore remembers each VNI's last tenant across a change of generation, and
+// contests a network of the new generation's first table that has another. A network that arrives
+// after that table is new, and so has passed the scheduler's checks.
+class VniHistory {
+ public:
+  // saved_state is empty, or from export_state() of the previous incarnation.
+  explicit VniHistory(const std::string& saved_state = "");
+
+  // Removes the uid of each contested or suspended network from update, so that workers refuse its
+  // packets in both directions. Call it for each update that is applied.
+  void filter_update(proto::SteeringUpdate& update);
+
+  // Those that the store has not yet suspended.
+  [[nodiscard]] const std::map<Vni, NetworkUid>& get_contested_networks() const {
+    return contested_networks_;
+  }
+  [[nodiscard]] std::string export_state() const { return history_.SerializeAsString(); }
+
+ private:
+  // Returns whether network may carry packets.
+  bool admit_network(const proto::NetworkRecord& network);
+
+  proto::VniTenants history_;
+  bool has_complete_table_ = false;
+  std::map<Vni, NetworkUid> contested_networks_;
+  absl::flat_hash_set<Vni> blocked_vnis_;
+};
+
+}  // namespace ipsecgw
