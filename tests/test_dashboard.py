@@ -260,6 +260,18 @@ def test_drain_lists_its_tunnels_and_leaves_less_capacity(cluster: Cluster, serv
     cluster.run_json("node undrain node-3 node-4")
 
 
+def test_tunnel_with_a_prefix_that_has_no_child_sa_is_shown_as_partial(
+        cluster: Cluster, server: Server, browser: Browser, site: LoopbackSite) -> None:
+    cluster.run_json(f"tunnel update {site.tunnel_name}", remote_prefix="10.1.0.0/23")
+
+    browser.sign_in(server.endpoint, server.operator_token, f"/tunnels/{site.tunnel_name}")
+
+    browser.wait_for_texts(".heading .badge", ["partial"])
+    browser.wait_for_text("dd", "10.2.0.0/24 ↔ 10.1.1.0/24")
+    browser.open_route(f"/tunnels?search={site.tunnel_name}")
+    browser.wait_for_texts("tbody .badge", ["partial"])
+
+
 def test_tunnel_page_follows_disconnection_and_deletion(
         cluster: Cluster, server: Server, browser: Browser, site: LoopbackSite) -> None:
     rate_selector = ".legend .series-primary strong"
