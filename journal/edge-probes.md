@@ -54,6 +54,13 @@ One run each on a busy 32-core machine, with unoptimized binaries, BIRD and the 
 | The router drops its packets for their source port, with UDP echo | 1.33 s |
 | The router drops one relay front end's packets for their source address | 0.90 s |
 
+`tests/test_outside_links.py`, likewise:
+
+| Outage, s | Peer side | VXLAN side | Output | VXLAN input | Other |
+|---|---|---|---|---|---|
+| Load balancer | 1.18 | 1.24 | 0.99 | 1.22 | 1.08 if it reaches only its group |
+| keepalived | 1.60 | 1.77 | 0.95 | 1.43 | 1.49 for a filter on the virtual address |
+
 ## A stop beside a starting sibling
 
 A stopping front end used to wait up to 30 s for a sibling that had announced its start. No announcement can precede the sibling's own `exec`, so a

@@ -32,4 +32,5 @@ So `xdp_steering` refuses to start on such a card. Turning the feature off witho
 ## Tests
 
 The build machine's kernel has neither bonds nor VLANs. `LinkTopologyTest` and `InterfaceCostTest` use the guest's recorded netlink messages, and the other tests use macvlan interfaces on a veth pair.
+Run once inside the guest, the code counted both members' queues for the spreading bond and its VLANs, found the 1 Gbit/s backup, charged the bond twice for two VLANs, and refused AF_XDP on the bonds.
 No physical card was available, so the warning about a hash without ports has not been seen to fire.
