@@ -8,9 +8,9 @@ import yaml
 
 from bench.api_calls import ENDPOINT, USER
 from bench.api_latency import write_resource_file
-from harness.cluster import Cluster, Resource
+from harness.cluster import Cluster, Resource, make_network_options
 from harness.pki import issue_credential
-from harness.process import REPOSITORY_DIRECTORY
+from harness.process import REPOSITORY_DIRECTORY, wait_until
 
 EXAMPLE = (REPOSITORY_DIRECTORY / "docs/acme.yaml").read_text()
 
@@ -242,3 +242,30 @@ def test_refusal_by_admission_leaves_the_other_changes(cluster: Cluster, tmp_pat
     assert "1 of 3 changes failed" in error and "would exceed its quota" in error
     path.write_text(valid_text)
     assert apply_file(cluster, path) == (1, 0, 2)
+
+
+def test_tenants_dry_run_predicts_its_default_quota(new_cluster: Cluster, tmp_path: Path) -> None:
+    cluster, token_path, path = new_cluster, tmp_path / "token", tmp_path / "shops.yaml"
+    cluster.run_json("cluster up", frontend_rate="101mbit", frontend_packet_rate="1M")
+    cluster.run_json("tenant create acme")
+    cluster.run_json("network create acme/prod", **make_network_options())
+    token_path.write_text(cluster.run_json("token create acme/admin")["token"])
+
+    def write_tunnels(tunnel_count: int) -> None:
+        path.write_text(yaml.safe_dump({"tunnels": [
+            {"tenant": "acme", "name": f"shop-{index}", "network": "prod",
+             "peer_id": f"shop-{index}.example", "remote_prefixes": [f"10.128.{index}.0/24"],
+             "committed_rate": "10mbit"} for index in range(tunnel_count)]}))
+
+    def get_enforced_rate() -> int:
+        tenant = cluster.run_json("tenant show acme", token_file=token_path)
+        return int(tenant["enforced_max_committed_rate"])
+
+    write_tunnels(6)
+    wait_until(lambda: not cluster.try_command(f"apply -f {path} --dry-run",
+                                               token_file=token_path), "the dry run fails")
+    assert get_enforced_rate() == pytest.approx(50_500_000, rel=0.001)
+    for option in ("--dry-run", ""):
+        assert "exceed its quota" in cluster.run_expecting_error(f"apply -f {path} {option}",
+                                                                 token_file=token_path)
+    assert len(cluster.run_json("tunnel list acme")["tunnels"]) == 5

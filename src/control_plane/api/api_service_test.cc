@@ -114,7 +114,9 @@ TEST_F(ApiServiceTest, QuotasLimitCreationsAndIncreases) {
       "has_stale_revocation_list": false, "verified_identities": [], "max_peak_rate": null,
       "committed_rate": null, "committed_packet_rate": null, "outbound_committed_rate": null,
       "outbound_committed_packet_rate": null, "peak_rate": null, "extra_rate": null,
-      "extra_rate_from": null, "extra_rate_until": null, "uid": "0000000000000000"})"));
+      "extra_rate_from": null, "extra_rate_until": null, "uid": "0000000000000000",
+      "enforced_max_tunnels": null, "enforced_max_committed_rate": 40000000,
+      "enforced_max_committed_packet_rate": null})"));
   EXPECT_EQ(send_request("POST", tunnels_path, second_tunnel).status, HttpStatus::created);
 }
 

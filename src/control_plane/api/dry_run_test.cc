@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/api/testing/api_service_fixture.h"
+#include "control_plane/scheduler/free_capacity.h"
 
 namespace ipsecgw {
 namespace {
@@ -40,6 +41,39 @@ TEST_F(DryRunTest, GivesTheResultsOfTheRealRequestAndStoresNothing) {
   for (std::size_t index = 0; index < results.size(); ++index) {
     EXPECT_EQ(predictions.at(index).at("action"), results[index].at("action")) << index;
   }
+}
+
+TEST_F(DryRunTest, TenantsDryRunAndQuotaMatchTheSchedulerWhereCapacityIsScarce) {
+  TestControlPlane::Controller& scheduler = control_plane.get_controller(0);
+  const FreeCapacityPublisher publisher(scheduler.context,
+                                        {1, state.leases.get_condition(scheduler_lease_index)},
+                                        scheduler.service->get_reservations());
+  post_json("/v1/tenants", {{"name", "other"}});
+  post_json("/v1/tenants/other/networks", make_network(R"({"vni": 200})"));
+  post_json("/v1/tenants/other/tunnels", make_tunnel(R"({"committed_rate": "900mbit"})"));
+  ASSERT_EQ(create_tunnels(1, {.rate = {20'000'000, 100}}), 1);
+  EXPECT_EQ(get_json("/v1/tenants/acme")["enforced_max_committed_rate"], nullptr);
+  post_json("/v1/tenants/acme/tokens", {{"name", "admin"}});
+  loop.run_for(2 * FreeCapacityPublisher::interval);
+  const Json tenant = get_json("/v1/tenants/acme");
+
+  DryRun dry_run(controller_.context, {}, "acme");
+  while (dry_run.load_next_record()) {
+  }
+  std::vector<proto::AdminRequest> requests;
+  std::vector<std::string> predictions;
+  for (std::uint32_t number = 1; number < 50; ++number) {
+    requests.push_back(make_create_tunnel({.number = number, .rate = {20'000'000, 100}}));
+    predictions.push_back(format_outcome(dry_run.check_request(requests.back())));
+  }
+
+  std::vector<std::string> outcomes;
+  for (const auto& request : requests) outcomes.push_back(format_outcome(run_request(request)));
+  EXPECT_EQ(predictions, outcomes);
+  EXPECT_THAT(outcomes.back(), testing::HasSubstr("at most the capacity that stays free"));
+  EXPECT_EQ(tenant["enforced_max_committed_rate"].get<std::int64_t>() / 20'000'000,
+            1 + std::ranges::count(outcomes, "ok"));
+  EXPECT_EQ(tenant["enforced_max_tunnels"], 1000);
 }
 
 TEST_F(DryRunTest, TokenContinuesOneDryRunOnce) {

@@ -2,6 +2,7 @@
 
 #include "control_plane/api/certificate_fields.h"
 #include "control_plane/api/fields/shared_rate_fields.h"
+#include "control_plane/scheduler/free_capacity.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -12,7 +13,8 @@ using Tenant = proto::TenantRecord;
 // name is that of both the JSON field and the record's optional field.
 template <auto ParseLimit>
 void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldType type,
-                     const std::string& subject) {
+                     const std::string& subject,
+ std::optional<std::uint64_t> EnforcedQuotas::*enforced_quota) {
   const auto* field = Tenant::descriptor()->FindFieldByName(name);
   const auto* reflection = Tenant::GetReflection();
   fields.add_setting(
@@ -27,16 +29,23 @@ void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldT
         return make_nullable(reflection->HasField(tenant, field),
                              reflection->GetUInt64(tenant, field));
       });
+  fields.add_status(
+      {"enforced_" + name, type, fmt::format("{}, or its present default. Null if unlimited", name),
+       FieldFlag::nullable},
+      [=](const Tenant& tenant, const ControllerContext& context) {
+        const auto quota = compute_enforced_quotas(context.state, tenant).*enforced_quota;
+        return make_nullable(quota.has_value(), quota.value_or(0));
+      });
 }
 
 FieldTable<Tenant> make_tenant_fields() {
   FieldTable<Tenant> fields;
   add_shared_rate_fields(fields);
-  add_quota_field<parse_count>(fields, "max_tunnels", FieldType::integer, "the number of tunnels");
+  add_quota_field<parse_count>(fields, "max_tunnels", FieldType::integer, "the number of tunnels", &EnforcedQuotas::tunnel_count);
   add_quota_field<parse_bit_rate>(fields, "max_committed_rate", FieldType::bit_rate,
-                                  "the total committed bit rate");
+                                  "the total committed bit rate", &EnforcedQuotas::bits_per_second);
   add_quota_field<parse_packet_rate>(fields, "max_committed_packet_rate", FieldType::packet_rate,
-                                     "the total committed packet rate");
+                                     "the total committed packet rate", &EnforcedQuotas::packets_per_second);
   fields.add_setting(
       {"max_peak_rate", FieldType::bit_rate,
        "Highest peak_rate of each tunnel and endpoint, or unlimited",

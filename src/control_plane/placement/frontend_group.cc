@@ -135,6 +135,11 @@ bool FrontendGroup::Budget::has_capacity(const Rate& previous_rate, const Rate& 
   return max_utilization + get_utilization(headroom) / static_cast<double>(share_count_) <= 1;
 }
 
+double FrontendGroup::Budget::count_free_frontends() const {
+  return (1 - std::min(utilizations_.get_max_load(), get_utilization(total_commitment_))) *
+         static_cast<double>(share_count_);
+}
+
 void FrontendGroup::Budget::set_capacities(std::vector<CapacityModel> capacities,
                                            std::size_t share_count) {
   capacities_ = std::move(capacities);

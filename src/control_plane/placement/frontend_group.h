@@ -57,6 +57,8 @@ class FrontendGroup {
     return has_capacity({}, {}) && has_transit_capacity({}, {});
   }
   [[nodiscard]] bool holds_commitments_if_all_active() const;
+  // Returns the highest get_utilization() of a headroom for which has_capacity() holds.
+  [[nodiscard]] double count_free_frontends() const { return steering_.count_free_frontends(); }
   // Of the front end for which it is highest.
   [[nodiscard]] double get_utilization(const Rate& rate) const {
     return steering_.get_utilization(rate);
@@ -76,6 +78,7 @@ class FrontendGroup {
     [[nodiscard]] bool has_capacity(const Rate& previous_rate, const Rate& rate,
                                     const Rate& headroom, std::uint32_t flow_count) const;
     [[nodiscard]] double get_utilization(const Rate& rate) const;
+    [[nodiscard]] double count_free_frontends() const;
 
    private:
     // A negative count removes commitments.

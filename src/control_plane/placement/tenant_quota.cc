@@ -3,11 +3,6 @@
 #include "control_plane/placement/node_pool.h"
 
 namespace ipsecgw {
-namespace {
-
-constexpr QuotaUsage default_quotas{.tunnel_count = 1000, .committed = {1'000'000'000, 500'000}};
-
-}  // namespace
 
 void QuotaUsage::add_tunnel(const proto::TunnelRecord& tunnel) {
   ++tunnel_count;
@@ -39,6 +34,14 @@ Expected<void> check_quotas(const proto::TenantRecord& tenant, const QuotaUsage&
                      tenant.max_committed_packet_rate(),
                      default_quotas.committed.packets_per_second,
                      usage.committed.packets_per_second);
+}
+
+tl::unexpected<Error> make_headroom_error(const std::string& tenant) {
+  return make_error(ErrorCode::quota_exceeded,
+                    "tenant '{}' would exceed its quota: with a writable token, the default of "
+                    "max_committed_rate and max_committed_packet_rate is at most the capacity that "
+                    "stays free; `tenant show` prints the enforced quotas",
+                    tenant);
 }
 
 Rate compute_quota_headroom(const proto::TenantRecord& tenant, const QuotaUsage& usage,

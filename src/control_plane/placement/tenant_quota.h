@@ -15,6 +15,9 @@ struct QuotaUsage {
   void remove_tunnel(const proto::TunnelRecord& tunnel);
 };
 
+inline constexpr QuotaUsage default_quotas{.tunnel_count = 1000,
+                                           .committed = {1'000'000'000, 500'000}};
+
 // Fails with ErrorCode::quota_exceeded, and names the quota, if usage exceeds one.
 // With has_writable_token, each absent quota has a default, because the tenant could otherwise
 // reserve all spare capacity, and so measure it.
@@ -26,5 +29,7 @@ struct QuotaUsage {
 // fill.
 [[nodiscard]] Rate compute_quota_headroom(const proto::TenantRecord& tenant,
                                           const QuotaUsage& usage, bool has_writable_token);
+// For a commitment that does not leave that capacity free.
+[[nodiscard]] tl::unexpected<Error> make_headroom_error(const std::string& tenant);
 
 }  // namespace ipsecgw

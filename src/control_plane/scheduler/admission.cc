@@ -3,6 +3,7 @@
 #include "control_plane/placement/colocated_frontends.h"
 #include "control_plane/placement/scaling_policy.h"
 #include "control_plane/placement/shortage.h"
+#include "control_plane/placement/tenant_quota.h"
 #include "shared/common/units.h"
 
 namespace ipsecgw {
@@ -24,16 +25,8 @@ std::size_t count_reserve_at_max_size(const NodePool& pool) {
 }
 
 // Whether the pool at its maximum size could honor added_rate too, if it were finely divided.
-bool fits_pool(const NodePool& pool, const PoolSummary& summary, const Rate& added_rate) {
-  const PoolNode& node = pool.get_nodes().front();  // Stopped machines are assumed to be like it.
-  const std::size_t max_node_count = pool.get_options().max_node_count;
-  const bool has_reserve = max_node_count > 0 || pool.get_domain_count() > 1;
-  const std::size_t reserve_count =
-      std::max(has_reserve ? summary.reserve_node_count : 0, count_reserve_at_max_size(pool));
-  const double free_node_count = static_cast<double>(count_attainable_nodes(pool)) -
-                                 static_cast<double>(reserve_count) - summary.committed;
-  return added_rate.fits_within(node.total.get_capacity(),
-                                free_node_count * static_cast<double>(node.workers.size()));
+bool fits_pool(const NodePool& pool, double free_worker_count, const Rate& added_rate) {
+  return added_rate.fits_within(pool.get_nodes().front().total.get_capacity(), free_worker_count);
 }
 
 // With overcommit, stopped machines must back what the running ones cannot carry.
@@ -41,8 +34,8 @@ Expected<void> check_backing(const NodePool& pool, const Rate& added_rate) {
   const PoolOptions& options = pool.get_options();
   if (options.max_node_count == 0 || options.overcommit_ratio == 1) return {};
   if (pool.get_nodes().empty()) return {};
-  const PoolSummary summary = summarize_pool(pool);
-  const auto has_capacity = [&](const Rate& rate) { return fits_pool(pool, summary, rate); };
+  const double worker_count = count_free_workers(pool);
+  const auto has_capacity = [&](const Rate& rate) { return fits_pool(pool, worker_count, rate); };
   if (has_capacity(added_rate)) return {};
   return explain_shortage(added_rate, "the uncommitted capacity of the pool at max_nodes",
                           has_capacity);
@@ -56,14 +49,10 @@ Expected<void> check_headroom(const NodePool& pool, const std::string& tenant,
   if (pool.get_frontend_groups()
           .get_group(group_name)
           .has_capacity(previous_rate, rate, headroom) &&
-      fits_pool(pool, summarize_pool(pool), rate - previous_rate + headroom)) {
+      fits_pool(pool, count_free_workers(pool), rate - previous_rate + headroom)) {
     return {};
   }
-  return make_error(ErrorCode::quota_exceeded,
-                    "tenant '{}' would exceed its quota: with a writable token, the default of "
-                    "max_committed_rate and max_committed_packet_rate is at most the capacity that "
-                    "stays free",
-                    tenant);
+  return make_headroom_error(tenant);
 }
 
 enum class GroupResource : std::uint8_t { steering, transit };
@@ -134,6 +123,16 @@ Expected<void> check_pool_total(const NodePool& pool, const PoolChange& change,
 }
 
 }  // namespace
+
+double count_free_workers(const NodePool& pool) {
+  const PoolSummary summary = summarize_pool(pool);
+  const bool has_reserve = pool.get_options().max_node_count > 0 || pool.get_domain_count() > 1;
+  const std::size_t reserve_count =
+      std::max(has_reserve ? summary.reserve_node_count : 0, count_reserve_at_max_size(pool));
+  const double free_node_count = static_cast<double>(count_attainable_nodes(pool)) -
+                                 static_cast<double>(reserve_count) - summary.committed;
+  return free_node_count * static_cast<double>(pool.get_nodes().front().workers.size());
+}
 
 Expected<proto::AssignmentRecord> admit_commitment(ReservationTable& reservations,
                                                    AssignmentPlanner& planner,

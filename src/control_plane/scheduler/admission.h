@@ -36,4 +36,8 @@ using ShortageHandler = absl::FunctionRef<Error(Error refusal, std::size_t node_
 [[nodiscard]] Expected<void> check_shared_commitments(const NodePool& pool,
                                                       std::size_t restartable_count);
 
+// Returns the uncommitted capacity of the pool at its maximum size, beside its failure reserve, in
+// workers of its first node. Stopped machines are assumed to be like that node, which must exist.
+[[nodiscard]] double count_free_workers(const NodePool& pool);
+
 }  // namespace ipsecgw

@@ -1,12 +1,15 @@
 #include "control_plane/scheduler/dry_run.h"
 
+#include "control_plane/placement/tenant_quota.h"
 #include "control_plane/scheduler/admission.h"
+#include "control_plane/scheduler/free_capacity.h"
 #include "control_plane/scheduler/retired_vnis.h"
 
 namespace ipsecgw {
 
 DryRun::DryRun(const ModelContext& context, const PoolOptions& options, const std::string& tenant)
     : state_(context.state),
+      is_for_tenant_(!tenant.empty()),
       model_(context, options,
              {.on_tunnel_load = std::bind_front(&DryRun::load_tunnel, this),
               .set_shared_commitment =
@@ -58,9 +61,25 @@ Expected<void> DryRun::check_request(const proto::AdminRequest& request) {
 
 Expected<proto::AssignmentRecord> DryRun::reserve_capacity(
     const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints) {
+  if (is_for_tenant_) RETURN_IF_ERROR(check_headroom(tunnel, constraints));
   if (!reservations_) return proto::AssignmentRecord();
   return admit_commitment(*reservations_, *planner_, tunnel, constraints,
                           std::bind_front(&DryRun::explain_refusal, this));
+}
+
+Expected<void> DryRun::check_headroom(const proto::TunnelRecord& tunnel,
+                                      const AdmissionConstraints& constraints) {
+  Rate& previous_rate = tenant_rates_[tunnel.index()];
+  const Rate rate = get_reserved_rate(tunnel);
+  const Rate total = tenant_total_ - previous_rate + rate;
+  if (!rate.fits_within(previous_rate) && constraints.headroom != Rate{} &&
+      !fits_free_capacity(state_, constraints.frontend_group,
+                          total + constraints.headroom - stored_tenant_total_)) {
+    return make_headroom_error(tunnel.tenant());
+  }
+  previous_rate = rate;
+  tenant_total_ = total;
+  return {};
 }
 
 Expected<void> DryRun::reserve_shared_capacity(const std::string& tenant,
@@ -80,10 +99,15 @@ Error DryRun::explain_refusal(Error refusal, std::size_t /*node_count*/) const {
 
 void DryRun::load_tunnel(const proto::TunnelRecord& tunnel) {
   if (reservations_ && !tunnel.is_deleted()) reservations_->load_tunnel(tunnel);
+  if (!is_for_tenant_) return;
+  const Rate& rate = tenant_rates_[tunnel.index()] = get_reserved_rate(tunnel);
+  tenant_total_ += rate;
+  stored_tenant_total_ += rate;
 }
 
 void DryRun::release_capacity(TunnelIndex index) {
   if (reservations_) reservations_->extract_tunnel(index);
+  if (const auto entry = tenant_rates_.extract(index)) tenant_total_ -= entry.mapped();
 }
 
 }  // namespace ipsecgw

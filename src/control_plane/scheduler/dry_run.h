@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "control_plane/scheduler/assignment_planner.h"
 #include "control_plane/scheduler/frontend_usage_tracker.h"
 #include "control_plane/scheduler/resource_model.h"
@@ -9,8 +11,8 @@ namespace ipsecgw {
 // Decides requests as the scheduler would, on any controller, and stores nothing.
 class DryRun {
  public:
-  // If tenant is not empty, only its resources are loaded and capacity is not checked, so that
-  // neither results nor their timing depend on other tenants.
+  // If tenant is not empty, only its resources are loaded, so that the duration does not depend on
+  // other tenants. Capacity is then checked only as far as it limits the tenant's default quota.
   DryRun(const ModelContext& context, const PoolOptions& options, const std::string& tenant);
 
   void exclude_withdrawn_frontends(const FrontendUsageTracker& frontends);
@@ -25,6 +27,8 @@ class DryRun {
  private:
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
+  [[nodiscard]] Expected<void> check_headroom(const proto::TunnelRecord& tunnel,
+ const AdmissionConstraints& constraints);
   void load_tunnel(const proto::TunnelRecord& tunnel);
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);
@@ -32,6 +36,11 @@ class DryRun {
   void release_capacity(TunnelIndex index);
 
   const ClusterState& state_;
+  // Only in a tenant's dry run: its commitments, and their totals now and in the store.
+  bool is_for_tenant_;
+  std::map<TunnelIndex, Rate> tenant_rates_;
+  Rate tenant_total_;
+  Rate stored_tenant_total_;
   std::optional<ReservationTable> reservations_;
   std::optional<AssignmentPlanner> planner_;
   ResourceModel model_;

@@ -2,6 +2,7 @@
 
 #include "control_plane/membership/membership.h"
 #include "control_plane/scheduler/admin_service.h"
+#include "control_plane/scheduler/free_capacity.h"
 #include "control_plane/scheduler/load_publisher.h"
 #include "control_plane/scheduler/member_roster.h"
 #include "control_plane/scheduler/traffic_collector.h"
@@ -21,6 +22,7 @@ struct Scheduler::Components {
         traffic_collector(context, lease, report_watermark),
         usage_trimmer(context, lease, report_watermark),
         load_publisher(context, lease),
+        free_capacity_publisher(context, lease, admin_service.get_reservations()),
         member_roster(context, lease),
         transfer_recorder(context, lease) {}
 
@@ -30,6 +32,7 @@ struct Scheduler::Components {
   TrafficCollector traffic_collector;
   UsageTrimmer usage_trimmer;
   LoadPublisher load_publisher;
+  FreeCapacityPublisher free_capacity_publisher;
   MemberRoster member_roster;
   TransferRecorder transfer_recorder;
 };

@@ -137,7 +137,7 @@ ClusterState::ClusterState()
              &tokens,
              &audit_log,
              &traffic,
-             &pool_load,
+             &pool_load, &free_capacity,
              &transfer_groups,
              &expected_nodes,
              &expected_frontends,

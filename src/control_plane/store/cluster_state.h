@@ -37,7 +37,7 @@ struct QualifiedName {
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "endpoint_events", "frontends", "handshake_claims", "last_repair",
+    {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends", "handshake_claims", "last_repair",
      "leases", "nodes", "password_throttles", "placements", "pool_load", "request_batch",
      "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
 
@@ -113,6 +113,7 @@ class ClusterState {
   Table<std::uint32_t, proto::AuditRecord> audit_log{"audit_log"};
   Table<std::uint32_t, proto::TrafficRecord> traffic{"traffic"};
   Table<std::string, proto::PoolLoadRecord> pool_load{"pool_load"};
+  Table<std::string, proto::FreeCapacityRecord> free_capacity{"free_capacity"};
   Table<std::uint32_t, proto::TransferGroupRecord> transfer_groups{"transfer_groups"};
   Table<std::string, proto::ExpectedMemberRecord> expected_nodes{"expected_nodes"};
   Table<std::string, proto::ExpectedMemberRecord> expected_frontends{"expected_frontends"};
