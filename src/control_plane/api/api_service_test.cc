@@ -240,7 +240,7 @@ TEST_F(ApiServiceTest, MoveReturnsOnceCompleteAndIsNotRepeatedUnderOneKey) {
   control_plane.set_shards_paused(true);
   const HttpRequest move{.method = "POST", .target = office_path + "/move", .idempotency_key = "1"};
 
-  EXPECT_THAT(send_request(move).body, HasSubstr("is not complete"));
+  EXPECT_EQ(send_request(move).status, HttpStatus::accepted);
   const Json moving_tunnel = get_json(office_path);
   EXPECT_EQ(moving_tunnel.at("node"), source);
 

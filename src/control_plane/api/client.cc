@@ -115,6 +115,10 @@ class FailoverClient final : public ApiClient {
     const TimePoint deadline = Clock::now() + rate_limit_timeout;
     while (true) {
       ASSIGN_OR_RETURN(const HttpResponse response, send_request(request));
+      if (response.status == HttpStatus::accepted) {
+        if (Clock::now() < deadline) continue;
+        return make_error(ErrorCode::unavailable, "the change is stored, but is not complete yet");
+      }
       const Duration delay = response.retry_after_seconds * 1s;
       if (delay == 0s || Clock::now() + delay > deadline) return parse_body(response);
       std::this_thread::sleep_for(delay);

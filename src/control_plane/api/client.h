@@ -31,7 +31,8 @@ struct ApiClientConfig {
 // returns 401 or 503, or has only stale data, the request goes to the next, for up to three rounds.
 // A change gets further rounds, for 5 minutes, while a live controller keeps it waiting.
 // Every attempt of a change has the same idempotency key, so the change is applied at most once.
-// After 429 it waits for as long as the server asks, up to a minute in total.
+// After 429 it waits for as long as the server asks, and after 202 it repeats the request, up to a
+// minute in total.
 //
 // An error has the code, field and detail of the server's problem document, or
 // ErrorCode::unavailable if no controller answered, which is immediate if all refuse connections.

@@ -2,7 +2,6 @@
 
 #include "control_plane/store/activated_worker.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/common/units.h"
 
 namespace ipsecgw {
 namespace {
@@ -35,14 +34,12 @@ void MoveWaiter::wait_for_move(TunnelIndex index, const std::string& node_name, 
                     node_name.empty() ? get_assigned_node_name(state, index) : node_name,
                     std::move(callback), std::make_unique<Timer>(context_.loop)});
   waiter->second.timer->start_once(move_timeout, [this, waiter] {
-    waiters_.extract(waiter).mapped().callback(
-        make_error(ErrorCode::unavailable, "the move is stored, but is not complete after {}",
-                   format_duration(move_timeout)));
+    waiters_.extract(waiter).mapped().callback(/*is_complete=*/false);
   });
   notify_waiters(index);
 }
 
-std::optional<Expected<void>> MoveWaiter::find_outcome(TunnelIndex index,
+std::optional<Expected<bool>> MoveWaiter::find_outcome(TunnelIndex index,
                                                        const Waiter& waiter) const {
   const ClusterState& state = context_.state;
   const proto::TunnelRecord* tunnel = state.tunnels.find_record(index);
@@ -55,7 +52,7 @@ std::optional<Expected<void>> MoveWaiter::find_outcome(TunnelIndex index,
     return std::nullopt;
   }
   const std::string node_name = get_assigned_node_name(state, index);
-  if (node_name == waiter.node_name) return Expected<void>();
+  if (node_name == waiter.node_name) return Expected<bool>(true);
   return make_error(ErrorCode::failed_precondition,
                     "a failover, drain or later move put the tunnel on node '{}' instead",
                     node_name);

@@ -9,7 +9,7 @@ namespace ipsecgw {
 // Reports when a move that the scheduler has accepted is complete.
 class MoveWaiter {
  public:
-  using Callback = std::function<void(const Expected<void>&)>;
+  using Callback = std::function<void(const Expected<bool>& is_complete)>;
 
   static constexpr Duration move_timeout = 6s;
 
@@ -17,7 +17,7 @@ class MoveWaiter {
 
   // Calls callback, possibly at once, when the mirror shows the tunnel active on its assigned
   // worker. That is an error unless the worker is on node_name, or, if node_name is empty, on the
-  // node that is assigned now. The tunnel must exist.
+  // node that is assigned now. After move_timeout it gets false. The tunnel must exist.
   void wait_for_move(TunnelIndex index, const std::string& node_name, Callback callback);
 
  private:
@@ -29,7 +29,7 @@ class MoveWaiter {
   };
 
   // Returns nullopt while the move is in progress.
-  [[nodiscard]] std::optional<Expected<void>> find_outcome(TunnelIndex index,
+  [[nodiscard]] std::optional<Expected<bool>> find_outcome(TunnelIndex index,
                                                            const Waiter& waiter) const;
   void notify_waiters(TunnelIndex index);
 

@@ -149,6 +149,10 @@ class DocumentBuilder {
       responses["204"]["description"] =
           "The change was applied, and a later one removed its result.";
     }
+    if (operation.path.ends_with("/move")) {
+      responses["202"]["description"] =
+          "The move is stored and continues. Repeat the request to wait.";
+    }
     if (operation.is_conditional && operation.method == "GET") {
       responses["304"]["description"] = "The resource still has the ETag of If-None-Match.";
     }

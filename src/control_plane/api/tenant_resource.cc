@@ -14,7 +14,7 @@ using Tenant = proto::TenantRecord;
 template <auto ParseLimit>
 void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldType type,
                      const std::string& subject,
- std::optional<std::uint64_t> EnforcedQuotas::*enforced_quota) {
+                     std::optional<std::uint64_t> EnforcedQuotas::*enforced_quota) {
   const auto* field = Tenant::descriptor()->FindFieldByName(name);
   const auto* reflection = Tenant::GetReflection();
   fields.add_setting(
@@ -41,11 +41,13 @@ void add_quota_field(FieldTable<Tenant>& fields, const std::string& name, FieldT
 FieldTable<Tenant> make_tenant_fields() {
   FieldTable<Tenant> fields;
   add_shared_rate_fields(fields);
-  add_quota_field<parse_count>(fields, "max_tunnels", FieldType::integer, "the number of tunnels", &EnforcedQuotas::tunnel_count);
+  add_quota_field<parse_count>(fields, "max_tunnels", FieldType::integer, "the number of tunnels",
+                               &EnforcedQuotas::tunnel_count);
   add_quota_field<parse_bit_rate>(fields, "max_committed_rate", FieldType::bit_rate,
                                   "the total committed bit rate", &EnforcedQuotas::bits_per_second);
   add_quota_field<parse_packet_rate>(fields, "max_committed_packet_rate", FieldType::packet_rate,
-                                     "the total committed packet rate", &EnforcedQuotas::packets_per_second);
+                                     "the total committed packet rate",
+                                     &EnforcedQuotas::packets_per_second);
   fields.add_setting(
       {"max_peak_rate", FieldType::bit_rate,
        "Highest peak_rate of each tunnel and endpoint, or unlimited",

@@ -93,6 +93,11 @@ void request_tunnel_deletion(proto::AdminRequest& request, const QualifiedName& 
   set_resource_name(request.mutable_delete_tunnel(), name);
 }
 
+void send_move_outcome(const std::shared_ptr<ApiCall>& call, const Expected<bool>& is_complete) {
+  if (is_complete && !*is_complete) return call->send_response({HttpStatus::accepted});
+  call->bind_continuation (&ApiCall::send_changed_resource)(is_complete.map([](bool /*value*/) {}));
+}
+
 Expected<void> move_tunnel(ApiCall& call) {
   const std::string node_name =
       call.body.read_optional("to", call.backend.cluster_reporter.make_node_name_parser())
@@ -109,8 +114,9 @@ Expected<void> move_tunnel(ApiCall& call) {
   return call.submit_change(std::move(request), [expected_node](ApiCall& move) -> Expected<void> {
     const Expected<const Tunnel*> tunnel = move.find_record<Tunnel>();
     if (!tunnel) return move.send_changed_resource();
-    move.backend.move_waiter.wait_for_move((*tunnel)->index(), expected_node,
-                                           move.bind_continuation(&ApiCall::send_changed_resource));
+    move.backend.move_waiter.wait_for_move(
+        (*tunnel)->index(), expected_node,
+        std::bind_front(send_move_outcome, move.shared_from_this()));
     return {};
   });
 }

@@ -28,7 +28,7 @@ class DryRun {
   [[nodiscard]] Expected<proto::AssignmentRecord> reserve_capacity(
       const proto::TunnelRecord& tunnel, const AdmissionConstraints& constraints);
   [[nodiscard]] Expected<void> check_headroom(const proto::TunnelRecord& tunnel,
- const AdmissionConstraints& constraints);
+                                              const AdmissionConstraints& constraints);
   void load_tunnel(const proto::TunnelRecord& tunnel);
   [[nodiscard]] Expected<void> reserve_shared_capacity(const std::string& tenant,
                                                        const SharedCommitment& commitment);

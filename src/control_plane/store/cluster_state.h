@@ -37,9 +37,10 @@ struct QualifiedName {
 // The tables that describe running processes and SAs. A backup omits them, and a new cluster
 // generation starts without them. "clients" holds the keys of the store client itself.
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
-    {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends", "handshake_claims", "last_repair",
-     "leases", "nodes", "password_throttles", "placements", "pool_load", "request_batch",
-     "sealed_ledgers", "sessions", "transfer_groups", "tunnel_events"});
+    {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends",
+     "handshake_claims", "last_repair", "leases", "nodes", "password_throttles", "placements",
+     "pool_load", "request_batch", "sealed_ledgers", "sessions", "transfer_groups",
+     "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.

@@ -13,6 +13,7 @@ namespace ipsecgw {
 enum class HttpStatus : unsigned {
   ok = 200,
   created = 201,
+  accepted = 202,
   no_content = 204,
   not_modified = 304,
   bad_request = 400,
