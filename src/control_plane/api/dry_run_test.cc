@@ -68,6 +68,7 @@ TEST_F(DryRunTest, TenantsDryRunAndQuotaMatchTheSchedulerWhereCapacityIsScarce) 
   }
 
   std::vector<std::string> outcomes;
+  outcomes.reserve(requests.size());
   for (const auto& request : requests) outcomes.push_back(format_outcome(run_request(request)));
   EXPECT_EQ(predictions, outcomes);
   EXPECT_THAT(outcomes.back(), testing::HasSubstr("at most the capacity that stays free"));

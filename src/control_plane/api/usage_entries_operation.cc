@@ -1,7 +1,10 @@
 // GET /v1/usage/entries: the rows of the usage log, in its order.
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <charconv>
+#include <limits>
+#include <vector>
 
 #include "control_plane/api/resource_listing.h"
 #include "control_plane/api/usage_operation.h"
