@@ -30,7 +30,7 @@ TEST_P(OutsideLinkTest, EveryFaultWithdrawsOnlyItsFrontendAndKeepsP3) {
     const AvailabilityMonitor monitor(cluster, simulation.fleet);
     simulation.run_for(2s);
     for (std::size_t mask = 1; mask <= max_direction_mask; ++mask) {
-      // With virtual addresses, the second fault hits a standby.
+      // With virtual addresses, the second fault hits a VRRP backup.
       for (int count = 0; count < 2; ++count) {
         SCOPED_TRACE(fmt::format("mask={:04b} count={}", mask, count));
         const Process& frontend = cluster.frontends[mask % 2];
