@@ -125,6 +125,7 @@ def make_call_sequence(tenant: str, vni: int, node: str) -> list[ApiCall]:
         ApiCall("get_pool_transfers", "GET", "/v1/pool/transfers"),
         ApiCall("get_pool_transfer", "GET", "/v1/pool/transfers/0", is_target_absent=True),
         ApiCall("forget_member", "POST", "/v1/cluster/forget", {"name": node}),
+        ApiCall("confirm_frontends", "POST", "/v1/cluster/confirm-frontends", {}),
         ApiCall("get_identity", "GET", "/v1/identity"),
         ApiCall("get_openapi_document", "GET", "/v1/openapi.json"),
         *(calls[-1] for calls in reversed(resources)),
