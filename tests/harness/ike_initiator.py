@@ -156,6 +156,16 @@ class IkeInitiator:
         return ChildSa(int.from_bytes(outbound_spi, "big"), keys[0],
                        int.from_bytes(inbound_spi, "big"), keys[1])
 
+    def answer_liveness_check(self, message: bytes) -> bytes | None:
+        """Return None unless message is an empty INFORMATIONAL request on this SA."""
+        if len(message) < HEADER.size or not hasattr(self, "_sk_er"):
+            return None
+        spi_i, _, _, _, exchange, flags, message_id, _ = HEADER.unpack_from(message)
+        if (spi_i != self._spi_i or exchange != INFORMATIONAL or flags & RESPONSE_FLAG
+                or self._decrypt_message(message)):
+            return None
+        return self._encrypt_message(INFORMATIONAL, [], response_id=message_id)
+
     def check_liveness(self) -> None:
         """Raise ConnectionResetError if the answer is an unprotected notification."""
         assert self._exchange_encrypted(INFORMATIONAL, []) == {}

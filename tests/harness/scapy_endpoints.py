@@ -97,7 +97,7 @@ class ScapyPeer:
 
     def receive_packet(self) -> bytes:
         """Return the inner packet of the next ESP packet, whose ICV Scapy verifies."""
-        for data in self._receive_datagrams(self.esp_socket):
+        for data in self._answer_liveness_checks(self.esp_socket):
             if (self.esp_socket.family, self.esp_socket.type) == (socket.AF_INET, socket.SOCK_RAW):
                 data = bytes(IP(data).payload)
             if packet := bytes(self._inbound_sa.decrypt(self._outer_header / ESP(data))):
@@ -121,9 +121,17 @@ class ScapyPeer:
 
     def _send_ike_request(self, request: bytes) -> bytes:
         self.socket.send(self._ike_prefix + request)
-        response = next(self._receive_datagrams(self.socket))
+        response = next(self._answer_liveness_checks(self.socket))
         self._responses.add(response)
         return response.removeprefix(self._ike_prefix)
+
+    def _answer_liveness_checks(self, source: socket.socket) -> Iterator[bytes]:
+        """Yield the other datagrams."""
+        for datagram in self._receive_datagrams(source):
+            if response := self.ike.answer_liveness_check(datagram.removeprefix(self._ike_prefix)):
+                self.socket.send(self._ike_prefix + response)
+            else:
+                yield datagram
 
     def _receive_datagrams(self, source: socket.socket) -> Iterator[bytes]:
         """Skip keepalives, copies of IKE responses and handshakes, as a pure initiator does."""
