@@ -44,6 +44,7 @@ Under a fixed policy each answer shrinks the difference or is a refusal, so the 
 - **Crossed exchanges.** If the gateway's request overtakes its response to the peer's, the ends install two children in opposite orders. If those have a pair in common and differ otherwise, Linux
   drops that pair's packets. The gateway rekeys the child of its last response, which makes it the newest at both ends. The simulator showed that two exchanges of the peer on different IKE SAs
   cross in the same way, so those are rekeyed too, one after the other.
+  A pending request counts if it merely overlaps, since the peer can narrow it to the common pair, as in 1 of 1,500 simulated runs.
   The rekey has a random delay of up to 1 s. Without it, a simulated device that followed the same rule crossed every one of those rekeys.
 - **Children that cross.** With /24 to /23 and /23 to /24, both policies have one priority, and Linux takes the older *policy*, whatever the rekeys. Sending on the newest child lost every ping of the
   common addresses for 60 s on a real kernel. Tracking the age of policies would fail after crossed exchanges. So those addresses count as missing, and get a child that is more specific than both.

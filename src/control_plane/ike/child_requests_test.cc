@@ -548,7 +548,7 @@ TEST_F(ChildRequestsTest, BothEndsAgreeOnTheNewestChildAfterCrossedCreations) {
   run_for(10s);
   disable_failovers();
   set_peer_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
-  change_prefixes({"10.1.0.0/24", "10.1.2.0/24"});
+  change_prefixes({"10.1.0.0/24", "10.1.2.0/23"});  // Only the narrowed children share a pair.
 
   gateway.run_due_timeout();
   peer.start_child_creation();

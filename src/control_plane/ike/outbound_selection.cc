@@ -211,8 +211,12 @@ void confirm_children_without_substitute(Transition& transition) {
 bool has_competing_request(const SessionState& state, const ChildSa& child) {
   return std::ranges::any_of(state.ike_sas, [&](const IkeSa& sa) {
     const auto* task = sa.find_task<CreateChildTask>();
-    return task != nullptr && task->rekeyed_child_id != child.id && !sa.is_liveness_unconfirmed &&
-           compete_for_policy(task->child_offer.selectors, child.selectors);
+    if (task == nullptr || task->rekeyed_child_id == child.id || sa.is_liveness_unconfirmed)
+      return false;
+    const ChildSelectors& requested = task->child_offer.selectors;
+    if (task->rekeyed_child_id != 0) return compete_for_policy(requested, child.selectors);
+    // The peer can narrow the request to a pair that child has.
+    return requested.overlaps(child.selectors) && !are_interchangeable(requested, child.selectors);
   });
 }
 
