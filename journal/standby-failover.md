@@ -48,7 +48,7 @@ Copies gain only 25 to 30 ms at 2,000 tunnels. They stay because a rack's outage
 
 ## Rules
 
-`models/standby.pml` has one tunnel, three workers and a rekey. `scripts/check-models.sh` finds no violation in 1,771,541 states with
+`models/standby.pml`, which [the named successor](named-successor.md) has replaced, had one tunnel, three workers and a rekey. `scripts/check-models.sh` finds no violation in 1,771,541 states with
 three acquires, or in 36,908,057 with `-DMAX_ACQUIRE=4`. Both searches are exhaustive, and each mutant lets a number take effect twice.
 
 | Rule | Model's mutant | Check of the code |

@@ -114,6 +114,8 @@ def test_deleted_sa_does_not_restart_at_zero(new_cluster: Cluster, tmp_path: Pat
 
     roll_back_store(cluster, resources, etcd_commands)
     # Otherwise the controller would discard the SA, and the nodes' own rules would go untested.
+    etcdctl_command = make_etcdctl_command(cluster)
+    run_command([*etcdctl_command, "compact", advance_revision(etcdctl_command), "--physical"])
     kill_processes(cluster, "frontend-1")
     start_process(cluster, resources, "frontend-1")
     start_process(cluster, resources, "controller-1")
@@ -158,8 +160,6 @@ def test_rollback_is_detected_after_new_writes_have_closed_the_gap(
     wait_until_sas_are_discarded(cluster, site.tunnel_name)
 
 
-@pytest.mark.xfail(reason="only controllers and front ends remember the store's history",
-                   raises=AssertionError, strict=False)
 def test_rollback_is_detected_after_every_frontend_has_restarted(
         new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
     cluster = new_cluster
@@ -173,5 +173,4 @@ def test_rollback_is_detected_after_every_frontend_has_restarted(
     start_process(cluster, resources, "frontend-1")
     start_process(cluster, resources, "controller-1")
 
-    wait_until(lambda: cluster.try_command("tenant create after-rollback"), "the store is writable")
-    assert cluster.run_json(f"tunnel show {site.tunnel_name}")["state"] != "up"
+    wait_until_sas_are_discarded(cluster, site.tunnel_name)

@@ -45,6 +45,9 @@ struct Environment {
   ike::IvAllocator iv_allocator{key_random};
   checker::Findings findings;
   GeneratorStatistics statistics;
+  // A gateway whose store was rolled back can take an old response for that to a new request. It
+  // then sends under a known SPI with keys that nobody has, which is a loss and no misdelivery.
+  bool allows_unknown_keys = false;
 };
 
 }  // namespace ipsecgw::peer

@@ -321,7 +321,8 @@ void SimulatedTunnel::handle_esp_packet(const WanArrival& arrival) {
                            : header.low_sequence_number;
   const auto packet = transform.decrypt_in_place(sequence_number, arrival.payload);
   if (!packet && packet.error() != esp::DecryptError::dummy_packet) {
-    environment_.findings.misdeliveries.add_incident(incident);
+    if (!environment_.allows_unknown_keys)
+      environment_.findings.misdeliveries.add_incident(incident);
     return;
   }
   // A CBC IV is a permutation of a counter, so it repeats exactly if the counter does. IVs that

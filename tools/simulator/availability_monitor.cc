@@ -5,12 +5,60 @@ namespace ipsecgw::simulator {
 AvailabilityMonitor::AvailabilityMonitor(Cluster& cluster, TunnelFleet& fleet)
     : cluster_(cluster), fleet_(fleet), timer_(cluster.loop) {
   timer_.start_periodic(sample_interval, [this] { check_tunnels(); });
+  cluster.network.add_message_observer(
+      scope_.bind_callback([this](const Member& sender, const Member& /*recipient*/,
+                                  const proto::ControlMessage& message) {
+        if (sender.role == Role::controller) observe_handshake(sender, message);
+        for (const proto::TunnelStatus& status : message.tunnel_statuses().statuses()) {
+          observe_status(status);
+        }
+      }));
+}
+
+// The first child SA of a handshake that its backup continues is rekeyed at once. The fault
+// precedes the acknowledgement of that tunnel.
+void AvailabilityMonitor::observe_handshake(const Member& sender,
+                                            const proto::ControlMessage& message) {
+  if (message.has_ike_datagram()) {
+    const ike::Header header =
+        ike::parse_header(as_byte_span(message.ike_datagram().payload())).value();
+    if (header.exchange_type == ike::ExchangeType::ike_sa_init) {
+      handshake_origins_.try_emplace(header.responder_spi, sender.incarnation);
+    }
+  } else if (const proto::ShardMessage& body = message.shard_message();
+             !body.half_open_sa().empty()) {
+    const auto origin = handshake_origins_.find(
+        ike::parse_header(as_byte_span(body.datagram().payload())).value().responder_spi);
+    if (origin == handshake_origins_.end() || origin->second == sender.incarnation) return;
+    handshake_origins_.erase(origin);
+    allow_one_renegotiation();
+  }
+}
+
+// A tunnel's first node can fail before it has registered the lineage. The first child SA is then
+// rekeyed at once. That is allowed only if the tunnel was not acknowledged at the failover.
+void AvailabilityMonitor::observe_status(const proto::TunnelStatus& status) {
+  const ClusterState& state = cluster_.store.get_state();
+  const proto::PlacementRecord* placement = state.placements.find_record(status.tunnel_index());
+  const proto::TunnelRecord* tunnel = state.tunnels.find_record(status.tunnel_index());
+  if (placement == nullptr || tunnel == nullptr || status.lineage() == 0 ||
+      status.lineage() == placement->lineage()) {
+    return;
+  }
+  for (const TunnelId id : fleet_.get_open_tunnels()) {
+    if (TunnelFleet::get_tunnel_name(id).name == tunnel->name() && !fleet_.is_acknowledged(id) &&
+        replaced_lineages_.insert(placement->lineage()).second) {
+      allow_one_renegotiation();
+    }
+  }
 }
 
 void AvailabilityMonitor::check_tunnels() {
   Trace& trace = cluster_.trace;
-  for (const checker::Incident& incident : fleet_.get_findings().renegotiations.examples) {
-    trace.report_violation("P3", "the peer of tunnel t{} renegotiated", incident.tunnel);
+  const checker::IncidentLog& renegotiations = fleet_.get_findings().renegotiations;
+  if (renegotiations.count > allowed_renegotiation_count_) {
+    trace.report_violation("P3", "the peer of tunnel t{} renegotiated",
+                           renegotiations.examples.back().tunnel);
   }
   const TimePoint current_time = cluster_.loop.get_time();
   for (const TunnelId id : fleet_.get_open_tunnels()) {

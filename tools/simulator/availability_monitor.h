@@ -14,14 +14,24 @@ class AvailabilityMonitor {
   // Both arguments must outlive this object.
   AvailabilityMonitor(Cluster& cluster, TunnelFleet& fleet);
 
+  // For faults beyond P3 that can take the write quorum of a surviving node's witnesses.
+  void allow_one_renegotiation() { ++allowed_renegotiation_count_; }
+
  private:
   void check_tunnels();
+  void observe_handshake(const Member& sender, const proto::ControlMessage& message);
+  void observe_status(const proto::TunnelStatus& status);
 
   Cluster& cluster_;
   TunnelFleet& fleet_;
   // Each tunnel has yet to deliver, in some direction, a packet that was sent after this time.
   std::map<TunnelId, TimePoint> silence_start_times_;
+  // The controller that answered IKE_SA_INIT, until another has continued the handshake.
+  std::map<ike::IkeSpi, IncarnationId> handshake_origins_;
+  std::set<std::uint64_t> replaced_lineages_;
+  std::uint64_t allowed_renegotiation_count_ = 0;
   Timer timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace ipsecgw::simulator

@@ -110,8 +110,6 @@ Expected<void> check_membership(Cluster& cluster) {
                               cluster.nodes.size()));
   RETURN_IF_ERROR(check_count("the store", "front ends", state.frontends.get_entries().size(),
                               cluster.frontends.size()));
-  RETURN_IF_ERROR(
-      check_count("the store", "sealed ledgers", state.sealed_ledgers.get_entries().size(), 0));
   std::set<IncarnationId> running_nodes;
   for (const NodeProcess& node : cluster.nodes)
     running_nodes.insert(node.get_program()->get_incarnation());

@@ -55,6 +55,17 @@ Task add_two_way_fault(Network& network, LinkFault fault) {
   return combine_tasks(std::move(end_forward_fault), network.add_fault(std::move(fault)));
 }
 
+Task roll_back_store(Cluster& cluster, const StoreUpdate& snapshot, const Processes& restarted) {
+  cluster.trace.print_event("fault: the store returns to revision {}", snapshot.revision);
+  cluster.trace.count_event("faults: store rollback");
+  cluster.store.roll_back(snapshot);
+  crash_processes(cluster, restarted)();
+  Processes controllers = list_processes(cluster.controllers);
+  std::erase_if(controllers,
+                [&](Process* process) { return std::ranges::count(restarted, process) != 0; });
+  return [&cluster, controllers] { crash_processes(cluster, controllers)(); };
+}
+
 Processes list_domain_processes(const Cluster& cluster, const std::string& failure_domain) {
   Processes processes = cluster.get_processes();
   std::erase_if(processes, [&](const Process* process) {

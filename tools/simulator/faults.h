@@ -14,6 +14,11 @@ using Processes = std::vector<Process*>;
 // Applies fault in its own direction and in the opposite one.
 [[nodiscard]] Task add_two_way_fault(Network& network, LinkFault fault);
 
+// Returns the store to snapshot, which no process notices, and restarts those of `restarted`. The
+// other controllers act on their copies of the lost history until the result restarts them too.
+[[nodiscard]] Task roll_back_store(Cluster& cluster, const StoreUpdate& snapshot,
+                                   const Processes& restarted);
+
 [[nodiscard]] Processes list_domain_processes(const Cluster& cluster,
                                               const std::string& failure_domain);
 [[nodiscard]] AddressSet collect_addresses(const Processes& processes);

@@ -8,6 +8,7 @@
 #include "simulator/faults.h"
 #include "simulator/scripted_site.h"
 #include "simulator/simulation.h"
+#include "simulator/testing/ledger_injection.h"
 
 namespace ipsecgw::simulator {
 namespace {
@@ -127,15 +128,9 @@ class FieldCases : public ::testing::TestWithParam<TransferCause> {
 
   // Kills the node as if it had reserved every outbound number below limit.
   void fail_over_with_outbound_limit(std::uint64_t limit) {
-    MemoryNetwork& network = cluster_.network.get_control_network();
-    network.set_message_rewriter([limit](proto::ControlMessage& message) {
-      if (!message.has_seal_response()) return;
-      for (auto& entry : *message.mutable_seal_response()->mutable_entries())
-        entry.set_outbound_limit(limit);
-    });
+    raise_outbound_limits(cluster_, tunnel_index, limit);
     kill_node();
     run_for(5s);
-    network.set_message_rewriter({});
   }
 
   // Runs until the gateway sends a CREATE_CHILD_SA request, and applies delay to that message.

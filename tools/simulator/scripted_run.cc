@@ -46,7 +46,12 @@ class ScriptedRun {
     if (cluster_.trace.has_violation()) return {cluster_.trace.get_result()};
     source_ = cluster_.find_node(get_placement().worker());
     source_epoch_ = get_placement().epoch();
-    const AvailabilityMonitor monitor(cluster_, fleet_);
+    // Two node failures exceed P3: each survivor has lost two of its three witnesses.
+    const bool crashes_second_node = script_.operation >= Operation::failover && script_.fault &&
+                                     script_.fault->target.starts_with("node") &&
+                                     script_.fault->target != source_->get_name();
+    std::optional<AvailabilityMonitor> monitor;
+    if (!crashes_second_node) monitor.emplace(cluster_, fleet_);
     ProtocolSteps steps = run_operations();
     // Only now does a crashed process return, so the recovery cannot have depended on it.
     wait_for_completion();

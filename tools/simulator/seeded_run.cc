@@ -7,6 +7,7 @@
 #include "simulator/outside_link_faults.h"
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
+#include "simulator/store_rollbacks.h"
 #include "simulator/workload.h"
 
 namespace ipsecgw::simulator {
@@ -136,6 +137,10 @@ RunResult run_seed(std::uint64_t seed, bool is_verbose) {
   ClusterOptions options = sample_cluster_options(seed, has_isolated_faults);
   options.is_verbose = is_verbose;
   Simulation simulation(options);
+  if (seed % 8 == 6) {
+    inject_store_rollbacks(simulation);
+    return simulation.finish_run();
+  }
   if (!has_isolated_faults) {
     inject_overlapping_faults(simulation);
     return simulation.finish_run();

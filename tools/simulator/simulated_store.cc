@@ -4,20 +4,33 @@ namespace ipsecgw::simulator {
 
 SimulatedStore::SimulatedStore(EventLoop& loop, Sampler& sampler, Trace& trace, Duration latency,
                                Duration jitter)
-    : loop_(loop),
-      sampler_(sampler),
-      latency_(latency),
-      jitter_(jitter),
-      state_client_(loop, store_) {
-  state_client_.set_watch_delay(0s);
-  state_client_.start_watch([this, &trace](const StoreUpdate& update) {
+    : loop_(loop), sampler_(sampler), trace_(trace), latency_(latency), jitter_(jitter) {
+  watch_state();
+}
+
+void SimulatedStore::watch_state() {
+  MemoryStoreClient& client = state_client_.emplace(loop_, store_);
+  client.set_watch_delay(0s);
+  client.start_watch([this, lost_keys = state_keys_](StoreUpdate update) mutable {
     for (const StoreEvent& event : update.events) {
-      trace.hash_event(event.key);
-      if (event.value) trace.hash_event(*event.value);
+      trace_.hash_event(event.key);
+      if (event.value) trace_.hash_event(*event.value);
+      state_keys_.insert(event.key);
+      lost_keys.erase(event.key);
+    }
+    // The first update is a snapshot, which names no deletion.
+    for (const std::string& key : std::exchange(lost_keys, {})) {
+      update.events.push_back({.key = key, .mod_revision = update.revision});
     }
     const Expected<void> result = state_.apply_update(update);
     IPSECGW_CHECK(result.has_value(), "{}", result.error().message);
   });
+}
+
+void SimulatedStore::roll_back(const StoreUpdate& snapshot) {
+  has_rolled_back_ = true;
+  store_.roll_back(snapshot);
+  watch_state();
 }
 
 std::shared_ptr<Store> SimulatedStore::connect_client(Process& process,

@@ -1,7 +1,9 @@
-// The model of etcd, and its faults. It is linearizable and never loses an applied write.
+// The model of etcd, and its faults. It is linearizable, and loses writes only in roll_back().
 #pragma once
 
 #include <list>
+#include <optional>
+#include <set>
 
 #include "control_plane/store/cluster_state.h"
 #include "control_plane/store/testing/memory_store.h"
@@ -34,6 +36,14 @@ class SimulatedStore {
   // Returns the task that ends the fault.
   [[nodiscard]] Task add_fault(StoreFault fault);
 
+  // Writes as an operator does, without a lease.
+  void apply_transaction(const Transaction& transaction) { store_.apply_transaction(transaction); }
+  [[nodiscard]] StoreUpdate get_snapshot() const { return store_.get_snapshot(); }
+  // As MemoryStore::roll_back(). See also roll_back_store() in faults.h.
+  void roll_back(const StoreUpdate& snapshot);
+  // Invariants that assume one history of the store no longer hold then.
+  [[nodiscard]] bool has_rolled_back() const { return has_rolled_back_; }
+
   // A copy that no fault affects. It follows each write within the same instant of virtual time.
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
   void add_commit_observer(CommitObserver observer) { observers_.push_back(std::move(observer)); }
@@ -41,14 +51,18 @@ class SimulatedStore {
  private:
   [[nodiscard]] MemoryStoreClient::CallBehavior sample_call_behavior(const IpAddress& client);
   void configure_watches();
+  void watch_state();
 
   EventLoop& loop_;
   Sampler& sampler_;
+  Trace& trace_;
   Duration latency_;
   Duration jitter_;
   MemoryStore store_;
   ClusterState state_;
-  MemoryStoreClient state_client_;
+  std::optional<MemoryStoreClient> state_client_;
+  std::set<std::string> state_keys_;  // Every key that state_ has had.
+  bool has_rolled_back_ = false;
   std::map<IpAddress, std::weak_ptr<MemoryStoreClient>> clients_;
   std::list<StoreFault> faults_;
   std::vector<CommitObserver> observers_;

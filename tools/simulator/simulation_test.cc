@@ -45,15 +45,17 @@ TEST(ScriptedRunTest, FaultChangesNoEarlierStep) {
 // The parameter is a seed, which decides the phases of statuses and probes.
 using TwoDomainPoolTest = testing::TestWithParam<unsigned>;
 
-TEST_P(TwoDomainPoolTest, OwnerIsNotEvictedWhenItsWitnessesDieWithTheStoreLeader) {
+// The owner cannot tell dead witnesses from ones that are cut off, and that a store could have
+// sealed.
+TEST_P(TwoDomainPoolTest, TunnelResumesAfterOneRekeyWhenItsWitnessesDieWithTheStoreLeader) {
   Simulation simulation({.seed = GetParam(), .node_count = 1, .domain_count = 8});
   Cluster& cluster = simulation.cluster;
   simulation.fleet.create_tunnel({});
   simulation.wait_for_convergence();
   const Processes witnesses{&cluster.add_node("a", "rack"), &cluster.add_node("b", "rack")};
   simulation.run_for(1s + cluster.sampler.sample_duration(300ms));
-  const OwnerId owner = cluster.nodes[0].get_program()->get_owner_id();
-  const AvailabilityMonitor monitor(cluster, simulation.fleet);
+  AvailabilityMonitor monitor(cluster, simulation.fleet);
+  monitor.allow_one_renegotiation();
 
   std::ignore = crash_processes(cluster, witnesses);
   const Task end_election = cluster.store.add_fault(
@@ -62,7 +64,8 @@ TEST_P(TwoDomainPoolTest, OwnerIsNotEvictedWhenItsWitnessesDieWithTheStoreLeader
   end_election();
   simulation.run_for(3s);
 
-  EXPECT_TRUE(cluster.store.get_state().is_owner_active(owner));
+  EXPECT_TRUE(
+      cluster.store.get_state().is_owner_active(cluster.nodes[0].get_program()->get_owner_id()));
   EXPECT_EQ(cluster.trace.get_result().violation, "");
 }
 

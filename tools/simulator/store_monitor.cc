@@ -14,9 +14,8 @@ std::optional<std::uint32_t> find_required_lease(const ClusterState& state, std:
     if (key.starts_with(*prefix) && parse_key(key.substr(prefix->size()), index))
       return get_shard_index(index);
   }
-  for (const std::string* prefix :
-       {&state.nodes.get_prefix(), &state.sealed_ledgers.get_prefix(),
-        &state.frontends.get_prefix(), &state.scheduler_commits.get_prefix()}) {
+  for (const std::string* prefix : {&state.nodes.get_prefix(), &state.frontends.get_prefix(),
+                                    &state.scheduler_commits.get_prefix()}) {
     if (key.starts_with(*prefix)) return scheduler_lease_index;
   }
   return std::nullopt;
@@ -38,14 +37,15 @@ void StoreMonitor::watch_table(const Table<Key, Record>& table) {
   subscriptions_.push_back(print_changes(trace_, table));
   subscriptions_.push_back(
       table.add_listener([this](const Key& key, const auto* previous, const auto* current) {
-        if (current == nullptr) return;
+        if (current == nullptr || has_rolled_back()) return;
         this->check_change(key, previous == nullptr ? Record::default_instance() : previous->record,
                            current->record);
       }));
 }
 
 StoreMonitor::StoreMonitor(Cluster& cluster)
-    : state_(cluster.store.get_state()),
+    : store_(cluster.store),
+      state_(cluster.store.get_state()),
       trace_(cluster.trace),
       subscriptions_{print_changes(trace_, state_.tunnels),
                      print_changes(trace_, state_.assignments),
@@ -63,6 +63,7 @@ std::optional<Epoch> StoreMonitor::find_storage_epoch(SaId sa_id) const {
 }
 
 void StoreMonitor::check_writer(const IncarnationId& writer, const Transaction& transaction) {
+  if (has_rolled_back()) return;
   for (const StoreWrite& write : transaction.writes) {
     const std::optional<std::uint32_t> lease_index = find_required_lease(state_, write.key);
     if (!lease_index) continue;

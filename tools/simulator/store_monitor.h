@@ -15,6 +15,7 @@ class StoreMonitor {
   [[nodiscard]] std::optional<Epoch> find_storage_epoch(SaId sa_id) const;
 
  private:
+  [[nodiscard]] bool has_rolled_back() const { return store_.has_rolled_back(); }
   template <typename Key, typename Record>
   void watch_table(const Table<Key, Record>& table);
 
@@ -29,6 +30,7 @@ class StoreMonitor {
   void check_change(TunnelIndex index, const proto::SessionRecord& previous,
                     const proto::SessionRecord& current);
 
+  const SimulatedStore& store_;
   const ClusterState& state_;
   Trace& trace_;
   // These outlive the records.

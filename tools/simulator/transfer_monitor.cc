@@ -24,6 +24,7 @@ TransferMonitor::TransferMonitor(Cluster& cluster, const StoreMonitor& store_mon
   cluster.network.add_datagram_observer(std::bind_front(&TransferMonitor::record_releases, this));
   cluster.network.add_message_observer([this](const Member& sender, const Member& /*recipient*/,
                                               const proto::ControlMessage& message) {
+    if (cluster_.store.has_rolled_back()) return;
     for (const auto& command : message.tunnel_commands().acquires()) {
       check_command(command);
       record_acquire(command);

@@ -45,6 +45,8 @@ class TunnelFleet {
   [[nodiscard]] const std::set<TunnelId>& get_open_tunnels() const { return open_tunnels_; }
   // Counts the creations and deletions that are in progress.
   [[nodiscard]] std::size_t get_pending_change_count() const { return pending_change_count_; }
+  // See peer::Environment.
+  void allow_unknown_keys() { environment_.allows_unknown_keys = true; }
   [[nodiscard]] const checker::Findings& get_findings() const { return environment_.findings; }
   // For runs with one fault, which every handshake must survive.
   void disable_handshake_timeout() { restarts_stalled_handshakes_ = false; }

@@ -25,6 +25,10 @@ Workload::Workload(Simulation& simulation, Kind kind)
     operations_.push_back(&Workload::restart_peer);
     operations_.push_back(&Workload::rebind_nat);
   }
+  if (kind == Kind::fixed_tunnels) {
+    operations_ = {&Workload::move_tunnel,    &Workload::move_tunnel,  &Workload::drain_node,
+                   &Workload::rekey_child_sa, &Workload::rekey_ike_sa, &Workload::restart_peer};
+  }
   operations_ = sampler_.sample_subset(operations_);
   for (std::size_t count = sampler_.sample_integer(1, 3); count > 0; --count) create_tunnel();
   schedule_operation();
@@ -60,7 +64,8 @@ TunnelOptions Workload::sample_tunnel_options() {
   profile.lifetimes = {.child = sampler_.sample_value<Duration>({2s, 4s, 1h, 1h}),
                        .ike = sampler_.sample_value<Duration>({3s, 8h, 8h, 8h})};
   // Nothing can reach a peer that stays silent after its NAT mapping has changed.
-  if (sampler_.sample_bool(0.3) || std::ranges::count(operations_, &Workload::rebind_nat) != 0) {
+  if (sampler_.sample_bool(0.3) || kind_ == Kind::fixed_tunnels ||
+      std::ranges::count(operations_, &Workload::rebind_nat) != 0) {
     profile.liveness_interval = sampler_.sample_log_uniform(100ms, 5s);
   }
   if (sampler_.sample_bool()) {
@@ -69,7 +74,7 @@ TunnelOptions Workload::sample_tunnel_options() {
                    .reordering_ratio = 0.05,
                    .duplication_ratio = 0.05};
   }
-  if (kind_ == Kind::steady) {
+  if (kind_ != Kind::unrestricted) {
     options.packets_per_second = {20, 20};
     return options;
   }

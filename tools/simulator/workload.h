@@ -9,8 +9,9 @@ namespace ipsecgw::simulator {
 class Workload {
  public:
   // A steady workload suits AvailabilityMonitor: every tunnel sends both ways all the time, no peer
-  // interrupts its own tunnel, and at most one node drains.
-  enum class Kind { steady, unrestricted };
+  // interrupts its own tunnel, and at most one node drains. A workload with fixed tunnels suits a
+  // store that loses writes: it only creates its first tunnels, whose peers check liveness.
+  enum class Kind { steady, unrestricted, fixed_tunnels };
 
   // Creates the first tunnels. simulation must outlive this object.
   Workload(Simulation& simulation, Kind kind);

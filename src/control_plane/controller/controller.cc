@@ -100,6 +100,9 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   revision_observer_(std::max({message.steering_subscription().revision(),
                                message.steering_subscription().history_mark().revision(),
                                message.node_status().directive_revision()}));
+  if (message.has_node_status()) {
+    node_history_verifier_.verify_mark(sender.incarnation, message.node_status().history_mark());
+  }
   lease_manager_.handle_message(sender, message);
   shard_host_.handle_message(sender, message);
   // Front ends send IKE to each controller that answers them, and this one could not forward it.

@@ -49,6 +49,7 @@ class Controller final : private LeaseManager::Listener {
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,
                           std::bind_front(&Controller::handle_message, this)};
+  HistoryVerifier node_history_verifier_{context_.store};
   std::function<void(Revision)> revision_observer_ = [](Revision /*revision*/) {};
   CallbackScope scope_;
 };

@@ -92,10 +92,7 @@ int append_tunnel(const ClusterState& state, const std::string& group, TunnelInd
 
 void set_store_position(const ControllerContext& context, proto::SteeringUpdate& update) {
   update.set_revision(context.state.get_revision());
-  HistoryMark mark = context.store.get_history_mark();
-  update.mutable_history_mark()->set_revision(mark.revision);
-  update.mutable_history_mark()->set_key(std::move(mark.key));
-  update.mutable_history_mark()->set_value(std::move(mark.value));
+  *update.mutable_history_mark() = to_proto(context.store.get_history_mark());
 }
 
 template <typename Key, typename Record>
@@ -166,7 +163,8 @@ void SteeringPublisher::remove_expired_state() {
 void SteeringPublisher::handle_message(const Member& sender, const proto::ControlMessage& message) {
   // An answer would replace the front end's mark, and make it accept this controller's steering.
   if (!message.has_steering_subscription() ||
-      !verify_history_mark(sender.incarnation, message.steering_subscription().history_mark())) {
+      !history_verifier_.verify_mark(sender.incarnation,
+                                     message.steering_subscription().history_mark())) {
     return;
   }
   if (message.steering_subscription().is_periodic()) {
@@ -175,16 +173,6 @@ void SteeringPublisher::handle_message(const Member& sender, const proto::Contro
     context_.transport.send_message(sender.incarnation, std::move(heartbeat));
   }
   handle_subscription(sender.incarnation, message.steering_subscription());
-}
-
-bool SteeringPublisher::verify_history_mark(const IncarnationId& frontend,
-                                            const proto::HistoryMark& mark) {
-  if (mark.revision() == 0) verified_frontends_.insert(frontend);
-  if (verified_frontends_.contains(frontend)) return true;
-  context_.store.verify_history_mark(
-      {mark.revision(), mark.key(), mark.value()},
-      scope_.bind_callback([this, frontend] { verified_frontends_.insert(frontend); }));
-  return false;
 }
 
 void SteeringPublisher::watch_tables() {
@@ -244,7 +232,7 @@ void SteeringPublisher::watch_tables() {
         }
       }));
   watch_table(state.frontends, [this](const IncarnationId& frontend) {
-    if (!context_.state.frontends.find_record(frontend)) verified_frontends_.erase(frontend);
+    if (!context_.state.frontends.find_record(frontend)) history_verifier_.forget_member(frontend);
     if (const auto iterator = streams_.find(frontend); iterator != streams_.end()) {
       iterator->second.is_membership_pending = true;
       schedule_updates();

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "control_plane/store/controller_context.h"
+#include "control_plane/store/history_marks.h"
 
 namespace ipsecgw {
 
@@ -70,9 +71,6 @@ class SteeringPublisher {
   void remove_expired_state();
   void schedule_updates();
 
-  // Returns whether the store is known to have the mark of frontend, and otherwise starts a check.
-  [[nodiscard]] bool verify_history_mark(const IncarnationId& frontend,
-                                         const proto::HistoryMark& mark);
   void handle_subscription(const IncarnationId& frontend,
                            const proto::SteeringSubscription& subscription);
   [[nodiscard]] Stream create_stream(const proto::SteeringSubscription& subscription);
@@ -83,7 +81,7 @@ class SteeringPublisher {
 
   ControllerContext& context_;
   std::map<IncarnationId, Stream> streams_;
-  absl::btree_set<IncarnationId> verified_frontends_;
+  HistoryVerifier history_verifier_{context_.store};
   std::uint64_t last_stream_id_ = 0;
   ChangeHistory<OwnerId> owner_changes_{&Stream::pending_owners};
   ChangeHistory<Vni> network_changes_{&Stream::pending_vnis};

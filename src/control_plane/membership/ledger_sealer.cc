@@ -35,26 +35,16 @@ void LedgerSealer::handle_response(const IncarnationId& witness,
     return;
   }
   sealed_witnesses_.insert(witness);
-  merged_ledger_.merge_entries(response.entries());
-  if (!has_seal_quorum()) return;
-  for (proto::LedgerEntry& entry : merged_ledger_.export_entries()) {
-    if (chunks_.empty() || chunks_.back().entries_size() == max_chunk_entry_count) {
-      chunks_.emplace_back();
-    }
-    *chunks_.back().add_entries() = std::move(entry);
-  }
 }
 
 std::optional<Transaction> LedgerSealer::plan_transaction(const OwnersByName& live_owners,
                                                           Duration current_time) const {
-  if (has_seal_quorum()) return plan_chunk_transaction();
+  if (has_seal_quorum()) return plan_outcome(proto::OWNER_STATE_SEALED);
   const bool has_timed_out =
       current_time >= loss_deadline_ ||
       (current_time >= restart_loss_deadline_ && has_cluster_restarted(live_owners));
   if (!has_timed_out && can_reach_seal_quorum(live_owners)) return std::nullopt;
-  Transaction transaction;
-  add_outcome(transaction, proto::OWNER_STATE_LOST);
-  return transaction;
+  return plan_outcome(proto::OWNER_STATE_LOST);
 }
 
 bool LedgerSealer::has_seal_quorum() const {
@@ -88,27 +78,12 @@ bool LedgerSealer::has_cluster_restarted(const OwnersByName& live_owners) const 
                      [&](const auto& entry) { return is_new(entry.second); });
 }
 
-// The last chunk is written with the outcome, so a ledger of one chunk takes one transaction.
-Transaction LedgerSealer::plan_chunk_transaction() const {
-  const auto& table = context_.state.sealed_ledgers;
-  Transaction transaction;
-  for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
-    const proto::SealedLedgerRecord* stored = table.find_record({owner_, index});
-    if (stored != nullptr && stored->SerializeAsString() == chunks_[index].SerializeAsString()) {
-      continue;
-    }
-    table.add_put(transaction, {owner_, index}, chunks_[index]);
-    if (index + 1 < chunks_.size()) return transaction;
-  }
-  add_outcome(transaction, proto::OWNER_STATE_SEALED);
-  return transaction;
-}
-
-void LedgerSealer::add_outcome(Transaction& transaction, proto::OwnerState state) const {
+Transaction LedgerSealer::plan_outcome(proto::OwnerState state) const {
   proto::NodeRecord record = *context_.state.nodes.find_record(owner_);
   record.set_state(state);
-  record.set_sealed_chunk_count(static_cast<std::uint32_t>(chunks_.size()));
+  Transaction transaction;
   context_.state.nodes.add_put(transaction, owner_, record);
+  return transaction;
 }
 
 }  // namespace ipsecgw

@@ -3,21 +3,18 @@
 
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "control_plane/membership/node_records.h"
 #include "control_plane/store/controller_context.h"
 #include "shared/common/liveness_timings.h"
-#include "shared/ledger/sealed_ledger.h"
 
 namespace ipsecgw {
 
-// It holds nothing that a successor needs: witnesses answer again until the outcome is stored, and
-// chunks count only once the record says SEALED, so a successor overwrites them with its own merge.
+// The state only tells the shards whether to wait for the counters. Those stay on the witnesses,
+// from which each tunnel's next worker claims them. Witnesses answer again until the outcome is
+// stored.
 class LedgerSealer {
  public:
-  static constexpr int max_chunk_entry_count = 8192;
-
   // Times are those of the scheduler's LivenessMonitor. context must outlive this object, and its
   // state must show owner as FAILED in each call.
   LedgerSealer(ControllerContext& context, const OwnerId& owner, const LivenessTimings& timings,
@@ -35,8 +32,7 @@ class LedgerSealer {
   [[nodiscard]] bool has_seal_quorum() const;
   [[nodiscard]] bool can_reach_seal_quorum(const OwnersByName& live_owners) const;
   [[nodiscard]] bool has_cluster_restarted(const OwnersByName& live_owners) const;
-  [[nodiscard]] Transaction plan_chunk_transaction() const;
-  void add_outcome(Transaction& transaction, proto::OwnerState state) const;
+  [[nodiscard]] Transaction plan_outcome(proto::OwnerState state) const;
 
   ControllerContext& context_;
   OwnerId owner_;
@@ -47,8 +43,6 @@ class LedgerSealer {
   Duration restart_loss_deadline_;
   std::set<IncarnationId> sealed_witnesses_;
   std::set<IncarnationId> witnesses_without_ledger_;
-  SealedLedger merged_ledger_;
-  std::vector<proto::SealedLedgerRecord> chunks_;  // Constant once there is a seal quorum.
 };
 
 }  // namespace ipsecgw

@@ -9,7 +9,7 @@
 
 namespace ipsecgw {
 
-// The only writer of the nodes, sealed_ledgers, frontends and frontend_groups tables. Others learn
+// The only writer of the nodes, frontends and frontend_groups tables. Others learn
 // its decisions from those tables, and must treat an owner without a record as failed.
 class Membership {
  public:
@@ -25,7 +25,7 @@ class Membership {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// Returns whether a current, proposed or frozen but unsealed witness set names the node. A draining
+// Returns whether a witness set of a live, failed or sealed owner names the node. A draining
 // node may stop once this is false and it has no tunnels. Scans every node record.
 [[nodiscard]] bool is_in_any_witness_set(const ClusterState& state, const std::string& node_name);
 

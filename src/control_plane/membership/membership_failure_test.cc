@@ -1,9 +1,6 @@
 // Failure detection, sealing and the deletion of records.
 #include <gmock/gmock.h>
 
-#include <numeric>
-
-#include "control_plane/membership/ledger_sealer.h"
 #include "control_plane/scheduler/testing/membership_cluster.h"
 
 namespace ipsecgw {
@@ -37,7 +34,11 @@ TEST_F(MembershipFailureTest, SealsDeadNodeWithoutDelayAndKeepsRecordWhileNamed)
   ASSERT_TRUE(store.apply_transaction(activation));
   loop.run_for(100ms);
   EXPECT_EQ(state.nodes.find_record(owner), nullptr);
-  EXPECT_TRUE(state.sealed_ledgers.get_entries().empty());
+  loop.run_for(1s);
+  for (const auto& [name, node] : nodes) {
+    EXPECT_THAT(node->get_ledger().get_witness().get_witnessed_owners(),
+                testing::Not(testing::Contains(owner)));
+  }
 }
 
 TEST_F(MembershipFailureTest, PausedNodeRejoinsAndStillAnswersAsWitness) {
@@ -57,19 +58,19 @@ TEST_F(MembershipFailureTest, PausedNodeRejoinsAndStillAnswersAsWitness) {
   EXPECT_TRUE(state.is_owner_active(nodes["node-1"]->get_owner()));
 }
 
-TEST_F(MembershipFailureTest, SurvivorOfTwoKeepsItsLedgerAlthoughItFailsProbes) {
-  start_frontend("frontend-0");
-  start_frontend("frontend-1");
+// Its only witness may just be cut off, and a rolled-back store could have that one sealed.
+TEST_F(MembershipFailureTest, SurvivorOfTwoRejoinsAndStillHoldsTheLedgerOfTheOther) {
   ASSERT_TRUE(start_pool(2, 2));
   const OwnerId dead_owner = place_tunnel("node-0");
   const OwnerId survivor = place_tunnel("node-1");
   nodes.erase("node-0");
   start_scheduler();
-  report_from_frontends(survivor);
 
   ASSERT_TRUE(wait_for_state(dead_owner, OWNER_STATE_SEALED, 1s));
-  loop.run_for(1s);
-  EXPECT_TRUE(state.is_owner_active(survivor));
+  ASSERT_TRUE(wait_for_state(survivor, OWNER_STATE_LOST, 1s));
+  loop.run_for(100ms);
+  EXPECT_THAT(get_sealed_marks(dead_owner), ElementsAre(1));
+  EXPECT_TRUE(state.is_owner_active(nodes["node-1"]->get_owner()));
   EXPECT_TRUE(nodes["node-1"]->get_ledger().get_replicator().has_quorum());
 }
 
@@ -346,20 +347,15 @@ TEST_F(MembershipFailureTest, LedgerWithSilentWitnessesIsLostAfterTimeout) {
   EXPECT_TRUE(wait_for_state(owner, OWNER_STATE_LOST, 2s));
 }
 
-TEST_F(MembershipFailureTest, SuccessorFinishesSealAndOverwritesPartialChunks) {
+TEST_F(MembershipFailureTest, NewSchedulerFinishesTheSeal) {
   ASSERT_TRUE(start_pool(4, 4));
-  std::vector<std::uint64_t> expected_marks(2 * LedgerSealer::max_chunk_entry_count + 1);
-  std::iota(expected_marks.begin(), expected_marks.end(), 1);
-  const OwnerId owner = place_tunnel("node-0", expected_marks.size());
+  const OwnerId owner = place_tunnel("node-0", 2);
   nodes.erase("node-0");
-  ASSERT_TRUE(loop.run_until([&] { return !state.sealed_ledgers.get_entries().empty(); }, 1s));
-  Transaction different_merge;
-  state.sealed_ledgers.add_put(different_merge, {owner, 0}, {});
-  ASSERT_TRUE(store.apply_transaction(different_merge));
+  ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_FAILED, 1s));
 
   start_scheduler();
   ASSERT_TRUE(wait_for_state(owner, OWNER_STATE_SEALED, 100ms));
-  EXPECT_EQ(get_sealed_marks(owner), expected_marks);
+  EXPECT_THAT(get_sealed_marks(owner), ElementsAre(1, 2));
 }
 
 // One node fails at a time, while messages are lost, store calls time out and schedulers change.

@@ -10,7 +10,7 @@ bool contains_witness(const proto::WitnessSet& set, const IncarnationId& witness
 
 std::vector<const proto::Witness*> get_required_witnesses(const proto::NodeRecord& record) {
   std::vector<const proto::Witness*> witnesses;
-  if (record.state() > proto::OWNER_STATE_FAILED) return witnesses;
+  if (record.state() == proto::OWNER_STATE_LOST) return witnesses;
   for (const proto::Witness& witness : record.witness_set().witnesses()) {
     witnesses.push_back(&witness);
   }

@@ -109,7 +109,7 @@ void NodeRegistry::add_eviction(Transaction& transaction, const OwnerId& owner) 
   }
   record.set_state(proto::OWNER_STATE_FAILED);
   record.set_activates_standbys(true);
-  record.clear_proposed_witness_set();
+  // The proposed witness set stays, because the owner may have moved its ledger there.
   state_.nodes.add_put(transaction, owner, record);
 }
 
@@ -241,28 +241,13 @@ void NodeRegistry::commit_record(const OwnerId& owner, proto::NodeRecord record)
 }
 
 void NodeRegistry::delete_unreferenced_owners() {
-  const auto& chunks = state_.sealed_ledgers.get_entries();
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
     if (entry.record.state() <= proto::OWNER_STATE_FAILED || references_.is_referenced(owner) ||
         commits_.contains(owner)) {
       continue;
     }
     Transaction transaction;
-    auto chunk = chunks.lower_bound({owner, 0});
-    const auto chunks_end = chunks.upper_bound({owner, UINT32_MAX});
-    while (chunk != chunks_end &&
-           transaction.conditions.size() + 2 < Transaction::max_operation_count) {
-      state_.sealed_ledgers.add_delete(transaction, chunk++->first);
-    }
-    if (chunk == chunks_end) {
-      add_owner_deletion(state_, transaction, owner);
-    } else {
-      // The record stays until its last chunk is deleted, but it must not promise the others.
-      proto::NodeRecord record = entry.record;
-      record.set_state(proto::OWNER_STATE_LOST);
-      record.clear_sealed_chunk_count();
-      state_.nodes.add_put(transaction, owner, record);
-    }
+    add_owner_deletion(state_, transaction, owner);
     commits_.commit_transaction(owner, std::move(transaction));
   }
 }

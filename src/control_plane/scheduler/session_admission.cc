@@ -191,7 +191,12 @@ Expected<Change> SessionAdmission::create_session(const proto::OpenSessionReques
   *tunnel.mutable_remote_session() = request.session();
   for (const IpAddress& address : addresses) *tunnel.add_remote_prefixes() = to_lease(address);
   return model_.create_session(creation, [&](const auto& record, const auto& assignment) {
-    return accept_sign_in_(record, assignment, request.handshake());
+    // The acceptor stores the first placement with this epoch.
+    const auto epoch = static_cast<Epoch>(context_.state.get_revision() + 1);
+    proto::ShardMessage handshake = request.handshake();
+    *handshake.mutable_child_origin() = child_origins_.select_origin(
+        request, make_tenure_id(to_worker_id(assignment.worker()), record.index(), epoch));
+    return accept_sign_in_(record, assignment, handshake);
   });
 }
 
@@ -203,6 +208,9 @@ Expected<Change> SessionAdmission::renew_session(const proto::OpenSessionRequest
   proto::TunnelRecord renewal = apply_tunnel_template(session, endpoint);
   renewal.mutable_remote_session()->set_sign_in_id(request.session().sign_in_id());
   renewal.mutable_remote_session()->set_uses_password(request.session().uses_password());
+  const proto::PlacementRecord* placement = context_.state.placements.find_record(session.index());
+  *renewal.mutable_remote_session()->mutable_child_origin() =
+      child_origins_.select_origin(request, placement != nullptr ? placement->lineage() : 0);
   renewal.clear_remote_prefixes();
   for (const proto::IpPrefix& lease : session.remote_prefixes()) {
     if (absl::c_any_of(endpoint.address_pools(), [&](const proto::IpPrefix& pool) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 
+#include "control_plane/scheduler/child_origin_selector.h"
 #include "control_plane/scheduler/resource_model.h"
 #include "control_plane/scheduler/session_prober.h"
 #include "control_plane/store/sign_in_acceptor.h"
@@ -74,6 +75,7 @@ class SessionAdmission {
   ResourceModel& model_;
   const CommitQueue& commits_;
   SignInAcceptor accept_sign_in_;
+  ChildOriginSelector child_origins_{context_};
   SessionProber prober_{context_};
   bool is_paused_ = true;
   std::set<TunnelIndex> disconnected_sessions_;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control_plane/store/history_marks.h"
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {
@@ -9,7 +10,7 @@ namespace ipsecgw {
 // Collects the commands of many tunnels into one message per recipient.
 class CommandOutbox {
  public:
-  explicit CommandOutbox(Transport& transport) : transport_(transport) {}
+  CommandOutbox(Transport& transport, const Store& store) : transport_(transport), store_(store) {}
 
   void add_acquire(const IncarnationId& node, proto::AcquireCommand command) {
     limit_size(*messages_[node].mutable_tunnel_commands()->add_acquires() = std::move(command));
@@ -26,6 +27,10 @@ class CommandOutbox {
 
   void flush_messages() {
     for (auto& [recipient, message] : messages_) {
+      if (message.has_tunnel_commands()) {
+        *message.mutable_tunnel_commands()->mutable_history_mark() =
+            to_proto(store_.get_history_mark());
+      }
       transport_.send_message(recipient, std::move(message));
     }
     messages_.clear();
@@ -40,6 +45,7 @@ class CommandOutbox {
   }
 
   Transport& transport_;
+  const Store& store_;
   std::map<IncarnationId, proto::ControlMessage> messages_;
   std::size_t acquire_byte_count_ = 0;
 };

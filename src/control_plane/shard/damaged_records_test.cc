@@ -50,17 +50,6 @@ TEST_F(DamagedRecordTest, NodeCostsTheChildSasOfItsTunnels) {
   expect_new_child_on(1);
 }
 
-TEST_F(DamagedRecordTest, SealedLedgerCostsTheChildSasOfItsOwner) {
-  proto::LedgerEntry entry;
-  entry.set_sa_id(old_sa_id);
-  controllers[0]->host->stop_shard(get_shard_index(1));
-  fail_node(0);
-  seal_node(0, {entry});
-  damage_record(state.sealed_ledgers.get_condition({get_worker(0).owner, 0}));
-  replace_controller();
-  expect_new_child_on(1);
-}
-
 TEST_F(DamagedRecordTest, TunnelKeepsItsRecordsUntilItIsDiscarded) {
   damage_record(state.tunnels.get_condition(1));
   replace_controller();

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/shard/tunnel_records.h"
 #include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
@@ -44,6 +45,18 @@ bool ReplicatedHandshake::is_origin_deposed(const ClusterState& state) const {
            return entry.second.mod_revision <= sa_init_revision &&
                   to_incarnation_id(entry.second.record.holder()) == origin;
          });
+}
+
+const proto::SaOrigin& ReplicatedHandshake::select_child_origin(const ClusterState& state,
+                                                                TunnelIndex tunnel_index) {
+  if (child_origin) return *child_origin;
+  proto::SaOrigin& message = child_origin.emplace();
+  if (const std::optional<TunnelRecords> records = TunnelRecords::find(state, tunnel_index)) {
+    const SaOrigin selected = records->get_child_origin();
+    message.set_lineage(selected.lineage);
+    message.set_serial_number(selected.serial_number);
+  }
+  return message;
 }
 
 void HandshakeReplicator::send_copy(const ReplicatedHandshake& handshake, Task send_response) {
@@ -96,6 +109,7 @@ std::optional<ReplicatedHandshake> HandshakeCopies::take_over_handshake(ike::Ike
   const ReplicatedHandshake& copy = entries_.at(id->second).handshake;
   if (!copy.is_origin_deposed(context_.state)) return std::nullopt;
   ReplicatedHandshake handshake = copy;
+  handshake.child_origin.emplace();
   remove_entry(id->second);
   return handshake;
 }

@@ -22,12 +22,19 @@ struct ReplicatedHandshake {
   // Once true for a revision of state, it is true for every later one.
   [[nodiscard]] bool is_origin_deposed(const ClusterState& state) const;
 
+  // Returns the origin of the child SA that IKE_AUTH creates. Its keys depend only on IKE_SA_INIT,
+  // so the first call fixes it. For a backup, which cannot know the origin's choice, it names no
+  // lineage, and the child SA is replaced at once.
+  [[nodiscard]] const proto::SaOrigin& select_child_origin(const ClusterState& state,
+                                                           TunnelIndex tunnel_index);
+
   ike::HalfOpenSa half_open_sa;
   IncarnationId origin;  // The controller that answered IKE_SA_INIT.
   std::optional<IncarnationId> backup;
   // A sign-in derives its random values from the seed, so its requests determine its state.
   Bytes sign_in_seed;
   std::vector<std::string> sign_in_requests;
+  std::optional<proto::SaOrigin> child_origin;
 };
 
 // The origin's side.

@@ -48,7 +48,11 @@ TEST_F(HandshakeReplicationTest, ResponseWaitsForTheCopyFromWhichTheBackupContin
   controllers[1].reset();
   grant_lease(scheduler_lease_index, 0);
   send_auth_request(peer, 0);
-  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_TRUE(wait_until_same_child(1, peer));
+  // The origin may have given the first child's keys to a worker, in a history that the store has
+  // lost.
+  EXPECT_EQ(peer.count_events(ike::EventKind::child_rekeyed), 1);
+  EXPECT_EQ(peer.count_events(ike::EventKind::ike_sa_established), 1);
   EXPECT_EQ(count_copies() + get_metric("ipsecgw_ike_half_open_sas"), 0);
 }
 
@@ -221,7 +225,7 @@ TEST_F(TwoHoldersTest, BackupCompletesAHandshakeWhoseOriginDiedDuringItsClaim) {
   peer->is_paused = false;
   send_from_peer(peer->sent_datagrams.at(1));
   loop.run_for(500ms);
-  EXPECT_TRUE(have_same_child(1, *peer));
+  EXPECT_TRUE(wait_until_same_child(1, *peer));
 }
 
 TEST_F(HandshakeReplicationTest, BucketRestoredFromAnotherStoreRefusesNoHandshake) {

@@ -42,7 +42,7 @@ void IkeRouter::handle_datagram(const proto::IkeDatagram& datagram) {
   if (route_datagram(spi, datagram)) return;
   // It is also deferred, because it may merely have overtaken the response to the rekey.
   if (const std::optional<TunnelReference> tunnel = directory_.find_by_proposed_spi(spi)) {
-    std::ignore = forward_datagram(*tunnel, datagram, /*half_open_sa=*/{});
+    std::ignore = forward_datagram(*tunnel, datagram, /*handshake=*/nullptr);
   }
   if (header->exchange_type == ike::ExchangeType::ike_auth &&
       deferred_count_ < max_deferred_count) {
@@ -107,7 +107,7 @@ void IkeRouter::continue_handshake(const proto::IkeDatagram& datagram) {
 
 bool IkeRouter::route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram) {
   if (const std::optional<TunnelReference> tunnel = directory_.find_by_spi(local_spi)) {
-    return forward_datagram(*tunnel, datagram, /*half_open_sa=*/{});
+    return forward_datagram(*tunnel, datagram, /*handshake=*/nullptr);
   }
   Handshake* handshake = half_open_.find_handshake(local_spi);
   return handshake != nullptr && route_auth_request(*handshake, datagram);
@@ -147,7 +147,7 @@ bool IkeRouter::route_auth_request(Handshake& handshake, const proto::IkeDatagra
   if (handshake.tunnel) {
     const auto retry = [this, datagram] { continue_handshake(datagram); };
     if (!claims_.poll_claim(handshake, handshake.tunnel->uid, retry)) return true;
-    return forward_datagram(*handshake.tunnel, datagram, handshake.half_open_sa.serialize_state());
+    return forward_datagram(*handshake.tunnel, datagram, &handshake);
   }
   if (handshake.failure_response) {
     send_ike_datagram(context_.transport, frontend_id,
@@ -250,12 +250,15 @@ void IkeRouter::handle_authentication_failure(
 }
 
 bool IkeRouter::forward_datagram(const TunnelReference& tunnel, const proto::IkeDatagram& datagram,
-                                 ByteSpan half_open_sa) {
+                                 Handshake* handshake) {
   proto::ShardMessage body;
   body.set_tunnel_index(tunnel.index);
   body.set_tunnel_uid(tunnel.uid);
   *body.mutable_datagram() = datagram;
-  body.set_half_open_sa(copy_to_string(half_open_sa));
+  if (handshake != nullptr) {
+    body.set_half_open_sa(copy_to_string(handshake->half_open_sa.serialize_state()));
+    *body.mutable_child_origin() = handshake->select_child_origin(context_.state, tunnel.index);
+  }
   return send_to_shard(std::move(body));
 }
 

@@ -47,7 +47,7 @@ class IkeRouter {
   [[nodiscard]] bool route_datagram(ike::IkeSpi local_spi, const proto::IkeDatagram& datagram);
   [[nodiscard]] bool route_auth_request(Handshake& handshake, const proto::IkeDatagram& datagram);
   [[nodiscard]] bool forward_datagram(const TunnelReference& tunnel,
-                                      const proto::IkeDatagram& datagram, ByteSpan half_open_sa);
+                                      const proto::IkeDatagram& datagram, Handshake* handshake);
   bool send_to_shard(proto::ShardMessage body);
 
   // Returns false, and sends nothing, if the request's credentials are to be checked.

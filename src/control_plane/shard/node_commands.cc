@@ -34,28 +34,27 @@ void fill_counter_source(const TunnelContext& context, const proto::Predecessor&
     const proto::NodeDescriptor& node = context.state.nodes.find_record(owner)->node();
     *source.mutable_incarnation() = node.incarnation();
     *source.mutable_live() = node.workers().at(static_cast<int>(worker.index()));
-  } else if (owner_state == proto::OWNER_STATE_SEALED) {
-    proto::SealedLedgerRecord& sealed = *source.mutable_sealed();
-    for (const proto::ChildSaSummary& child : context.session.child_sas()) {
-      context.services.index.copy_sealed_entry(owner, child.sa_id(), sealed);
-    }
   } else if (owner_state == proto::OWNER_STATE_LOST) {
-    // Every SA that remains in sa_set is newer than this predecessor, which never had its keys.
-    source.mutable_sealed();
+    source.set_is_lost(true);
+  } else {
+    *source.mutable_witnesses() = list_witness_sets(*context.state.nodes.find_record(owner));
   }
 }
 
-// Returns an epoch below which worker's state is obsolete, if the mirror proves that there is one.
-// A mirror that lags yields an epoch that is too low, which the worker ignores.
-std::optional<Epoch> find_discard_epoch(const ClusterState& state, TunnelIndex tunnel_index,
-                                        const WorkerId& worker) {
+// Returns an epoch below which the state in status is obsolete, if the mirror proves that there is
+// one. A mirror that lags yields an epoch that is too low, which the worker ignores.
+std::optional<Epoch> find_discard_epoch(const ClusterState& state,
+                                        const proto::TunnelStatus& status) {
+  const TunnelIndex tunnel_index = status.tunnel_index();
+  const WorkerId worker = to_worker_id(status.worker());
   if (const proto::PlacementRecord* placement = state.placements.find_record(tunnel_index)) {
     if (absl::c_linear_search(list_holders(*placement), worker)) return std::nullopt;
     return placement->epoch();
   }
-  // The state is a deleted tunnel's. The index's next epoch is a TunnelRecord's create_revision.
+  // The state is a deleted tunnel's. The fence must stay below the index's next first epoch.
   const auto* tunnel = state.tunnels.find_entry(tunnel_index);
-  return tunnel != nullptr ? tunnel->create_revision - 1 : state.get_revision();
+  return std::min<Epoch>(status.epoch() + 1,
+                         tunnel != nullptr ? tunnel->create_revision - 1 : state.get_revision());
 }
 
 }  // namespace
@@ -64,12 +63,23 @@ IncarnationId get_node_incarnation(const ClusterState& state, const WorkerId& wo
   return to_incarnation_id(state.nodes.find_record(worker.owner)->node().incarnation());
 }
 
+proto::WitnessSets list_witness_sets(const proto::NodeRecord& failed_owner) {
+  proto::WitnessSets sets;
+  for (const auto* set : {&failed_owner.witness_set(), &failed_owner.proposed_witness_set()}) {
+    if (set->generation() == 0) continue;
+    proto::WitnessSet& copy = *sets.add_sets() = *set;
+    for (proto::Witness& witness : *copy.mutable_witnesses()) witness.clear_name();
+  }
+  return sets;
+}
+
 bool send_acquire(const TunnelContext& context, AcquireContent content) {
   IPSECGW_CHECK(context.list_lost_sa_ids().empty(), "tunnel {} has an SA without counters",
                 context.index);
   const proto::PlacementRecord& placement = *context.placement;
   auto command = create_command<proto::AcquireCommand>(
       context.lease, context.index, to_worker_id(placement.worker()), placement.epoch());
+  command.set_lineage(context.get_lineage());
   command.set_is_steered(content.is_steered);
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   const proto::NodeDescriptor& node = context.get_target_node();
@@ -101,7 +111,7 @@ void discard_if_obsolete(ShardServices& services, const Lease& lease,
                          const proto::TunnelStatus& status) {
   if (status.phase() == proto::TUNNEL_PHASE_DISCARDED) return;
   const WorkerId worker = to_worker_id(status.worker());
-  const auto epoch = find_discard_epoch(services.controller.state, status.tunnel_index(), worker);
+  const auto epoch = find_discard_epoch(services.controller.state, status);
   if (epoch && status.epoch() < *epoch) {
     send_discard(services, lease, status.tunnel_index(), worker, *epoch);
   }
@@ -114,6 +124,7 @@ void send_standby_copy(const TunnelContext& context) {
   auto command = create_command<proto::AcquireCommand>(context.lease, context.index,
                                                        to_worker_id(context.placement->standby()),
                                                        get_standby_epoch(*context.placement));
+  command.set_lineage(context.get_lineage());
   command.mutable_spec()->set_tunnel_uid(context.tunnel.record.uid());
   fill_spec(context, context.services.networks, node, *command.mutable_spec());
   command.mutable_spec()->set_revision(context.state.get_revision());
@@ -139,7 +150,8 @@ void wipe_copy_if_obsolete(ShardServices& services, const Lease& lease, TunnelIn
 std::vector<WorkerId> list_holders(const proto::PlacementRecord& placement) {
   std::vector<WorkerId> holders{to_worker_id(placement.worker())};
   for (const proto::Predecessor& predecessor : placement.predecessors()) {
-    holders.push_back(to_worker_id(predecessor.worker()));
+    const WorkerId worker = to_worker_id(predecessor.worker());
+    if (!absl::c_linear_search(holders, worker)) holders.push_back(worker);
   }
   return holders;
 }

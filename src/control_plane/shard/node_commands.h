@@ -20,6 +20,9 @@ template <typename Command>
 // Requires a record of the worker's owner.
 [[nodiscard]] IncarnationId get_node_incarnation(const ClusterState& state, const WorkerId& worker);
 
+// Returns the witness sets from which the counters of a failed owner are claimed.
+[[nodiscard]] proto::WitnessSets list_witness_sets(const proto::NodeRecord& failed_owner);
+
 // A part that the target already holds can be left out. It then has version 0, which a node
 // ignores.
 struct AcquireContent {

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
-#include <map>
 #include <vector>
 
 #include "control_plane/shard/secondary_index.h"
@@ -26,20 +24,10 @@ class PlacementIndex {
   [[nodiscard]] std::vector<TunnelIndex> list_owner_tunnels(const OwnerId& owner) const;
   [[nodiscard]] std::vector<IncarnationId> list_group_frontends(const std::string& group) const;
 
-  // Adds the SA's entry or else the deletion watermark, and its successor entry, as far as the
-  // ledger has them. owner must be SEALED. The first call for an owner indexes its whole ledger.
-  void copy_sealed_entry(const OwnerId& owner, SaId sa_id, proto::SealedLedgerRecord& output);
-
  private:
-  using SealedLedger = absl::flat_hash_map<SaId, proto::LedgerEntry>;
-
-  [[nodiscard]] SealedLedger read_sealed_ledger(const OwnerId& owner) const;
-
-  const ClusterState& state_;
   std::array<absl::btree_set<TunnelIndex>, shard_count> tunnels_by_shard_;
   SecondaryIndex<OwnerId, TunnelIndex> tunnels_by_owner_;
   SecondaryIndex<std::string, IncarnationId> frontends_by_group_;
-  std::map<OwnerId, SealedLedger> sealed_ledgers_;
   std::vector<Subscription> subscriptions_;
 };
 

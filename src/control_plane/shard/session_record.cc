@@ -1,7 +1,5 @@
 #include "control_plane/shard/session_record.h"
 
-#include <absl/algorithm/container.h>
-
 #include "control_plane/shard/tunnel_policy.h"
 #include "control_plane/store/tunnel_secrets.h"
 #include "shared/common/proto_conversion.h"
@@ -38,8 +36,6 @@ const proto::ChildSa* find_child_sa(const proto::SaSet& sa_set, SaId sa_id) {
   return nullptr;
 }
 
-// first_epoch comes from the stored set, never from memory: of several attempts to store one child
-// SA under different placements, only the store knows which was applied.
 proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& session,
                            const ike::Policy& policy, const proto::SaSet& stored_set) {
   proto::SaSet sa_set;
@@ -53,8 +49,7 @@ proto::SaSet create_sa_set(const TunnelContext& context, const ike::Session& ses
     if (const proto::ChildSa* stored_child = find_child_sa(stored_set, parameters.sa_id())) {
       child = *stored_child;
     } else {
-      child.set_first_epoch(context.get_new_sa_epoch());
-      child.set_creation_revision(context.state.get_revision());
+      child.set_first_epoch(context.get_epoch());
     }
     *child.mutable_parameters() = std::move(parameters);
     const SaId sa_id = child.parameters().sa_id();
@@ -90,7 +85,7 @@ void summarize_sa_set(const proto::SaSet& sa_set, proto::SessionRecord& record) 
     }
     proto::ChildSaSummary& summary = *record.add_child_sas();
     summary.set_sa_id(child.parameters().sa_id());
-    summary.set_first_epoch(child.first_epoch());
+    summary.set_lineage(child.parameters().origin().lineage());
   }
 }
 
@@ -195,13 +190,6 @@ Expected<Transaction> create_session_write(const TunnelContext& context,
 
   Transaction transaction = context.create_transaction();
   context.state.sessions.add_put(transaction, context.index, record);
-  const bool adds_child_sa = absl::c_any_of(sa_set.child_sas(), [&](const proto::ChildSa& child) {
-    return find_child_sa(stored_set, child.parameters().sa_id()) == nullptr;
-  });
-  // Only this side is conditional, so an acquire never conflicts with, or waits for, an exchange.
-  if (adds_child_sa) {
-    transaction.conditions.push_back(context.state.placements.get_condition(context.index));
-  }
   const std::size_t byte_count = get_byte_count(transaction);
   if (byte_count <= Transaction::max_byte_count) return transaction;
   return make_error(ErrorCode::resource_exhausted, "it needs {} bytes, above the limit of {}",

@@ -334,6 +334,11 @@ class ShardHost::Implementation {
         previous->record.state() == current->record.state()) {
       return;
     }
+    // The tunnels' next workers are already claiming the counters.
+    if (previous != nullptr && previous->record.state() == proto::OWNER_STATE_FAILED &&
+        current != nullptr && current->record.state() == proto::OWNER_STATE_SEALED) {
+      return;
+    }
     const bool activates_standbys = current != nullptr && current->record.activates_standbys();
     for (const TunnelIndex index : services_.index.list_owner_tunnels(owner)) {
       if (!activates_standbys || !activator_.has_standby(owner, index) ||
@@ -341,9 +346,7 @@ class ShardHost::Implementation {
         schedule_tunnel(index);
       }
     }
-    if (activates_standbys && current->record.state() > proto::OWNER_STATE_FAILED) {
-      schedule_activation(owner).set();
-    }
+    if (activates_standbys) schedule_activation(owner).set();
     schedule_unconverged_tunnels();
   }
 

@@ -75,12 +75,6 @@ struct MeteredCluster : ShardCluster {
 
   void fail_over_node() {
     fail_node(0);
-    loop.run_for(20ms);  // The commands are sent once before the seal and once after it.
-    std::vector<proto::LedgerEntry> entries;
-    for (const auto& [index, tunnel] : nodes[0].tunnels) {
-      entries.emplace_back().set_sa_id(tunnel.command.sa_set().child_sas(0).parameters().sa_id());
-    }
-    seal_node(0, entries);
     loop.run_for(1s);
   }
 

@@ -29,14 +29,11 @@ void StandbyActivator::update_entry(TunnelIndex index) {
   entry.standby = to_worker_id(placement->standby());
   entry.standby_epoch = get_standby_epoch(*placement);
   entry.sa_set_version = 0;
-  entry.sa_ids.clear();
   const proto::TunnelRecord* tunnel = state_.tunnels.find_record(index);
   const proto::SessionRecord* session = state_.sessions.find_record(index);
   if (tunnel == nullptr || session == nullptr) return;
   if (tunnel->is_deleted()) return;  // Its owner may already have deleted the ledger entries.
   entry.sa_set_version = session->sa_set_version();
-  for (const proto::ChildSaSummary& child : session->child_sas())
-    entry.sa_ids.push_back(child.sa_id());
 }
 
 bool StandbyActivator::has_standby(const OwnerId& owner, TunnelIndex index) const {
@@ -46,8 +43,11 @@ bool StandbyActivator::has_standby(const OwnerId& owner, TunnelIndex index) cons
 
 void StandbyActivator::activate_standbys(const OwnerId& owner,
                                          const std::array<const Lease*, shard_count>& leases) {
-  if (get_owner_state(state_, to_proto(WorkerId{owner, 0})) != proto::OWNER_STATE_SEALED) return;
-  if (!state_.nodes.find_record(owner)->activates_standbys()) return;
+  const proto::NodeRecord* record = state_.nodes.find_record(owner);
+  if (record == nullptr || !record->activates_standbys() ||
+      record->state() == proto::OWNER_STATE_LOST)
+    return;
+  const proto::WitnessSets witness_sets = list_witness_sets(*record);
   for (auto position = entries_.lower_bound({owner, 0});
        position != entries_.end() && position->first.first == owner; ++position) {
     const TunnelIndex index = position->first.second;
@@ -63,8 +63,7 @@ void StandbyActivator::activate_standbys(const OwnerId& owner,
     proto::CounterSource& source = *command.add_predecessors();
     *source.mutable_worker() = to_proto(WorkerId{owner, entry.worker_index});
     source.set_epoch(entry.standby_epoch - 1);
-    proto::SealedLedgerRecord& sealed = *source.mutable_sealed();
-    for (const SaId sa_id : entry.sa_ids) services_.index.copy_sealed_entry(owner, sa_id, sealed);
+    *source.mutable_witnesses() = witness_sets;
     services_.outbox.add_acquire(get_node_incarnation(state_, entry.standby), std::move(command));
   }
   services_.outbox.flush_messages();

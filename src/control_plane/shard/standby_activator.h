@@ -2,13 +2,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include "control_plane/shard/tunnel_context.h"
 
 namespace ipsecgw {
 
-// Sends the acquires that a failure record implies, with the sealed counters and without keys. It
+// Sends the acquires that a failure record implies, with the witnesses to ask and without keys. It
 // reads a dense index of the mirror, because looking up each tunnel's records takes ten times as
 // long. Each command is sent once. TunnelPlacement repeats one that has no effect.
 class StandbyActivator {
@@ -19,8 +18,8 @@ class StandbyActivator {
   // Whether the tunnel is stored as placed on owner, with a standby whose own owner is active.
   [[nodiscard]] bool has_standby(const OwnerId& owner, TunnelIndex index) const;
 
-  // Covers the tunnels of owner whose shard has a lease in leases. Does nothing unless owner is
-  // sealed and activates standbys. Must not be called from a table listener.
+  // Covers the tunnels of owner whose shard has a lease in leases. Does nothing unless owner
+  // activates standbys and its ledger is not lost. Must not be called from a table listener.
   void activate_standbys(const OwnerId& owner, const std::array<const Lease*, shard_count>& leases);
 
  private:
@@ -29,7 +28,6 @@ class StandbyActivator {
     WorkerId standby;
     Epoch standby_epoch = 0;
     std::uint64_t sa_set_version = 0;
-    absl::InlinedVector<SaId, 2> sa_ids;
   };
 
   void update_entry(TunnelIndex index);

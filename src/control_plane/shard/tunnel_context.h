@@ -32,7 +32,7 @@ struct ShardServices {
       : controller(context),
         index(context.state),
         networks(context.state, std::move(handle_nested_change)),
-        outbox(context.transport),
+        outbox(context.transport, context.store),
         work_queue(context.loop, std::bind_front(&ShardServices::get_tenant_name, this),
                    std::move(reconcile_tunnel), [this] { outbox.flush_messages(); }),
         telemetry(context) {}

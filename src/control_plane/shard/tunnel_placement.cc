@@ -21,7 +21,7 @@ TimePoint TunnelPlacement::reconcile_records(const TunnelContext& context,
   const TimePoint move_deadline = change_target(context);
   if (!context.state.is_owner_active(progress_.target.owner)) return move_deadline;
   return std::min({move_deadline, command_target(context),
-                   complete_acquire(context, is_activation_awaited), replace_standby(context)});
+                   complete_acquire(context, is_activation_awaited), update_activation(context)});
 }
 
 bool TunnelPlacement::handle_status(const TunnelContext& context,
@@ -34,6 +34,7 @@ bool TunnelPlacement::handle_status(const TunnelContext& context,
   // RELEASED means that the store has a later acquire than the mirror. It supersedes ACTIVE.
   progress_.phase = std::max(progress_.phase, status.phase());
   if (status.phase() == proto::TUNNEL_PHASE_ACTIVE) {
+    progress_.lineage = status.lineage();
     progress_.active_sa_set_version =
         std::max(progress_.active_sa_set_version, status.sa_set_version());
   }
@@ -77,9 +78,8 @@ void TunnelPlacement::track_placement(const TunnelContext& context) {
     progress_ = {.epoch = placement.epoch(),
                  .target = to_worker_id(placement.worker()),
                  .start_time = context.current_time};
-    for (const proto::Predecessor& predecessor : placement.predecessors()) {
-      progress_.undiscarded_workers.push_back(to_worker_id(predecessor.worker()));
-    }
+    progress_.undiscarded_workers = list_holders(placement);
+    std::erase(progress_.undiscarded_workers, progress_.target);
     if (context.implied_acquire) context.services.telemetry.count_acquire("failover");
   }
   if (!placement.is_active()) return;
@@ -166,7 +166,8 @@ TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context, bool i
   if (context.placement->is_active() || progress_.phase == proto::TUNNEL_PHASE_UNSPECIFIED) {
     return no_deadline;
   }
-  if (context.implied_acquire && !is_awaited && defer_write(context)) {
+  if (context.implied_acquire && !is_awaited && !has_unstored_lineage(context) &&
+      defer_write(context)) {
     return *progress_.deferred_write_time;
   }
   std::vector<IncarnationId> frontends =
@@ -193,8 +194,12 @@ TimePoint TunnelPlacement::complete_acquire(const TunnelContext& context, bool i
   return progress_.steer_schedule.get_deadline();
 }
 
-TimePoint TunnelPlacement::replace_standby(const TunnelContext& context) {
+TimePoint TunnelPlacement::update_activation(const TunnelContext& context) {
   if (!context.placement->is_active() || writer_.is_busy()) return no_deadline;
+  if (has_unstored_lineage(context)) {
+    commit_activation(context);
+    return no_deadline;
+  }
   if (context.choose_standby() == to_worker_id(context.placement->standby())) {
     progress_.deferred_write_time.reset();
     return no_deadline;
@@ -202,6 +207,11 @@ TimePoint TunnelPlacement::replace_standby(const TunnelContext& context) {
   if (defer_write(context)) return *progress_.deferred_write_time;
   commit_activation(context);
   return no_deadline;
+}
+
+// The SAs of the former lineage are replaced only once the new one is stored.
+bool TunnelPlacement::has_unstored_lineage(const TunnelContext& context) const {
+  return progress_.lineage != 0 && progress_.lineage != context.get_lineage();
 }
 
 bool TunnelPlacement::defer_write(const TunnelContext& context) {
@@ -216,6 +226,7 @@ void TunnelPlacement::commit_activation(const TunnelContext& context) {
   proto::PlacementRecord activation = *context.placement;
   activation.set_is_active(true);
   activation.clear_predecessors();
+  if (progress_.lineage != 0) activation.set_lineage(progress_.lineage);
   Transaction transaction = context.create_transaction();
   // Packets flow already, so it yields to the remaining acquires of a failover. After a loss of
   // counters, it must not overtake the sessions of the tunnels before it either.

@@ -64,6 +64,7 @@ class TunnelPlacement {
     CommandVersion sent_version;
     ResendSchedule acquire_schedule;
     proto::TunnelPhase phase = proto::TUNNEL_PHASE_UNSPECIFIED;
+    TenureId lineage = 0;  // Known in the active phase.
     std::uint64_t active_sa_set_version = 0;
     std::uint64_t received_sa_set_version = 0;
     Revision received_spec_revision = 0;
@@ -79,7 +80,8 @@ class TunnelPlacement {
                       CommitPriority priority);
   [[nodiscard]] TimePoint command_target(const TunnelContext& context);
   [[nodiscard]] TimePoint complete_acquire(const TunnelContext& context, bool is_awaited);
-  [[nodiscard]] TimePoint replace_standby(const TunnelContext& context);
+  [[nodiscard]] TimePoint update_activation(const TunnelContext& context);
+  [[nodiscard]] bool has_unstored_lineage(const TunnelContext& context) const;
   // Returns true until progress_.deferred_write_time, which the first call sets.
   [[nodiscard]] bool defer_write(const TunnelContext& context);
   void commit_activation(const TunnelContext& context);

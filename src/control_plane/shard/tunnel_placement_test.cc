@@ -26,13 +26,6 @@ struct TunnelPlacementTest : ::testing::Test, ShardCluster {
   }
 };
 
-proto::LedgerEntry make_ledger_entry(SaId sa_id, std::uint64_t outbound_limit) {
-  proto::LedgerEntry entry;
-  entry.set_sa_id(sa_id);
-  entry.set_outbound_limit(outbound_limit);
-  return entry;
-}
-
 TEST_F(TunnelPlacementTest, PlacesNewTunnelAndThenSendsNothing) {
   create_tunnel(1);
   ASSERT_TRUE(wait_until_active_on(1, 0));
@@ -109,22 +102,52 @@ TEST_F(TunnelPlacementTest, BoundsConcurrentMovesToOneWorker) {
   }
 }
 
-TEST_F(TunnelPlacementTest, FailoverSendsKeysAndSteersBeforeTheSealAndCountersAfterIt) {
+TEST_F(TunnelPlacementTest, FailoverNamesTheWitnessesAndDoesNotWaitForTheStoredSeal) {
   const TestPeer& peer = connect_tunnel(1);
-  fail_node(0);
+  const TenureId lineage = get_placement().lineage();
+  nodes[0].is_paused = true;
+  proto::NodeRecord owner = *state.nodes.find_record(get_worker(0).owner);
+  owner.set_state(proto::OWNER_STATE_FAILED);
+  owner.mutable_witness_set()->set_generation(11);
+  owner.mutable_proposed_witness_set()->set_generation(22);
+  put_record(state.nodes, get_worker(0).owner, owner);
   loop.run_for(10ms);
-  const FakeNode::Tunnel& tunnel = nodes[1].tunnels[1];
-  EXPECT_EQ(tunnel.phase, proto::TUNNEL_PHASE_ACQUIRING);
-  EXPECT_EQ(to_worker_id(frontends[1].targets[1].worker()), get_worker(1));
 
-  const SaId sa_id = tunnel.command.sa_set().child_sas().at(0).parameters().sa_id();
-  seal_node(0, {make_ledger_entry(sa_id + 1, 11), make_ledger_entry(sa_id, 22)});
-  loop.run_for(10ms);
   EXPECT_TRUE(is_active_on(1, 1));
   EXPECT_TRUE(have_same_child(1, peer));
-  const proto::SealedLedgerRecord& sealed = tunnel.command.predecessors().at(0).sealed();
-  ASSERT_EQ(sealed.entries_size(), 1);
-  EXPECT_EQ(sealed.entries(0).outbound_limit(), 22);
+  const proto::AcquireCommand& command = nodes[1].tunnels[1].command;
+  EXPECT_EQ(command.lineage(), lineage);
+  EXPECT_THAT(command.predecessors().at(0).witnesses().sets(),
+              ElementsAre(::testing::Property(&proto::WitnessSet::generation, 11),
+                          ::testing::Property(&proto::WitnessSet::generation, 22)));
+}
+
+TEST_F(TunnelPlacementTest, ReplacesTheChildrenIfTheWorkerReportsAnotherLineage) {
+  const TestPeer& peer = connect_tunnel(1);
+  const SaId old_sa_id = state.sessions.find_record(1)->child_sas(0).sa_id();
+  nodes[0].tunnels[1].command.set_lineage(99);
+  nodes[0].broadcast_status(nodes[0].get_status(1));
+  loop.run_for(10s);
+
+  EXPECT_EQ(get_placement().lineage(), 99);
+  ASSERT_TRUE(have_same_child(1, peer));
+  const proto::ChildSaSummary& child = state.sessions.find_record(1)->child_sas(0);
+  EXPECT_NE(child.sa_id(), old_sa_id);
+  EXPECT_EQ(child.lineage(), 99);
+}
+
+TEST_F(TunnelPlacementTest, ReplacesALostChildByOneAboveTheDeletionWatermark) {
+  const TestPeer& peer = connect_tunnel(1);
+  proto::TunnelStatus status = nodes[0].get_status(1);
+  status.add_lost_sa_ids(state.sessions.find_record(1)->child_sas(0).sa_id());
+  status.set_deletion_watermark(1'000'000);
+  nodes[0].broadcast_status(status);
+  loop.run_for(10s);
+
+  ASSERT_TRUE(have_same_child(1, peer));
+  const proto::SaSet& sa_set = nodes[0].tunnels[1].command.sa_set();
+  ASSERT_EQ(sa_set.child_sas_size(), 1);
+  EXPECT_GT(sa_set.child_sas(0).parameters().origin().serial_number(), 1'000'000);
 }
 
 TEST_F(TunnelPlacementTest, FailoverOfManyTunnelsIsBatchedAndNotLimited) {
@@ -160,10 +183,11 @@ TEST_F(TunnelPlacementTest, ReturnsToTheSourceIfTheTargetOfAMoveFails) {
   nodes[2].is_paused = true;
   assign_tunnel(1, 2, 1);
   loop.run_for(10ms);
+  nodes[2].is_seal_delayed = true;
   fail_node(2);
   loop.run_for(10ms);
-  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(2)));
-  seal_node(2);
+  EXPECT_THAT(list_predecessors(), ElementsAre(get_worker(0), get_worker(2)));
+  nodes[2].is_seal_delayed = false;
   EXPECT_TRUE(wait_until_active_on(1, 0));
 }
 

@@ -11,10 +11,8 @@ proto::PlacementRecord create_next_acquire(const proto::PlacementRecord& placeme
   proto::PlacementRecord acquire;
   *acquire.mutable_worker() = to_proto(target);
   acquire.set_epoch(placement.epoch() + 1);
-  for (const proto::Predecessor& predecessor : placement.predecessors()) {
-    // A target that was a predecessor still has its own counters.
-    if (to_worker_id(predecessor.worker()) != target) *acquire.add_predecessors() = predecessor;
-  }
+  acquire.set_lineage(placement.lineage());
+  *acquire.mutable_predecessors() = placement.predecessors();
   proto::Predecessor& latest = *acquire.add_predecessors();
   *latest.mutable_worker() = placement.worker();
   latest.set_epoch(placement.epoch());
@@ -36,6 +34,10 @@ std::shared_ptr<const proto::PlacementRecord> derive_implied_acquire(
   const proto::NodeRecord* owner = find_owner_record(state, *placement);
   if (owner == nullptr || !owner->activates_standbys()) return nullptr;
   return std::make_shared<proto::PlacementRecord>(create_standby_acquire(*placement));
+}
+
+bool is_target_lost(const TunnelRecords& records) {
+  return get_owner_state(records.state, records.placement->worker()) == proto::OWNER_STATE_LOST;
 }
 
 }  // namespace
@@ -63,12 +65,21 @@ Epoch TunnelRecords::get_epoch() const {
   return placement != nullptr ? placement->epoch() : static_cast<Epoch>(tunnel.create_revision);
 }
 
-Epoch TunnelRecords::get_new_sa_epoch() const {
-  // Every mirror that has the SA also has the earlier failure, and no failed owner gets a command.
-  const bool has_target_failed =
-      placement != nullptr &&
-      get_owner_state(state, placement->worker()) != proto::OWNER_STATE_ACTIVE;
-  return get_epoch() + (has_target_failed ? 1 : 0);
+TenureId TunnelRecords::get_lineage() const {
+  const bool is_lost =
+      !placement->predecessors().empty() &&
+      get_owner_state(state, placement->predecessors(0).worker()) == proto::OWNER_STATE_LOST;
+  return is_lost ? make_tenure_id(to_worker_id(placement->worker()), index, placement->epoch())
+                 : placement->lineage();
+}
+
+SaOrigin TunnelRecords::get_child_origin() const {
+  const auto serial_number = static_cast<std::uint64_t>(state.get_revision());
+  if (placement != nullptr && !is_target_lost(*this)) return {get_lineage(), serial_number};
+  // The next acquire starts a lineage.
+  const std::optional<WorkerId> target = choose_target();
+  const Epoch epoch = get_epoch() + (placement != nullptr ? 1 : 0);
+  return {target ? make_tenure_id(*target, index, epoch) : 0, serial_number};
 }
 
 Revision TunnelRecords::get_settings_revision() const {
@@ -110,6 +121,7 @@ proto::PlacementRecord TunnelRecords::create_acquire(const WorkerId& target) con
     proto::PlacementRecord acquire;
     *acquire.mutable_worker() = to_proto(target);
     acquire.set_epoch(get_epoch());
+    acquire.set_lineage(make_tenure_id(target, index, get_epoch()));
     return acquire;
   }
   // The owner's record is damaged, so it is unknown whether the standby has acquired the tunnel.
@@ -127,16 +139,11 @@ bool TunnelRecords::is_placement_converged() const {
 }
 
 std::vector<SaId> TunnelRecords::list_lost_sa_ids() const {
-  if (placement == nullptr) return {};
-  Epoch lost_epoch = 0;
-  for (const proto::Predecessor& predecessor : placement->predecessors()) {
-    if (get_owner_state(state, predecessor.worker()) == proto::OWNER_STATE_LOST) {
-      lost_epoch = std::max(lost_epoch, predecessor.epoch());
-    }
-  }
+  if (placement == nullptr || is_target_lost(*this)) return {};
+  const TenureId lineage = get_lineage();
   std::vector<SaId> lost_ids;
   for (const proto::ChildSaSummary& child : session.child_sas()) {
-    if (child.first_epoch() <= lost_epoch) lost_ids.push_back(child.sa_id());
+    if (child.lineage() != lineage || lineage == 0) lost_ids.push_back(child.sa_id());
   }
   return lost_ids;
 }
@@ -144,11 +151,7 @@ std::vector<SaId> TunnelRecords::list_lost_sa_ids() const {
 proto::OwnerState get_owner_state(const ClusterState& state, const proto::WorkerId& worker) {
   const OwnerId owner = to_owner_id(worker.owner());
   const proto::NodeRecord* node = state.nodes.find_record(owner);
-  if (node == nullptr) return proto::OWNER_STATE_LOST;
-  for (std::uint32_t index = 0; index < node->sealed_chunk_count(); ++index) {
-    if (state.sealed_ledgers.find_entry({owner, index}) == nullptr) return proto::OWNER_STATE_LOST;
-  }
-  return node->state();
+  return node != nullptr ? node->state() : proto::OWNER_STATE_LOST;
 }
 
 }  // namespace ipsecgw

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control_plane/store/cluster_state.h"
+#include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
@@ -15,8 +16,10 @@ struct TunnelRecords {
 
   // Returns the epoch of the placement, or that which the first placement will have.
   [[nodiscard]] Epoch get_epoch() const;
-  // Returns the lowest epoch whose target can get an SA that is stored under this placement.
-  [[nodiscard]] Epoch get_new_sa_epoch() const;
+  // Returns the lineage that the placement's target is expected to have. Requires a placement.
+  [[nodiscard]] TenureId get_lineage() const;
+  // Returns the origin of a child SA whose nonce is chosen now. A wrong guess costs only a rekey.
+  [[nodiscard]] SaOrigin get_child_origin() const;
   // Returns the revision of the last change of the tunnel or its endpoint.
   [[nodiscard]] Revision get_settings_revision() const;
   // Returns null unless the tunnel is a remote user's. A deleted one can outlive its endpoint.
@@ -32,14 +35,14 @@ struct TunnelRecords {
   // Requires a placement.
   [[nodiscard]] WorkerId choose_standby() const;
 
-  // Returns the next placement. Its predecessors are all other workers that may have been active
+  // Returns the next placement. Its predecessors are all tenures that may have started
   // since the last recorded activation.
   [[nodiscard]] proto::PlacementRecord create_acquire(const WorkerId& target) const;
 
   // Returns true if the tunnel is active on its assigned worker, whose owner is active.
   [[nodiscard]] bool is_placement_converged() const;
 
-  // Returns the stored child SAs that a predecessor whose counters are lost may have used.
+  // Returns the stored child SAs of another lineage, which no worker will use.
   [[nodiscard]] std::vector<SaId> list_lost_sa_ids() const;
 
   const ClusterState& state;
@@ -59,7 +62,7 @@ struct TunnelRecords {
   return placement.epoch() + 1;
 }
 
-// Returns LOST if the record of the owner or a chunk of its sealed ledger is absent or damaged.
+// Returns LOST if the record of the owner is absent or damaged.
 [[nodiscard]] proto::OwnerState get_owner_state(const ClusterState& state,
                                                 const proto::WorkerId& worker);
 

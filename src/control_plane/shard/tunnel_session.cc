@@ -85,6 +85,7 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
   ASSIGN_OR_RETURN(auto half_open_sa,
                    ike::HalfOpenSa::restore_state(as_byte_span(message.half_open_sa())));
   step.sa_init_revision = half_open_sa.get_store_revision();
+  step.child_origin = {message.child_origin().lineage(), message.child_origin().serial_number()};
   if (!message.completed_sign_in().empty()) {
     step.policy = create_ike_policy(context);
     ASSIGN_OR_RETURN(auto accept_sign_in,
@@ -112,6 +113,13 @@ Expected<TunnelSession::Step> TunnelSession::create_message_step(
 }
 
 void TunnelSession::handle_status(const TunnelContext& context, const proto::TunnelStatus& status) {
+  if (!status.lost_sa_ids().empty()) {
+    min_serial_number_ = status.deletion_watermark() + 1;
+    const std::vector<SaId> lost_ids(status.lost_sa_ids().begin(), status.lost_sa_ids().end());
+    queue_step(context, {[lost_ids](auto& session, const auto& step_context) {
+                 return session.discard_children(step_context, lost_ids);
+               }});
+  }
   if (!status.expiring_sa_ids().empty()) {
     const std::vector<SaId> expiring_ids(status.expiring_sa_ids().begin(),
                                          status.expiring_sa_ids().end());
@@ -389,16 +397,17 @@ void TunnelSession::run_step(const TunnelContext& context, Step step) {
         has_unstored_handshake_ || *step.sa_init_revision < get_handshake_revision(context);
   }
   ControllerContext& controller = context.services.controller;
-  auto advance_session = [function = std::move(step.function),
-                          policy =
-                              step.policy ? std::move(*step.policy) : create_ike_policy(context),
-                          current_time = context.current_time,
-                          wall_time = context.services.lifetime_clock.get_time(),
-                          system_time = controller.loop.get_wall_time(),
-                          &random = controller.random,
-                          iv_allocator = iv_allocator_](ike::Session& session) {
-    return function(session, {policy, current_time, wall_time, random, *iv_allocator, system_time});
-  };
+  SaOrigin child_origin = context.get_child_origin();
+  child_origin.serial_number = std::max(child_origin.serial_number, min_serial_number_);
+  auto advance_session =
+      [child_origin = step.child_origin.value_or(child_origin), function = std::move(step.function),
+       policy = step.policy ? std::move(*step.policy) : create_ike_policy(context),
+       current_time = context.current_time, wall_time = context.services.lifetime_clock.get_time(),
+       system_time = controller.loop.get_wall_time(), &random = controller.random,
+       iv_allocator = iv_allocator_](ike::Session& session) {
+        return function(session, {policy, current_time, wall_time, random, *iv_allocator,
+                                  system_time, child_origin});
+      };
   if (!step.may_need_key_exchange) {
     unapplied_effects_ = advance_session(*session_);
     return;

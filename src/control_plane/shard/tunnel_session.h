@@ -46,6 +46,7 @@ class TunnelSession {
     std::optional<ike::Policy> policy;         // The default is create_ike_policy().
     std::optional<Revision> sa_init_revision;  // Set, with policy, if it accepts a handshake.
     bool is_fragment = false;
+    std::optional<SaOrigin> child_origin;  // The default is that of the records.
   };
 
   struct FormerGroup {
@@ -103,6 +104,7 @@ class TunnelSession {
   TimePoint next_write_time_;
 
   Revision policy_revision_ = 0;  // The spec revision that session_ reflects, or a later one.
+  std::uint64_t min_serial_number_ = 0;  // Above the deletion watermark of the worker.
   InitiationSchedule initiation_;
   std::shared_ptr<const InitiationLimiter::TokenRequest> token_request_;
   unsigned refusal_count_ = 0;  // Of the gateway's IKE_AUTH requests, by the peer.

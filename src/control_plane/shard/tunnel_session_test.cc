@@ -280,15 +280,17 @@ TEST_F(TunnelSessionTest, FailoverDoesNotWaitForASessionWriteAndTheNewSaGoesOnly
   EXPECT_TRUE(is_active_on(1, 1));
 
   loop.run_for(1s);
-  const Epoch epoch = state.placements.find_record(1)->epoch();
   ASSERT_EQ(get_sa_set(1).child_sas_size(), 2);
-  EXPECT_EQ(get_sa_set(1).child_sas(0).first_epoch(), epoch - 1);
-  EXPECT_EQ(get_sa_set(1).child_sas(1).first_epoch(), epoch);
+  EXPECT_EQ(get_sa_set(0).child_sas_size(), 1);
+  for (const proto::ChildSa& child : get_sa_set(1).child_sas()) {
+    EXPECT_EQ(child.parameters().origin().lineage(), state.placements.find_record(1)->lineage());
+  }
 }
 
 TEST_F(TunnelSessionTest, ReplacesChildrenWithLostCountersAndNeverActivatesThemAgain) {
   const TestPeer& peer = connect_tunnel(1);
   const Spi lost_spi = get_sa_set(0).child_sas(0).parameters().inbound_spi();
+  nodes[0].is_seal_delayed = true;
   fail_node(0);
   loop.run_for(10ms);
   set_store_available(false);
@@ -302,18 +304,31 @@ TEST_F(TunnelSessionTest, ReplacesChildrenWithLostCountersAndNeverActivatesThemA
   EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
 }
 
-TEST_F(TunnelSessionTest, KeepsAChildThatIsNewerThanTheLostPredecessor) {
+TEST_F(TunnelSessionTest, KeepsAChildWhoseHandshakeFollowsTheLoss) {
   create_tunnel(1);
   ASSERT_TRUE(wait_until_active_on(1, 0));
   fail_node(0);
-  loop.run_for(10ms);
+  set_owner_state(0, proto::OWNER_STATE_LOST);
   TestPeer& peer = add_peer(1);
   peer.start_handshake();
-  loop.run_for(10ms);
-  set_owner_state(0, proto::OWNER_STATE_LOST);
   loop.run_for(1min);
   EXPECT_TRUE(have_same_child(1, peer));
   EXPECT_EQ(peer.received_datagrams.size(), 2);
+}
+
+TEST_F(TunnelSessionTest, ReplacesAChildWhoseLineageIsLostAfterItsHandshake) {
+  create_tunnel(1);
+  ASSERT_TRUE(wait_until_active_on(1, 0));
+  nodes[0].is_seal_delayed = true;
+  fail_node(0);
+  TestPeer& peer = add_peer(1);
+  peer.start_handshake();
+  ASSERT_TRUE(loop.run_until([&] { return state.sessions.find_record(1) != nullptr; }, 1s));
+  set_owner_state(0, proto::OWNER_STATE_LOST);
+  loop.run_for(1min);
+  EXPECT_TRUE(have_same_child(1, peer));
+  EXPECT_EQ(peer.count_events(EventKind::ike_sa_established), 1);
+  EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
 }
 
 TEST_F(TunnelSessionTest, KeepsAChildThatIsStoredBetweenALossAndTheNextAcquire) {

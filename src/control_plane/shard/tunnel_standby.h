@@ -5,7 +5,7 @@
 namespace ipsecgw {
 
 // Keeps a copy of one tunnel's spec and keys on the node of its standby, so that a failover has to
-// send only counters. Nothing waits for the copy.
+// name only the witnesses. Nothing waits for the copy.
 class TunnelStandby {
  public:
   // Changes are sent at multiples of this, so that tunnels share messages.

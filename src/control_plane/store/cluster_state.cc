@@ -113,7 +113,6 @@ ClusterState::ClusterState()
              &nodes,
              &deleted_owners,
              &node_settings,
-             &sealed_ledgers,
              &frontend_groups,
              &frontends,
              &gateway_authority,

@@ -39,8 +39,7 @@ struct QualifiedName {
 inline constexpr auto generation_table_names = std::to_array<std::string_view>(
     {"clients", "deleted_owners", "endpoint_events", "free_capacity", "frontends",
      "handshake_claims", "last_repair", "leases", "nodes", "password_throttles", "placements",
-     "pool_load", "request_batch", "sealed_ledgers", "sessions", "transfer_groups",
-     "tunnel_events"});
+     "pool_load", "request_batch", "sessions", "transfer_groups", "tunnel_events"});
 
 // Code reads this copy, and changes it only by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
@@ -89,7 +88,6 @@ class ClusterState {
   // owner.
   Table<std::string, proto::Id128> deleted_owners{"deleted_owners"};
   Table<std::string, proto::NodeSettingsRecord> node_settings{"node_settings"};
-  Table<SealedChunkKey, proto::SealedLedgerRecord> sealed_ledgers{"sealed_ledgers"};
   Table<std::string, proto::FrontendGroupRecord> frontend_groups{"frontend_groups"};
   Table<IncarnationId, proto::FrontendRecord> frontends{"frontends"};
   Table<std::string, proto::GatewayAuthorityRecord> gateway_authority{"gateway_authority"};

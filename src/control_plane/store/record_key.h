@@ -16,16 +16,8 @@ inline constexpr std::string_view first_unmirrored_key = "ipsecgw/~";
 
 [[nodiscard]] std::string get_table_prefix(std::string_view table_name);
 
-struct SealedChunkKey {
-  OwnerId owner;
-  std::uint32_t chunk_index = 0;
-
-  auto operator<=>(const SealedChunkKey&) const = default;
-};
-
 [[nodiscard]] std::string format_key(const std::string& key);
 [[nodiscard]] std::string format_key(std::uint32_t key);
-[[nodiscard]] std::string format_key(const SealedChunkKey& key);
 template <typename Tag>
 [[nodiscard]] std::string format_key(const Id128<Tag>& key) {
   return key.to_string();
@@ -34,7 +26,6 @@ template <typename Tag>
 // Each returns false if text is not an output of format_key().
 [[nodiscard]] bool parse_key(std::string_view text, std::string& key);
 [[nodiscard]] bool parse_key(std::string_view text, std::uint32_t& key);
-[[nodiscard]] bool parse_key(std::string_view text, SealedChunkKey& key);
 [[nodiscard]] bool parse_key(std::string_view text, IncarnationId& key);
 [[nodiscard]] bool parse_key(std::string_view text, OwnerId& key);
 

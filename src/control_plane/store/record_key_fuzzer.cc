@@ -16,14 +16,12 @@ void check_key(std::string_view text) {
 
 std::vector<Bytes> make_seeds() {
   const OwnerId owner{0xabc, 0xdef};
-  return make_text_seeds(
-      {format_key(17U), format_key(owner), format_key(SealedChunkKey{owner, 3})});
+  return make_text_seeds({format_key(17U), format_key(owner)});
 }
 
 void run_input(ByteSpan input) {
   check_key<std::uint32_t>(as_string_view(input));
   check_key<OwnerId>(as_string_view(input));
-  check_key<SealedChunkKey>(as_string_view(input));
 }
 
 }  // namespace ipsecgw::fuzz

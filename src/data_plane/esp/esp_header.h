@@ -27,18 +27,19 @@ struct Header {
 }
 
 inline constexpr unsigned iv_sequence_number_bits = 40;
-inline constexpr Epoch max_epoch_offset = (Epoch{1} << (64 - iv_sequence_number_bits)) - 1;
+inline constexpr std::uint64_t max_iv_prefix =
+    (std::uint64_t{1} << (64 - iv_sequence_number_bits)) - 1;
 
 // Returns the last number that the gateway may send. With ESN, the IV layout sets the limit.
 [[nodiscard]] constexpr SequenceNumber get_max_sequence_number(bool uses_esn) {
   return (SequenceNumber{1} << (uses_esn ? iv_sequence_number_bits : 32)) - 1;
 }
 
-// Returns the gateway's IV. prefix differs between the SA's epochs and workers, so two
-// owners of an SA would not share a nonce even if they shared a sequence number.
+// Returns the gateway's IV. prefix is random for each tenure, so two
+// owners of an SA would hardly share a nonce even if they shared a sequence number.
 [[nodiscard]] inline std::uint64_t make_iv(std::uint64_t prefix, SequenceNumber sequence_number) {
   IPSECGW_CHECK(
-      prefix <= max_epoch_offset && sequence_number <= get_max_sequence_number(/*uses_esn=*/true),
+      prefix <= max_iv_prefix && sequence_number <= get_max_sequence_number(/*uses_esn=*/true),
       "prefix={} or sequence_number={} overflows the IV", prefix, sequence_number);
   return (prefix << iv_sequence_number_bits) | sequence_number;
 }

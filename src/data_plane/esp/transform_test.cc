@@ -225,7 +225,7 @@ TEST_F(ZeroKeyTransformTest, AbortsBeforeSequenceNumberWraps) {
 
 TEST(IvTest, HoldsEpochOffsetAboveSequenceNumberAndNeverOverflows) {
   EXPECT_EQ(make_iv(0xabcdef, 0x0123456789), 0xabcdef0123456789);
-  EXPECT_DEATH(std::ignore = make_iv(max_epoch_offset + 1, 1), "overflows");
+  EXPECT_DEATH(std::ignore = make_iv(max_iv_prefix + 1, 1), "overflows");
   EXPECT_DEATH(std::ignore = make_iv(0, get_max_sequence_number(true) + 1), "overflows");
 }
 

@@ -1,6 +1,8 @@
 // What a worker holds for one tunnel, from its first acquire to its discard.
 #pragma once
 
+#include <memory>
+
 #include "data_plane/node/frontend_directory.h"
 #include "data_plane/node/installed_sa_set.h"
 #include "data_plane/node/keepalive_sender.h"
@@ -8,8 +10,10 @@
 #include "data_plane/node/traffic_increment.h"
 #include "data_plane/rate_control/tunnel_meters.h"
 #include "data_plane/transfer/ownership.h"
+#include "data_plane/transfer/record_collector.h"
 #include "data_plane/transfer/release_requests.h"
 #include "data_plane/transfer/source_drain.h"
+#include "data_plane/transfer/tunnel_tenures.h"
 #include "shared/common/inside_address.h"
 #include "shared/packet/rate_limiter.h"
 
@@ -60,7 +64,13 @@ struct alignas(64) HostedTunnel {
   TunnelMeters meters;
 
   const std::uint64_t uid;
+  TunnelTenures tenures;
+  std::unique_ptr<RecordCollector> collector;  // Set in the collecting phase.
+  // The ledger has committed the present tenure as complete, so its predecessors may discard.
+  bool is_activation_committed = false;
   ReleaseRequests release_requests;
+  // The latest request for each of the worker's tenures that could not be answered yet.
+  std::map<TenureId, ReleaseTarget> unanswered_requests;
   KeepaliveState keepalive;
   std::vector<InsideAddress> inside_addresses;  // Not in settings, which every packet loads.
   RateLimiter icmp_error_limiter{1ms, /*burst_size=*/100};

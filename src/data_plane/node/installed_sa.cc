@@ -1,6 +1,5 @@
 #include "data_plane/node/installed_sa.h"
 
-#include "data_plane/transfer/rollback_guard.h"
 #include "proto/transfer.pb.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/outbound_block.h"
@@ -46,7 +45,8 @@ InstalledSa::InstalledSa(const proto::ChildSa& child_sa)
       is_outbound_enabled_(child_sa.parameters().is_outbound_enabled()),
       ike_peer_(to_endpoint(child_sa.peer())),
       id_(child_sa.parameters().sa_id()),
-      creation_revision_(child_sa.creation_revision()),
+      origin_{child_sa.parameters().origin().lineage(),
+              child_sa.parameters().origin().serial_number()},
       inbound_(esp::Transform::create_inbound(child_sa.parameters())),
       outbound_(esp::Transform::create_outbound(child_sa.parameters())) {}
 
@@ -56,17 +56,28 @@ void InstalledSa::update_settings(const proto::ChildSa& child_sa, LedgerReplicat
   const Endpoint ike_peer = to_endpoint(child_sa.peer());
   if (std::exchange(ike_peer_, ike_peer) == ike_peer) return;
   counters_.observed_peer = {};
-  if (epoch_ != 0) ledger.clear_peer(ledger_handle_);
+  if (is_registered()) ledger.clear_peer(ledger_handle_);
 }
 
-LedgerRound InstalledSa::register_counters(Epoch epoch, const WorkerId& worker,
-                                           LedgerReplicator& ledger) {
-  if (std::exchange(epoch_, epoch) == epoch) return registration_round_;
-  // One worker never repeats an epoch, but a store that is rolled back can give it to another.
-  static_assert(esp::max_epoch_offset >> worker_tag_bits == 0);
-  iv_prefix_ = ((epoch - first_epoch_) ^ get_worker_tag(worker)) & esp::max_epoch_offset;
-  counters_.is_known = true;
-  ledger_handle_ = ledger.open_entry(id_, epoch);
+void InstalledSa::reset_counters() {
+  counters_ = {};
+  requested_limit_ = committed_limit_ = 0;
+  epoch_ = 0;
+  is_lost_ = false;
+}
+
+void InstalledSa::mark_lost() {
+  is_lost_ = true;
+  counters_.exhaust_numbers();
+}
+
+LedgerRound InstalledSa::register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger) {
+  if (is_lost_) return 0;
+  if (is_registered()) return registration_round_;
+  epoch_ = epoch;
+  iv_prefix_ = tenure & esp::max_iv_prefix;
+  ledger_handle_ = ledger.open_entry({tenure, id_});
+  ledger.raise_serial_number(ledger_handle_, origin_.serial_number);
   ledger.raise_inbound_mark(ledger_handle_, counters_.window.get_highest_number(),
                             counters_.observed_peer);
   first_number_ = counters_.next_outbound_number;
@@ -78,6 +89,7 @@ LedgerRound InstalledSa::register_counters(Epoch epoch, const WorkerId& worker,
 Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
     const esp::Header& header, ByteSpan packet, const Endpoint& source, MutableByteSpan output,
     const esp::ExpectedIcv* icv, LedgerReplicator& ledger) {
+  if (is_lost_) return make_unexpected(DropReason::replayed);
   ReplayWindow& window = counters_.window;
   const esp::SequenceNumber number = infer_number(header);
   // This check only saves the decryption. The one that counts follows the authentication.
@@ -139,8 +151,7 @@ bool InstalledSa::queue_icv(const esp::Header& header, ByteSpan packet, esp::Exp
 
 OutboundState InstalledSa::prepare_outbound(LedgerReplicator& ledger) {
   const esp::SequenceNumber number = counters_.next_outbound_number;
-  if (number > esp::get_max_sequence_number(outbound_.uses_esn()) ||
-      epoch_ - first_epoch_ > esp::max_epoch_offset) {
+  if (number > esp::get_max_sequence_number(outbound_.uses_esn())) {
     return OutboundState::exhausted;
   }
   if (reservation_round_ <= ledger.get_committed_round()) {
@@ -187,6 +198,7 @@ bool InstalledSa::has_expired(std::uint64_t lifetime_bytes) const {
 }
 
 bool InstalledSa::is_expiring(std::uint64_t lifetime_bytes) const {
+  if (!is_registered()) return false;
   if (lifetime_bytes != 0 &&
       (!counters_.are_byte_counts_exact || get_max_byte_count() >= lifetime_bytes / 10 * 9)) {
     return true;

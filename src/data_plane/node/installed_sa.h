@@ -16,7 +16,7 @@ class ChildSa;
 enum class OutboundState : std::uint8_t {
   ready,
   awaiting_commit,  // The next packet can be sent once get_awaited_round() has committed.
-  exhausted,        // The sequence number or the IV would wrap.
+  exhausted,        // The sequence number would wrap, or the SA is lost.
 };
 
 class InstalledSa {
@@ -34,12 +34,17 @@ class InstalledSa {
   // Applies the fields that a later SA set can change. Keys and counters stay.
   void update_settings(const proto::ChildSa& child_sa, LedgerReplicator& ledger);
 
-  // Raises the ledger to the counters and reserves outbound numbers, once per epoch. Returns the
+  // For a new tenure, which has yet to collect the counters.
+  void reset_counters();
+  // The tenure has no counters of the SA, and may not start it. It then carries nothing.
+  void mark_lost();
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  // Raises the ledger to the counters and reserves outbound numbers, once per tenure. Returns the
   // round that must commit before the tunnel activates. It precedes every use of the keys.
-  LedgerRound register_counters(Epoch epoch, const WorkerId& worker, LedgerReplicator& ledger);
-  // Returns the epoch of the latest registration, or zero.
-  [[nodiscard]] Epoch get_registered_epoch() const { return epoch_; }
-  [[nodiscard]] Revision get_creation_revision() const { return creation_revision_; }
+  LedgerRound register_counters(TenureId tenure, Epoch epoch, LedgerReplicator& ledger);
+  // Whether the present tenure has a ledger entry of the SA.
+  [[nodiscard]] bool is_registered() const { return epoch_ != 0; }
+  [[nodiscard]] const SaOrigin& get_origin() const { return origin_; }
 
   // Checks packet for replay, decrypts it into output, which has packet.size() bytes, and checks
   // the selectors. The result may be delivered only after ledger.get_required_round() has
@@ -138,15 +143,16 @@ class InstalledSa {
   // Commits a new observed_peer. To a failed owner, a replay of its successor's packet looks new.
   LedgerRound peer_round_ = 0;
   Epoch first_epoch_;
-  Epoch epoch_ = 0;  // Of the latest registration.
+  Epoch epoch_ = 0;  // Of the registration.
   LedgerHandle ledger_handle_{};
   std::uint32_t iv_prefix_ = 0;
   bool is_outbound_enabled_ = false;
   bool has_received_ = false;
+  bool is_lost_ = false;
   Endpoint ike_peer_;
   SaCounters counters_;
   SaId id_;
-  Revision creation_revision_;
+  SaOrigin origin_;
   LedgerRound registration_round_ = 0;
   std::size_t unverified_credit_ = initial_unverified_credit;
   esp::FragmentTracker inbound_fragments_;

@@ -104,6 +104,7 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
   if (message.has_node_directive()) {
     handle_directive(sender.incarnation, message.node_directive());
   } else if (message.has_tunnel_commands()) {
+    record_history_mark(sender.incarnation, message.tunnel_commands().history_mark());
     handle_commands(sender.incarnation, message.tunnel_commands());
   } else if (message.has_route_table_update()) {
     for (const auto& [controller, commands] :
@@ -172,7 +173,10 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
     if (std::optional<SharedRoutes> routes =
             route_cache_.fetch_routes(controller, command.spec())) {
       copies.apply_command(command, std::move(*routes));
-      *answer.mutable_tunnel_statuses()->add_standbys() = copies.get_status(command);
+      proto::TunnelStatus status = copies.get_status(command);
+      // A shard would answer the refusal of its wipe with the same wipe.
+      if (!command.has_sa_set() && status.sa_set_version() != 0) continue;
+      *answer.mutable_tunnel_statuses()->add_standbys() = std::move(status);
     }
   }
   for (const proto::AcquireCommand& command : commands.acquires()) {
@@ -197,6 +201,14 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
     const auto shared_batch = std::make_shared<WorkerCommands>(std::move(batch));
     worker.post_task([host = worker.host, shared_batch] { host->queue_commands(shared_batch); });
   }
+}
+
+// A new controller gets the present mark before one of its own store's history can replace it.
+void NodeAgent::record_history_mark(const IncarnationId& controller,
+                                    const proto::HistoryMark& mark) {
+  if (mark.revision() <= history_mark_.revision()) return;
+  if (informed_controllers_.insert(controller).second) send_node_status();
+  history_mark_ = mark;
 }
 
 void NodeAgent::handle_seal_request(const IncarnationId& controller,
@@ -244,6 +256,7 @@ void NodeAgent::send_node_status() {
   *status.mutable_owner() = to_proto(owner_.id);
   status.set_directive_revision(owner_.directive_revision);
   status.set_sequence_number(++status_count_);
+  *status.mutable_history_mark() = history_mark_;
   status.set_has_former_owner(has_former_owner_);
   owner_.has_reported_traffic = !traffic_.get_outbox().is_empty();
   status.set_has_unstored_traffic(owner_.has_reported_traffic);

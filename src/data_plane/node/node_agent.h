@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "data_plane/node/crash_detector.h"
 #include "data_plane/node/route_cache.h"
@@ -76,6 +77,7 @@ class NodeAgent {
   void handle_commands(const IncarnationId& controller, const proto::TunnelCommands& commands);
   template <typename Command>
   [[nodiscard]] bool accept_command(const IncarnationId& controller, const Command& command);
+  void record_history_mark(const IncarnationId& controller, const proto::HistoryMark& mark);
   void handle_seal_request(const IncarnationId& controller, const proto::SealRequest& request);
   void handle_worker_report(WorkerReport report);
   void handle_witness_report(WitnessReport report);
@@ -115,6 +117,8 @@ class NodeAgent {
   CrashDetector crash_detector_;
   std::array<ShardHolder, shard_count> shard_holders_;
   RouteCache route_cache_{loop_, transport_};
+  proto::HistoryMark history_mark_;
+  std::set<IncarnationId> informed_controllers_;  // They have been sent history_mark_.
   std::uint64_t status_count_ = 0;
   bool can_join_ = true;
   Timer status_timer_;

@@ -60,8 +60,13 @@ TEST_F(NodeAgentTest, KeepsWitnessedLedgersWhenItsOwnerFails) {
   loop.run_for(settle_time);
   fail_owner(1);
   fail_owner(2);
-  const auto has_mark = testing::Property(&proto::LedgerEntry::inbound_mark, 5);
-  EXPECT_THAT(seal_owner(get_worker(0).owner).entries(), ElementsAre(has_mark, has_mark));
+  seal_owner(get_worker(0).owner);
+  isolate_address(get_node_address(3));
+  admit_owner(1);
+  commit_acquire(get_worker(1));
+  place_tunnel(get_worker(1));
+  for (const PacketId id : {5, 6}) send_inbound(id);
+  EXPECT_THAT(collect_delivered_ids(), ElementsAre(5, 6));
 }
 
 TEST_F(NodeAgentTest, DepartureOfAnIdleTunnelAnnouncesItsEarlierCounts) {

@@ -191,7 +191,7 @@ TEST_F(PeakShareTest, SlowReleaseDoesNotRefillAMovedBucketTwice) {
 TEST_F(PeakShareTest, MovedBucketRefillsDuringASlowReleaseAndItsResponse) {
   start_slow_move(101ms);
   steer_tunnel();
-  loop.run_for(100ms + 100us);  // The target has sent its last request before the release.
+  loop.run_for(100ms + 300us);  // The target has sent its last request before the release.
   network.set_delivery_policy([](const ReceivedDatagram& datagram) {
     return std::vector{is_transfer_datagram(datagram) ? Duration(40ms) : network_delay};
   });

@@ -21,7 +21,7 @@ std::optional<WorkerCommands::Acquire> StandbyCopies::complete_acquire(
     const proto::AcquireCommand& command) {
   const proto::AcquireCommand* copy = find_copy(command);
   if (copy == nullptr) return std::nullopt;
-  // An older set may have an SA whose ledger entry the owner has deleted.
+  // An older set may lack an SA, which the tenure would then count as deleted.
   if (copy->sa_set().version() != command.standby_sa_set_version()) return std::nullopt;
   WorkerCommands::Acquire acquire = std::move(copies_.extract(command.tunnel_index()).mapped());
   acquire.command.MergeFrom(command);

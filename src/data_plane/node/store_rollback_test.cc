@@ -1,6 +1,5 @@
 // Real nodes under commands that follow from an older state of the store.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "data_plane/node/testing/node_cluster.h"
 #include "shared/common/proto_conversion.h"
@@ -17,7 +16,6 @@ constexpr Duration checkpoint_wait = ReplicatorOptions().checkpoint_delay + 200m
 class StoreRollbackTest : public testing::Test, public NodeCluster {
  public:
   StoreRollbackTest() {
-    command.mutable_sa_set()->mutable_child_sas(0)->set_creation_revision(100);
     place_tunnel(owner);
     old_command = command;
     exchange_packets(1);
@@ -27,12 +25,6 @@ class StoreRollbackTest : public testing::Test, public NodeCluster {
     send_inbound(id, sa_id);
     send_outbound(id);
     loop.run_for(settle_time);
-  }
-
-  void store_sa(SaId sa_id) {
-    add_sa(sa_id);
-    command.mutable_sa_set()->mutable_child_sas()->rbegin()->set_creation_revision(
-        100 + static_cast<Revision>(sa_id));
   }
 
   void delete_sas() {
@@ -57,7 +49,10 @@ class StoreRollbackTest : public testing::Test, public NodeCluster {
     for (const PacketId id : {1, 2}) exchange_packets(id);
     EXPECT_THAT(collect_delivered_ids(), IsEmpty());
     EXPECT_THAT(collect_sent_packets(), IsEmpty());
-    EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
+    const bool has_new_lineage =
+        get_status().lineage() != make_tenure_id(owner, test_tunnel_index, test_first_epoch);
+    EXPECT_THAT(get_status().lost_sa_ids(),
+                testing::ElementsAreArray(std::vector<SaId>(has_new_lineage ? 0 : 1, 1)));
   }
 
   void expect_sa_is_new(SaId sa_id) {
@@ -81,7 +76,7 @@ TEST_F(StoreRollbackTest, DeletedSaIsReplacedAfterMove) {
 
   move_tunnel(get_worker(3));
   expect_sa_is_replaced();
-  store_sa(2);
+  add_sa(2);
   place_tunnel(get_worker(3));
   expect_sa_is_new(2);
 }
@@ -130,7 +125,7 @@ TEST_F(StoreRollbackTest, OutdatedCountersOfSealedLedgerAreNotUsed) {
 
 TEST_F(StoreRollbackTest, SaThatItsOwnerNeverGotStartsAfterMove) {
   delete_sas();
-  store_sa(2);
+  add_sa(2);
   move_tunnel(target);
   expect_sa_is_new(2);
 }
@@ -138,7 +133,7 @@ TEST_F(StoreRollbackTest, SaThatItsOwnerNeverGotStartsAfterMove) {
 TEST_F(StoreRollbackTest, SaThatItsOwnerNeverGotStartsAfterFailover) {
   delete_sas();
   loop.run_for(checkpoint_wait);
-  store_sa(2);
+  add_sa(2);
   fail_over(target);
   expect_sa_is_new(2);
 }
@@ -154,9 +149,7 @@ TEST_F(StoreRollbackTest, WorkersOfOneEpochShareNoIv) {
   EXPECT_NE(collect_sent_packets()[1].iv, first_iv);
 }
 
-// The older state has a sealed ledger and no acquire, so it names no worker that has evidence.
-// These front ends stand for restarted ones, which have no mark of the store's history.
-TEST_F(StoreRollbackTest, KnownIssueSealedLedgerWithoutAcquireIsUsedTwice) {
+TEST_F(StoreRollbackTest, SealedLedgerIsUsedOnce) {
   fail_over(lost_target);
   exchange_packets(2);
   command = old_command;
@@ -164,9 +157,42 @@ TEST_F(StoreRollbackTest, KnownIssueSealedLedgerWithoutAcquireIsUsedTwice) {
   place_tunnel(target);
   record_activation();
   move_tunnel(get_worker(3));
+  expect_sa_is_replaced();
+}
+
+TEST_F(StoreRollbackTest, SaStartsAtZeroOnlyInTheLineageThatItsOriginNames) {
+  command = add_lineage(command);
+  command.clear_lineage();
+  command.set_epoch(command.epoch() + 1);
+  place_tunnel(target);
+  expect_sa_is_replaced();
+}
+
+TEST_F(StoreRollbackTest, SaThatTheInheritedSetLacksDoesNotStartLater) {
+  add_sa(2);
+  place_tunnel(owner);
+  expect_sa_is_new(2);
+  command = old_command;
+  move_tunnel(target);
+  add_sa(2);
+  place_tunnel(target);
   edge = {};
-  send_inbound(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(collect_delivered_ids(), IsEmpty()), "is empty");
+  send_inbound(1, /*sa_id=*/2);
+  EXPECT_THAT(collect_delivered_ids(), IsEmpty());
+  EXPECT_THAT(get_status().lost_sa_ids(), ElementsAre(2));
+}
+
+TEST_F(StoreRollbackTest, SourceReleasesNothingBeforeItsWitnessesNameTheSuccessor) {
+  drop_datagrams([](const ReceivedDatagram& datagram) {
+    return datagram.source.address == get_node_address(0) && is_for_witness(datagram.payload);
+  });
+  commit_acquire(lost_target);
+  command.set_is_steered(true);
+  send_command();
+  loop.run_for(100ms);
+  EXPECT_TRUE(has_phase(proto::TUNNEL_PHASE_ACQUIRING));
+  heal_network();
+  wait_for_phase(proto::TUNNEL_PHASE_ACTIVE, 200ms);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "data_plane/packet_io/link/link_format.h"
 #include "data_plane/packet_io/link/steered_format.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/common/tenure.h"
 #include "shared/packet/vxlan.h"
 
 namespace ipsecgw {
@@ -82,7 +83,10 @@ SyntheticFrontend::SyntheticFrontend(const Config& config, DatagramOutput& outpu
 
 proto::AcquireCommand SyntheticFrontend::add_tunnel(proto::EspCipher cipher) {
   const auto index = static_cast<TunnelIndex>(peers_.size() + 1);
-  const proto::ChildSa sa = make_child_sa(index, cipher, random_);
+  proto::ChildSa sa = make_child_sa(index, cipher, random_);
+  proto::SaOrigin& origin = *sa.mutable_parameters()->mutable_origin();
+  origin.set_lineage(make_tenure_id(worker_, index, epoch));
+  origin.set_serial_number(1);
   peers_.push_back({esp::Transform::create_inbound(sa.parameters())});
 
   proto::AcquireCommand command;

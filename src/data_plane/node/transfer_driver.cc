@@ -4,13 +4,16 @@
 #include "shared/common/log.h"
 #include "shared/common/message_validation.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/reserved_entries.h"
 
 namespace ipsecgw {
 namespace {
 
 // Longer than a source that can be reached takes to answer.
 constexpr Duration relay_delay = 2 * (end_marker_timeout + barrier_timeout);
+// A failover sends the claims of thousands of tunnels at once, so they are repeated slowly.
+constexpr Duration min_claim_interval = 20ms;
+constexpr Duration max_claim_interval = 200ms;
+constexpr Duration claim_relay_delay = 4 * min_claim_interval;
 constexpr Duration backlog_poll_interval = 200us;
 
 // A longer duration is reduced to 71 minutes, so the result stays a lower bound.
@@ -29,59 +32,21 @@ void prefault_move_buffers(const proto::AcquireCommand& command) {
   PacketBuffer<>::prefault_memory(std::min(bytes_per_second / pauses_per_second, max_byte_count));
 }
 
-void merge_sealed_entry(HostedTunnel& tunnel, const proto::LedgerEntry& entry,
-                        RollbackGuard& guard) {
-  if (entry.sa_id() == deletion_watermark_id) {
-    guard.merge_source_watermark(static_cast<Revision>(entry.outbound_limit()));
-  }
-  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
-    if (entry.sa_id() == child.sa->get_id()) {
-      child.sa->get_counters().merge_sealed_entry(entry);
-    } else if (entry.sa_id() == get_successor_entry_id(child.sa->get_id())) {
-      guard.merge_source_successor(entry.outbound_limit());
-    }
-  }
-}
-
-void exhaust_sa_if_unsafe(const HostedTunnel& tunnel, InstalledSa& sa, const RollbackGuard& guard) {
-  if (sa.get_registered_epoch() == tunnel.ownership.get_acquired_epoch() ||
-      guard.can_use_sa(sa.get_creation_revision(), sa.get_counters().is_known)) {
-    return;
-  }
-  log_warning(
-      "child SA {sa_id} of tunnel {tunnel_index} must be replaced: it may have been used by a "
-      "worker that the store does not name, as after a rollback of the store",
-      sa.get_id(), tunnel.index);
-  sa.get_counters().exhaust_numbers();
-}
-
-void apply_counter_source(HostedTunnel& tunnel, Epoch epoch, const proto::CounterSource& source,
-                          RollbackGuard& guard) {
-  const WorkerId predecessor = to_worker_id(source.worker());
-  if (!tunnel.ownership.is_pending(epoch, predecessor)) return;
-  if (source.has_live()) {
-    tunnel.ownership.set_predecessor_address(predecessor, {to_incarnation_id(source.incarnation()),
-                                                           to_endpoint(source.live().ledger())});
-  } else if (source.has_sealed()) {
-    for (const proto::LedgerEntry& entry : source.sealed().entries()) {
-      merge_sealed_entry(tunnel, entry, guard);
-    }
-    tunnel.ownership.record_collection(predecessor);
-  }
-}
-
 }  // namespace
 
 TransferDriver::TransferDriver(const WorkerId& worker, TunnelTable& tunnels, PacketPath& packets,
                                LedgerReplicator& ledger, NodeChannel& channel,
-                               TunnelReporter& reporter, WorkerCounters& counters)
+                               TunnelReporter& reporter, WorkerCounters& counters,
+                               Duration claim_timeout)
     : worker_(worker),
       tunnels_(tunnels),
       packets_(packets),
       ledger_(ledger),
       reporter_(reporter),
       counters_(counters),
-      outbox_(channel) {}
+      claim_timeout_(claim_timeout),
+      outbox_(channel, TransferOutbox::Recipients::workers),
+      claim_outbox_(channel, TransferOutbox::Recipients::witnesses) {}
 
 void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
                                     const SharedRoutes& routes, TimePoint current_time) {
@@ -96,32 +61,23 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
     tunnel->peer.record_command();
     tunnels_.apply_spec(*tunnel, command.spec(), routes, current_time);
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
-    for (const proto::CounterSource& source : command.predecessors()) {
-      apply_counter_source(*tunnel, command.epoch(), source,
-                           tunnels_.get_rollback_guard(tunnel->index));
-    }
-    request_releases(*tunnel, current_time);
+    if (tunnel->collector) tunnel->collector->apply_command(command);
+    request_records(*tunnel, current_time);
     advance_registration(*tunnel, current_time);
     // The packets of a pending SPI precede those that arrive after its keys.
     if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(tunnel->index);
   }
-  // No front end waits to learn that a standby buffers, so only its activation is reported.
-  if (command.standby_sa_set_version() == 0) reporter_.report_tunnel(*tunnel);
+  // No front end waits to learn that a standby buffers, so only its activation is reported. A move
+  // is reported with its first request, so that the pause does not include the round before it.
+  const bool awaits_start_round = tunnel->collector && tunnel->collector->has_live_predecessor() &&
+                                  tunnel->tenures.get_start_round() > ledger_.get_committed_round();
+  if (command.standby_sa_set_version() == 0 && !awaits_start_round)
+    reporter_.report_tunnel(*tunnel);
 }
 
 void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
   const TunnelIndex index = command.tunnel_index();
-  std::vector<WorkerId> predecessors;
-  predecessors.reserve(command.predecessors_size());
-  for (const proto::CounterSource& source : command.predecessors()) {
-    predecessors.push_back(to_worker_id(source.worker()));
-  }
-  if (!tunnels_.get_ownership(index).start_acquire(command.epoch(), worker_, predecessors)) return;
-  // Predecessors are ordered by epoch.
-  const Epoch first_epoch = predecessors.empty() ? 0 : command.predecessors(0).epoch();
-  std::vector<WorkerId> holders = std::move(predecessors);
-  holders.push_back(worker_);
-  tunnels_.get_rollback_guard(index).start_acquire(first_epoch, command.epoch(), holders);
+  if (!tunnels_.get_ownership(index).start_acquire(command.epoch())) return;
 
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
   if (tunnel != nullptr && tunnel->uid != command.spec().tunnel_uid()) {
@@ -129,23 +85,46 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
     erase_tunnel(*std::exchange(tunnel, nullptr));
   }
   if (tunnel == nullptr) tunnel = &tunnels_.create_tunnel(index, command.spec());
+  const TenureId tenure = make_tenure_id(worker_, index, command.epoch());
+  if (tunnel->tenures.get_id() != 0) tunnel->tenures.name_successor(tenure, ledger_);
+  TunnelTable::end_tenure(*tunnel);
+  tunnel->tenures.start_tenure(tenure, ledger_);
+  tunnel->collector = std::make_unique<RecordCollector>(command);
+  // The worker's own records need no commit, because that of the registration follows it.
+  for (const proto::CounterSource& source : command.predecessors()) {
+    if (to_worker_id(source.worker()) != worker_) continue;
+    const TenureId own_tenure = make_tenure_id(worker_, index, source.epoch());
+    const TenureRecord* record = tunnel->tenures.find_record(own_tenure);
+    tunnel->collector->add_record(own_tenure, record != nullptr ? *record : TenureRecord{});
+  }
   prefault_move_buffers(command);
   tunnel->drain = {};
+  tunnel->unanswered_requests.clear();
   tunnel->release_requests.start_acquire(packets_.get_queues().has_packets(index), current_time);
 }
 
+void TransferDriver::request_records(HostedTunnel& tunnel, TimePoint current_time) {
+  if (!tunnel.collector || tunnel.collector->get_pending_predecessors().empty() ||
+      !poll_round(tunnel.tenures.get_start_round(), tunnel.index)) {
+    return;
+  }
+  request_releases(tunnel, current_time);
+  send_claims(tunnel, current_time);
+}
+
 void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_time) {
-  const std::span predecessors = tunnel.ownership.get_pending_predecessors();
   ReleaseRequests& requests = tunnel.release_requests;
-  if (predecessors.empty() || current_time < requests.get_request_time()) return;
-  for (const PendingPredecessor& predecessor : predecessors) {
+  if (!tunnel.collector->has_live_predecessor() || current_time < requests.get_request_time())
+    return;
+  for (const auto& [tenure, predecessor] : tunnel.collector->get_pending_predecessors()) {
     if (!predecessor.address) continue;
     proto::ReleaseRequest request;
     request.set_tunnel_index(tunnel.index);
     request.set_epoch(tunnel.ownership.get_acquired_epoch());
     *request.mutable_source() = to_proto(predecessor.worker);
+    request.set_tenure(tenure);
     request.set_is_steered(requests.is_steered());
-    request.set_successor(make_successor(request.epoch(), worker_));
+    request.set_successor(tunnel.tenures.get_id());
     request.set_microseconds_since_acquire(
         count_microseconds(current_time - requests.get_acquire_time()));
     outbox_.queue_request(*predecessor.address, std::move(request));
@@ -158,10 +137,39 @@ void TransferDriver::request_releases(HostedTunnel& tunnel, TimePoint current_ti
   timers_.add_waiter(requests.get_request_time(), tunnel.index);
 }
 
+void TransferDriver::send_claims(HostedTunnel& tunnel, TimePoint current_time) {
+  std::vector<TenureId> lost_tenures;
+  for (auto& [tenure, predecessor] : tunnel.collector->get_pending_predecessors()) {
+    if (!predecessor.tally || current_time < predecessor.next_claim_time) continue;
+    if (!predecessor.first_claim_time) predecessor.first_claim_time = current_time;
+    const Duration elapsed_time = current_time - *predecessor.first_claim_time;
+    const std::vector<NodeAddress> witnesses = predecessor.tally->list_missing_witnesses();
+    if (witnesses.empty() || elapsed_time >= claim_timeout_) {
+      lost_tenures.push_back(tenure);
+      continue;
+    }
+    proto::Claim claim;
+    claim.set_tunnel_index(tunnel.index);
+    *claim.mutable_source() = to_proto(predecessor.worker);
+    claim.set_tenure(tenure);
+    claim.set_claimant(tunnel.tenures.get_id());
+    for (const NodeAddress& witness : witnesses) {
+      claim_outbox_.queue_claim(witness, claim);
+      if (elapsed_time < claim_relay_delay) continue;
+      for (const NodeAddress& relay : relays_) claim_outbox_.add_relay(witness, relay);
+    }
+    predecessor.next_claim_time =
+        current_time + std::clamp(elapsed_time, min_claim_interval, max_claim_interval);
+    timers_.add_waiter(predecessor.next_claim_time, tunnel.index);
+  }
+  for (const TenureId tenure : lost_tenures) tunnel.collector->add_record(tenure, {});
+  if (!lost_tenures.empty()) advance_registration(tunnel, current_time);
+}
+
 void TransferDriver::handle_pause(TunnelIndex index, TimePoint current_time) {
   HostedTunnel& tunnel = *tunnels_.find_tunnel(index);
   tunnel.release_requests.start_pause(current_time);
-  request_releases(tunnel, current_time);
+  request_records(tunnel, current_time);
 }
 
 Expected<void, DropReason> TransferDriver::handle_message(const NodeMessage& message,
@@ -173,6 +181,12 @@ Expected<void, DropReason> TransferDriver::handle_message(const NodeMessage& mes
   }
   for (const proto::ReleaseResponse& response : batch.responses()) {
     handle_response(response, current_time);
+  }
+  for (const proto::ClaimResponse& response : batch.claim_responses()) {
+    HostedTunnel* tunnel = tunnels_.find_tunnel(response.tunnel_index());
+    if (tunnel == nullptr || !tunnel->collector) continue;
+    tunnel->collector->add_claim_response(message.sender.incarnation, response);
+    advance_registration(*tunnel, current_time);
   }
   for (const proto::ReleaseRequest& request : batch.requests()) {
     handle_request(request, message.sender, current_time);
@@ -198,59 +212,76 @@ void TransferDriver::set_relays(const proto::WitnessSet& witnesses) {
 void TransferDriver::handle_response(const proto::ReleaseResponse& response,
                                      TimePoint current_time) {
   HostedTunnel* tunnel = tunnels_.find_tunnel(response.tunnel_index());
-  const WorkerId source = to_worker_id(response.source());
-  if (tunnel == nullptr || !tunnel->ownership.is_pending(response.epoch(), source)) return;
-  RollbackGuard& guard = tunnels_.get_rollback_guard(tunnel->index);
-  guard.merge_source_watermark(response.deletion_watermark());
-  guard.merge_source_successor(response.previous_successor());
+  if (tunnel == nullptr || !tunnel->collector ||
+      tunnel->ownership.get_acquired_epoch() != response.epoch() ||
+      !tunnel->collector->get_pending_predecessors().contains(response.tenure())) {
+    return;
+  }
   if (response.has_share()) {
     const TimePoint min_export_time = tunnel->release_requests.get_acquire_time() +
                                       response.share().microseconds_since_acquire() * 1us;
     tunnel->meters.import_share(response.share(), std::min(min_export_time, current_time),
                                 current_time);
   }
-  if (response.has_counters()) {
-    // The source may hold an SA that a later set has removed.
-    InstalledSa* sa = tunnel->sas.find_sa(response.counters().sa_id());
-    if (sa != nullptr) sa->get_counters().merge_release(response.counters());
-    tunnel->ownership.record_released_sa(source, response.counters().sa_id(), response.sa_count());
-  } else {
-    tunnel->ownership.record_collection(source);
-  }
+  tunnel->collector->add_release(response);
   advance_registration(*tunnel, current_time);
+}
+
+void TransferDriver::inherit_counters(HostedTunnel& tunnel) {
+  TunnelTenures& tenures = tunnel.tenures;
+  TenureRecord inheritance =
+      std::exchange(tunnel.collector, nullptr)->get_inheritance(tenures.get_id());
+  tenures.set_lineage(inheritance.lineage, inheritance.deletion_watermark, ledger_);
+  for (const auto& [spi, sa] : tunnel.sas.get_children()) {
+    const auto inherited = inheritance.sas.extract(sa->get_id());
+    if (inherited && sa->get_origin().lineage == inheritance.lineage) {
+      sa->get_counters().merge_counters(inherited.mapped().counters);
+    } else if (!tenures.can_start_sa(sa->get_origin())) {
+      log_warning(
+          "child SA {sa_id} of tunnel {tunnel_index} must be replaced: no predecessor has "
+          "passed its counters to this worker",
+          sa->get_id(), tunnel.index);
+      sa->mark_lost();
+    }
+  }
+  // The set has removed these, or a rolled-back store has yet to add them again.
+  for (const auto& [sa_id, sa] : inheritance.sas)
+    tenures.record_deletion(sa.serial_number, ledger_);
 }
 
 void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint current_time) {
   Ownership& ownership = tunnel.ownership;
   if (ownership.get_phase() == OwnershipPhase::idle) return;
-  if (ownership.get_phase() == OwnershipPhase::collecting && !ownership.start_registration()) {
-    return;
+  if (ownership.get_phase() == OwnershipPhase::collecting) {
+    if (!tunnel.collector->get_pending_predecessors().empty()) return;
+    inherit_counters(tunnel);
+    ownership.start_registration();
   }
   const bool is_activation = ownership.get_phase() == OwnershipPhase::registering;
-  if (!is_activation && tunnel.sas.is_registered()) return;
-
-  LedgerRound round = 0;
-  const Epoch epoch = ownership.get_acquired_epoch();
-  RollbackGuard& guard = tunnels_.get_rollback_guard(tunnel.index);
-  for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
-    exhaust_sa_if_unsafe(tunnel, *child.sa, guard);
-    round = std::max(round, child.sa->register_counters(epoch, worker_, ledger_));
-    ledger_.delete_entry(get_successor_entry_id(child.sa->get_id()), epoch);
+  if (is_activation || !tunnel.sas.is_registered()) {
+    LedgerRound round = 0;
+    for (const auto& [spi, sa] : tunnel.sas.get_children()) {
+      round = std::max(round, sa->register_counters(tunnel.tenures.get_id(),
+                                                    ownership.get_acquired_epoch(), ledger_));
+    }
+    if (!poll_round(round, tunnel.index)) return;
+    tunnel.sas.mark_registered();
+    if (is_activation) activate_tunnel(tunnel, current_time);
+    packets_.resume_packets(tunnel.index);
+    if (tunnel.is_activation_committed) reporter_.report_tunnel(tunnel);
   }
-  guard.finish_acquire();
-  if (round > ledger_.get_committed_round()) {
-    registration_waiters_.add_waiter(round, tunnel.index);
-    ledger_.expedite_round();
+  if (tunnel.is_activation_committed ||
+      !poll_round(tunnel.tenures.get_completion_round(), tunnel.index)) {
     return;
   }
-  tunnel.sas.mark_registered();
-  if (is_activation) activate_tunnel(tunnel, current_time);
-  packets_.resume_packets(tunnel.index);
+  tunnel.is_activation_committed = true;
+  tunnels_.discard_records(tunnel);
   reporter_.report_tunnel(tunnel);
 }
 
 void TransferDriver::activate_tunnel(HostedTunnel& tunnel, TimePoint current_time) {
   tunnel.ownership.activate();
+  tunnel.tenures.mark_complete(ledger_);
   counters_.activations.increment();
   if (!packets_.get_queues().has_packets(tunnel.index)) return;
   counters_.pauses.increment();
@@ -258,27 +289,51 @@ void TransferDriver::activate_tunnel(HostedTunnel& tunnel, TimePoint current_tim
       (current_time - tunnel.release_requests.get_wait_start_time()).count());
 }
 
+bool TransferDriver::poll_round(LedgerRound round, TunnelIndex index) {
+  if (round <= ledger_.get_committed_round()) return true;
+  commit_waiters_.add_waiter(round, index);
+  if (round > ledger_.get_closed_round()) ledger_.expedite_round();
+  return false;
+}
+
 void TransferDriver::handle_commit(TimePoint current_time) {
-  while (const auto index = registration_waiters_.pop_waiter(ledger_.get_committed_round())) {
+  while (const auto index = commit_waiters_.pop_waiter(ledger_.get_committed_round())) {
     HostedTunnel* tunnel = tunnels_.find_tunnel(*index);
-    if (tunnel != nullptr) advance_registration(*tunnel, current_time);
+    if (tunnel == nullptr) continue;
+    if (tunnel->collector && tunnel->collector->has_live_predecessor()) {
+      reporter_.report_tunnel(*tunnel);
+    }
+    request_records(*tunnel, current_time);
+    advance_registration(*tunnel, current_time);
+    answer_requests(*tunnel, current_time);
   }
 }
 
 void TransferDriver::handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
                                     TimePoint current_time) {
   const TunnelIndex index = request.tunnel_index();
-  if (to_worker_id(request.source()) != worker_ ||
+  if (to_worker_id(request.source()) != worker_ || request.successor() == 0 ||
       !tunnels_.get_ownership(index).can_release(request.epoch())) {
     return;
   }
-  const ReleaseTarget target{request.epoch(), sender, request.successor(),
-                             current_time - request.microseconds_since_acquire() * 1us};
   HostedTunnel* tunnel = tunnels_.find_tunnel(index);
-  const bool may_have_packets_in_flight = tunnel != nullptr && !tunnel->sas.is_empty() &&
-                                          tunnel->ownership.get_phase() == OwnershipPhase::active;
-  if (!may_have_packets_in_flight) return release_tunnel(index, target, current_time);
-  tunnel->drain.handle_release_request(target, request.is_steered());
+  if (tunnel == nullptr) {
+    tunnels_.get_ownership(index).release(request.epoch());
+    return outbox_.queue_response(sender, make_response(index, request.tenure(), request.epoch()));
+  }
+  const ReleaseTarget target{request.epoch(), sender,
+                             current_time - request.microseconds_since_acquire() * 1us};
+  ReleaseTarget& unanswered = tunnel->unanswered_requests[request.tenure()];
+  if (target.epoch > unanswered.epoch) unanswered = target;
+  if (target.epoch == unanswered.epoch) {
+    unanswered.max_acquire_time = std::min(unanswered.max_acquire_time, target.max_acquire_time);
+  }
+  // The name commits while the tunnel still forwards, so it does not prolong the pause.
+  if (tunnel->tenures.get_id() != 0) tunnel->tenures.name_successor(request.successor(), ledger_);
+  const bool may_have_packets_in_flight =
+      !tunnel->sas.is_empty() && tunnel->ownership.get_phase() == OwnershipPhase::active;
+  if (!may_have_packets_in_flight) return release_tunnel(*tunnel, target.epoch, current_time);
+  tunnel->drain.handle_release_request(target.epoch, request.is_steered());
   advance_drain(*tunnel, current_time);
 }
 
@@ -298,8 +353,8 @@ void TransferDriver::handle_barrier(const OutputBarrier& barrier, TimePoint curr
 }
 
 void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time) {
-  const std::optional<ReleaseTarget>& target = tunnel.drain.get_target();
-  if (!target || tunnel.ownership.get_phase() != OwnershipPhase::active) return;
+  const Epoch target_epoch = tunnel.drain.get_target_epoch();
+  if (target_epoch == 0 || tunnel.ownership.get_phase() != OwnershipPhase::active) return;
   const TimePoint retry_time = current_time + backlog_poll_interval;
   if (packets_.get_queues().has_backlog(tunnel.index)) {
     return timers_.add_waiter(retry_time, tunnel.index);
@@ -308,7 +363,7 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
       tunnel.egress.get_candidates(), link_read_time_.value_or(current_time), current_time);
   if (action == DrainAction::release) {
     if (tunnel.drain.has_timed_out()) counters_.drain_timeouts.increment();
-    return release_tunnel(tunnel.index, *target, current_time);
+    return release_tunnel(tunnel, target_epoch, current_time);
   }
   if (action == DrainAction::write_barrier) packets_.write_barrier(tunnel);
   const TimePoint deadline = tunnel.drain.get_deadline();
@@ -316,46 +371,58 @@ void TransferDriver::advance_drain(HostedTunnel& tunnel, TimePoint current_time)
   timers_.add_waiter(deadline > current_time ? deadline : retry_time, tunnel.index);
 }
 
-void TransferDriver::release_tunnel(TunnelIndex index, const ReleaseTarget& target,
-                                    TimePoint current_time) {
-  Ownership& ownership = tunnels_.get_ownership(index);
-  const bool was_idle = ownership.get_phase() == OwnershipPhase::idle;
-  ownership.release(target.epoch);
-  HostedTunnel* tunnel = tunnels_.find_tunnel(index);
-  if (tunnel != nullptr && !was_idle) {
+void TransferDriver::release_tunnel(HostedTunnel& tunnel, Epoch epoch, TimePoint current_time) {
+  const bool was_idle = tunnel.ownership.get_phase() == OwnershipPhase::idle;
+  tunnel.ownership.release(epoch);
+  TunnelTable::end_tenure(tunnel);
+  if (!was_idle) {
     counters_.releases.increment();
-    packets_.resume_packets(tunnel->index);
-    tunnels_.collect_traffic(*tunnel, /*is_departure=*/true);
-    reporter_.report_tunnel(*tunnel);
+    packets_.resume_packets(tunnel.index);
+    tunnels_.collect_traffic(tunnel, /*is_departure=*/true);
+    reporter_.report_tunnel(tunnel);
   }
+  answer_requests(tunnel, current_time);
+}
 
+void TransferDriver::answer_requests(HostedTunnel& tunnel, TimePoint current_time) {
+  if (tunnel.unanswered_requests.empty() || tunnel.ownership.get_phase() != OwnershipPhase::idle ||
+      !poll_round(tunnel.tenures.get_successor_round(), tunnel.index)) {
+    return;
+  }
+  for (const auto& [tenure, target] : std::exchange(tunnel.unanswered_requests, {})) {
+    proto::ReleaseResponse response = make_response(tunnel.index, tenure, target.epoch);
+    const TenureRecord* record = tunnel.tenures.find_record(tenure);
+    if (record != nullptr) {
+      response.set_successor(record->successor);
+      response.set_lineage(record->lineage);
+      response.set_deletion_watermark(record->deletion_watermark);
+    }
+    if (record == nullptr || record->sas.empty()) {
+      outbox_.queue_response(target.address, std::move(response));
+      continue;
+    }
+    if (auto share = tunnel.meters.export_share(current_time)) {
+      share->set_microseconds_since_acquire(
+          count_microseconds(current_time - target.max_acquire_time));
+      *response.mutable_share() = *share;
+    }
+    response.set_sa_count(static_cast<std::uint32_t>(record->sas.size()));
+    for (const auto& [sa_id, sa] : record->sas) {
+      *response.mutable_counters() = sa.counters.export_counters(sa_id);
+      response.mutable_counters()->set_serial_number(sa.serial_number);
+      outbox_.queue_response(target.address, response);
+    }
+  }
+}
+
+proto::ReleaseResponse TransferDriver::make_response(TunnelIndex index, TenureId tenure,
+                                                     Epoch epoch) const {
   proto::ReleaseResponse response;
   response.set_tunnel_index(index);
-  response.set_epoch(target.epoch);
+  response.set_epoch(epoch);
   *response.mutable_source() = to_proto(worker_);
-  RollbackGuard& guard = tunnels_.get_rollback_guard(index);
-  response.set_deletion_watermark(guard.get_deletion_watermark());
-  response.set_previous_successor(guard.record_release(target.successor));
-  const auto has_counters = [](const auto& child) { return child.sa->get_counters().is_known; };
-  if (tunnel == nullptr || std::ranges::none_of(tunnel->sas.get_children(), has_counters)) {
-    return outbox_.queue_response(target.address, std::move(response));
-  }
-  if (auto share = tunnel->meters.export_share(current_time)) {
-    share->set_microseconds_since_acquire(
-        count_microseconds(current_time - target.max_acquire_time));
-    *response.mutable_share() = *share;
-  }
-  response.set_sa_count(
-      static_cast<std::uint32_t>(std::ranges::count_if(tunnel->sas.get_children(), has_counters)));
-  for (const InstalledSaSet::Child& child : tunnel->sas.get_children()) {
-    if (!has_counters(child)) continue;
-    // Witnesses keep the SA's entry for seconds after the discard, although it is outdated by then.
-    const SaId entry_id = get_successor_entry_id(child.sa->get_id());
-    ledger_.raise_outbound_limit(ledger_.open_entry(entry_id, ownership.get_acquired_epoch()),
-                                 target.successor);
-    *response.mutable_counters() = child.sa->get_counters().export_counters(child.sa->get_id());
-    outbox_.queue_response(target.address, response);
-  }
+  response.set_tenure(tenure);
+  return response;
 }
 
 void TransferDriver::handle_discard(const proto::DiscardCommand& command) {
@@ -378,11 +445,12 @@ void TransferDriver::run_timers(TimePoint current_time) {
   while (const auto index = timers_.pop_waiter(current_time)) {
     HostedTunnel* tunnel = tunnels_.find_tunnel(*index);
     if (tunnel == nullptr) continue;
-    request_releases(*tunnel, current_time);
+    request_records(*tunnel, current_time);
     advance_drain(*tunnel, current_time);
   }
   link_read_time_.reset();
   outbox_.flush_messages();
+  claim_outbox_.flush_messages();
 }
 
 }  // namespace ipsecgw

@@ -10,10 +10,10 @@ namespace ipsecgw {
 
 class TransferDriver {
  public:
-  // Every reference must outlive this object.
+  // Every reference must outlive this object. A claim without a result ends after claim_timeout.
   TransferDriver(const WorkerId& worker, TunnelTable& tunnels, PacketPath& packets,
                  LedgerReplicator& ledger, NodeChannel& channel, TunnelReporter& reporter,
-                 WorkerCounters& counters);
+                 WorkerCounters& counters, Duration claim_timeout);
 
   // Each ignores a command for another worker.
   void handle_acquire(const proto::AcquireCommand& command, const SharedRoutes& routes,
@@ -36,7 +36,7 @@ class TransferDriver {
   void handle_barrier(const OutputBarrier& barrier, TimePoint current_time);
   // The first packet of an acquiring tunnel has started to wait.
   void handle_pause(TunnelIndex index, TimePoint current_time);
-  // Completes the registrations whose rounds have committed.
+  // Continues the acquires and releases whose rounds have committed.
   void handle_commit(TimePoint current_time);
 
   // Handles the timeouts that are due, and sends every queued message.
@@ -48,8 +48,11 @@ class TransferDriver {
  private:
   // The target.
   void start_acquire(const proto::AcquireCommand& command, TimePoint current_time);
+  void request_records(HostedTunnel& tunnel, TimePoint current_time);
   void request_releases(HostedTunnel& tunnel, TimePoint current_time);
+  void send_claims(HostedTunnel& tunnel, TimePoint current_time);
   void handle_response(const proto::ReleaseResponse& response, TimePoint current_time);
+  void inherit_counters(HostedTunnel& tunnel);
   void advance_registration(HostedTunnel& tunnel, TimePoint current_time);
   void activate_tunnel(HostedTunnel& tunnel, TimePoint current_time);
 
@@ -57,8 +60,14 @@ class TransferDriver {
   void handle_request(const proto::ReleaseRequest& request, const NodeAddress& sender,
                       TimePoint current_time);
   void advance_drain(HostedTunnel& tunnel, TimePoint current_time);
-  void release_tunnel(TunnelIndex index, const ReleaseTarget& target, TimePoint current_time);
+  void release_tunnel(HostedTunnel& tunnel, Epoch epoch, TimePoint current_time);
+  void answer_requests(HostedTunnel& tunnel, TimePoint current_time);
+  [[nodiscard]] proto::ReleaseResponse make_response(TunnelIndex index, TenureId tenure,
+                                                     Epoch epoch) const;
   void erase_tunnel(HostedTunnel& tunnel);
+
+  // Returns whether round has committed. Otherwise handle_commit() continues with the tunnel.
+  [[nodiscard]] bool poll_round(LedgerRound round, TunnelIndex index);
 
   WorkerId worker_;
   TunnelTable& tunnels_;
@@ -66,11 +75,13 @@ class TransferDriver {
   LedgerReplicator& ledger_;
   TunnelReporter& reporter_;
   WorkerCounters& counters_;
+  Duration claim_timeout_;
   TransferOutbox outbox_;
+  TransferOutbox claim_outbox_;
   std::vector<NodeAddress> relays_;
   std::optional<TimePoint> link_read_time_;
   WaitQueue<TimePoint> timers_;
-  WaitQueue<LedgerRound> registration_waiters_;
+  WaitQueue<LedgerRound> commit_waiters_;
 };
 
 }  // namespace ipsecgw

@@ -330,7 +330,7 @@ TEST_P(TransferTest, ReturnsToPredecessorThatHasNotDiscarded) {
 TEST_P(TransferTest, FencesPredecessorThatNeverSawItsCommand) {
   commit_acquire(target);
   proto::AcquireCommand late_command = command;
-  late_command.mutable_predecessors(0)->mutable_sealed();
+  late_command.mutable_predecessors(0)->set_is_lost(true);
   commit_acquire(get_worker(2));
   send_command();
   steer_tunnel();
@@ -395,6 +395,33 @@ TEST_P(TransferTest, UsesSealedLedgerOfLivePredecessorThatFails) {
   send_command();
   wait_for_phase(active);
   expect_counters_recovered();
+}
+
+TEST_P(TransferTest, ClaimsThroughARelayFromWitnessesThatItCannotReach) {
+  seal_owner(source.owner);
+  const Endpoint ledger = to_endpoint(nodes[1].get_descriptor().workers(0).ledger());
+  drop_datagrams([&](const ReceivedDatagram& datagram) {
+    return datagram.source == ledger &&
+           NodeMessageKind{datagram.payload[1]} == NodeMessageKind::claim;
+  });
+  start_acquire(target);
+  steer_tunnel();
+  wait_for_phase(active, 200ms);
+  expect_counters_recovered();
+}
+
+TEST_P(TransferTest, SourceContinuesIfTheTargetFailsAfterTheRelease) {
+  drop_datagrams([](const ReceivedDatagram& datagram) {
+    return is_transfer_datagram(datagram) && datagram.source.address == get_node_address(0);
+  });
+  start_acquire(target);
+  steer_tunnel();
+  loop.run_for(5ms);
+  ASSERT_EQ(tunnel_statuses[source][test_tunnel_index].phase(), proto::TUNNEL_PHASE_RELEASED);
+  isolate_address(get_node_address(1));
+  seal_owner(target.owner);
+  move_tunnel(source);
+  expect_lossless_history();
 }
 
 TEST_P(TransferTest, BuffersWhilePredecessorIsBeingSealed) {

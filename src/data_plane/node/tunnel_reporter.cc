@@ -8,9 +8,9 @@ namespace ipsecgw {
 namespace {
 
 proto::TunnelPhase get_tunnel_phase(const HostedTunnel& tunnel) {
-  if (tunnel.is_acquiring()) return proto::TUNNEL_PHASE_ACQUIRING;
-  return tunnel.ownership.get_phase() == OwnershipPhase::active ? proto::TUNNEL_PHASE_ACTIVE
-                                                                : proto::TUNNEL_PHASE_RELEASED;
+  if (tunnel.ownership.get_phase() == OwnershipPhase::idle) return proto::TUNNEL_PHASE_RELEASED;
+  return tunnel.is_activation_committed ? proto::TUNNEL_PHASE_ACTIVE
+                                        : proto::TUNNEL_PHASE_ACQUIRING;
 }
 
 // Returns whether every device that gets outbound packets has sent a packet, on any of its SAs,
@@ -57,7 +57,7 @@ void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
                                                       take_received_flags(tunnel), has_peer_moved);
   const bool has_sa_alert =
       has_peer_moved || std::ranges::any_of(tunnel.sas.get_children(), [&](const auto& child) {
-        return child.sa->is_expiring(tunnel.settings.child_lifetime_bytes);
+        return child.sa->is_lost() || child.sa->is_expiring(tunnel.settings.child_lifetime_bytes);
       });
   if (is_peer_silent || has_sa_alert || tunnel.ownership.get_phase() == OwnershipPhase::idle) {
     batch_.alerts.emplace_back(make_status(tunnel)).set_is_peer_silent(is_peer_silent);
@@ -83,8 +83,13 @@ proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) cons
     return status;
   }
   status.set_sa_set_version(tunnel.sas.get_registered_version());
+  status.set_lineage(tunnel.tenures.get_lineage());
   for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
     const SaId sa_id = child.sa->get_id();
+    if (child.sa->is_lost() && child.sa->get_origin().lineage == status.lineage()) {
+      status.add_lost_sa_ids(sa_id);
+      status.set_deletion_watermark(tunnel.tenures.get_deletion_watermark());
+    }
     if (child.sa->is_expiring(tunnel.settings.child_lifetime_bytes))
       status.add_expiring_sa_ids(sa_id);
     if (child.sa->has_expired(tunnel.settings.child_lifetime_bytes))

@@ -3,7 +3,6 @@
 #include "proto/transfer.pb.h"
 #include "shared/common/prefix_list.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/reserved_entries.h"
 
 namespace ipsecgw {
 namespace {
@@ -54,7 +53,7 @@ Ownership& TunnelTable::get_ownership(TunnelIndex index) {
 HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelSpec& spec) {
   HostedTunnel tunnel{.index = index,
                       .egress = {frontends_.monitor_group(spec.network().frontend_group()), index},
-                      .ownership = std::move(fences_[index]),
+                      .ownership = fences_[index],
                       .meters = {.index = index},
                       .uid = spec.tunnel_uid()};
   fences_.erase(index);
@@ -68,8 +67,9 @@ HostedTunnel& TunnelTable::create_tunnel(TunnelIndex index, const proto::TunnelS
 void TunnelTable::erase_tunnel(HostedTunnel& tunnel) {
   const TunnelIndex index = tunnel.index;
   collect_traffic(tunnel, /*is_departure=*/true);
-  for (const auto& child : tunnel.sas.get_children()) schedule_deletion(tunnel, *child.sa);
-  fences_[index] = std::move(tunnel.ownership);
+  end_tenure(tunnel);
+  discard_records(tunnel);
+  fences_[index] = tunnel.ownership;
   lookup_table_.erase(index);
   tunnels_.erase(index);
 }
@@ -101,8 +101,19 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
 
 bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {
   if (sa_set.version() <= tunnel.sas.get_version()) return false;
-  for (const auto& child : tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_)) {
-    schedule_deletion(tunnel, *child.sa);
+  const auto removed_children = tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_);
+  TunnelTenures& tenures = tunnel.tenures;
+  // The deletions follow, because an SA may be older than one that it replaces.
+  for (const auto& [spi, sa] : tunnel.sas.get_children()) {
+    if (tenures.get_lineage() != 0 && !sa->is_registered() &&
+        !tenures.can_start_sa(sa->get_origin())) {
+      sa->mark_lost();
+    }
+  }
+  for (const auto& [spi, sa] : removed_children) {
+    if (!sa->is_registered()) continue;
+    tenures.record_deletion(sa->get_origin().serial_number, ledger_);
+    schedule_deletion({tenures.get_id(), sa->get_id()});
   }
   tunnel.keepalive.separate_ike_peer = to_endpoint(sa_set.separate_ike_peer());
   tunnel.keepalive.is_ike_on_nat_t_port = sa_set.is_ike_on_nat_t_port();
@@ -110,24 +121,34 @@ bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
   return true;
 }
 
+void TunnelTable::end_tenure(HostedTunnel& tunnel) {
+  if (tunnel.tenures.get_id() == 0) return;
+  std::map<SaId, TenureRecord::Sa> sas;
+  for (const auto& [spi, sa] : tunnel.sas.get_children()) {
+    if (sa->is_registered())
+      sas[sa->get_id()] = {sa->get_origin().serial_number, sa->get_counters()};
+    sa->reset_counters();
+  }
+  tunnel.tenures.end_tenure(std::move(sas));
+  tunnel.collector.reset();
+  tunnel.is_activation_committed = false;
+}
+
+void TunnelTable::discard_records(HostedTunnel& tunnel) {
+  for (const LedgerKey& key : tunnel.tenures.discard_records(ledger_)) schedule_deletion(key);
+}
+
 // Deleting the entry now could remove a mark from the round that held packets wait for, and they
-// would then be delivered although no witness has the mark.
-void TunnelTable::schedule_deletion(const HostedTunnel& tunnel, const InstalledSa& sa) {
-  if (sa.get_registered_epoch() != 0 && sa.get_creation_revision() > 0) {
-    guards_[tunnel.index].record_deletion(sa.get_creation_revision());
-    ledger_.raise_outbound_limit(ledger_.open_entry(deletion_watermark_id, /*epoch=*/0),
-                                 static_cast<std::uint64_t>(sa.get_creation_revision()));
-  }
-  for (const SaId entry_id : {sa.get_id(), get_successor_entry_id(sa.get_id())}) {
-    pending_deletions_.push_back(
-        {ledger_.get_required_round(), entry_id, tunnel.ownership.get_acquired_epoch()});
-  }
+// would then be delivered although no witness has the mark. The deletion watermark commits first
+// too.
+void TunnelTable::schedule_deletion(const LedgerKey& key) {
+  pending_deletions_.push_back({ledger_.get_required_round(), key});
 }
 
 void TunnelTable::delete_ledger_entries() {
   while (!pending_deletions_.empty() &&
          pending_deletions_.front().round <= ledger_.get_committed_round()) {
-    ledger_.delete_entry(pending_deletions_.front().sa_id, pending_deletions_.front().epoch);
+    ledger_.delete_entry(pending_deletions_.front().key);
     pending_deletions_.pop_front();
   }
 }

@@ -38,7 +38,6 @@ class TunnelTable {
 
   // Exists for every index, held or not. The result is valid until the next non-const call.
   [[nodiscard]] Ownership& get_ownership(TunnelIndex index);
-  [[nodiscard]] RollbackGuard& get_rollback_guard(TunnelIndex index) { return guards_[index]; }
 
   // Requires that index is not held. The result has no SA and no route.
   HostedTunnel& create_tunnel(TunnelIndex index, const proto::TunnelSpec& spec);
@@ -49,8 +48,15 @@ class TunnelTable {
   void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec, const SharedRoutes& routes,
                   TimePoint current_time);
   // Returns false, and changes nothing, unless sa_set is newer than the tunnel's. Keeps the
-  // counters of the SAs that remain. The caller registers the new ones before their use.
+  // counters of the SAs that remain. Once the tenure has a lineage, it marks the new ones that
+  // it may not start as lost. The caller registers the others before their use.
   bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
+
+  // Does nothing without a present tenure. Otherwise keeps its record, and resets the SAs'
+  // counters.
+  static void end_tenure(HostedTunnel& tunnel);
+  // Forgets the records of the tunnel's ended tenures, and deletes their ledger entries.
+  void discard_records(HostedTunnel& tunnel);
 
   // Moves the tunnel's packet, byte and drop counts to the next result of take_traffic().
   void collect_traffic(HostedTunnel& tunnel, bool is_departure);
@@ -64,12 +70,10 @@ class TunnelTable {
  private:
   struct PendingDeletion {
     LedgerRound round = 0;
-    SaId sa_id = 0;
-    Epoch epoch = 0;
+    LedgerKey key;
   };
 
-  // Deletes the ledger entries of an SA that tunnel no longer has.
-  void schedule_deletion(const HostedTunnel& tunnel, const InstalledSa& sa);
+  void schedule_deletion(const LedgerKey& key);
 
   LedgerReplicator& ledger_;
   FrontendDirectory& frontends_;
@@ -80,7 +84,6 @@ class TunnelTable {
   std::map<TunnelIndex, HugePagePool::Pointer<HostedTunnel>> tunnels_;
   absl::flat_hash_map<TunnelIndex, HostedTunnel*> lookup_table_;
   absl::flat_hash_map<TunnelIndex, Ownership> fences_;  // Of the indexes that are not held.
-  absl::flat_hash_map<TunnelIndex, RollbackGuard> guards_;
   std::deque<PendingDeletion> pending_deletions_;
   TrafficBatch traffic_;
 };

@@ -17,11 +17,19 @@ void WitnessHost::handle_directive(const proto::NodeDirective& directive) {
   if (!channel_ && !directive.ledger_key().empty()) {
     channel_.emplace(options_.incarnation, as_byte_span(directive.ledger_key()),
                      options_.get_max_datagram_size(), random_, output_);
+    outbox_.emplace(*channel_, TransferOutbox::Recipients::workers);
   }
   if (channel_) channel_->set_keys(directive);
   for (const proto::Id128& owner : directive.obsolete_owners()) {
     witness_.free_ledger(to_owner_id(owner), directive.revision());
   }
+}
+
+proto::SealResponse WitnessHost::seal_ledger(const OwnerId& owner) {
+  proto::SealResponse response;
+  *response.mutable_owner() = to_proto(owner);
+  response.set_is_unknown(!witness_.seal_ledger(owner));
+  return response;
 }
 
 void WitnessHost::handle_datagrams(std::span<const ReceivedDatagram> datagrams,
@@ -34,16 +42,41 @@ void WitnessHost::handle_datagrams(std::span<const ReceivedDatagram> datagrams,
     if (!result) drops_.count_drop(result.error());
   }
   witness_.send_acknowledgements(*channel_);
+  outbox_->flush_messages();
 }
 
 Expected<void, DropReason> WitnessHost::handle_datagram(const ReceivedDatagram& datagram,
                                                         TimePoint current_time) {
   ASSIGN_OR_RETURN(const NodeMessage message, channel_->open_datagram(datagram));
-  if (message.kind == NodeMessageKind::transfer_to_relay) return relay_transfer(message, *channel_);
-  if (message.kind != NodeMessageKind::ledger_update) {
+  switch (message.kind) {
+    case NodeMessageKind::ledger_update:
+      return witness_.handle_update(message, current_time);
+    case NodeMessageKind::claim:
+      return answer_claims(message);
+    case NodeMessageKind::claim_from_relay: {
+      ASSIGN_OR_RETURN(const NodeMessage inner, remove_relay_header(message));
+      outbox_->add_relay(inner.sender, message.sender);
+      return answer_claims(inner);
+    }
+    case NodeMessageKind::transfer_to_relay:
+    case NodeMessageKind::claim_to_relay:
+      return relay_transfer(message, *channel_);
+    default:
+      return make_unexpected(DropReason::malformed_node_message);
+  }
+}
+
+Expected<void, DropReason> WitnessHost::answer_claims(const NodeMessage& message) {
+  proto::TransferBatch batch;
+  if (!batch.ParseFromArray(message.payload.data(), static_cast<int>(message.payload.size()))) {
     return make_unexpected(DropReason::malformed_node_message);
   }
-  return witness_.handle_update(message, current_time);
+  for (const proto::Claim& claim : batch.claims()) {
+    for (proto::ClaimResponse& part : witness_.handle_claim(claim)) {
+      outbox_->queue_claim_response(message.sender, std::move(part));
+    }
+  }
+  return {};
 }
 
 TimePoint WitnessHost::run_iteration(TimePoint current_time) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "data_plane/node/node_options.h"
+#include "data_plane/transfer/transfer_outbox.h"
 #include "proto/membership.pb.h"
 #include "shared/ledger/ledger_witness.h"
 
@@ -30,10 +31,8 @@ class WitnessHost {
 
   // Takes the ledger key and the obsolete owners.
   void handle_directive(const proto::NodeDirective& directive);
-  [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner) {
-    return witness_.seal_ledger(owner);
-  }
-  // Sends the acknowledgements before it returns.
+  [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner);
+  // Sends the answers before it returns.
   void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint current_time);
   [[nodiscard]] TimePoint run_iteration(TimePoint current_time);
 
@@ -42,13 +41,15 @@ class WitnessHost {
  private:
   [[nodiscard]] Expected<void, DropReason> handle_datagram(const ReceivedDatagram& datagram,
                                                            TimePoint current_time);
+  [[nodiscard]] Expected<void, DropReason> answer_claims(const NodeMessage& message);
 
   NodeOptions options_;
   DatagramOutput& output_;
   RandomSource& random_;
   DropCounters& drops_;
   ReportHandler report_handler_;
-  std::optional<NodeChannel> channel_;  // Unset until a directive brings the ledger key.
+  std::optional<NodeChannel> channel_;    // Unset until a directive brings the ledger key.
+  std::optional<TransferOutbox> outbox_;  // Set with channel_.
   LedgerWitness witness_;
   WitnessReport last_report_;
 };

@@ -39,7 +39,8 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
       packets_(tunnels_, ledger_, *output_, enforcer_, counters_, context.options.underlay_mtu),
       reporter_(id_, tunnels_, {ledger_, *output_}),
-      transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_) {
+      transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_,
+                 LivenessTimings(context.options.ledger.failure_timeout).seal_timeout) {
   handle_directive(directive, current_time);
 }
 

@@ -60,7 +60,7 @@ class WorkerOverloadTest : public testing::Test {
     *command_.mutable_spec()->mutable_committed_rate() =
         to_proto(TrafficRate{1e6, committed_packet_rate});
     command_.mutable_spec()->mutable_network()->set_allows_transit(allows_transit);
-    worker_.handle_acquire(command_, time_);
+    worker_.handle_acquire(add_lineage(command_), time_);
     std::ignore = worker_.run_iteration(time_);
   }
 
@@ -151,7 +151,7 @@ TEST_F(WorkerOverloadTest, OppositeDirectionsOfTwoTunnelsDoNotAddUpUnderAnOverri
   const proto::ChildSa other_sa = make_test_sa(2, test_first_epoch, other_index);
   command_.set_tunnel_index(other_index);
   *command_.mutable_sa_set()->mutable_child_sas(0) = other_sa;
-  worker_.handle_acquire(command_, time_);
+  worker_.handle_acquire(add_lineage(command_), time_);
   std::ignore = worker_.run_iteration(time_);
 
   run_traffic(LoadMeter::interval, {.inbound = 3, .outbound = 2, .inbound_sa = other_sa});
@@ -165,7 +165,7 @@ TEST_F(WorkerOverloadTest, OppositeDirectionsOfTwoTunnelsDoNotAddUpUnderAnOverri
 TEST_F(WorkerOverloadTest, AppliesPeakRateOfLaterSpec) {
   command_.mutable_spec()->set_revision(2);
   command_.mutable_spec()->set_peak_bits_per_second(make_inbound_packet(0).size() * 8 * 2000);
-  worker_.handle_acquire(command_, time_);
+  worker_.handle_acquire(add_lineage(command_), time_);
   run_traffic(1s - RateMeter::burst_duration, {.inbound = 5, .outbound = 5, .forged = 5});
   EXPECT_NEAR(static_cast<double>(counters_.inbound.packets.get_value()), 2000, 5);
   EXPECT_NEAR(static_cast<double>(counters_.outbound.packets.get_value()), 2000, 5);

@@ -1,45 +1,20 @@
 #include "data_plane/transfer/ownership.h"
 
-#include <algorithm>
+#include "shared/common/error.h"
 
 namespace ipsecgw {
 
-bool Ownership::start_acquire(Epoch epoch, const WorkerId& local_worker,
-                              std::span<const WorkerId> predecessors) {
+bool Ownership::start_acquire(Epoch epoch) {
   if (epoch <= fence_) return false;
   raise_fence(epoch, OwnershipPhase::collecting);
   acquired_epoch_ = epoch;
-  for (const WorkerId& predecessor : predecessors) {
-    if (predecessor != local_worker && !is_pending(epoch, predecessor)) {
-      pending_.push_back({.worker = predecessor});
-    }
-  }
   return true;
 }
 
-bool Ownership::is_pending(Epoch epoch, const WorkerId& predecessor) const {
-  return epoch == fence_ &&
-         std::ranges::find(pending_, predecessor, &PendingPredecessor::worker) != pending_.end();
-}
-
-void Ownership::set_predecessor_address(const WorkerId& predecessor, const NodeAddress& address) {
-  get_pending(predecessor)->address = address;
-}
-
-void Ownership::record_collection(const WorkerId& predecessor) {
-  pending_.erase(get_pending(predecessor));
-}
-
-void Ownership::record_released_sa(const WorkerId& predecessor, SaId sa_id, std::size_t sa_count) {
-  std::vector<SaId>& sa_ids = get_pending(predecessor)->released_sa_ids;
-  if (std::ranges::find(sa_ids, sa_id) == sa_ids.end()) sa_ids.push_back(sa_id);
-  if (sa_ids.size() >= sa_count) record_collection(predecessor);
-}
-
-bool Ownership::start_registration() {
-  if (phase_ != OwnershipPhase::collecting || !pending_.empty()) return false;
+void Ownership::start_registration() {
+  IPSECGW_CHECK(phase_ == OwnershipPhase::collecting, "epoch={} is registered in phase={}", fence_,
+                static_cast<int>(phase_));
   phase_ = OwnershipPhase::registering;
-  return true;
 }
 
 void Ownership::activate() {
@@ -66,14 +41,6 @@ void Ownership::raise_fence(Epoch epoch, OwnershipPhase phase) {
   fence_ = epoch;
   phase_ = phase;
   is_release_repeatable_ = false;
-  pending_.clear();
-}
-
-std::vector<PendingPredecessor>::iterator Ownership::get_pending(const WorkerId& predecessor) {
-  const auto position = std::ranges::find(pending_, predecessor, &PendingPredecessor::worker);
-  IPSECGW_CHECK(position != pending_.end(), "worker {} of owner {} is not pending at epoch={}",
-                predecessor.index, predecessor.owner.to_string(), fence_);
-  return position;
 }
 
 }  // namespace ipsecgw

@@ -7,9 +7,10 @@
 
 namespace ipsecgw {
 namespace proto {
-class LedgerEntry;
 class ReleasedCounters;
 }  // namespace proto
+
+struct LedgerRecord;
 
 // Every merge is idempotent and commutative in the counters, and never lowers one.
 struct SaCounters {
@@ -21,14 +22,13 @@ struct SaCounters {
   ReplayWindow window;
   // False after a failover, because the ledger has no byte counts.
   bool are_byte_counts_exact = true;
-  // False until a merge or a registration: the initial values say nothing about earlier use.
-  bool is_known = false;
 
   [[nodiscard]] proto::ReleasedCounters export_counters(SaId sa_id) const;
+  void merge_counters(const SaCounters& other);
   void merge_release(const proto::ReleasedCounters& released);
   // A failed owner may have delivered every number up to its mark and sent every number below its
   // limit, so all of them count as used.
-  void merge_sealed_entry(const proto::LedgerEntry& entry);
+  void merge_sealed_entry(const LedgerRecord& entry);
   // Counts every number of both directions as used, so that the SA carries nothing and is replaced.
   void exhaust_numbers();
 };

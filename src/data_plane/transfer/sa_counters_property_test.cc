@@ -3,9 +3,9 @@
 #include <set>
 
 #include "data_plane/transfer/sa_counters.h"
-#include "proto/membership.pb.h"
 #include "proto/release.pb.h"
 #include "shared/common/testing/seeded_random.h"
+#include "shared/ledger/ledger_message.h"
 
 namespace ipsecgw {
 namespace {
@@ -17,10 +17,8 @@ SaCounters transfer_counters(const std::vector<proto::ReleasedCounters>& release
   if (random.generate_integer<std::uint8_t>() % 2 == 0) {
     counters.merge_release(releases.back());
   } else {
-    proto::LedgerEntry entry;
-    entry.set_inbound_mark(releases.back().highest_inbound_number());
-    entry.set_outbound_limit(releases.back().next_outbound_number());
-    counters.merge_sealed_entry(entry);
+    counters.merge_sealed_entry({.inbound_mark = releases.back().highest_inbound_number(),
+                                 .outbound_limit = releases.back().next_outbound_number()});
   }
   counters.merge_release(releases[random.generate_integer<std::size_t>() % releases.size()]);
   return counters;

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "proto/membership.pb.h"
 #include "proto/release.pb.h"
+#include "shared/ledger/ledger_message.h"
 
 namespace ipsecgw {
 namespace {
@@ -29,10 +29,7 @@ TEST(SaCountersTest, ReleasesMergeToTheirUnionInEitherOrder) {
 
 TEST(SaCountersTest, SealedEntryUsesUpEveryNumberThatItCovers) {
   SaCounters counters = make_counters(20, {9}, /*peer_port=*/1000);
-  proto::LedgerEntry entry;
-  entry.set_inbound_mark(7);
-  entry.set_outbound_limit(100);
-  counters.merge_sealed_entry(entry);
+  counters.merge_sealed_entry({.inbound_mark = 7, .outbound_limit = 100});
   EXPECT_EQ(counters.next_outbound_number, 100);
   EXPECT_EQ(counters.observed_peer.port, 1000);
   EXPECT_EQ(counters.window, make_counters(0, {1, 2, 3, 4, 5, 6, 7, 9}, 0).window);

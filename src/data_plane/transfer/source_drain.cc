@@ -4,11 +4,8 @@
 
 namespace ipsecgw {
 
-void SourceDrain::handle_release_request(const ReleaseTarget& target, bool is_steered) {
-  if (!target_ || target.epoch > target_->epoch) target_ = target;
-  if (target.epoch == target_->epoch) {
-    target_->max_acquire_time = std::min(target_->max_acquire_time, target.max_acquire_time);
-  }
+void SourceDrain::handle_release_request(Epoch target_epoch, bool is_steered) {
+  target_epoch_ = std::max(target_epoch_, target_epoch);
   is_steered_ |= is_steered;
 }
 

@@ -6,12 +6,10 @@
 // completion shows that they have left the gateway, so the target's cannot overtake them.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "data_plane/packet_io/link/link_member_id.h"
-#include "data_plane/transfer/rollback_guard.h"
 #include "shared/common/time.h"
 #include "shared/ledger/node_channel.h"
 
@@ -27,7 +25,6 @@ inline constexpr Duration barrier_timeout = 4ms;
 struct ReleaseTarget {
   Epoch epoch = 0;
   NodeAddress address;
-  Successor successor = 0;
   TimePoint max_acquire_time;  // An upper bound on the start of its acquire, on the source's clock.
 };
 
@@ -40,8 +37,8 @@ enum class DrainAction : std::uint8_t {
 // One object serves one acquire of the source. Messages may arrive in any order.
 class SourceDrain {
  public:
-  // Keeps the target with the highest epoch, and its lowest max_acquire_time.
-  void handle_release_request(const ReleaseTarget& target, bool is_steered);
+  // Keeps the highest target_epoch.
+  void handle_release_request(Epoch target_epoch, bool is_steered);
   void handle_end_marker(FrontendId frontend);
   void handle_barrier() { is_barrier_complete_ = has_stopped_; }
 
@@ -54,7 +51,8 @@ class SourceDrain {
   // Returns TimePoint::max() until a front end has switched.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
 
-  [[nodiscard]] const std::optional<ReleaseTarget>& get_target() const { return target_; }
+  // Returns zero until a request has arrived.
+  [[nodiscard]] Epoch get_target_epoch() const { return target_epoch_; }
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
   // The front ends that have sent an end marker, and so can steer a late packet to the target.
@@ -70,7 +68,7 @@ class SourceDrain {
   bool is_steered_ = false;
   bool has_timed_out_ = false;
   TimePoint deadline_ = TimePoint::max();
-  std::optional<ReleaseTarget> target_;
+  Epoch target_epoch_ = 0;
   std::vector<FrontendId> switched_frontends_;
 };
 

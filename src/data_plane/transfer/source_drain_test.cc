@@ -17,7 +17,7 @@ TEST(SourceDrainTest, WaitsForMarkersInTheBacklogOfItsLink) {
     const TimePoint time = start_time + elapsed_time;
     return drain.poll_action(frontends, time - queue_delay, time);
   };
-  drain.handle_release_request({.epoch = 2}, /*is_steered=*/true);
+  drain.handle_release_request(/*target_epoch=*/2, /*is_steered=*/true);
   EXPECT_EQ(poll_action(0s), DrainAction::wait);
   EXPECT_EQ(poll_action(queue_delay), DrainAction::wait);
   drain.handle_end_marker(frontends[0]);

@@ -22,6 +22,17 @@ void TransferOutbox::queue_response(const NodeAddress& recipient, proto::Release
   *batch.add_responses() = std::move(response);
 }
 
+void TransferOutbox::queue_claim(const NodeAddress& recipient, proto::Claim claim) {
+  proto::TransferBatch& batch = reserve_message(recipient, claim.ByteSizeLong());
+  *batch.add_claims() = std::move(claim);
+}
+
+void TransferOutbox::queue_claim_response(const NodeAddress& recipient,
+                                          proto::ClaimResponse response) {
+  proto::TransferBatch& batch = reserve_message(recipient, response.ByteSizeLong());
+  *batch.add_claim_responses() = std::move(response);
+}
+
 void TransferOutbox::add_relay(const NodeAddress& recipient, const NodeAddress& relay) {
   std::vector<NodeAddress>& relays = batches_[{recipient.incarnation, recipient.endpoint}].relays;
   if (std::ranges::count(relays, relay) == 0) relays.push_back(relay);
@@ -48,10 +59,13 @@ proto::TransferBatch& TransferOutbox::reserve_message(const NodeAddress& recipie
 void TransferOutbox::close_batch(OpenBatch& batch) {
   if (batch.byte_count == 0) return;
   const std::string payload = batch.messages.SerializeAsString();
-  channel_.queue_message(NodeMessageKind::transfer, batch.recipient, as_byte_span(payload));
+  const bool is_claim = recipients_ == Recipients::witnesses;
+  channel_.queue_message(is_claim ? NodeMessageKind::claim : NodeMessageKind::transfer,
+                         batch.recipient, as_byte_span(payload));
   for (const NodeAddress& relay : batch.relays) {
-    channel_.queue_message(NodeMessageKind::transfer_to_relay, relay,
-                           add_relay_header(batch.recipient, as_byte_span(payload)));
+    channel_.queue_message(
+        is_claim ? NodeMessageKind::claim_to_relay : NodeMessageKind::transfer_to_relay, relay,
+        add_relay_header(batch.recipient, as_byte_span(payload)));
   }
   batch.messages.Clear();
   batch.byte_count = 0;

@@ -7,14 +7,19 @@
 
 namespace ipsecgw {
 
-// Packs the release requests and responses for one worker into as few datagrams as the MTU allows.
+// Packs the transfer messages for one recipient into as few datagrams as the MTU allows.
 class TransferOutbox {
  public:
+  enum class Recipients : std::uint8_t { workers, witnesses };
+
   // channel must outlive this object, and its payload must fit a response with a full bitmap.
-  explicit TransferOutbox(NodeChannel& channel) : channel_(channel) {}
+  TransferOutbox(NodeChannel& channel, Recipients recipients)
+      : channel_(channel), recipients_(recipients) {}
 
   void queue_request(const NodeAddress& recipient, proto::ReleaseRequest request);
   void queue_response(const NodeAddress& recipient, proto::ReleaseResponse response);
+  void queue_claim(const NodeAddress& recipient, proto::Claim claim);
+  void queue_claim_response(const NodeAddress& recipient, proto::ClaimResponse response);
   // Until the next flush, a copy of every message for recipient goes through relay.
   void add_relay(const NodeAddress& recipient, const NodeAddress& relay);
   // Sends everything that is queued.
@@ -34,6 +39,7 @@ class TransferOutbox {
   void close_batch(OpenBatch& batch);
 
   NodeChannel& channel_;
+  Recipients recipients_;
   std::map<std::pair<IncarnationId, Endpoint>, OpenBatch> batches_;
 };
 

@@ -41,7 +41,10 @@ Expected<void, DropReason> relay_transfer(const NodeMessage& message, NodeChanne
     return make_unexpected(DropReason::packet_too_large);
   }
   ASSIGN_OR_RETURN(const NodeMessage inner, remove_relay_header(message));
-  channel.queue_message(NodeMessageKind::transfer_from_relay, /*recipient=*/inner.sender,
+  const NodeMessageKind kind = message.kind == NodeMessageKind::claim_to_relay
+                                   ? NodeMessageKind::claim_from_relay
+                                   : NodeMessageKind::transfer_from_relay;
+  channel.queue_message(kind, /*recipient=*/inner.sender,
                         add_relay_header(message.sender, inner.payload));
   channel.flush_messages();
   return {};

@@ -15,9 +15,9 @@ enum class LedgerHandle : std::uint32_t {};
 // LedgerReplicator documents the methods that it forwards.
 class EntryTable {
  public:
-  [[nodiscard]] LedgerHandle open_entry(SaId sa_id, Epoch epoch);
+  [[nodiscard]] LedgerHandle open_entry(const LedgerKey& key);
   // Returns whether an entry was deleted.
-  bool delete_entry(SaId sa_id, Epoch epoch);
+  bool delete_entry(const LedgerKey& key);
 
   void prefetch_entry(LedgerHandle handle) const {
     __builtin_prefetch(&entries_[static_cast<std::size_t>(handle)]);
@@ -38,11 +38,11 @@ class EntryTable {
     record.outbound_limit = limit;
     mark_changed(handle);
   }
+  void raise_serial_number(LedgerHandle handle, std::uint64_t serial_number);
 
-  // The deletion watermark does not count.
-  [[nodiscard]] std::size_t get_entry_count() const {
-    return handles_.size() - (has_watermark_ ? 1 : 0);
-  }
+  // Counts the entries of SAs.
+  [[nodiscard]] std::size_t get_entry_count() const { return handles_.size() - tenure_count_; }
+  [[nodiscard]] bool has_had_entries() const { return !entries_.empty(); }
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
   void mark_all_changed();
 
@@ -54,9 +54,9 @@ class EntryTable {
 
  private:
   struct alignas(64) Entry {
-    LedgerRecord record;  // sa_id is zero in a free entry.
-    Epoch epoch = 0;
-    bool is_changed = false;  // Its handle is in changed_ or unsent_.
+    [[no_unique_address]] LedgerRecord record;  // tenure is zero in a free entry.
+    bool is_changed = false;                    // Its handle is in changed_ or unsent_.
+    bool is_serial_number_changed = false;      // Otherwise a round omits it.
   };
 
   [[nodiscard]] Entry& get_entry(LedgerHandle handle) {
@@ -67,11 +67,11 @@ class EntryTable {
   }
 
   std::vector<Entry> entries_;
-  absl::flat_hash_map<SaId, LedgerHandle> handles_;
+  absl::flat_hash_map<LedgerKey, LedgerHandle> handles_;
   std::vector<LedgerHandle> free_handles_;
   std::vector<LedgerHandle> changed_;
   std::vector<LedgerHandle> unsent_;
-  bool has_watermark_ = false;
+  std::size_t tenure_count_ = 0;
 };
 
 }  // namespace ipsecgw

@@ -12,7 +12,7 @@ void commit_round(benchmark::State& state) {
   pool.owner.modify_replicator().set_witnesses(1, pool.make_set(1, {0, 1, 2}), {});
   std::vector<LedgerHandle> handles;
   for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-    handles.push_back(pool.owner.modify_replicator().open_entry(sa_id, 1));
+    handles.push_back(pool.owner.modify_replicator().open_entry({test_tenure, sa_id}));
   }
   std::uint64_t mark = 0;
   for ([[maybe_unused]] auto iteration : state) {

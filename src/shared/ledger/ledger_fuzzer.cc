@@ -1,7 +1,9 @@
 // Datagrams between nodes, and the authenticated updates and acknowledgements inside them.
 #include "fuzz/fuzz_target.h"
-#include "proto/membership.pb.h"
+#include "shared/common/message_validation.h"
+#include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
+#include "shared/ledger/claim_tally.h"
 #include "shared/ledger/ledger_witness.h"
 #include "shared/packet/testing/recording_output.h"
 
@@ -11,7 +13,14 @@ namespace {
 constexpr IncarnationId incarnation{1, 1};
 constexpr OwnerId owner{2, 2};
 
-enum Selector : std::uint8_t { datagram, update, acknowledgement, seal, selector_count };
+enum Selector : std::uint8_t {
+  datagram,
+  update,
+  acknowledgement,
+  seal,
+  claim_response,
+  selector_count
+};
 
 struct Channel {
   SeededRandom random{1};
@@ -50,8 +59,8 @@ void check_acknowledgement(ByteSpan payload) {
 }  // namespace
 
 std::vector<Bytes> make_seeds() {
-  const LedgerRecord ipv4_record{1, 10, 4096, Endpoint::parse("192.0.2.9:4500").value()};
-  const LedgerRecord ipv6_record{2, 20, 8192, Endpoint::parse("[2001:db8::9]:4500").value()};
+  const LedgerRecord ipv4_record{1, 1, 10, 4096, 0, Endpoint::parse("192.0.2.9:4500").value()};
+  const LedgerRecord ipv6_record{1, 2, 20, 8192, 7, Endpoint::parse("[2001:db8::9]:4500").value()};
   const auto encoded = encode_acknowledgement({.worker = {owner, 0}, .received = {2, 3}});
   return {
       encode_steps({{datagram, make_authentic_datagram()}}),
@@ -64,7 +73,15 @@ std::vector<Bytes> make_seeds() {
 void run_input(ByteSpan input) {
   Channel receiver;
   LedgerWitness witness(300ms, TimePoint{});
-  std::optional<int> sealed_entry_count;
+  std::optional<std::uint32_t> sealed_entry_count;
+  proto::Claim claim;
+  *claim.mutable_source() = to_proto(WorkerId{owner, 0});
+  claim.set_tenure(1);
+  claim.set_claimant(2);
+  proto::WitnessSet set;
+  set.set_generation(1);
+  *set.add_witnesses()->mutable_incarnation() = to_proto(incarnation);
+  ClaimTally tally({set});
   for (Step& step : decode_steps(input)) {
     switch (step.selector % selector_count) {
       case datagram:
@@ -78,8 +95,17 @@ void run_input(ByteSpan input) {
             {NodeMessageKind::ledger_update, {incarnation}, step.payload}, TimePoint{});
         witness.send_acknowledgements(receiver.channel);
         break;
+      case claim_response:
+        if (proto::ClaimResponse part;
+            part.ParseFromString(copy_to_string(step.payload)) && has_valid_addresses(part)) {
+          tally.add_response(incarnation, part);
+          std::ignore = tally.find_result();
+        }
+        break;
       default:
-        const int entry_count = witness.seal_ledger(owner).entries_size();
+        const proto::ClaimResponse response = witness.handle_claim(claim).at(0);
+        tally.add_response(incarnation, response);
+        const std::uint32_t entry_count = response.entry_count();
         IPSECGW_CHECK(entry_count == sealed_entry_count.value_or(entry_count),
                       "a sealed ledger changed to entry_count={}", entry_count);
         sealed_entry_count = entry_count;

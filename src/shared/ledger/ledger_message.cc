@@ -5,17 +5,21 @@
 namespace ipsecgw {
 namespace {
 
-constexpr std::size_t record_size_before_address = 27;
+constexpr std::size_t record_size_before_address = 35;
+constexpr std::uint8_t serial_number_flag = 0x80;
 
 // Parses the record at the start of input. Returns false if it is malformed.
 bool parse_record(ByteSpan input, LedgerRecord& record) {
   if (input.size() < record_size_before_address) return false;
   ReadCursor cursor(input.data());
+  record.tenure = cursor.read_integer<TenureId>();
   record.sa_id = cursor.read_integer<SaId>();
   record.inbound_mark = cursor.read_integer<std::uint64_t>();
   record.outbound_limit = cursor.read_integer<std::uint64_t>();
   record.peer.port = cursor.read_integer<std::uint16_t>();
-  const AddressFamily family{cursor.read_integer<std::uint8_t>()};
+  const auto family_and_flag = cursor.read_integer<std::uint8_t>();
+  const AddressFamily family{
+      static_cast<std::uint8_t>(family_and_flag & (serial_number_flag - 1U))};
   const ByteSpan address = input.subspan(record_size_before_address);
   if (family == AddressFamily::ipv4 && address.size() >= IpAddress::ipv4_size) {
     record.peer.address = IpAddress::read_ipv4(address.data());
@@ -24,13 +28,27 @@ bool parse_record(ByteSpan input, LedgerRecord& record) {
   } else {
     return false;
   }
-  return true;
+  if ((family_and_flag & serial_number_flag) == 0) return true;
+  const ByteSpan rest = input.subspan(record.get_encoded_size());
+  if (rest.size() < sizeof(record.serial_number)) return false;
+  record.serial_number = read_big_endian<std::uint64_t>(rest.data());
+  return record.serial_number != 0;
+}
+
+LedgerAuthority read_authority(ReadCursor& cursor) {
+  LedgerAuthority authority{.version = cursor.read_integer<std::uint32_t>()};
+  for (LedgerAuthority::Set* set : {&authority.current, &authority.next}) {
+    set->id = cursor.read_integer<std::uint64_t>();
+    set->start_revision = static_cast<Revision>(cursor.read_integer<std::uint64_t>());
+  }
+  return authority;
 }
 
 }  // namespace
 
 std::size_t LedgerRecord::get_encoded_size() const {
-  return record_size_before_address + peer.address.get_bytes().size();
+  return record_size_before_address + peer.address.get_bytes().size() +
+         (serial_number != 0 ? sizeof(serial_number) : 0);
 }
 
 void LedgerRecord::merge_counters(const LedgerRecord& other) {
@@ -41,6 +59,7 @@ void LedgerRecord::merge_counters(const LedgerRecord& other) {
     peer = {};
   }
   outbound_limit = std::max(outbound_limit, other.outbound_limit);
+  serial_number = std::max(serial_number, other.serial_number);
 }
 
 void UpdateSet::merge_numbers(const UpdateSet& other) {
@@ -52,6 +71,24 @@ void UpdateSet::merge_numbers(const UpdateSet& other) {
   *this = {merged_highest, align_bitmap(*this) | align_bitmap(other)};
 }
 
+std::array<std::uint8_t, LedgerAuthority::encoded_size> encode_authority(
+    const LedgerAuthority& authority) {
+  std::array<std::uint8_t, LedgerAuthority::encoded_size> bytes{};
+  WriteCursor cursor(bytes.data());
+  cursor.write_integer(authority.version);
+  for (const LedgerAuthority::Set& set : {authority.current, authority.next}) {
+    cursor.write_integer(set.id);
+    cursor.write_integer(static_cast<std::uint64_t>(set.start_revision));
+  }
+  return bytes;
+}
+
+std::optional<LedgerAuthority> parse_authority(ByteSpan bytes) {
+  if (bytes.size() != LedgerAuthority::encoded_size) return std::nullopt;
+  ReadCursor cursor(bytes.data());
+  return read_authority(cursor);
+}
+
 void write_update_header(const UpdateHeader& header, MutableByteSpan payload) {
   WriteCursor cursor(payload.data());
   cursor.write_worker_id(header.worker);
@@ -59,18 +96,23 @@ void write_update_header(const UpdateHeader& header, MutableByteSpan payload) {
   cursor.write_integer(header.number);
   cursor.write_integer(header.round);
   cursor.write_integer(header.checkpoint_round);
+  cursor.write_bytes(encode_authority(header.authority));
 }
 
 void append_record(const LedgerRecord& record, Bytes& payload) {
   const std::size_t offset = payload.size();
   payload.resize(offset + record.get_encoded_size());
   WriteCursor cursor(&payload[offset]);
+  cursor.write_integer(record.tenure);
   cursor.write_integer(record.sa_id);
   cursor.write_integer(record.inbound_mark);
   cursor.write_integer(record.outbound_limit);
   cursor.write_integer(record.peer.port);
-  cursor.write_integer(static_cast<std::uint8_t>(record.peer.address.get_family()));
+  const auto family = static_cast<std::uint8_t>(record.peer.address.get_family());
+  cursor.write_integer<std::uint8_t>(record.serial_number != 0 ? family | serial_number_flag
+                                                               : family);
   cursor.write_bytes(record.peer.address.get_bytes());
+  if (record.serial_number != 0) cursor.write_integer(record.serial_number);
 }
 
 std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRecord>& records) {
@@ -85,7 +127,8 @@ std::optional<UpdateHeader> parse_update(ByteSpan payload, std::vector<LedgerRec
                       .revision = static_cast<Revision>(cursor.read_integer<std::uint64_t>()),
                       .number = cursor.read_integer<UpdateNumber>(),
                       .round = cursor.read_integer<LedgerRound>(),
-                      .checkpoint_round = cursor.read_integer<LedgerRound>()};
+                      .checkpoint_round = cursor.read_integer<LedgerRound>(),
+                      .authority = read_authority(cursor)};
 }
 
 std::array<std::uint8_t, Acknowledgement::encoded_size> encode_acknowledgement(

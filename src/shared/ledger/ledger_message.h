@@ -1,11 +1,14 @@
 // The payloads that a worker and its witnesses exchange. Integers are in network byte order.
 #pragma once
 
+#include <array>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "shared/common/address.h"
 #include "shared/common/identifiers.h"
+#include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
@@ -18,30 +21,63 @@ using UpdateNumber = std::uint64_t;
 // The most updates that a worker has in flight, so one acknowledgement describes them all.
 inline constexpr std::size_t update_window_size = 64;
 
-// sa_id (8) | inbound_mark (8) | outbound_limit (8) | port (2) | family (1) | address (4 or 16)
+// Names an entry of a ledger. With an sa_id of zero, that is the entry of the tenure itself.
+using LedgerKey = std::pair<TenureId, SaId>;
+
+// tenure (8) | sa_id (8) | inbound_mark (8) | outbound_limit (8) | port (2) | family and flag (1) |
+// address (4 or 16) | serial_number (8), unless it is zero
+//
+// Each number only grows. A tenure's own entry has the lineage of its TenureRecord as inbound_mark,
+// the successor as outbound_limit, and the deletion watermark as serial_number.
 struct LedgerRecord {
+  TenureId tenure = 0;
   SaId sa_id = 0;
   std::uint64_t inbound_mark = 0;
   std::uint64_t outbound_limit = 0;
+  std::uint64_t serial_number = 0;  // Of the SA's origin.
   Endpoint peer;  // Source of the packet that set inbound_mark. Port 0 means unknown.
 
+  [[nodiscard]] LedgerKey get_key() const { return {tenure, sa_id}; }
   [[nodiscard]] std::size_t get_encoded_size() const;
-  // Takes the maximum of each counter, and the peer of the higher inbound_mark. With equal marks, a
+  // Takes the maximum of each number, and the peer of the higher inbound_mark. With equal marks, a
   // cleared peer is the later value.
   void merge_counters(const LedgerRecord& other);
   bool operator==(const LedgerRecord&) const = default;
 };
 
-// owner (16) | worker index (4) | revision (8) | number (8) | round (8) | checkpoint_round (8),
-// followed by any number of records. A heartbeat has number 0 and no record.
+// The witness sets of which a claimant needs a seal quorum. The owner decides that, not the store,
+// which could name a set that the owner has left. It changes sets as in Raft's joint consensus.
+//
+// version (4), then for each set: id (8) | start_revision (8)
+struct LedgerAuthority {
+  static constexpr std::size_t encoded_size = 36;
+
+  struct Set {
+    std::uint64_t id = 0;  // From get_witness_set_id(). Zero means none.
+    // A member that has freed the ledger at this revision or a later one does not count.
+    Revision start_revision = 0;
+
+    bool operator==(const Set&) const = default;
+  };
+
+  std::uint32_t version = 0;  // Increases with each change.
+  Set current;
+  Set next;  // Set from the start of the copy until both sets have committed it.
+
+  bool operator==(const LedgerAuthority&) const = default;
+};
+
+// owner (16) | worker index (4) | revision (8) | number (8) | round (8) | checkpoint_round (8) |
+// authority, followed by any number of records. A heartbeat has number 0 and no record.
 struct UpdateHeader {
-  static constexpr std::size_t encoded_size = 52;
+  static constexpr std::size_t encoded_size = 52 + LedgerAuthority::encoded_size;
 
   WorkerId worker;
   Revision revision = 0;  // A revision of the store at which a set of the owner names the witness.
   UpdateNumber number = 0;
   LedgerRound round = 0;
   LedgerRound checkpoint_round = 0;  // A committed round that carried every entry, or zero.
+  LedgerAuthority authority;
 
   bool operator==(const UpdateHeader&) const = default;
 };
@@ -69,6 +105,10 @@ struct Acknowledgement {
 
   bool operator==(const Acknowledgement&) const = default;
 };
+
+[[nodiscard]] std::array<std::uint8_t, LedgerAuthority::encoded_size> encode_authority(
+    const LedgerAuthority& authority);
+[[nodiscard]] std::optional<LedgerAuthority> parse_authority(ByteSpan bytes);
 
 // Overwrites the first UpdateHeader::encoded_size bytes of payload.
 void write_update_header(const UpdateHeader& header, MutableByteSpan payload);

@@ -1,7 +1,8 @@
-// The invariant of the ledger: whichever seal quorum of the stored set recovers it, each counter is
-// at least every value that the owner committed, before or after the seal.
+// The invariant of the ledger: whichever witnesses answer whichever claimants, all results name one
+// successor, and each counter is at least every value that the owner committed, before or after.
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 #include <numeric>
 
@@ -16,7 +17,8 @@ class RandomRun : public LedgerPool {
  public:
   explicit RandomRun(std::uint64_t seed) : engine_(seed), loss_percent_(draw_below(30)) {
     network.set_delivery_policy([this](const auto&) { return draw_delays(); });
-    owner.start_replicator(worker, {});
+    owner.start_replicator(worker, {.checkpoint_delay = 1ms * draw_below(1000)});
+    std::iota(sa_ids_.begin(), sa_ids_.end(), 1);
     propose_set(max_witness_count);
   }
 
@@ -34,39 +36,36 @@ class RandomRun : public LedgerPool {
   // Returns the number of counters that it checked.
   std::size_t seal_and_check_recovery() {
     is_failed_ = true;
-    Indices candidates = current_indices_;
-    std::shuffle(candidates.begin(), candidates.end(), engine_);
-    SealedLedger merged;
-    std::size_t sealed_count = 0;
-    for (const std::size_t index : candidates) {
-      if (sealed_count == get_seal_quorum(candidates.size())) break;
-      const proto::SealResponse response =
-          witnesses[index]->get_witness().seal_ledger(worker.owner);
-      merged.merge_entries(response.entries());
-      if (!response.is_unknown()) ++sealed_count;
+    std::vector<SealedTenure> results;
+    for (TenureId claimant = 2; claimant < 8; ++claimant) {
+      const Indices indices =
+          draw_indices(claimant == 7 ? witness_count : 2 + draw_below(witness_count - 1));
+      if (auto result = claim_tenure(indices, claimant)) results.push_back(std::move(*result));
       run_steps(draw_below(5));
     }
     run_steps(30);
-    if (current_.generation() != 0) {
-      EXPECT_EQ(sealed_count, get_seal_quorum(candidates.size()));
+    for (SealedTenure& result : results) {
+      EXPECT_EQ(result.successor, results.front().successor);
+      for (const auto& [sa_id, entry] : result.entries) {
+        EXPECT_GE(entry.inbound_mark, final_values_[sa_id]) << "deleted sa_id=" << sa_id;
+      }
+      for (const auto& [sa_id, value] : committed_values_) {
+        EXPECT_GE(result.entries[sa_id].inbound_mark, value) << "sa_id=" << sa_id;
+        EXPECT_GE(result.entries[sa_id].outbound_limit, 2 * value) << "sa_id=" << sa_id;
+      }
     }
-    std::map<SaId, proto::LedgerEntry> recovered;
-    for (const proto::LedgerEntry& entry : merged.export_entries())
-      recovered[entry.sa_id()] = entry;
-    for (const auto& [sa_id, value] : committed_values_) {
-      EXPECT_GE(recovered[sa_id].inbound_mark(), value) << "sa_id=" << sa_id;
-      EXPECT_GE(recovered[sa_id].outbound_limit(), 2 * value) << "sa_id=" << sa_id;
-    }
-    return committed_values_.size();
+    return results.empty() ? 0 : committed_values_.size();
   }
 
-  void stop_faults_and_check_convergence() {
+  // Returns false if the owner has had to give up its ledger.
+  bool stop_faults_and_check_convergence() {
     loss_percent_ = 0;
     for (const auto& witness : witnesses) witness->set_paused(false);
     for (int second = 0; second < 15; ++second) {
       send_control_messages();
       loop.run_for(1s);
     }
+    if (owner.get_replicator().is_sealed()) return false;
     EXPECT_EQ(proposed_.generation(), 0);
     EXPECT_TRUE(wait_for_commit(0s));
     for (std::size_t index = 0; index < witness_count; ++index) {
@@ -76,6 +75,7 @@ class RandomRun : public LedgerPool {
     }
     const auto entries = seal_witnesses(current_indices_);
     EXPECT_EQ(entries.size(), owner.get_replicator().get_entry_count());
+    return true;
   }
 
   std::size_t draw_below(std::size_t limit) { return engine_() % limit; }
@@ -93,6 +93,14 @@ class RandomRun : public LedgerPool {
     return delays;
   }
 
+  Indices draw_indices(std::size_t count) {
+    Indices indices(witness_count);
+    std::iota(indices.begin(), indices.end(), 0);
+    std::shuffle(indices.begin(), indices.end(), engine_);
+    indices.resize(count);
+    return indices;
+  }
+
   void deliver_later(const Task& task) {
     for (const Duration delay : draw_delays()) loop.post_delayed_task(delay, task);
   }
@@ -100,15 +108,17 @@ class RandomRun : public LedgerPool {
   void change_entries() {
     LedgerReplicator& replicator = owner.modify_replicator();
     for (std::size_t count = draw_below(draw_below(20) == 0 ? 200 : 4); count > 0; --count) {
-      const SaId sa_id = 1 + draw_below(300);
+      SaId& sa_id = sa_ids_[draw_below(sa_ids_.size())];
       const std::uint64_t value = ++last_value_;
       if (draw_below(10) == 0) {
-        replicator.delete_entry(sa_id, value);
+        replicator.delete_entry({test_tenure, sa_id});
+        final_values_[sa_id] = committed_values_[sa_id];
         committed_values_.erase(sa_id);
-        std::erase_if(changes_, [sa_id](const Change& change) { return change.sa_id == sa_id; });
+        std::erase_if(changes_, [&](const Change& change) { return change.sa_id == sa_id; });
+        sa_id += sa_ids_.size();  // No key is used again.
         continue;
       }
-      const LedgerHandle handle = replicator.open_entry(sa_id, value);
+      const LedgerHandle handle = replicator.open_entry({test_tenure, sa_id});
       replicator.raise_inbound_mark(handle, value, {});
       replicator.raise_outbound_limit(handle, 2 * value);
       changes_.push_back({replicator.get_required_round(), sa_id, value});
@@ -125,10 +135,7 @@ class RandomRun : public LedgerPool {
 
   void propose_set(std::size_t member_count) {
     if (is_failed_) return;
-    proposed_indices_.resize(witness_count);
-    std::iota(proposed_indices_.begin(), proposed_indices_.end(), 0);
-    std::shuffle(proposed_indices_.begin(), proposed_indices_.end(), engine_);
-    proposed_indices_.resize(member_count);
+    proposed_indices_ = draw_indices(member_count);
     proposed_ = make_set(++revision_, proposed_indices_);
   }
 
@@ -156,7 +163,9 @@ class RandomRun : public LedgerPool {
   std::size_t loss_percent_;
   std::uint64_t last_value_ = 0;
   std::deque<Change> changes_;
+  std::array<SaId, 300> sa_ids_{};
   std::map<SaId, std::uint64_t> committed_values_;
+  std::map<SaId, std::uint64_t> final_values_;  // Committed before the entry was deleted.
 
   // The stored record.
   Revision revision_ = 0;
@@ -180,12 +189,14 @@ TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
 }
 
 TEST(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
+  int converged_count = 0;
   for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RandomRun run(seed);
     run.run_steps(run.draw_below(600));
-    run.stop_faults_and_check_convergence();
+    if (run.stop_faults_and_check_convergence()) ++converged_count;
   }
+  EXPECT_GE(converged_count, 10);
 }
 
 }  // namespace

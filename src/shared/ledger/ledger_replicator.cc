@@ -1,13 +1,11 @@
 #include "shared/ledger/ledger_replicator.h"
 
-#include "proto/membership.pb.h"
-
 namespace ipsecgw {
 namespace {
 
 constexpr Duration min_resend_timeout = 2ms;
 constexpr WitnessSetKind current_set = WitnessSetKind::current;
-constexpr WitnessSetKind proposed_set = WitnessSetKind::proposed;
+constexpr WitnessSetKind next_set = WitnessSetKind::next;
 
 }  // namespace
 
@@ -20,8 +18,8 @@ LedgerReplicator::LedgerReplicator(const WorkerId& worker, const ReplicatorOptio
       counters_(counters),
       witnesses_(options.failure_timeout, current_time) {}
 
-void LedgerReplicator::delete_entry(SaId sa_id, Epoch epoch) {
-  if (entries_.delete_entry(sa_id, epoch)) has_new_deletion_ = true;
+void LedgerReplicator::delete_entry(const LedgerKey& key) {
+  if (entries_.delete_entry(key)) has_new_deletion_ = true;
 }
 
 void LedgerReplicator::send_updates(TimePoint current_time) {
@@ -35,6 +33,7 @@ void LedgerReplicator::send_updates(TimePoint current_time) {
     if (current_time >= get_round_deadline()) send_round(current_time);
     if (current_time >= heartbeat_time_) send_heartbeat(current_time);
     retire_updates(current_time);  // A set without members needs no acknowledgement.
+    advance_witness_change();
   }
   channel_.flush_messages();
 }
@@ -46,7 +45,8 @@ TimePoint LedgerReplicator::get_deadline() const {
 TimePoint LedgerReplicator::get_round_deadline() const {
   if (is_window_full()) return TimePoint::max();
   if (entries_.has_unsent_entries()) return {};
-  const bool needs_round = entries_.has_changes() || checkpoint_round_ > closed_round_;
+  const bool needs_round =
+      entries_.has_changes() || std::max(checkpoint_round_, authority_round_) > closed_round_;
   return needs_round ? next_round_time_ : TimePoint::max();
 }
 
@@ -102,10 +102,10 @@ void LedgerReplicator::resend_updates(TimePoint current_time) {
   for (UpdateNumber number = window_begin_; number < window_end_; ++number) {
     if (current_time - get_update(number).first_send_time < resend_timeout_) break;
     const bool needs_current = !witnesses_.has_write_quorum(current_set, number);
-    const bool needs_proposed = is_joint() && !witnesses_.has_write_quorum(proposed_set, number);
+    const bool needs_next = is_joint() && !witnesses_.has_write_quorum(next_set, number);
     for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
       const bool is_needed =
-          (witness.is_current && needs_current) || (witness.is_proposed && needs_proposed);
+          (witness.is_current && needs_current) || (witness.is_next && needs_next);
       if (!is_needed || witness.received.contains(number)) continue;
       queue_update(number, witness.address);
       counters_.resent_datagrams.increment();
@@ -152,7 +152,8 @@ void LedgerReplicator::queue_payload(UpdateNumber number, LedgerRound round,
                        .revision = revision_,
                        .number = number,
                        .round = round,
-                       .checkpoint_round = committed_checkpoint_round_},
+                       .checkpoint_round = committed_checkpoint_round_,
+                       .authority = authority_},
                       payload);
   channel_.queue_message(NodeMessageKind::ledger_update, recipient, payload);
   counters_.sent_datagrams.increment();
@@ -169,8 +170,8 @@ Expected<void, DropReason> LedgerReplicator::handle_acknowledgement(const NodeMe
   }
   witnesses_.advance_time(current_time);
   witnesses_.record_acknowledgement(message.sender.incarnation, *acknowledgement);
-  advance_witness_change();
   retire_updates(current_time);
+  advance_witness_change();
   return {};
 }
 
@@ -178,16 +179,11 @@ void LedgerReplicator::retire_updates(TimePoint current_time) {
   const UpdateNumber first_number = window_begin_;
   for (; !is_window_empty(); ++window_begin_) {
     const Update& update = get_update(window_begin_);
-    if (is_joint() && !witnesses_.has_write_quorum(proposed_set, window_begin_)) break;
-    if (!witnesses_.has_write_quorum(current_set, window_begin_)) {
-      if (!is_joint() || witnesses_.has_responsive_quorum(current_set)) break;
-      skipped_round_ = update.round;
-    }
-    if (update.is_last_of_round) {
-      retired_round_ = update.round;
-      commit_retired_rounds();
-    }
+    if (is_joint() && !witnesses_.has_write_quorum(next_set, window_begin_)) break;
+    if (!witnesses_.has_write_quorum(current_set, window_begin_)) break;
+    if (update.is_last_of_round) committed_round_ = update.round;
   }
+  if (committed_round_ >= checkpoint_round_) committed_checkpoint_round_ = checkpoint_round_;
   if (window_begin_ == first_number) return;
   // The estimate falls at once and rises slowly, because a sample may include a resend.
   round_trip_time_ = std::min(current_time - get_update(window_begin_ - 1).first_send_time,
@@ -195,51 +191,67 @@ void LedgerReplicator::retire_updates(TimePoint current_time) {
   restart_resend_timer(current_time);
 }
 
-void LedgerReplicator::commit_retired_rounds() {
-  const bool is_checkpoint_retired = retired_round_ >= checkpoint_round_;
-  if (is_checkpoint_retired && checkpoint_round_ > skipped_round_) skipped_round_ = 0;
-  if (skipped_round_ != 0) return;
-  committed_round_ = retired_round_;
-  if (is_checkpoint_retired) committed_checkpoint_round_ = checkpoint_round_;
-}
-
 void LedgerReplicator::set_witnesses(Revision revision, const proto::WitnessSet& current,
                                      const proto::WitnessSet& proposed) {
   if (revision <= revision_) return;
   revision_ = revision;
-  if (current.generation() != witnesses_.get_generation(current_set)) {
-    // A set that was ready holds every retired round. Any other needs a checkpoint.
-    skipped_round_ = current.generation() == get_ready_generation() ? 0 : closed_round_;
-    commit_retired_rounds();
+  stored_set_ = current;
+  proposed_generation_ = proposed.generation();
+  next_set_ = proposed.generation() != 0 ? proposed : current;
+  if (get_witness_set_id(next_set_) == authority_.current.id) next_set_.Clear();
+  if (is_joint() && authority_.next.id != get_witness_set_id(next_set_)) {
+    set_authority(authority_.current, {});
   }
-  if (proposed.generation() != witnesses_.get_generation(proposed_set)) copy_round_ = 0;
-  witnesses_.set_members(revision, current, proposed);
+  witnesses_.set_members(revision_, current_set_, next_set_, stored_set_);
   heartbeat_time_ = {};
   advance_witness_change();
 }
 
 void LedgerReplicator::advance_witness_change() {
-  // The joint quorum starts only after the proposed set answers, so a dead one stalls nothing.
-  if (!is_joint() && witnesses_.has_contacted_quorum(proposed_set)) {
+  const std::uint64_t next_id = witnesses_.get_set_id(next_set);
+  if (next_id == 0) return;
+  if (authority_.current.id != 0 && is_joint() && committed_round_ >= authority_round_) {
+    // A member of both sets may hold an outdated value of an entry that the copy omits.
+    committed_checkpoint_round_ = std::max(committed_checkpoint_round_, authority_round_);
+    adopt_next_set(authority_.next.start_revision);
+  } else if (authority_.current.id == 0 || (is_change_blocked() && !entries_.has_had_entries())) {
+    adopt_next_set(revision_);  // No old set holds anything that can become outdated.
+  } else if (is_change_blocked()) {
+    // Until the store has adopted the next set, the old one may still recover.
+    is_sealed_ |= proposed_generation_ == 0;
+  } else if (!is_joint() && witnesses_.has_contacted_quorum(next_set)) {
+    // The joint quorum starts only after the next set answers, so a dead one stalls nothing.
+    set_authority(authority_.current, {next_id, revision_});
     request_checkpoint();
-    copy_round_ = checkpoint_round_;
   }
-  // The current set recovered before the change was stored, and lacks the skipped rounds.
-  if (skipped_round_ != 0 && skipped_round_ >= checkpoint_round_ &&
-      witnesses_.has_responsive_quorum(current_set)) {
-    request_checkpoint();
-  }
+}
+
+void LedgerReplicator::adopt_next_set(Revision start_revision) {
+  set_authority({witnesses_.get_set_id(next_set), start_revision}, {});
+  current_set_ = std::exchange(next_set_, {});
+  witnesses_.set_members(revision_, current_set_, next_set_, stored_set_);
+}
+
+void LedgerReplicator::set_authority(LedgerAuthority::Set current, LedgerAuthority::Set next) {
+  authority_ = {authority_.version + 1, current, next};
+  authority_round_ = closed_round_ + 1;
+}
+
+bool LedgerReplicator::is_change_blocked() const {
+  return !witnesses_.has_responsive_quorum(current_set) &&
+         witnesses_.has_contacted_quorum(next_set) && witnesses_.has_responsive_quorum(next_set);
 }
 
 std::uint64_t LedgerReplicator::get_ready_generation() const {
-  return is_joint() && retired_round_ >= copy_round_ ? witnesses_.get_generation(proposed_set) : 0;
+  const bool has_moved = witnesses_.get_set_id(next_set) == 0 &&
+                         committed_round_ >= authority_round_ &&
+                         witnesses_.has_contacted_quorum(current_set);
+  return has_moved || is_change_blocked() ? proposed_generation_ : 0;
 }
 
 bool LedgerReplicator::has_quorum() const {
-  // A joining owner has only its proposed set.
-  const bool is_joining = is_joint() && witnesses_.get_generation(current_set) == 0;
-  return !is_sealed_ && (is_joining || witnesses_.has_responsive_quorum(current_set)) &&
-         (!is_joint() || witnesses_.has_responsive_quorum(proposed_set));
+  return !is_sealed_ && witnesses_.has_responsive_quorum(current_set) &&
+         (!is_joint() || witnesses_.has_responsive_quorum(next_set));
 }
 
 std::vector<IncarnationId> LedgerReplicator::get_silent_witnesses() const {

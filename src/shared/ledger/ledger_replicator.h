@@ -4,14 +4,19 @@
 // get_required_round(), and makes the effect visible once get_committed_round() has reached it.
 // Whatever is committed is in every ledger that is ever sealed for this owner.
 //
-// A checkpoint is a round that carries every entry. It copies the ledger to a proposed witness set,
+// A checkpoint is a round that carries every entry. It copies the ledger to the next witness set,
 // and it is how a deletion reaches the witnesses: they drop the entries that a committed checkpoint
 // omits, and the updates of earlier rounds.
+//
+// The worker leaves a witness set only after that set has committed its retirement, so no store can
+// make a claimant read an outdated ledger. If the set has failed, the worker's counters can never
+// be passed on safely, and it gives them up.
 #pragma once
 
 #include <array>
 #include <vector>
 
+#include "proto/membership.pb.h"
 #include "shared/common/metrics.h"
 #include "shared/ledger/entry_table.h"
 #include "shared/ledger/witness_tracker.h"
@@ -42,13 +47,11 @@ class LedgerReplicator {
   LedgerReplicator(const LedgerReplicator&) = delete;
   LedgerReplicator& operator=(const LedgerReplicator&) = delete;
 
-  // A new entry has zero counters. An existing one keeps its handle and counters, and takes the
-  // higher epoch. To register an SA, open it, raise both counters and wait for the required round.
-  [[nodiscard]] LedgerHandle open_entry(SaId sa_id, Epoch epoch) {
-    return entries_.open_entry(sa_id, epoch);
-  }
-  // Does nothing if the entry is absent or was opened with an epoch above epoch.
-  void delete_entry(SaId sa_id, Epoch epoch);
+  // A new entry has zero counters. An existing one keeps its handle and counters. To register an
+  // SA, open it, raise its numbers and wait for the required round.
+  [[nodiscard]] LedgerHandle open_entry(const LedgerKey& key) { return entries_.open_entry(key); }
+  // Does nothing if the entry is absent.
+  void delete_entry(const LedgerKey& key);
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.get_entry_count(); }
 
   // Starts loading the entry into the cache.
@@ -59,6 +62,9 @@ class LedgerReplicator {
   }
   void raise_outbound_limit(LedgerHandle handle, std::uint64_t limit) {
     entries_.raise_outbound_limit(handle, limit);
+  }
+  void raise_serial_number(LedgerHandle handle, std::uint64_t serial_number) {
+    entries_.raise_serial_number(handle, serial_number);
   }
   // For when IKE has a newer endpoint than the source of the packet that set the mark.
   void clear_peer(LedgerHandle handle) { entries_.clear_peer(handle); }
@@ -93,19 +99,19 @@ class LedgerReplicator {
                                                     TimePoint current_time);
 
   // Takes the sets of the owner's NodeRecord in a NodeDirective of the given revision. Ignores a
-  // revision that is not above the last one. Nothing commits until there is a current set.
+  // revision that is not above the last one. The ledger then moves to the proposed set, or else to
+  // the current one. Nothing commits until there is a set.
   void set_witnesses(Revision revision, const proto::WitnessSet& current,
                      const proto::WitnessSet& proposed);
-  // Returns the generation of the proposed set once it may become the current one, or else zero.
+  // Returns the generation of the proposed set once the store should adopt it, or else zero.
   [[nodiscard]] std::uint64_t get_ready_generation() const;
 
   // False if too many witnesses are silent for a round to commit. The worker then fails probes.
-  // A joining owner is evaluated with its proposed set, because its activation may wait for probes.
   [[nodiscard]] bool has_quorum() const;
-  // Returns the members of either set that have not answered for failure_timeout.
+  // Returns the members of any set that have not answered for failure_timeout.
   [[nodiscard]] std::vector<IncarnationId> get_silent_witnesses() const;
-  // True once a witness has reported that the ledger is sealed: the node must rejoin as a new
-  // owner.
+  // True once a witness has reported that the ledger is sealed, or the store has replaced a set
+  // that the worker cannot retire. The node must then rejoin as a new owner.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
  private:
@@ -121,7 +127,7 @@ class LedgerReplicator {
   [[nodiscard]] bool is_window_full() const {
     return window_end_ - window_begin_ == window_.size();
   }
-  [[nodiscard]] bool is_joint() const { return copy_round_ != 0; }
+  [[nodiscard]] bool is_joint() const { return authority_.next.id != 0; }
 
   void request_checkpoint();
   [[nodiscard]] TimePoint get_round_deadline() const;
@@ -137,8 +143,10 @@ class LedgerReplicator {
   void restart_resend_timer(TimePoint current_time);
 
   void advance_witness_change();
+  void adopt_next_set(Revision start_revision);
+  void set_authority(LedgerAuthority::Set current, LedgerAuthority::Set next);
+  [[nodiscard]] bool is_change_blocked() const;
   void retire_updates(TimePoint current_time);
-  void commit_retired_rounds();
 
   const WorkerId worker_;
   const ReplicatorOptions options_;
@@ -149,15 +157,16 @@ class LedgerReplicator {
   Revision revision_ = 0;
   bool is_sealed_ = false;
 
-  // closed_round_ >= retired_round_ >= committed_round_.
+  proto::WitnessSet stored_set_;  // The NodeRecord's current one.
+  std::uint64_t proposed_generation_ = 0;
+  proto::WitnessSet current_set_;
+  proto::WitnessSet next_set_;  // Has generation zero unless the ledger is to move.
+  LedgerAuthority authority_;
+  LedgerRound authority_round_ =
+      0;  // The first round that follows the latest change of authority_.
+
   LedgerRound closed_round_ = 0;
-  LedgerRound retired_round_ = 0;  // All its updates have left the window.
   LedgerRound committed_round_ = 0;
-  // The checkpoint that copies the ledger to the proposed set. Zero outside the joint quorum.
-  LedgerRound copy_round_ = 0;
-  // The last round that was retired without a quorum of the current set, so that the copy proceeds
-  // although that set is unresponsive. Nothing commits while it is nonzero.
-  LedgerRound skipped_round_ = 0;
   LedgerRound checkpoint_round_ = 0;
   LedgerRound committed_checkpoint_round_ = 0;
   bool has_new_deletion_ = false;

@@ -16,7 +16,7 @@ class LedgerReplicatorTest : public testing::Test, public LedgerPool {
   void raise_marks(std::uint64_t mark, SaId sa_count = 1) {
     LedgerReplicator& replicator = owner.modify_replicator();
     for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-      replicator.raise_inbound_mark(replicator.open_entry(sa_id, 1), mark, {});
+      replicator.raise_inbound_mark(replicator.open_entry({test_tenure, sa_id}), mark, {});
     }
   }
 
@@ -39,17 +39,13 @@ TEST(QuorumTest, WriteAndSealQuorumsIntersect) {
   }
 }
 
-TEST_F(LedgerReplicatorTest, CommitsNothingWithoutCurrentSet) {
+TEST_F(LedgerReplicatorTest, CommitsNothingWithoutASet) {
   raise_marks(1);
   EXPECT_FALSE(wait_for_commit(1s));
   set_witnesses({}, make_set(1, {0, 1, 2}));
   ASSERT_TRUE(wait_until_ready(1));
-  EXPECT_FALSE(wait_for_commit(1s));
   EXPECT_TRUE(owner.get_replicator().has_quorum()) << "a joining owner must answer probes";
-
-  set_witnesses(make_set(1, {0, 1, 2}));
-  EXPECT_TRUE(wait_for_commit(0s));
-  EXPECT_TRUE(owner.get_replicator().has_quorum());
+  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark, 1);
 }
 
 TEST_F(LedgerReplicatorTest, CommitsInOneRoundTripWithOneDeadWitness) {
@@ -75,7 +71,7 @@ TEST_F(LedgerReplicatorTest, StallsWithoutQuorumAndIsNotReportedByRemainingWitne
 
   set_paused({2}, false);
   EXPECT_TRUE(wait_for_commit(100ms));
-  EXPECT_EQ(seal_witnesses({1, 2}).size(), 5000);
+  EXPECT_EQ(seal_witnesses({0, 2}).size(), 5000);
 }
 
 TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
@@ -84,13 +80,19 @@ TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
   raise_marks(1);
   EXPECT_TRUE(wait_for_commit(1ms));
 
-  set_witnesses(make_set(2, {0}));
+  set_paused({0}, false);
+  set_witnesses(make_set(1, {0, 1}), make_set(2, {0}));
+  ASSERT_TRUE(wait_until_ready(2));
+  set_paused({0}, true);
   raise_marks(2);
   EXPECT_FALSE(wait_for_commit(1s));
 
+  set_paused({0}, false);
+  ASSERT_TRUE(wait_for_commit(100ms));
   set_witnesses(make_set(2, {0}), make_set(3, {}));
   ASSERT_TRUE(wait_until_ready(3));
   set_witnesses(make_set(3, {}));
+  set_paused({0}, true);
   raise_marks(3, 5000);
   EXPECT_TRUE(wait_for_commit(1ms));
 }
@@ -98,7 +100,7 @@ TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
 TEST_F(LedgerReplicatorTest, CapsRoundRateUnlessExpedited) {
   set_witnesses(make_set(1, {0, 1, 2}));
   for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
-    raise_marks(mark, 40);
+    raise_marks(mark, 30);
     loop.run_for(10us);
   }
   EXPECT_EQ(owner.get_counters().rounds.get_value(), 21);
@@ -142,17 +144,17 @@ TEST_F(LedgerReplicatorTest, PeerChangesOnlyWithHigherMark) {
   const Endpoint expected_peer = Endpoint::parse("[2001:db8::7]:4500").value();
   set_witnesses(make_set(1, {0, 1, 2}));
   LedgerReplicator& replicator = owner.modify_replicator();
-  const LedgerHandle handle = replicator.open_entry(7, 1);
+  const LedgerHandle handle = replicator.open_entry({test_tenure, 7});
   replicator.raise_inbound_mark(handle, 10, expected_peer);
   replicator.raise_inbound_mark(handle, 10, Endpoint::parse("192.0.2.9:1").value());
   replicator.raise_outbound_limit(handle, 1ULL << 40U);
   replicator.raise_outbound_limit(handle, 5);
   ASSERT_TRUE(wait_for_commit(1ms));
 
-  const proto::LedgerEntry entry = seal_witnesses({0, 2}).at(7);
-  EXPECT_EQ(entry.inbound_mark(), 10);
-  EXPECT_EQ(entry.outbound_limit(), 1ULL << 40U);
-  EXPECT_EQ(to_endpoint(entry.peer()), expected_peer);
+  const LedgerRecord entry = seal_witnesses({0, 2}).at(7);
+  EXPECT_EQ(entry.inbound_mark, 10);
+  EXPECT_EQ(entry.outbound_limit, 1ULL << 40U);
+  EXPECT_EQ(entry.peer, expected_peer);
 }
 
 TEST_F(LedgerReplicatorTest, CommitsNothingAfterSealQuorum) {
@@ -165,58 +167,113 @@ TEST_F(LedgerReplicatorTest, CommitsNothingAfterSealQuorum) {
   EXPECT_TRUE(owner.get_replicator().is_sealed());
 }
 
-TEST_F(LedgerReplicatorTest, DeletionSparesEntryOfLaterEpoch) {
+TEST_F(LedgerReplicatorTest, ClaimOmitsADeletedEntryOfWhichOneWitnessHasAnOutdatedValue) {
   set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1, 2);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  set_paused({2}, true);
   raise_marks(9, 2);
   ASSERT_TRUE(wait_for_commit(1ms));
-  LedgerReplicator& replicator = owner.modify_replicator();
-  std::ignore = replicator.open_entry(2, 5);
-  replicator.delete_entry(1, 4);
-  replicator.delete_entry(2, 4);
+  owner.modify_replicator().delete_entry({test_tenure, 1});
   loop.run_for(ReplicatorOptions().checkpoint_delay + 1s);
 
-  const auto entries = seal_witnesses({0, 1, 2});
+  const auto entries = seal_witnesses({0, 2});
   ASSERT_THAT(entries, testing::ElementsAre(testing::Key(2)));
-  EXPECT_EQ(entries.at(2).inbound_mark(), 9);
+  EXPECT_EQ(entries.at(2).inbound_mark, 9);
+}
+
+TEST_F(LedgerReplicatorTest, EveryClaimantLearnsTheFirstThatGotASealQuorum) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  EXPECT_FALSE(claim_tenure({0}, /*claimant=*/10).has_value());
+  EXPECT_FALSE(claim_tenure({0, 1}, /*claimant=*/20).has_value());
+  EXPECT_EQ(claim_tenure({1, 2}, /*claimant=*/20).value().successor, 20);
+  EXPECT_EQ(claim_tenure({0, 1, 2}, /*claimant=*/10).value().successor, 20);
+}
+
+TEST_F(LedgerReplicatorTest, ClaimDoesNotReplaceTheSuccessorThatTheOwnerHasNamed) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  LedgerReplicator& replicator = owner.modify_replicator();
+  replicator.raise_outbound_limit(replicator.open_entry({test_tenure, 0}), 30);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  EXPECT_EQ(claim_tenure({0, 1}, /*claimant=*/10).value().successor, 30);
+}
+
+TEST_F(LedgerReplicatorTest, WitnessThatHasFreedTheLedgerDoesNotCount) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  witnesses[0]->get_witness().free_ledger(worker.owner, 1);
+  set_witnesses(make_set(1, {0, 1, 2}));
+  loop.run_for(1s);
+  ASSERT_THAT(witnesses[0]->get_witness().get_witnessed_owners(), testing::SizeIs(1));
+  EXPECT_FALSE(claim_tenure({0, 1}).has_value());
+  EXPECT_TRUE(claim_tenure({1, 2}).has_value());
 }
 
 TEST_F(LedgerReplicatorTest, DeadProposedSetStallsNothing) {
   set_paused({3, 4}, true);
+  set_witnesses(make_set(1, {0, 1, 2}));
   set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
   EXPECT_FALSE(wait_until_ready(2));
   raise_marks(1);
   EXPECT_TRUE(wait_for_commit(1ms));
 }
 
-TEST_F(LedgerReplicatorTest, NeedsBothQuorumsUntilOutcomeIsKnown) {
-  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
-  ASSERT_TRUE(wait_until_ready(2));
-  std::uint64_t mark = 0;
-  for (const Indices& majority : {Indices{3, 4}, Indices{0, 1}}) {
-    set_paused(majority, true);
-    raise_marks(++mark);
-    EXPECT_FALSE(wait_for_commit(1s));
-    set_paused(majority, false);
-    EXPECT_TRUE(wait_for_commit(100ms));
-  }
-  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark(), mark);
-}
-
-TEST_F(LedgerReplicatorTest, CopiesLargeLedgerAfterCurrentSetDies) {
+TEST_F(LedgerReplicatorTest, CopiesALargeLedgerAndRetiresTheOldSet) {
   set_witnesses(make_set(1, {0, 1, 2}));
   raise_marks(1, 10'000);
-  ASSERT_TRUE(wait_for_commit(10ms));
-  set_paused({0, 1, 2}, true);
-  raise_marks(2, 5000);
+  ASSERT_TRUE(wait_for_commit(20ms));
   set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
   ASSERT_TRUE(wait_until_ready(2));
-  EXPECT_FALSE(wait_for_commit(1s));
+  set_paused({0, 1, 2}, true);
+  raise_marks(2, 5000);
+  ASSERT_TRUE(wait_for_commit(20ms));
 
-  set_witnesses(make_set(2, {3, 4, 5}));
-  EXPECT_TRUE(wait_for_commit(0s));
+  EXPECT_FALSE(claim_tenure({0, 1, 2}).has_value());
   const auto entries = seal_witnesses({3, 5});
   EXPECT_EQ(entries.size(), 10'000);
-  EXPECT_EQ(entries.at(5000).inbound_mark(), 2);
+  EXPECT_EQ(entries.at(5000).inbound_mark, 2);
+}
+
+TEST_F(LedgerReplicatorTest, ClaimDuringTheCopyNeedsBothSets) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1, 10'000);
+  ASSERT_TRUE(wait_for_commit(20ms));
+  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(
+      loop.run_until([&] { return witnesses[5]->get_witness().get_entry_count() > 0; }, 1s));
+
+  EXPECT_FALSE(claim_tenure({3, 4, 5}).has_value());
+  EXPECT_FALSE(claim_tenure({0, 1, 2}).has_value());
+  EXPECT_EQ(seal_witnesses({0, 1, 3, 4}).size(), 10'000);
+}
+
+TEST_F(LedgerReplicatorTest, GivesUpItsCountersOnceTheStoreReplacesASetThatItCannotRetire) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  raise_marks(1);
+  ASSERT_TRUE(wait_for_commit(1ms));
+  set_paused({0, 1}, true);
+  raise_marks(2);
+  set_witnesses(make_set(1, {0, 1, 2}), make_set(2, {3, 4, 5}));
+  ASSERT_TRUE(wait_until_ready(2));
+  EXPECT_FALSE(owner.get_replicator().is_sealed());
+
+  set_witnesses(make_set(2, {3, 4, 5}));
+  EXPECT_FALSE(wait_for_commit(1s));
+  EXPECT_TRUE(owner.get_replicator().is_sealed());
+  EXPECT_FALSE(claim_tenure({3, 4, 5}).has_value());
+}
+
+TEST_F(LedgerReplicatorTest, UnusedLedgerLeavesADeadSet) {
+  set_witnesses(make_set(1, {0, 1, 2}));
+  set_paused({0, 1, 2}, true);
+  set_witnesses(make_set(2, {3, 4, 5}));
+  loop.run_for(1s);
+  raise_marks(1);
+  EXPECT_TRUE(wait_for_commit(1ms));
+  EXPECT_EQ(seal_witnesses({3, 4}).size(), 1);
 }
 
 }  // namespace

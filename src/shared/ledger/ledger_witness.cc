@@ -1,11 +1,15 @@
 #include "shared/ledger/ledger_witness.h"
 
+#include "proto/release.pb.h"
 #include "shared/common/proto_conversion.h"
-#include "shared/ledger/reserved_entries.h"
-#include "shared/ledger/sealed_ledger.h"
 #include "shared/packet/prefetch.h"
 
 namespace ipsecgw {
+namespace {
+
+constexpr int max_entries_per_response = 10;
+
+}  // namespace
 
 LedgerWitness::LedgerWitness(Duration failure_timeout, TimePoint current_time)
     : liveness_(failure_timeout, current_time), detection_time_(current_time) {}
@@ -43,17 +47,24 @@ Expected<void, DropReason> LedgerWitness::handle_update(const NodeMessage& messa
 }
 
 void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledger) const {
+  if (header.authority.version > ledger.authority.version) ledger.authority = header.authority;
   if (header.checkpoint_round > ledger.checkpoint_round) {
     ledger.checkpoint_round = header.checkpoint_round;
-    absl::erase_if(ledger.entries,
-                   [&](const auto& entry) { return entry.second.round < ledger.checkpoint_round; });
+    absl::erase_if(ledger.entries, [&](const auto& entry) {
+      const bool is_deleted = entry.second.round < ledger.checkpoint_round;
+      if (is_deleted && entry.second.record.sa_id != 0) --ledger.sa_count;
+      return is_deleted;
+    });
   }
   if (header.number == 0 || header.round < ledger.checkpoint_round) return;
   for (const LedgerRecord& record : parsed_records_) {
-    prefetch_table_entry(ledger.entries, record.sa_id);
+    prefetch_table_entry(ledger.entries, record.get_key());
   }
   for (const LedgerRecord& record : parsed_records_) {
-    Entry& entry = ledger.entries[record.sa_id];
+    const auto [iterator, is_new] = ledger.entries.try_emplace(record.get_key());
+    if (is_new && record.sa_id != 0) ++ledger.sa_count;
+    Entry& entry = iterator->second;
+    entry.record.tenure = record.tenure;
     entry.record.sa_id = record.sa_id;
     entry.record.merge_counters(record);
     entry.round = std::max(entry.round, header.round);
@@ -81,21 +92,50 @@ void LedgerWitness::send_acknowledgements(NodeChannel& channel) {
   channel.flush_messages();
 }
 
-proto::SealResponse LedgerWitness::seal_ledger(const OwnerId& owner) {
+bool LedgerWitness::seal_ledger(const OwnerId& owner) {
   sealed_owners_.insert(owner);
-  proto::SealResponse response;
-  *response.mutable_owner() = to_proto(owner);
-  const auto iterator = ledgers_.find(owner);
-  if (iterator == ledgers_.end()) {
-    response.set_is_unknown(true);
-    return response;
+  return ledgers_.contains(owner);
+}
+
+std::vector<proto::ClaimResponse> LedgerWitness::handle_claim(const proto::Claim& claim) {
+  const WorkerId source = to_worker_id(claim.source());
+  proto::ClaimResponse header;
+  header.set_tunnel_index(claim.tunnel_index());
+  header.set_tenure(claim.tenure());
+  if (!seal_ledger(source.owner)) return {header};
+  const auto worker = ledgers_.at(source.owner).workers.find(source.index);
+  if (worker == ledgers_.at(source.owner).workers.end()) return {header};
+
+  WorkerLedger& ledger = worker->second;
+  if (ledger.sealed_tenures.empty()) {
+    for (const auto& [key, entry] : ledger.entries) {
+      SealedEntries& tenure = ledger.sealed_tenures[entry.record.tenure];
+      tenure.entries.push_back(&entry);
+      if (entry.record.sa_id == 0) tenure.successor = entry.record.outbound_limit;
+    }
   }
-  SealedLedger merged;  // An SA that moved between the owner's workers has several entries.
-  for (const auto& [worker_index, worker_ledger] : iterator->second.workers) {
-    for (const auto& [sa_id, entry] : worker_ledger.entries) merged.merge_record(entry.record);
+  SealedEntries& tenure = ledger.sealed_tenures[claim.tenure()];
+  if (tenure.successor == 0) tenure.successor = claim.claimant();
+  std::ranges::sort(tenure.entries, {}, [](const Entry* entry) { return entry->record.sa_id; });
+
+  header.set_successor(tenure.successor);
+  header.set_authority(copy_to_string(encode_authority(ledger.authority)));
+  const auto freed = freed_revisions_.find(source.owner);
+  if (freed != freed_revisions_.end()) header.set_freed_revision(freed->second);
+  header.set_checkpoint_round(ledger.checkpoint_round);
+  header.set_entry_count(static_cast<std::uint32_t>(tenure.entries.size()));
+  std::vector<proto::ClaimResponse> parts{header};
+  for (const Entry* entry : tenure.entries) {
+    if (parts.back().entries_size() == max_entries_per_response) parts.push_back(header);
+    proto::LedgerEntry& message = *parts.back().add_entries();
+    message.set_sa_id(entry->record.sa_id);
+    message.set_inbound_mark(entry->record.inbound_mark);
+    message.set_outbound_limit(entry->record.outbound_limit);
+    message.set_serial_number(entry->record.serial_number);
+    if (entry->record.peer.port != 0) *message.mutable_peer() = to_proto(entry->record.peer);
+    message.set_round(entry->round);
   }
-  *response.mutable_entries() = merged.export_entries();
-  return response;
+  return parts;
 }
 
 void LedgerWitness::free_ledger(const OwnerId& owner, Revision revision) {
@@ -143,7 +183,7 @@ std::size_t LedgerWitness::get_entry_count() const {
   std::size_t entry_count = 0;
   for (const auto& [owner, ledger] : ledgers_) {
     for (const auto& [worker_index, worker] : ledger.workers) {
-      entry_count += worker.entries.size() - worker.entries.count(deletion_watermark_id);
+      entry_count += worker.sa_count;
     }
   }
   return entry_count;

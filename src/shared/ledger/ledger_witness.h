@@ -13,8 +13,9 @@
 
 namespace ipsecgw {
 namespace proto {
-class SealResponse;
-}
+class Claim;
+class ClaimResponse;
+}  // namespace proto
 
 // Sans-I/O and not thread-safe. One object lasts as long as the process's IncarnationId.
 class LedgerWitness {
@@ -27,9 +28,11 @@ class LedgerWitness {
   // Call it after each batch of updates.
   void send_acknowledgements(NodeChannel& channel);
 
-  // Refuses every later update of owner, and returns its entries, or is_unknown if this process
-  // holds no such ledger. Idempotent.
-  [[nodiscard]] proto::SealResponse seal_ledger(const OwnerId& owner);
+  // Refuses every later update of owner. Returns whether this process holds such a ledger.
+  bool seal_ledger(const OwnerId& owner);
+  // Seals the ledger, and names the claimant unless the tenure has a successor. Returns the parts
+  // of the answer, each of which fits a datagram.
+  [[nodiscard]] std::vector<proto::ClaimResponse> handle_claim(const proto::Claim& claim);
 
   // Takes one of the obsolete_owners of a NodeDirective, with that directive's revision. Keeps the
   // seal, and spares a ledger whose owner has named this witness at a later revision.
@@ -43,6 +46,7 @@ class LedgerWitness {
   // if it is steady, for steady_timeout.
   [[nodiscard]] const std::vector<OwnerId>& get_silent_owners() const { return silent_owners_; }
   [[nodiscard]] std::vector<OwnerId> get_witnessed_owners() const;
+  // Counts the entries of SAs.
   [[nodiscard]] std::size_t get_entry_count() const;
 
  private:
@@ -50,8 +54,15 @@ class LedgerWitness {
     LedgerRecord record;
     LedgerRound round = 0;  // The latest that carried it.
   };
+  struct SealedEntries {
+    TenureId successor = 0;
+    std::vector<const Entry*> entries;
+  };
   struct WorkerLedger {
-    absl::flat_hash_map<SaId, Entry> entries;
+    absl::flat_hash_map<LedgerKey, Entry> entries;
+    absl::flat_hash_map<TenureId, SealedEntries> sealed_tenures;  // Filled by the first claim.
+    std::size_t sa_count = 0;
+    LedgerAuthority authority;
     LedgerRound checkpoint_round = 0;
     UpdateSet received;
     Duration last_receive_time{};

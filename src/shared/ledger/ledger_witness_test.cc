@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "proto/membership.pb.h"
+#include "proto/release.pb.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 namespace {
@@ -42,32 +43,35 @@ class LedgerWitnessTest : public testing::Test {
 };
 
 TEST_F(LedgerWitnessTest, UnknownLedgerIsNotEmptyAndStaysUnknown) {
-  EXPECT_TRUE(witness_.seal_ledger(owner).is_unknown());
+  EXPECT_FALSE(witness_.seal_ledger(owner));
   deliver_update({.worker = {owner}, .revision = 1});
-  EXPECT_TRUE(witness_.seal_ledger(owner).is_unknown());
+  EXPECT_FALSE(witness_.seal_ledger(owner));
 
   const OwnerId idle_owner{3, 4};
   deliver_update({.worker = {idle_owner}, .revision = 1});
-  EXPECT_FALSE(witness_.seal_ledger(idle_owner).is_unknown());
+  EXPECT_TRUE(witness_.seal_ledger(idle_owner));
 }
 
-TEST_F(LedgerWitnessTest, MergesReorderedUpdatesAndWorkersByMaximum) {
-  deliver_update({.worker = {owner, 0}, .number = 2, .round = 2}, {{7, 20, 100}});
-  deliver_update({.worker = {owner, 0}, .number = 1, .round = 1}, {{7, 10, 100}});
-  deliver_update({.worker = {owner, 1}, .number = 1, .round = 1}, {{7, 15, 300}});
-  const proto::SealResponse response = witness_.seal_ledger(owner);
+TEST_F(LedgerWitnessTest, MergesReorderedUpdatesOfOneTenureByMaximum) {
+  deliver_update({.worker = {owner}, .number = 2, .round = 2}, {{1, 7, 20, 100}, {2, 7, 50, 500}});
+  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{1, 7, 10, 300, 5}});
+  proto::Claim claim;
+  *claim.mutable_source() = to_proto(WorkerId{owner});
+  claim.set_tenure(1);
+  const proto::ClaimResponse response = witness_.handle_claim(claim).at(0);
   ASSERT_EQ(response.entries_size(), 1);
   EXPECT_EQ(response.entries(0).inbound_mark(), 20);
   EXPECT_EQ(response.entries(0).outbound_limit(), 300);
+  EXPECT_EQ(response.entries(0).serial_number(), 5);
   EXPECT_FALSE(response.entries(0).has_peer());
 }
 
 TEST_F(LedgerWitnessTest, LateDuplicateDoesNotRestoreDeletedEntry) {
-  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{7, 1}, {8, 1}});
-  deliver_update({.worker = {owner}, .number = 2, .round = 2}, {{8, 1}});
+  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{1, 7}, {1, 8}});
+  deliver_update({.worker = {owner}, .number = 2, .round = 2}, {{1, 8}});
   deliver_update({.worker = {owner}, .round = 2, .checkpoint_round = 2});
   EXPECT_EQ(witness_.get_entry_count(), 1);
-  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{7, 1}, {8, 1}});
+  deliver_update({.worker = {owner}, .number = 1, .round = 1}, {{1, 7}, {1, 8}});
   EXPECT_EQ(witness_.get_entry_count(), 1);
 }
 
@@ -86,7 +90,7 @@ TEST_F(LedgerWitnessTest, FreesLedgerOnlyByDirectiveAsNewAsOwnersView) {
 
 TEST_F(LedgerWitnessTest, SealOutlivesFreedLedger) {
   deliver_update({.worker = {owner}, .revision = 10});
-  ASSERT_FALSE(witness_.seal_ledger(owner).is_unknown());
+  ASSERT_TRUE(witness_.seal_ledger(owner));
   witness_.free_ledger(owner, 11);
   deliver_update({.worker = {owner}, .revision = 12});
   EXPECT_THAT(witness_.get_witnessed_owners(), IsEmpty());
@@ -132,9 +136,9 @@ TEST_F(LedgerWitnessTest, StalledWitnessReportsNoOwner) {
 }
 
 TEST_F(LedgerWitnessTest, RejectsTruncatedUpdateWholly) {
-  const LedgerRecord ipv4_record{7, 1};
+  const LedgerRecord ipv4_record{1, 7};
   const Bytes payload = encode_update({.worker = {owner}, .number = 1, .round = 1},
-                                      {ipv4_record, {8, 1, 1, *Endpoint::parse("[::1]:1")}});
+                                      {ipv4_record, {1, 8, 1, 1, 1, *Endpoint::parse("[::1]:1")}});
   for (std::size_t size = 0; size < payload.size(); ++size) {
     if (size == UpdateHeader::encoded_size ||
         size == UpdateHeader::encoded_size + ipv4_record.get_encoded_size()) {

@@ -28,13 +28,18 @@ enum class NodeMessageKind : std::uint8_t {
   transfer = 3,                // For the transfer protocol.
   transfer_to_relay = 4,       // See data_plane/transfer/transfer_relay.h.
   transfer_from_relay = 5,
+  claim = 6,  // As the three above, for LedgerWitness::handle_claim().
+  claim_to_relay = 7,
+  claim_from_relay = 8,
 };
 
 // Reads only the kind, which the recipient then authenticates.
 [[nodiscard]] inline bool is_for_witness(ByteSpan datagram) {
   if (datagram.size() < 2) return false;
   const NodeMessageKind kind{datagram[1]};
-  return kind == NodeMessageKind::ledger_update || kind == NodeMessageKind::transfer_to_relay;
+  return kind == NodeMessageKind::ledger_update || kind == NodeMessageKind::transfer_to_relay ||
+         kind == NodeMessageKind::claim || kind == NodeMessageKind::claim_to_relay ||
+         kind == NodeMessageKind::claim_from_relay;
 }
 
 struct NodeAddress {

@@ -1,5 +1,7 @@
 #include "shared/ledger/witness_tracker.h"
 
+#include <absl/algorithm/container.h>
+
 #include "proto/membership.pb.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/ledger/quorum.h"
@@ -13,26 +15,39 @@ NodeAddress get_address(const proto::Witness& witness) {
 
 }  // namespace
 
+std::uint64_t get_witness_set_id(const proto::WitnessSet& set) {
+  std::uint64_t id = set.generation();
+  if (id == 0) return 0;
+  for (const proto::Witness& witness : set.witnesses()) {
+    id = hash_words({id, witness.incarnation().high(), witness.incarnation().low()});
+  }
+  return id;
+}
+
 WitnessTracker::WitnessTracker(Duration failure_timeout, TimePoint current_time)
     : liveness_(failure_timeout, current_time) {}
 
 void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& current,
-                                 const proto::WitnessSet& proposed) {
-  const bool is_new_proposal = proposed.generation() != proposed_generation_;
-  current_generation_ = current.generation();
-  proposed_generation_ = proposed.generation();
-  for (Witness& witness : witnesses_) witness.is_current = witness.is_proposed = false;
+                                 const proto::WitnessSet& next, const proto::WitnessSet& stored) {
+  const std::uint64_t previous_next_id = std::exchange(next_id_, get_witness_set_id(next));
+  current_id_ = get_witness_set_id(current);
+  for (Witness& witness : witnesses_) witness.is_current = witness.is_next = false;
   for (const proto::Witness& member : current.witnesses()) {
     find_or_add_witness(get_address(member)).is_current = true;
   }
-  for (const proto::Witness& member : proposed.witnesses()) {
-    find_or_add_witness(get_address(member)).is_proposed = true;
+  for (const proto::Witness& member : next.witnesses()) {
+    find_or_add_witness(get_address(member)).is_next = true;
   }
-  std::erase_if(witnesses_,
-                [](const Witness& witness) { return !witness.is_current && !witness.is_proposed; });
+  std::erase_if(witnesses_, [&](const Witness& witness) {
+    return !witness.is_current && !witness.is_next &&
+           absl::c_none_of(stored.witnesses(), [&](const proto::Witness& member) {
+             return get_address(member) == witness.address;
+           });
+  });
+  for (const proto::Witness& member : stored.witnesses()) find_or_add_witness(get_address(member));
   for (Witness& witness : witnesses_) {
     // A record that this worker never saw may have dropped a witness that is proposed again.
-    if (witness.is_current || !is_new_proposal) continue;
+    if (witness.is_current || !witness.is_next || next_id_ == previous_next_id) continue;
     witness.first_revision = revision;
     witness.has_answered = false;
     witness.received = {};
@@ -66,12 +81,12 @@ bool WitnessTracker::has_quorum(WitnessSetKind kind, QuorumFunction get_quorum,
   std::size_t member_count = 0;
   std::size_t match_count = 0;
   for (const Witness& witness : witnesses_) {
-    if (kind == WitnessSetKind::current ? witness.is_current : witness.is_proposed) {
+    if (kind == WitnessSetKind::current ? witness.is_current : witness.is_next) {
       ++member_count;
       if (predicate(witness)) ++match_count;
     }
   }
-  return get_generation(kind) != 0 && match_count >= get_quorum(member_count);
+  return get_set_id(kind) != 0 && match_count >= get_quorum(member_count);
 }
 
 bool WitnessTracker::has_write_quorum(WitnessSetKind kind, UpdateNumber number) const {

@@ -1,4 +1,4 @@
-// What a worker knows about the members of its current and proposed witness sets.
+// What a worker knows about the members of its witness sets.
 #pragma once
 
 #include <vector>
@@ -12,14 +12,18 @@ namespace proto {
 class WitnessSet;
 }
 
-enum class WitnessSetKind : std::uint8_t { current, proposed };
+enum class WitnessSetKind : std::uint8_t { current, next };
+
+// Unlike the generation, it differs between sets with other members, whatever the store repeats.
+// Returns zero for a set of generation zero.
+[[nodiscard]] std::uint64_t get_witness_set_id(const proto::WitnessSet& set);
 
 class WitnessTracker {
  public:
   struct Witness {
     NodeAddress address;
     bool is_current = false;
-    bool is_proposed = false;
+    bool is_next = false;
     Revision first_revision = 0;  // Every later revision of the record names this witness.
     bool has_answered = false;
     Duration last_receive_time{};  // Observed time. Initially that at which it became a member.
@@ -29,8 +33,9 @@ class WitnessTracker {
   WitnessTracker(Duration failure_timeout, TimePoint current_time);
 
   // Keeps the acknowledgements of those witnesses that cannot have freed the ledger meanwhile.
+  // The members of stored are in no quorum, but would report the owner if it sent them nothing.
   void set_members(Revision revision, const proto::WitnessSet& current,
-                   const proto::WitnessSet& proposed);
+                   const proto::WitnessSet& next, const proto::WitnessSet& stored);
   void advance_time(TimePoint current_time) { liveness_.advance_time(current_time); }
   // Ignores a sender that is not a member, and an acknowledgement from an earlier membership.
   void record_acknowledgement(const IncarnationId& sender, const Acknowledgement& acknowledgement);
@@ -41,8 +46,8 @@ class WitnessTracker {
   // Whether a seal quorum knows that the ledger exists, or the set has no member.
   [[nodiscard]] bool has_contacted_quorum(WitnessSetKind kind) const;
 
-  [[nodiscard]] std::uint64_t get_generation(WitnessSetKind kind) const {
-    return kind == WitnessSetKind::current ? current_generation_ : proposed_generation_;
+  [[nodiscard]] std::uint64_t get_set_id(WitnessSetKind kind) const {
+    return kind == WitnessSetKind::current ? current_id_ : next_id_;
   }
   [[nodiscard]] const std::vector<Witness>& get_witnesses() const { return witnesses_; }
   [[nodiscard]] Duration get_silence(const Witness& witness) const {
@@ -60,8 +65,8 @@ class WitnessTracker {
   Witness& find_or_add_witness(const NodeAddress& address);
 
   LivenessMonitor liveness_;
-  std::uint64_t current_generation_ = 0;
-  std::uint64_t proposed_generation_ = 0;
+  std::uint64_t current_id_ = 0;
+  std::uint64_t next_id_ = 0;
   std::vector<Witness> witnesses_;
 };
 

@@ -105,7 +105,7 @@ OwnerId MembershipCluster::place_tunnel(const std::string& name, SaId sa_count) 
   SimulatedNode& node = *nodes.at(name);
   LedgerReplicator& replicator = node.get_ledger().modify_replicator();
   for (SaId sa_id = 1; sa_id <= sa_count; ++sa_id) {
-    replicator.raise_inbound_mark(replicator.open_entry(sa_id, 1), sa_id, {});
+    replicator.raise_inbound_mark(replicator.open_entry({test_tenure, sa_id}), sa_id, {});
   }
   proto::PlacementRecord placement;
   *placement.mutable_worker()->mutable_owner() = to_proto(node.get_owner());
@@ -145,13 +145,15 @@ std::vector<std::string> MembershipCluster::get_witness_names(const std::string&
 }
 
 std::vector<std::uint64_t> MembershipCluster::get_sealed_marks(const OwnerId& owner) const {
-  const std::uint32_t chunk_count = state.nodes.get_entries().at(owner).record.sealed_chunk_count();
+  const proto::NodeRecord& record = state.nodes.get_entries().at(owner).record;
+  ClaimTally tally({record.witness_set(), record.proposed_witness_set()});
+  for (const auto& [name, node] : nodes) {
+    if (!node->get_ledger().is_paused()) node->get_ledger().claim_test_tenure({owner, 0}, tally);
+  }
   std::vector<std::uint64_t> marks;
-  for (std::uint32_t index = 0; index < chunk_count; ++index) {
-    for (const auto& entry :
-         state.sealed_ledgers.get_entries().at({owner, index}).record.entries()) {
-      marks.push_back(entry.inbound_mark());
-    }
+  const SealedTenure sealed = tally.find_result().value_or(SealedTenure{});
+  for (const auto& [sa_id, entry] : sealed.entries) {
+    marks.push_back(entry.inbound_mark);
   }
   return marks;
 }

@@ -44,7 +44,7 @@ class MembershipCluster {
 
   [[nodiscard]] const proto::NodeRecord& get_record(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> get_witness_names(const std::string& name) const;
-  // Returns the sealed ledger's inbound marks in stored order.
+  // Claims the ledger from the running nodes, and returns its inbound marks.
   [[nodiscard]] std::vector<std::uint64_t> get_sealed_marks(const OwnerId& owner) const;
 
   VirtualEventLoop loop;

@@ -35,8 +35,9 @@ void SimulatedNode::handle_message(const Member& sender, const proto::ControlMes
   if (message.has_node_directive()) apply_directive(message.node_directive());
   if (message.has_seal_request()) {
     proto::ControlMessage response;
-    *response.mutable_seal_response() =
-        ledger_.get_witness().seal_ledger(to_owner_id(message.seal_request().owner()));
+    proto::SealResponse& body = *response.mutable_seal_response();
+    *body.mutable_owner() = message.seal_request().owner();
+    body.set_is_unknown(!ledger_.get_witness().seal_ledger(to_owner_id(body.owner())));
     transport_->send_message(sender.incarnation, std::move(response));
   }
   send_status_if_due();

@@ -3,6 +3,7 @@
 #include "control_plane/shard/remote_access/remote_session.h"
 #include "control_plane/shard/session_record.h"
 #include "control_plane/shard/tunnel_policy.h"
+#include "shared/common/proto_conversion.h"
 
 namespace ipsecgw {
 
@@ -33,17 +34,24 @@ Expected<Transaction> create_first_session_write(ShardServices& services,
   const ike::Policy policy = create_ike_policy(context);
   ike::IvAllocator iv_allocator(controller.random);
   ike::Session session;
-  const ike::Effects effects =
-      accept_sign_in(session, {policy, context.current_time, services.lifetime_clock.get_time(),
-                               controller.random, iv_allocator, controller.loop.get_wall_time()});
+  const SaOrigin origin{handshake.child_origin().lineage(),
+                        handshake.child_origin().serial_number()};
+  const ike::Effects effects = accept_sign_in(
+      session, {policy, context.current_time, services.lifetime_clock.get_time(), controller.random,
+                iv_allocator, controller.loop.get_wall_time(), origin});
   if (!session.get_path()) {
     return make_error(ErrorCode::invalid_argument, "{}", effects.events.at(0).reason);
   }
   for (const ike::Event& event : effects.events) services.telemetry.report_ike_event(tunnel, event);
-  return create_session_write(context, session, controller.random.generate_integer<std::uint64_t>(),
-                              /*has_new_handshake=*/true,
-                              services.networks.get_policy_revision(context),
-                              context.network.record.frontend_group());
+  ASSIGN_OR_RETURN(Transaction transaction,
+                   create_session_write(
+                       context, session, controller.random.generate_integer<std::uint64_t>(),
+                       /*has_new_handshake=*/true, services.networks.get_policy_revision(context),
+                       context.network.record.frontend_group()));
+  // The origin of the child SA names the first tenure, so the shard must not choose another epoch.
+  state.placements.add_put(transaction, tunnel.index(),
+                           context.create_acquire(to_worker_id(assignment.worker())));
+  return transaction;
 }
 
 }  // namespace ipsecgw

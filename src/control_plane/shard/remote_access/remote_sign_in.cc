@@ -92,6 +92,7 @@ void SignInServices::submit_sign_in(const proto::AdminRequest& request,
     message.set_tunnel_index(session->record.index());
     message.set_tunnel_uid(session->record.uid());
     message.set_min_tunnel_revision(session->mod_revision);
+    *message.mutable_child_origin() = session->record.remote_session().child_origin();
     send_to_shard(message);
   };
   submit_request(request, scope.bind_callback(std::move(handle_outcome)));
@@ -303,6 +304,11 @@ Expected<void, ike::SignInFailure> RemoteSignIn::request_session() {
   const Task retry = scope_.bind_callback([this] { continue_sign_in(); });
   const std::uint64_t sign_in_id = admission_request_.open_session().session().sign_in_id();
   if (!services_.claims.poll_claim(handshake_, sign_in_id, retry)) return {};
+  // Once set, child_origin says that no further scheduler may be named. A backup starts with it.
+  const auto* lease = services_.context.state.leases.find_record(scheduler_lease_index);
+  if (lease != nullptr && !std::exchange(handshake_.child_origin, proto::SaOrigin{})) {
+    *admission_request_.mutable_open_session()->mutable_origin_selector() = *lease;
+  }
   proto::AdminRequest request = admission_request_;
   proto::OpenSessionRequest& opening = *request.mutable_open_session();
   for (const IpAddress& address : *addresses) opening.add_requested_addresses(to_proto(address));

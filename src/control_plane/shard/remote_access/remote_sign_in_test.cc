@@ -68,8 +68,14 @@ struct RemoteSignInTest : testing::Test, RemoteAccessCluster {
       ShardHost& host = *(*std::ranges::find_if(controllers, [](const auto& controller) {
                            return controller != nullptr;
                          }))->host;
-      transaction = host.accept_sign_in(tunnel, assignment, opening.handshake()).value();
+      proto::ShardMessage handshake = opening.handshake();
+      handshake.mutable_child_origin()->set_lineage(make_tenure_id(
+          to_worker_id(assignment.worker()), session_index, state.get_revision() + 1));
+      transaction = host.accept_sign_in(tunnel, assignment, handshake).value();
       state.assignments.add_put(transaction, session_index, assignment);
+    } else {
+      tunnel.mutable_remote_session()->mutable_child_origin()->set_lineage(
+          state.placements.find_record(session_index)->lineage());
     }
     state.tunnels.add_put(transaction, session_index, tunnel);
     store.apply_transaction({.writes = std::move(transaction.writes)});
@@ -184,6 +190,15 @@ TEST_F(RemoteSignInTest, RoundsAcrossControllersYieldChildForOnlyTheLease) {
   ASSERT_EQ(selectors.size(), 1);
   EXPECT_EQ(to_ip_address(selectors[0].first_address()).to_string(), "10.9.0.7");
   EXPECT_EQ(to_ip_address(selectors[0].last_address()).to_string(), "10.9.0.7");
+}
+
+TEST_F(RemoteSignInTest, RequestNamesTheSchedulerThatMaySelectTheOriginOfTheChild) {
+  grant_lease(scheduler_lease_index, 0);
+  loop.run_for(10ms);
+  PasswordClient client = make_client();
+  ASSERT_TRUE(sign_in(client));
+  EXPECT_EQ(admin_requests.at(0).open_session().origin_selector().DebugString(),
+            state.leases.find_record(scheduler_lease_index)->DebugString());
 }
 
 TEST_F(RemoteSignInTest, ClientThatAnotherControllerAskedForACookieSignsIn) {
@@ -537,6 +552,7 @@ TEST_P(InterruptedSignInTest, BackupCompletesTheSignIn) {
     request = client.handle_response(receiver->received_datagrams.front().payload);
   }
   EXPECT_EQ(controllers[origin], nullptr);
+  EXPECT_FALSE(admin_requests.back().open_session().has_origin_selector());
   EXPECT_FALSE(client.responses.back().proposals.empty());
   EXPECT_EQ(admin_requests.size(), 1);
 }

@@ -9,10 +9,10 @@ namespace ipsecgw {
 void CommandChecker::check_command(const proto::AcquireCommand& command) {
   std::set<SaId> sa_ids;
   for (const proto::ChildSa& child : command.sa_set().child_sas()) {
-    const std::pair identity{child.parameters().sa_id(), child.first_epoch()};
+    const std::pair identity{child.parameters().sa_id(), child.parameters().origin().lineage()};
     const auto known =
         identities_by_key_.emplace(child.parameters().outbound_key(), identity).first;
-    IPSECGW_CHECK(known->second == identity, "one key has two SA IDs or first epochs");
+    IPSECGW_CHECK(known->second == identity, "one key has two SA IDs or lineages");
     IPSECGW_CHECK(child.first_epoch() <= command.epoch(), "epoch {} gets an SA of epoch {}",
                   command.epoch(), child.first_epoch());
     sa_ids.insert(identity.first);
@@ -58,6 +58,7 @@ proto::TunnelStatus FakeNode::get_status(TunnelIndex index) const {
   status.set_epoch(phase == proto::TUNNEL_PHASE_DISCARDED ? fence : command.epoch());
   *status.mutable_worker() = command.worker();
   status.set_phase(phase);
+  status.set_lineage(command.lineage());
   status.set_sa_set_version(command.sa_set().version());
   status.set_spec_revision(command.spec().revision());
   for (const proto::ChildSa& child : command.sa_set().child_sas()) {
@@ -112,6 +113,7 @@ void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
   if (command.spec().revision() > tunnel.command.spec().revision()) {
     *tunnel.command.mutable_spec() = command.spec();
   }
+  if (tunnel.phase != proto::TUNNEL_PHASE_ACTIVE) tunnel.command.set_lineage(command.lineage());
   *tunnel.command.mutable_predecessors() = command.predecessors();
   if (absl::c_all_of(command.predecessors(),
                      [&](const auto& source) { return collect_counters(command, source); })) {
@@ -125,7 +127,9 @@ void FakeNode::apply_acquire(const proto::AcquireCommand& command) {
 
 bool FakeNode::collect_counters(const proto::AcquireCommand& command,
                                 const proto::CounterSource& source) {
-  if (!source.has_live()) return source.has_sealed();
+  if (!source.has_live())
+    return source.is_lost() || !find_node_(to_owner_id(source.worker().owner())).is_seal_delayed;
+  if (to_worker_id(source.worker()) == to_worker_id(command.worker())) return true;
   FakeNode& predecessor = find_node_(to_owner_id(source.worker().owner()));
   if (predecessor.is_paused) return false;
   Tunnel& tunnel = predecessor.tunnels[command.tunnel_index()];

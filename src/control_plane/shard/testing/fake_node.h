@@ -39,6 +39,7 @@ class FakeNode {
   std::vector<proto::TunnelCommands> received_messages;
   std::map<Spi, Epoch> activation_epochs;  // When each inbound SPI was first active here.
   SaId expiring_sa_id = 0;                 // Reported while a tunnel has this SA.
+  bool is_seal_delayed = false;            // Its witnesses answer no claim.
   bool is_paused = false;
 
  private:

@@ -5,6 +5,7 @@
 #include "control_plane/shard/session_record.h"
 #include "control_plane/store/gateway_id.h"
 #include "control_plane/store/tunnel_secrets.h"
+#include "proto/ike.pb.h"
 
 namespace ipsecgw {
 namespace {
@@ -112,18 +113,6 @@ void ShardCluster::set_owner_state(std::size_t node, proto::OwnerState owner_sta
 void ShardCluster::fail_node(std::size_t node) {
   nodes.at(node).is_paused = true;
   set_owner_state(node, proto::OWNER_STATE_FAILED);
-}
-
-void ShardCluster::seal_node(std::size_t node, const std::vector<proto::LedgerEntry>& entries) {
-  const OwnerId owner = get_worker(node).owner;
-  proto::NodeRecord record = make_node_record(node, proto::OWNER_STATE_SEALED);
-  for (const proto::LedgerEntry& entry : entries) {
-    proto::SealedLedgerRecord chunk;
-    *chunk.add_entries() = entry;
-    put_record(state.sealed_ledgers, {owner, record.sealed_chunk_count()}, chunk);
-    record.set_sealed_chunk_count(record.sealed_chunk_count() + 1);
-  }
-  put_record(state.nodes, owner, record);
 }
 
 void ShardCluster::remove_frontend(std::size_t frontend) {
@@ -293,6 +282,16 @@ void ShardCluster::send_to_peer(const ike::Datagram& datagram) {
 void ShardCluster::check_acknowledged_child(const proto::ChildSaParameters& peer_child) {
   const TunnelIndex index = get_tunnel_index(peer_child.outbound_spi());
   const TunnelRecords records = TunnelRecords::find(state, index).value();
+  proto::ike::Session session;
+  const SecretBytes serialized =
+      decrypt_session(observer.master_key, records).value().serialize_state();
+  session.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()));
+  // No worker may start such a child, so the session replaces it.
+  const bool is_of_other_lineage = absl::c_any_of(session.children(), [&](const auto& child) {
+    return child.parameters().inbound_spi() == peer_child.outbound_spi() &&
+           child.parameters().origin().lineage() != records.get_lineage();
+  });
+  if (is_of_other_lineage) return;
   IPSECGW_CHECK(has_counterpart(decrypt_sa_set(observer.master_key, records).value(), peer_child),
                 "tunnel {} acknowledged a child SA that is not stored", index);
   const bool was_active = absl::c_any_of(nodes, [&](const FakeNode& node) {

@@ -56,8 +56,7 @@ class ShardCluster {
   void set_owner_state(std::size_t node, proto::OwnerState owner_state);
   // Pauses the node and marks it FAILED.
   void fail_node(std::size_t node);
-  // Stores one chunk per entry, and marks the node SEALED.
-  void seal_node(std::size_t node, const std::vector<proto::LedgerEntry>& entries = {});
+  void seal_node(std::size_t node) { set_owner_state(node, proto::OWNER_STATE_SEALED); }
   void remove_frontend(std::size_t frontend);
 
   void create_tunnel(TunnelIndex index, const ShardTunnelOptions& options = {});

@@ -45,6 +45,14 @@ StoreUpdate MemoryStore::get_snapshot() const {
   return snapshot;
 }
 
+void MemoryStore::roll_back(const StoreUpdate& snapshot) {
+  ++rollback_count_;
+  revision_ = snapshot.revision;
+  entries_.clear();
+  for (const StoreEvent& entry : snapshot.events) entries_[entry.key] = entry;
+  watchers_.clear();
+}
+
 MemoryStoreClient::~MemoryStoreClient() { std::erase(store_.watchers_, this); }
 
 void MemoryStoreClient::start_watch(WatchHandler handler) {
@@ -54,7 +62,9 @@ void MemoryStoreClient::start_watch(WatchHandler handler) {
 }
 
 void MemoryStoreClient::commit_transaction(Transaction transaction, CommitCallback callback) {
-  const CallBehavior behavior = policy_();
+  CallBehavior behavior = policy_();
+  if (rollback_count_ != store_.rollback_count_)
+    behavior = {.is_request_lost = true, .timeout = 100ms};
   std::function<void(bool)> send_response = [](bool /*is_applied*/) {};
   if (behavior.timeout) {
     loop_.post_delayed_task(*behavior.timeout,
@@ -70,7 +80,9 @@ void MemoryStoreClient::commit_transaction(Transaction transaction, CommitCallba
   }
   if (behavior.is_request_lost) return;
   auto apply_request = [&store = store_, transaction = std::move(transaction),
-                        send_response = std::move(send_response), observer = commit_observer_] {
+                        send_response = std::move(send_response), observer = commit_observer_,
+                        rollback_count = rollback_count_] {
+    if (rollback_count != store.rollback_count_) return;
     const bool is_applied = store.apply_transaction(transaction);
     if (is_applied) observer(transaction);
     send_response(is_applied);

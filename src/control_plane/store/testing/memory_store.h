@@ -18,11 +18,15 @@ class MemoryStore {
   bool apply_transaction(const Transaction& transaction);
 
   [[nodiscard]] StoreUpdate get_snapshot() const;
+  // Returns to snapshot, as a store that starts on old disks does. The clients that exist get no
+  // further update, and each of their calls has the outcome `unknown` and no effect.
+  void roll_back(const StoreUpdate& snapshot);
 
  private:
   friend class MemoryStoreClient;
 
   Revision revision_ = 1;
+  std::uint64_t rollback_count_ = 0;
   std::map<std::string, StoreEvent> entries_;
   std::vector<MemoryStoreClient*> watchers_;
 };
@@ -77,6 +81,7 @@ class MemoryStoreClient final : public Store {
   EventLoop& loop_;
   MemoryStore& store_;
   EventLoop& store_loop_;
+  const std::uint64_t rollback_count_ = store_.rollback_count_;
   std::function<void(const Transaction&)> commit_observer_ = [](const auto&) {};
   std::function<CallBehavior()> policy_ = [] { return CallBehavior{}; };
   Duration watch_delay_ = 1ms;

@@ -21,19 +21,37 @@ class PacketPathTest : public testing::TestWithParam<DataPaths>, public NodeClus
   // Places the tunnel as if a failed owner had left these counters for SA 1.
   void place_with_counters(std::uint64_t inbound_mark, std::uint64_t outbound_limit) {
     *command.mutable_worker() = to_proto(worker);
-    proto::AcquireCommand acquire = command;
-    proto::LedgerEntry& entry = *acquire.add_predecessors()->mutable_sealed()->add_entries();
-    entry.set_sa_id(1);
-    entry.set_inbound_mark(inbound_mark);
-    entry.set_outbound_limit(outbound_limit);
+    proto::AcquireCommand acquire = add_lineage(command, /*lineage=*/1);
+    const NodeAddress address{{1, 1}, make_endpoint("172.16.2.1:1")};
+    proto::CounterSource& source = *acquire.add_predecessors();
+    *source.mutable_incarnation() = to_proto(address.incarnation);
+    *source.mutable_live()->mutable_ledger() = to_proto(address.endpoint);
     send_command(acquire);
+    wait_for_phase(proto::TUNNEL_PHASE_ACQUIRING);
+
+    proto::TransferBatch batch;
+    proto::ReleaseResponse& response = *batch.add_responses();
+    response.set_tunnel_index(test_tunnel_index);
+    response.set_epoch(command.epoch());
+    response.set_tenure(make_tenure_id({}, test_tunnel_index, 0));
+    response.set_successor(make_tenure_id(worker, test_tunnel_index, command.epoch()));
+    response.set_lineage(acquire.lineage());
+    SaCounters counters;
+    counters.merge_sealed_entry({.inbound_mark = inbound_mark, .outbound_limit = outbound_limit});
+    *response.mutable_counters() = counters.export_counters(1);
+    const auto socket = network.open_socket(address.endpoint, [](const auto& /*datagrams*/) {});
+    NodeChannel channel(address.incarnation, Bytes(32, 'k'), 1472, random, *socket);
+    const Endpoint recipient = to_endpoint(nodes[0].get_descriptor().workers(0).ledger());
+    channel.queue_message(NodeMessageKind::transfer, {nodes[0].get_incarnation(), recipient},
+                          as_byte_span(batch.SerializeAsString()));
+    channel.flush_messages();
     wait_for_phase(proto::TUNNEL_PHASE_ACTIVE);
     steer_tunnel();
   }
 
-  // For the first epoch of an SA.
   [[nodiscard]] std::uint64_t get_iv(esp::SequenceNumber number) const {
-    return esp::make_iv(get_worker_tag(worker), number);
+    return esp::make_iv(
+        make_tenure_id(worker, test_tunnel_index, command.epoch()) & esp::max_iv_prefix, number);
   }
 
   void send_esp(esp::SequenceNumber number, ByteSpan inner_packet,
@@ -73,15 +91,13 @@ TEST_P(PacketPathTest, EncapsulatesInboundPacketForItsRoute) {
               ElementsAre(RecordedDatagram{make_endpoint(test_vtep), expected_payload}));
 }
 
-TEST_P(PacketPathTest, IvHoldsEpochOffsetWorkerTagAndSequenceNumber) {
-  command.set_epoch(test_first_epoch + 3);
+TEST_P(PacketPathTest, IvHoldsBitsOfTheTenureAndTheSequenceNumber) {
   place_tunnel(worker);
   send_outbound(41);
   send_outbound(42);
-  const std::uint64_t tag_bits = std::uint64_t{get_worker_tag(worker)} << 40U;
+  const std::uint64_t prefix = make_tenure_id(worker, test_tunnel_index, command.epoch()) << 40U;
   EXPECT_THAT(collect_sent_packets(),
-              ElementsAre(FieldsAre(1, 1, 0x000003'0000000001 ^ tag_bits, 41),
-                          FieldsAre(1, 2, 0x000003'0000000002 ^ tag_bits, 42)));
+              ElementsAre(FieldsAre(1, 1, prefix | 1, 41), FieldsAre(1, 2, prefix | 2, 42)));
   EXPECT_EQ(edge.peer_datagrams[0].destination, make_endpoint(test_peer));
 }
 
@@ -220,11 +236,9 @@ TEST_P(PacketPathTest, StopsBeforeTheSequenceNumberWrapsAndRequestsRekey) {
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
 }
 
-TEST_P(PacketPathTest, StopsBeforeTheEpochOffsetWrapsAndRequestsRekey) {
-  command.set_epoch(test_first_epoch + esp::max_epoch_offset + 1);
+TEST_P(PacketPathTest, RequestsARekeyAfterManyEpochs) {
+  command.set_epoch(test_first_epoch + max_sa_epoch_count);
   place_tunnel(worker);
-  send_outbound(1);
-  EXPECT_THAT(collect_sent_packets(), IsEmpty());
   EXPECT_THAT(get_status().expiring_sa_ids(), ElementsAre(1));
 }
 

@@ -123,7 +123,7 @@ void NodeCluster::admit_owner(std::size_t node_index) {
   send_directive(node_index, make_directive(node_index));
 }
 
-const proto::SealedLedgerRecord& NodeCluster::seal_owner(const OwnerId& owner) {
+void NodeCluster::seal_owner(const OwnerId& owner) {
   constexpr std::size_t seal_quorum = 2;
   proto::ControlMessage message;
   *message.mutable_seal_request()->mutable_owner() = to_proto(owner);
@@ -136,11 +136,9 @@ const proto::SealedLedgerRecord& NodeCluster::seal_owner(const OwnerId& owner) {
     }
   });
   wait_until([&] { return responses.size() == seal_quorum; });
-  proto::SealedLedgerRecord& ledger = sealed_ledgers_[to_owner_id(message.seal_request().owner())];
-  for (const auto& [witness, response] : responses) {
-    ledger.mutable_entries()->MergeFrom(response.entries());
-  }
-  return ledger;
+  const OwnerId sealed_owner = to_owner_id(message.seal_request().owner());
+  sealed_sets_[sealed_owner] =
+      make_directive(node_indexes_.at(sealed_owner)).record().witness_set();
 }
 
 void NodeCluster::drop_datagrams(DatagramFilter filter) {
@@ -185,8 +183,9 @@ void NodeCluster::commit_acquire(const WorkerId& target) {
 void NodeCluster::send_command() {
   for (proto::CounterSource& source : *command.mutable_predecessors()) {
     const WorkerId worker = to_worker_id(source.worker());
-    if (sealed_ledgers_.contains(worker.owner)) {
-      *source.mutable_sealed() = sealed_ledgers_.at(worker.owner);
+    if (sealed_sets_.contains(worker.owner)) {
+      source.clear_witnesses();
+      *source.mutable_witnesses()->add_sets() = sealed_sets_.at(worker.owner);
     } else {
       const proto::NodeDescriptor& node = nodes[node_indexes_.at(worker.owner)].get_descriptor();
       *source.mutable_live() = node.workers(static_cast<int>(worker.index));
@@ -212,8 +211,25 @@ void NodeCluster::send_discard(const WorkerId& worker, Epoch epoch) {
   send_message(worker.owner, message);
 }
 
-void NodeCluster::send_message(const OwnerId& owner, const proto::ControlMessage& message) {
-  transport_->send_message(nodes[node_indexes_.at(owner)].get_incarnation(), message);
+TenureId NodeCluster::find_lineage(const proto::AcquireCommand& acquire) {
+  const auto get_tenure = [&](const auto& holder) {
+    return make_tenure_id(to_worker_id(holder.worker()), acquire.tunnel_index(), holder.epoch());
+  };
+  TenureId lineage = acquire.lineage();
+  if (lineage == 0 && !acquire.predecessors().empty()) {
+    lineage = lineages_[get_tenure(acquire.predecessors(0))];
+  }
+  return lineages_.try_emplace(get_tenure(acquire), lineage != 0 ? lineage : get_tenure(acquire))
+      .first->second;
+}
+
+void NodeCluster::send_message(const OwnerId& owner, proto::ControlMessage message) {
+  if (message.has_tunnel_commands()) {
+    for (proto::AcquireCommand& acquire : *message.mutable_tunnel_commands()->mutable_acquires()) {
+      acquire = add_lineage(acquire, find_lineage(acquire));
+    }
+  }
+  transport_->send_message(nodes[node_indexes_.at(owner)].get_incarnation(), std::move(message));
 }
 
 void NodeCluster::steer_tunnel() {

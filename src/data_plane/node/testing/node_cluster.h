@@ -37,9 +37,9 @@ class NodeCluster {
   [[nodiscard]] proto::NodeDirective make_directive(std::size_t node_index);
   void send_directive(std::size_t node_index, const proto::NodeDirective& directive);
   void admit_owner(std::size_t node_index);
-  // Seals two witnesses of owner without telling it, and returns their merged entries. Commands
-  // then carry them as the counter source of the owner's workers.
-  const proto::SealedLedgerRecord& seal_owner(const OwnerId& owner);
+  // Seals two witnesses of owner without telling it. Commands then name its witnesses as the
+  // counter source of its workers.
+  void seal_owner(const OwnerId& owner);
 
   // Faults. Each replaces the previous one.
   void drop_datagrams(DatagramFilter filter);
@@ -55,7 +55,8 @@ class NodeCluster {
   void send_command();
   void send_command(const proto::AcquireCommand& acquire);
   void send_discard(const WorkerId& worker, Epoch epoch);
-  void send_message(const OwnerId& owner, const proto::ControlMessage& message);
+  // An acquire without a lineage gets that of its first predecessor, or else starts one.
+  void send_message(const OwnerId& owner, proto::ControlMessage message);
   void steer_tunnel();
   [[nodiscard]] bool has_phase(proto::TunnelPhase phase);
   void wait_for_phase(proto::TunnelPhase phase, Duration timeout = 100ms);
@@ -91,13 +92,15 @@ class NodeCluster {
 
  private:
   void send_to_edge(std::vector<SentEdgeDatagram> datagrams);
+  [[nodiscard]] TenureId find_lineage(const proto::AcquireCommand& acquire);
   void handle_message(const Member& sender, const proto::ControlMessage& message);
 
   std::unique_ptr<Transport> transport_;
   Revision revision_ = 0;
   std::map<OwnerId, std::size_t> node_indexes_;
   std::map<OwnerId, std::map<IncarnationId, proto::SealResponse>> seal_responses_;
-  std::map<OwnerId, proto::SealedLedgerRecord> sealed_ledgers_;
+  std::map<OwnerId, proto::WitnessSet> sealed_sets_;
+  std::map<TenureId, TenureId> lineages_;
 };
 
 // Returns whether datagram carries release requests or responses.

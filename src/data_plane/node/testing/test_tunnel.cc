@@ -63,6 +63,20 @@ proto::AcquireCommand make_test_command() {
   return command;
 }
 
+proto::AcquireCommand add_lineage(proto::AcquireCommand command, TenureId lineage) {
+  command.set_lineage(lineage != 0 ? lineage
+                                   : make_tenure_id(to_worker_id(command.worker()),
+                                                    command.tunnel_index(), command.epoch()));
+  if (!command.has_sa_set()) return command;
+  for (proto::ChildSa& child : *command.mutable_sa_set()->mutable_child_sas()) {
+    proto::ChildSaParameters& parameters = *child.mutable_parameters();
+    if (parameters.has_origin()) continue;
+    parameters.mutable_origin()->set_lineage(command.lineage());
+    parameters.mutable_origin()->set_serial_number(parameters.sa_id());
+  }
+  return command;
+}
+
 Bytes make_inner_packet(PacketId id, std::string_view source_address,
                         std::string_view destination_address) {
   std::array<std::uint8_t, sizeof(id)> payload{};

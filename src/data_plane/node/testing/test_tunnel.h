@@ -5,6 +5,7 @@
 #include "data_plane/esp/esp_header.h"
 #include "data_plane/packet_io/link/link_record.h"
 #include "proto/transfer.pb.h"
+#include "shared/common/tenure.h"
 
 namespace ipsecgw {
 
@@ -24,6 +25,10 @@ inline constexpr std::string_view test_vxlan_endpoint = "198.51.100.1:4789";
                                           TunnelIndex tunnel_index = test_tunnel_index);
 // A first placement with one SA, whose ID is 1. It names no worker.
 [[nodiscard]] proto::AcquireCommand make_test_command();
+// Gives lineage to command and to each of its SAs that has no origin, with the SA's ID as its
+// serial number. The default is the tenure that command starts.
+[[nodiscard]] proto::AcquireCommand add_lineage(proto::AcquireCommand command,
+                                                TenureId lineage = 0);
 
 [[nodiscard]] Bytes make_inner_packet(PacketId id, std::string_view source_address,
                                       std::string_view destination_address);

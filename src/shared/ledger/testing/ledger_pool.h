@@ -4,7 +4,6 @@
 
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/virtual_event_loop.h"
-#include "shared/ledger/sealed_ledger.h"
 #include "shared/ledger/testing/ledger_process.h"
 
 namespace ipsecgw {
@@ -22,7 +21,7 @@ struct LedgerPool {
     }
   }
 
-  [[nodiscard]] proto::WitnessSet make_set(std::uint64_t generation, const Indices& indices) const {
+  [[nodiscard]] proto::WitnessSet make_set(std::uint64_t generation, const Indices& indices) {
     proto::WitnessSet set;
     set.set_generation(generation);
     for (const std::size_t index : indices) {
@@ -30,18 +29,21 @@ struct LedgerPool {
       *witness.mutable_incarnation() = to_proto(witnesses[index]->get_address().incarnation);
       *witness.mutable_endpoint() = to_proto(witnesses[index]->get_address().endpoint);
     }
-    return set;
+    return sets.emplace_back(set);
   }
 
-  // Seals the given witnesses, and returns the merge of their entries.
-  std::map<SaId, proto::LedgerEntry> seal_witnesses(const Indices& indices) {
-    SealedLedger merged;
-    for (const std::size_t index : indices) {
-      merged.merge_entries(witnesses[index]->get_witness().seal_ledger(worker.owner).entries());
-    }
-    std::map<SaId, proto::LedgerEntry> entries;
-    for (const proto::LedgerEntry& entry : merged.export_entries()) entries[entry.sa_id()] = entry;
-    return entries;
+  // Claims test_tenure from the given witnesses, as a store that names every set ever made would.
+  std::optional<SealedTenure> claim_tenure(const Indices& indices, TenureId claimant = 2) {
+    ClaimTally tally(sets);
+    for (const std::size_t index : indices)
+      witnesses[index]->claim_test_tenure(worker, tally, claimant);
+    return tally.find_result();
+  }
+  // Aborts unless the claim has a result.
+  std::map<SaId, LedgerRecord> seal_witnesses(const Indices& indices) {
+    const std::optional<SealedTenure> result = claim_tenure(indices);
+    IPSECGW_CHECK(result.has_value(), "{} witnesses are no seal quorum", indices.size());
+    return result->entries;
   }
 
   // Returns whether every change so far commits within timeout.
@@ -55,6 +57,7 @@ struct LedgerPool {
   MemoryDatagramNetwork network{loop};
   LedgerProcess owner{loop, network, witness_count};
   std::vector<std::unique_ptr<LedgerProcess>> witnesses;
+  std::vector<proto::WitnessSet> sets;
 };
 
 }  // namespace ipsecgw

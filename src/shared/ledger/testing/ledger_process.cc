@@ -1,5 +1,7 @@
 #include "shared/ledger/testing/ledger_process.h"
 
+#include "shared/common/proto_conversion.h"
+
 namespace ipsecgw {
 
 LedgerProcess::LedgerProcess(EventLoop& loop, MemoryDatagramNetwork& network, std::uint16_t index)
@@ -22,6 +24,17 @@ void LedgerProcess::start_replicator(const WorkerId& worker, const ReplicatorOpt
 LedgerReplicator& LedgerProcess::modify_replicator() {
   schedule_work(loop_.get_time());
   return *replicator_;
+}
+
+void LedgerProcess::claim_test_tenure(const WorkerId& source, ClaimTally& tally,
+                                      TenureId claimant) {
+  proto::Claim claim;
+  *claim.mutable_source() = to_proto(source);
+  claim.set_tenure(test_tenure);
+  claim.set_claimant(claimant);
+  for (const proto::ClaimResponse& part : witness_.handle_claim(claim)) {
+    tally.add_response(address_.incarnation, part);
+  }
 }
 
 void LedgerProcess::set_paused(bool is_paused) {

@@ -3,11 +3,14 @@
 #include <memory>
 
 #include "shared/common/testing/seeded_random.h"
+#include "shared/ledger/claim_tally.h"
 #include "shared/ledger/ledger_replicator.h"
 #include "shared/ledger/ledger_witness.h"
 #include "shared/packet/testing/memory_datagram_network.h"
 
 namespace ipsecgw {
+
+inline constexpr TenureId test_tenure = 1;
 
 // The ledger of a simulated data node: a witness and at most one worker, on one socket.
 class LedgerProcess {
@@ -23,6 +26,8 @@ class LedgerProcess {
   [[nodiscard]] const ReplicatorCounters& get_counters() const { return counters_; }
   [[nodiscard]] LedgerWitness& get_witness() { return witness_; }
   [[nodiscard]] const NodeAddress& get_address() const { return address_; }
+  // Adds the answer of the witness to tally.
+  void claim_test_tenure(const WorkerId& source, ClaimTally& tally, TenureId claimant = 2);
 
   // A paused process runs no timer and loses the datagrams that arrive.
   void set_paused(bool is_paused);

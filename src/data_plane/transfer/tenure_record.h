@@ -1,0 +1,33 @@
+// What one tenure passes on, and the rule by which a later one inherits it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "data_plane/transfer/sa_counters.h"
+#include "shared/common/tenure.h"
+
+namespace ipsecgw {
+
+struct TenureRecord {
+  struct Sa {
+    std::uint64_t serial_number = 0;
+    SaCounters counters;
+  };
+
+  TenureId successor = 0;  // It is set once, and only that tenure may continue this one.
+  // Zero until the record is complete: it then has every SA that its lineage has started, except
+  // those at or below deletion_watermark. An incomplete one may have any part of its counters.
+  TenureId lineage = 0;
+  std::uint64_t deletion_watermark = 0;
+  std::map<SaId, Sa> sas;
+};
+
+// Returns the state of lineage if the successors lead from one of its complete records to heir.
+//
+// Each tenure has one successor, so all that ever hold a lineage are on one path. The latest
+// complete record on it, merged with those that follow, therefore has every number that was used.
+[[nodiscard]] std::optional<TenureRecord> inherit_lineage(
+    const std::map<TenureId, TenureRecord>& records, TenureId lineage, TenureId heir);
+
+}  // namespace ipsecgw

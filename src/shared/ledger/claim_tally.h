@@ -1,0 +1,55 @@
+// Combines the witnesses' answers to a claim of one tenure.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "proto/membership.pb.h"
+#include "proto/release.pb.h"
+#include "shared/ledger/ledger_message.h"
+#include "shared/ledger/node_channel.h"
+
+namespace ipsecgw {
+
+// What a failed owner has committed for one tenure. It may also have some later changes.
+struct SealedTenure {
+  TenureId successor = 0;  // Every claimant that gets a result gets the same one.
+  std::map<SaId, LedgerRecord> entries;
+};
+
+class ClaimTally {
+ public:
+  // sets are those that the store names. A wrong one only prevents a result.
+  explicit ClaimTally(std::vector<proto::WitnessSet> sets) : sets_(std::move(sets)) {}
+
+  void add_response(const IncarnationId& witness, const proto::ClaimResponse& response);
+
+  // Returns the members of the sets whose answers are incomplete.
+  [[nodiscard]] std::vector<NodeAddress> list_missing_witnesses() const;
+  // Returns nullopt until a seal quorum of each set of the latest LedgerAuthority among the answers
+  // names one successor.
+  [[nodiscard]] std::optional<SealedTenure> find_result() const;
+
+ private:
+  struct Answer {
+    TenureId successor = 0;
+    LedgerAuthority authority;
+    Revision freed_revision = 0;
+    LedgerRound checkpoint_round = 0;
+    std::size_t entry_count = 0;
+    std::map<SaId, std::pair<LedgerRecord, LedgerRound>> entries;
+
+    [[nodiscard]] bool is_complete() const { return entries.size() >= entry_count; }
+  };
+
+  // Returns null unless the witness's answer is complete.
+  [[nodiscard]] const Answer* find_answer(const proto::Witness& witness) const;
+  [[nodiscard]] bool has_seal_quorum(const LedgerAuthority::Set& set, TenureId successor) const;
+  [[nodiscard]] std::map<SaId, LedgerRecord> merge_entries() const;
+
+  std::vector<proto::WitnessSet> sets_;
+  std::map<IncarnationId, Answer> answers_;
+};
+
+}  // namespace ipsecgw
