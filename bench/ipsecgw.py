@@ -22,8 +22,7 @@ class Ipsecgw(Gateway):
             manage_cluster(testbed.directory / "cluster", testbed.gateway_prefix, case.executable))
         self.cluster.first_start_options.clear()
         options = dict(option.removeprefix("--").split("=", 1) for option in case.options)
-        if case.data_path != "relay":  # Earlier releases lack the option.
-            options["data-path"] = case.data_path
+        options["data-path"] = case.data_path
         if case.one_hop:
             options["frontend-placement"] = "nodes"
         status = self.cluster.run_json("cluster up", nodes=case.nodes, workers=case.workers,

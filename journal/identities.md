@@ -28,6 +28,11 @@ and the tunnel shows the result.
 ICU's profile for RFC 4518 is fixed at Unicode 3.2, so stored lookup keys do not change with the library. The RFC removes control characters,
 which would make `ad\00min` match `admin`, so a value with one is compared by its bytes.
 
+## Storing
+
+Records hold the type and the bytes, so a later parser cannot change what a stored tunnel means. Keeping the text and only tightening the parser
+was built first. It needed a conversion of its own at once, because `192.168.001.010` had been a domain name and was now an error.
+
 ## Related faults that the same search found
 
 - OpenSSL picks an issuer by name and `authorityKeyIdentifier`, and never tries another. That refused a device whose authority was renewed with a

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import CLOUD_PREFIX, IPSECGW, ROUTER_MAC
-from harness.procedures import PREVIOUS_IPSECGW, restart_in_turn, run_under_load
+from harness.procedures import restart_in_turn, run_under_load
 from harness.process import run_command, wait_until
 from harness.routed_deployment import RoutedDeployment, make_machine
 from harness.timing import Timing
@@ -47,7 +47,7 @@ def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timin
     start_with_bgp(deployment)
     outside = deployment.namespace
 
-    with run_under_load(deployment, timing, fault_count=4) as declare_fault:
+    with run_under_load(deployment, timing, fault_count=2) as declare_fault:
         for name in deployment.list_names("frontend"):
             check_direct_path(deployment, [name])
         for name in deployment.list_names("node"):
@@ -162,30 +162,22 @@ def test_frontend_that_starts_without_a_router_is_not_ready_and_adds_no_capacity
 
 
 @pytest.mark.acceptance
-def test_previous_release_changes_over_to_the_direct_path(deployment: RoutedDeployment) -> None:
+def test_relay_behind_keepalived_changes_to_the_direct_path(deployment: RoutedDeployment) -> None:
     machines = [*(make_machine(number, "store", "controller", "node") for number in (1, 2, 3)),
                 make_machine(4, "frontend"), make_machine(5, "frontend", "node")]
     deployment.inventory_fields = {
         "frontend_groups": [{"gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1",
                              "addressing": "keepalived"}], "mtu": 9000, "workers": 2}
-    deployment.executable = PREVIOUS_IPSECGW
     deployment.generate_files(machines).check_returncode()
     deployment.start_roles()
 
     with run_under_load(deployment, Timing(has_limits=True), fault_count=4) as declare_fault:
-        def restart_data_plane() -> None:
-            for name in deployment.list_names("frontend"):
-                declare_fault()  # VRRP leaves the addresses without a holder for its skew time.
-                restart_in_turn(deployment, name)
-            restart_in_turn(deployment, "node")
-
-        deployment.executable = IPSECGW
-        restart_in_turn(deployment, "store", "controller")
-        restart_data_plane()
-
         deployment.inventory_fields["data_path"] = "direct"
         deployment.generate_files(machines).check_returncode()
-        restart_data_plane()
+        for name in deployment.list_names("frontend"):
+            declare_fault()  # VRRP leaves the addresses without a holder for its skew time.
+            restart_in_turn(deployment, name)
+        restart_in_turn(deployment, "node")
 
         check_direct_path(deployment, deployment.list_names("frontend"))
 

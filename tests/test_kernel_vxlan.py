@@ -54,7 +54,7 @@ def test_tcp_aggregates_reach_the_office_after_arp(tmp_path: Path, data_path: st
 
 def test_payload_of_a_udp_aggregate_is_not_read_as_vxlan(tmp_path: Path, data_path: str) -> None:
     with contextlib.ExitStack() as resources:
-        site = RoutedSite(tmp_path, resources, ip_version=4, data_path=data_path, vxlan_gro="on")
+        site = RoutedSite(tmp_path, resources, ip_version=4, data_path=data_path)
         site.connect_peer()
         site.check_round_trip()
         site.vtep_socket.close()  # The kernel's device needs its port.

@@ -227,7 +227,7 @@ def test_operators_own_file_with_the_name_of_a_credential_stays(tmp_path: Path) 
     assert path.exists()
 
 
-def test_defaults_that_release_0_2_0_wrote_are_not_edits(tmp_path: Path) -> None:
+def test_default_values_in_a_role_file_are_not_edits(tmp_path: Path) -> None:
     inventory = load_inventory()
     del inventory["mtu"]
     generate_files(tmp_path, inventory).check_returncode()
@@ -279,7 +279,7 @@ def test_local_cluster_of_release_0_2_0_keeps_its_settings(new_cluster: Cluster)
     new_cluster.run_json("cluster up", workers=1, batch_interval="0.2 ms")  # The defaults.
     new_cluster.run_json("cluster down")
     path = new_cluster.state_directory / "cluster.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"options": {
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 1, "options": {
         "nodes": 1, "controllers": 1, "frontends": 1, "nodes_per_failure_domain": 1, "workers": 2,
         "mtu": 9000, "edge": "sockets", "raw_esp": False, "node_start_delay": "0ns",
         "batch_interval": "50000ns", "node_batch_interval": "60000ns", "ledger_hedging": True,

@@ -87,7 +87,7 @@ def test_ikev1_device_is_notified_and_diagnosed(tmp_path: Path,
 
     resources.enter_context(run_strongswan(site.office, config, tmp_path))
 
-    wait_until(lambda: "uses IKEv1, and the gateway requires IKEv2"
-               in site.cluster.run_text("tunnel events acme/old"), "the tunnel has the event")
+    failure = wait_for_failure(site.cluster, "old")
+    assert "uses IKEv1" in failure["message"] and "IKEv2" in failure["advice"]
     wait_until(lambda: "received INVALID_MAJOR_VERSION" in (tmp_path / "charon.log").read_text(),
                "strongSwan has the notification")

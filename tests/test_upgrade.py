@@ -9,8 +9,7 @@ import pytest
 from harness.cluster import IPSECGW, Cluster, fetch_page, manage_cluster
 from harness.laptop import Laptop, RemoteEndpoint
 from harness.office import Office
-from harness.previous_release import PreviousReleaseSite
-from harness.procedures import PREVIOUS_IPSECGW
+from harness.previous_release import PREVIOUS_IPSECGW, PreviousReleaseSite
 from harness.process import run_command, run_in_background, wait_until
 from harness.store import kill_processes, list_tenant_names, read_log
 from stored_data_writer import list_resources

@@ -5,7 +5,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from harness.office import OfficeSite
-from harness.procedures import PREVIOUS_IPSECGW
+from harness.process import REPOSITORY_DIRECTORY
+
+# `make previous-release` builds it.
+PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
 
 
 class PreviousReleaseSite(OfficeSite):

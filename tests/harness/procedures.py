@@ -11,11 +11,9 @@ import yaml
 
 from harness.cluster import Resource
 from harness.deployment import RUN_TIMEOUT_SECONDS, Deployment
-from harness.process import REPOSITORY_DIRECTORY, wait_until
+from harness.process import wait_until
 from harness.timing import Timing
 
-# `make previous-release` builds it.
-PREVIOUS_IPSECGW = REPOSITORY_DIRECTORY / "build/previous/build/release/bin/ipsecgw"
 ROLES = ("store", "controller", "frontend", "node")
 SCENARIO = """
 duration: 1s

@@ -20,7 +20,7 @@ ScriptedSite::ScriptedSite(Cluster& cluster, const proto::TunnelRecord& tunnel)
       ike_timer_(cluster.loop),
       traffic_timer_(cluster.loop) {
   device.fails_over_before_each_message = false;
-  device.policy = {.local_id = ike::Identity::parse(tunnel.peer_id()).value(),
+  device.policy = {.local_id = ike::Identity::from_proto(tunnel.peer_id()),
                    .remote_id = ike::Identity::parse(tunnel.gateway_id()).value(),
                    .psk = decrypt_psk(cluster.master_key, tunnel).value(),
                    .local_prefixes = {to_ip_prefix(tunnel.remote_prefixes(0))},

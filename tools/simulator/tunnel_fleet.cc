@@ -55,7 +55,7 @@ proto::AdminRequest make_tunnel_request(Cluster& cluster, const peer::TunnelConf
        .remote_prefix = config.peer_prefix.to_string()});
   proto::TunnelRecord& tunnel = *request.mutable_create_tunnel()->mutable_tunnel();
   tunnel.set_uid(cluster.sampler.sample_bits());
-  tunnel.set_peer_id(config.peer_id);
+  *tunnel.mutable_peer_id() = ike::Identity::parse(config.peer_id)->to_proto();
   const peer::SaLifetimes lifetimes = config.profile.get_gateway_lifetimes();
   tunnel.set_child_lifetime_seconds(static_cast<std::uint32_t>(lifetimes.child / 1s));
   tunnel.set_ike_lifetime_seconds(static_cast<std::uint32_t>(lifetimes.ike / 1s));

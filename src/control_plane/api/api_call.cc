@@ -215,8 +215,8 @@ proto::AuditEntry ApiCall::make_audit_entry(std::string details) const {
 
 // The digest covers the token and the whole request, so a key that is reused for another change, or
 // by another principal, never returns the first one's outcome. It is keyed, because its first half
-// is stored and the body may contain a PSK. Every release must derive the same digest, so it omits
-// If-None-Match, as release 0.3.0 does.
+// is stored and the body may contain a PSK. Stored request IDs come from it, so its input never
+// changes.
 const SecretBytes& ApiCall::get_request_digest() {
   if (!request_digest_.empty()) return request_digest_;
   const std::string key = request.idempotency_key.empty()

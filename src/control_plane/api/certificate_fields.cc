@@ -89,7 +89,7 @@ void set_gateway_certificate(Tenant& tenant, proto::GatewayCertificate certifica
 void set_verified_identities(Tenant& tenant, const std::vector<ike::Identity>& identities) {
   proto::VerifiedIdentities& verified = *tenant.mutable_verified_identities();
   for (const ike::Identity& identity : identities) {
-    verified.add_texts(identity.to_string());
+    *verified.add_identities() = identity.to_proto();
     verified.add_lookup_keys(identity.get_lookup_key());
   }
   std::sort(verified.mutable_lookup_keys()->begin(), verified.mutable_lookup_keys()->end());
@@ -148,8 +148,11 @@ void add_certificate_fields(FieldTable<Tenant>& fields) {
                            FieldFlag::operator_write, "IDENTITY", nullptr, "--verified-identity"},
                           "verified_identities", verified_identity_count_range,
                           ike::Identity::parse, set_verified_identities, [](const Tenant& tenant) {
-                            const auto& texts = tenant.verified_identities().texts();
-                            return std::vector(texts.begin(), texts.end());
+                            std::vector<std::string> texts;
+                            for (const auto& identity : tenant.verified_identities().identities()) {
+                              texts.push_back(ike::to_string(identity));
+                            }
+                            return texts;
                           });
 }
 

@@ -13,8 +13,7 @@ using enum FieldFlag;
 using enum FieldType;
 
 FieldSpec make_version_spec() {
-  return {"version", text, "The release that it runs. Null if it is silent or runs 0.2.0",
-          nullable};
+  return {"version", text, "The release that it runs. Null if it is silent", nullable};
 }
 
 FieldSpec make_node_spec() {

@@ -260,7 +260,6 @@ TEST_F(ConcurrentRequestsTest, RepeatOfAMoveSucceedsAfterALaterMove) {
   EXPECT_EQ(get_json(office_path)["node"], "n0");
 }
 
-// Release 0.3.0 derives the same request ID with and without the header.
 TEST_F(ConcurrentRequestsTest, RequestIdDoesNotDependOnIfNoneMatch) {
   HttpRequest request{"POST", tunnels_path, "", "1", make_tunnel().dump()};
   ASSERT_EQ(send_request(request).status, HttpStatus::created);

@@ -141,7 +141,7 @@ Expected<ResourceChange> prepare_update(const ChangeTarget& target,
 Expected<proto::AdminRequest> prepare_deletion(const ChangeTarget& target) {
   const RecordMessage* record =
       target.type.source.find_record(target.call.backend.context.state, target.name);
-  // A scheduler of release 0.3.0 ignores deletion_scope.
+  // The scheduler repeats this check by deletion_scope, since this mirror may lag.
   for (const ResourceField& field : target.type.fields) {
     if (record != nullptr) RETURN_IF_ERROR(check_unlocked(field, target, *record));
   }

@@ -38,7 +38,7 @@ class SharedCredentialTest : public ApiServiceTest {
     return *state.tunnels.find_record(state.get_tunnels_by_name().at({tenant, "office"}));
   }
 
-  // Stores psk without a check, as release 0.2.0 did, and starts a new scheduler.
+  // Stores psk without a check, as a migrated store can have it, and starts a new scheduler.
   void store_unchecked_psk(const std::string& tenant, const std::string& psk) {
     proto::TunnelRecord tunnel = get_office(tenant);
     encrypt_psk(controller_.master_key, random, as_byte_span(psk), tunnel);
@@ -58,7 +58,7 @@ TEST_F(SharedCredentialTest, RefusesEveryChangeThatDuplicatesAnotherTenantsCrede
   EXPECT_EQ(set_field(globex_office_path, "peer_id", "other.example"), HttpStatus::ok);
   EXPECT_EQ(set_field(globex_office_path, "psk", first_key), HttpStatus::ok);
   EXPECT_EQ(set_field(globex_office_path, "peer_id", "office.acme.example"), HttpStatus::conflict);
-  EXPECT_EQ(get_office("globex").peer_id(), "other.example");
+  EXPECT_EQ(get_office("globex").peer_id().data(), "other.example");
 }
 
 TEST_F(SharedCredentialTest, DeletionReleasesTheCredential) {

@@ -9,8 +9,6 @@ namespace {
 using Json = nlohmann::json;
 using testing::HasSubstr;
 
-// Release 0.3.0 stored this for an attribute whose OID has over 586 bytes.
-const std::string unparsable_identity = "=x";
 const std::string tenant_path = "/v1/tenants/acme";
 
 using StoredSettingsTest = ApiServiceTest;
@@ -22,34 +20,6 @@ TEST_F(StoredSettingsTest, IdentityWithARareAttributeHasDeviceConfigurations) {
   EXPECT_EQ(tunnel["peer_id"], "countryCode3c=KEN");
   EXPECT_EQ(send_request("GET", office_path + "/device-config?device=strongswan").status,
             HttpStatus::ok);
-}
-
-TEST_F(StoredSettingsTest, RecordsWithAnUnparsableIdentityGiveErrorsAndAreDeleted) {
-  add_frontend_group(500, 4500);
-  proto::GatewayAuthorityRecord authority;
-  authority.set_certificate("PEM");
-  control_plane.put_record(&ClusterState::gateway_authority, "", authority);
-  post_json(endpoints_path, make_endpoint());
-  proto::AdminRequest creation;
-  proto::UserRecord& user = *set_resource_name(creation.mutable_create_user(), {"acme", "alice"});
-  user.add_networks("lan");
-  user.set_certificate_id(unparsable_identity);
-  ASSERT_TRUE(run_request(creation));
-  post_json(tunnels_path, make_tunnel(R"({"authentication": "certificate"})"));
-  proto::AdminRequest update;
-  set_resource_name(update.mutable_update_tunnel()->mutable_tunnel(), {"acme", "office"})
-      ->set_peer_id(unparsable_identity);
-  update.mutable_update_tunnel()->add_paths("peer_id");
-  ASSERT_TRUE(run_request(update));
-  const std::string user_path = tenant_path + "/users/alice";
-
-  EXPECT_EQ(get_json(user_path + "/device-config?device=strongswan")["field"], "certificate_id");
-  for (const char* device : {"strongswan", "libreswan"}) {
-    EXPECT_EQ(get_json(office_path + "/device-config?device=" + device)["field"], "peer_id");
-  }
-  for (const std::string& path : {user_path, office_path}) {
-    EXPECT_EQ(send_request("DELETE", path).status, HttpStatus::no_content);
-  }
 }
 
 TEST_F(StoredSettingsTest, NumberWithAFractionIsNotTakenForText) {
@@ -67,7 +37,7 @@ TEST_F(StoredSettingsTest, NumberWithAFractionIsNotTakenForText) {
 
 TEST_F(StoredSettingsTest, TenantAboveTheSizeOfATransactionIsRefused) {
   Json identities;
-  for (int index = 0; index < 700; ++index) {
+  for (int index = 0; index < 1000; ++index) {
     identities.push_back(fmt::format("description={}{}", index, std::string(250, '!')));
   }
   const Json body{{"name", "large"}, {"verified_identities", identities}};

@@ -13,7 +13,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view silent_device_advice =
-    "No failure is recorded. Check that the device reaches gateway_address, offers allowed IKE "
+    "No failure is recorded. Check that the device reaches gateway_address, uses IKEv2 with "
+    "allowed "
     "algorithms, and has peer_id and gateway_id as its local and remote identity.";
 
 constexpr std::string_view reconnection_advice =
@@ -29,6 +30,9 @@ struct Advice {
 
 constexpr auto advice_table = std::to_array<Advice>({
     {"wrong_key", "Give the device the pre-shared key that `tunnel device-config` prints."},
+    {"ikev1", "Set the device to IKEv2."},
+    {"unexpected_certificate",
+     "Make the device use the pre-shared key, or set the tunnel's authentication to certificate."},
     {"identity_mismatch", "Set the device's local identity to the tunnel's peer_id."},
     {"ambiguous_identity", "Set the device's remote identity to its tunnel's gateway_id."},
     {"shared_key", "Give the tunnel and its device a new, random pre-shared key."},

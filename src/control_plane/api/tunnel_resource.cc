@@ -56,8 +56,8 @@ FieldTable<Tunnel> make_tunnel_fields() {
   fields.add_setting(
       {"peer_id", FieldType::text, "IKE identity of the device", required | filter, "IDENTITY"},
       "peer_id", ike::Identity::parse,
-      [](Tunnel& tunnel, const ike::Identity& id) { tunnel.set_peer_id(id.to_string()); },
-      &Tunnel::peer_id);
+      [](Tunnel& tunnel, const ike::Identity& id) { *tunnel.mutable_peer_id() = id.to_proto(); },
+      [](const Tunnel& tunnel) { return ike::to_string(tunnel.peer_id()); });
   fields.add_list_setting({"remote_prefixes", FieldType::text, "Addresses behind the device",
                            required, "PREFIX", nullptr, "--remote-prefix"},
                           "remote_prefixes", {1, max_prefix_count}, IpPrefix::parse,

@@ -85,9 +85,9 @@ Json get_password_hash(const User& user, const ControllerContext& context) {
   return hash ? Json(fmt::format("{:02x}", fmt::join(*hash, ""))) : Json();
 }
 
-Expected<std::string> parse_certificate_id(std::string_view text) {
-  if (trim_whitespace(text).empty()) return "";
-  return ike::Identity::parse(text).map(&ike::Identity::to_string);
+// Blank text gives an identity without data.
+Expected<ike::Identity> parse_certificate_id(std::string_view text) {
+  return trim_whitespace(text).empty() ? ike::Identity() : ike::Identity::parse(text);
 }
 
 FieldTable<User> make_user_fields() {
@@ -113,9 +113,11 @@ FieldTable<User> make_user_fields() {
        "The subject or an alternative name of the user's certificate, or empty for none", nullable,
        "IDENTITY"},
       "certificate_id", parse_certificate_id,
-      [](User& user, const std::string& identity) { user.set_certificate_id(identity); },
+      [](User& user, const ike::Identity& identity) {
+        if (!identity.data.empty()) *user.mutable_certificate_id() = identity.to_proto();
+      },
       [](const User& user) {
-        return make_nullable(!user.certificate_id().empty(), user.certificate_id());
+        return make_nullable(user.has_certificate_id(), ike::to_string(user.certificate_id()));
       });
   fields.add_setting(
       {"max_sessions", FieldType::integer,

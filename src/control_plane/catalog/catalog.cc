@@ -47,11 +47,10 @@ Expected<void> check_peak_rate(const proto::TenantRecord& tenant, const proto::T
 Expected<void> check_gateway_name(const proto::TenantRecord& tenant) {
   const auto& names = tenant.gateway_certificate().names();
   if (names.empty()) return {};
-  ASSIGN_OR_RETURN(const ike::Identity name, ike::Identity::parse(names[0]));
-  if (has_verified_identity(tenant, name.get_lookup_key())) return {};
+  if (has_verified_identity(tenant, ike::get_lookup_key(names[0]))) return {};
   return make_field_error(ErrorCode::failed_precondition, "gateway_certificate",
                           "its name {} must be in verified_identities, which an operator sets",
-                          names[0]);
+                          ike::to_string(names[0]));
 }
 
 }  // namespace

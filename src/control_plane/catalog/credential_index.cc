@@ -13,18 +13,18 @@ Expected<void> CredentialIndex::check_tunnel(const proto::TunnelRecord& tunnel) 
   }
   return make_field_error(ErrorCode::already_exists, "psk",
                           "is already in use with the peer_id {}; choose a random key",
-                          tunnel.peer_id());
+                          ike::to_string(tunnel.peer_id()));
 }
 
 Expected<void> CredentialIndex::check_tenant(const proto::TenantRecord& tenant) const {
-  for (const std::string& text : tenant.verified_identities().texts()) {
-    ASSIGN_OR_RETURN(const ike::Identity identity, ike::Identity::parse(text));
-    const std::string key = identity.get_lookup_key();
+  for (const proto::IkeIdentity& identity : tenant.verified_identities().identities()) {
+    const std::string key = ike::get_lookup_key(identity);
     const auto entry = tenants_by_identity_.lower_bound({key, ""});
     if (entry != tenants_by_identity_.end() && entry->first == key &&
         !tenants_by_identity_.contains({key, tenant.name()})) {
       return make_field_error(ErrorCode::already_exists, "verified_identities",
-                              "{} is a verified identity of tenant '{}'", text, entry->second);
+                              "{} is a verified identity of tenant '{}'", ike::to_string(identity),
+                              entry->second);
     }
   }
   return {};
@@ -73,11 +73,10 @@ bool CredentialIndex::is_shared(const QualifiedName& name) const {
 
 std::optional<CredentialIndex::Digest> CredentialIndex::compute_digest(
     const proto::TunnelRecord& tunnel) const {
-  const Expected<ike::Identity> peer_id = ike::Identity::parse(tunnel.peer_id());
   const Expected<SecretBytes> psk = decrypt_psk(master_key_, tunnel);
-  if (!peer_id || !psk) return std::nullopt;
-  return copy_to_string(crypto::compute_hmac(crypto::HashAlgorithm::sha256, *psk,
-                                             {as_byte_span(peer_id->get_lookup_key())}));
+  if (!psk) return std::nullopt;
+  return copy_to_string(crypto::compute_hmac(
+      crypto::HashAlgorithm::sha256, *psk, {as_byte_span(ike::get_lookup_key(tunnel.peer_id()))}));
 }
 
 bool CredentialIndex::has_other_tenant(const Digest& digest, const std::string& tenant) const {

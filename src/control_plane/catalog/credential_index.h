@@ -24,8 +24,8 @@ class CredentialIndex {
   // Whether tunnel has the peer_id and key with which its name is indexed.
   [[nodiscard]] bool has_same_credential(const proto::TunnelRecord& tunnel) const;
 
-  // Each replaces the entries of the record's name. Release 0.2.0 stored duplicates, so they are
-  // accepted here.
+  // Each replaces the entries of the record's name. A migrated store can have duplicates, so they
+  // are accepted here.
   void set_tunnel(const proto::TunnelRecord& tunnel);
   void set_tenant(const proto::TenantRecord& tenant);
   void remove_tunnel(const QualifiedName& name);

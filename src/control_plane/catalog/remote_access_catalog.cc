@@ -13,9 +13,7 @@
 namespace ipsecgw {
 
 std::string get_certificate_key(const proto::UserRecord& user) {
-  return ike::Identity::parse(user.certificate_id())
-      .map(&ike::Identity::get_lookup_key)
-      .value_or("");
+  return user.has_certificate_id() ? ike::get_lookup_key(user.certificate_id()) : "";
 }
 
 RemoteAccessCatalog::RemoteAccessCatalog(const ClusterState& state, const Catalog& catalog,
@@ -262,7 +260,7 @@ Expected<Change> RemoteAccessCatalog::store_user(const proto::UserRecord& user) 
   const auto holder = users_by_certificate_.find({user.tenant(), get_certificate_key(user)});
   if (holder != users_by_certificate_.end() && holder->second != user.name()) {
     return make_field_error(ErrorCode::already_exists, "certificate_id", "user '{}' also has {}",
-                            holder->second, user.certificate_id());
+                            holder->second, ike::to_string(user.certificate_id()));
   }
   load_user(user);
   Change change;

@@ -158,7 +158,7 @@ Expected<std::string> render_apple_profile(const ClientProfile& profile) {
     return make_error(ErrorCode::failed_precondition,
                       "this device needs a DNS name or an e-mail address as the certificate_id, "
                       "got {}",
-                      profile.user.certificate_id());
+                      ike::to_string(profile.user.certificate_id()));
   }
   Json connection{{"UserDefinedName", profile.get_connection_name()},
                   {"VPNType", "IKEv2"},

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/catalog/not_found_error.h"
-#include "control_plane/device_config/device_identities.h"
 #include "control_plane/ike/network_selectors.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/crypto/pem.h"
@@ -32,7 +31,7 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
                                               std::optional<SignInMethod> method) {
   const bool has_password = !user.encrypted_password_hash().empty();
   const bool uses_password = method ? *method == SignInMethod::password : has_password;
-  if (uses_password ? !has_password : user.certificate_id().empty()) {
+  if (uses_password ? !has_password : !user.has_certificate_id()) {
     return make_error(ErrorCode::failed_precondition, "user '{}' has no {}", user.name(),
                       !method         ? "password or certificate_id"
                       : uses_password ? "password"
@@ -49,8 +48,7 @@ Expected<ClientProfile> ClientProfile::create(const ClusterState& state,
   }
   ClientProfile profile{user, *endpoint, *group, authority->certificate()};
   if (!uses_password) {
-    ASSIGN_OR_RETURN(profile.certificate_id,
-                     parse_stored_identity("certificate_id", user.certificate_id()));
+    profile.certificate_id = ike::Identity::from_proto(user.certificate_id());
     const proto::TenantRecord* tenant = state.tenants.find_record(user.tenant());
     if (tenant != nullptr && tenant->ca_bundle().certificates_size() == 1) {
       profile.client_authority_pem = crypto::encode_pem(

@@ -6,13 +6,9 @@
 
 namespace ipsecgw {
 
-// text is the stored value of field. Release 0.3.0 could store one that does not parse.
-[[nodiscard]] Expected<ike::Identity> parse_stored_identity(std::string_view field,
-                                                            std::string_view text);
-
 struct TunnelIdentities {
-  [[nodiscard]] static Expected<TunnelIdentities> create(const proto::TenantRecord& tenant,
-                                                         const proto::TunnelRecord& tunnel);
+  [[nodiscard]] static TunnelIdentities create(const proto::TenantRecord& tenant,
+                                               const proto::TunnelRecord& tunnel);
 
   ike::Identity device;
   ike::Identity gateway;  // With an uploaded certificate, its first name.

@@ -270,7 +270,7 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
   RETURN_IF_ERROR(remove_unsupported_groups(esp_policy.groups, "esp_groups"));
   RETURN_IF_ERROR(keep_common_groups(ike_policy.groups, esp_policy.groups));
   const std::string connection = fmt::format("{}-{}", tunnel.tenant(), tunnel.name());
-  ASSIGN_OR_RETURN(const auto identities, TunnelIdentities::create(tenant, tunnel));
+  const auto identities = TunnelIdentities::create(tenant, tunnel);
   const LibreswanAuthentication authentication =
       tunnel.uses_certificates() ? format_libreswan_certificate(tenant, identities, connection)
                                  : format_libreswan_psk(tunnel, identities, connection, psk);
@@ -281,13 +281,13 @@ Expected<std::string> render_libreswan_config(const proto::TenantRecord& tenant,
   const IpAddress gateway_address = to_ip_address(group.nat_t_endpoint().address());
   ASSIGN_OR_RETURN(const auto connections,
                    plan_connections(connection, selectors, gateway_address));
-  std::string header =
-      fmt::format(fmt::runtime(header_template), fmt::arg("tenant", tunnel.tenant()),
-                  fmt::arg("name", tunnel.name()), fmt::arg("peer_id", tunnel.peer_id()),
-                  fmt::arg("connection", connection),
-                  fmt::arg("connection_pattern", absl::StrReplaceAll(connection, {{".", "[.]"}})),
-                  fmt::arg("notice", authentication.notice + format_inside_address_notice(tunnel)),
-                  fmt::arg("load_commands", authentication.load_commands));
+  std::string header = fmt::format(
+      fmt::runtime(header_template), fmt::arg("tenant", tunnel.tenant()),
+      fmt::arg("name", tunnel.name()), fmt::arg("peer_id", identities.device.to_string()),
+      fmt::arg("connection", connection),
+      fmt::arg("connection_pattern", absl::StrReplaceAll(connection, {{".", "[.]"}})),
+      fmt::arg("notice", authentication.notice + format_inside_address_notice(tunnel)),
+      fmt::arg("load_commands", authentication.load_commands));
   std::vector<std::string> sections;
   for (const LibreswanConnection& section : connections) {
     header += fmt::format("#   ipsec auto --start {}\n", section.name);

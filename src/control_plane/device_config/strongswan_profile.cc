@@ -40,8 +40,9 @@ std::string format_local_settings(const ClientProfile& profile) {
   }
   // The default identity is the certificate's subject, whose attributes certificate_id may reorder.
   const bool is_subject = profile.certificate_id->type == ike::IdentityType::distinguished_name;
-  return fmt::format("      auth = pubkey\n      certs = {}.pem\n{}", user.name(),
-                     is_subject ? "" : fmt::format("      id = \"{}\"\n", user.certificate_id()));
+  return fmt::format(
+      "      auth = pubkey\n      certs = {}.pem\n{}", user.name(),
+      is_subject ? "" : fmt::format("      id = \"{}\"\n", ike::to_string(user.certificate_id())));
 }
 
 }  // namespace
@@ -49,8 +50,9 @@ std::string format_local_settings(const ClientProfile& profile) {
 Expected<std::string> render_strongswan_profile(const ClientProfile& profile) {
   const proto::UserRecord& user = profile.user;
   const std::string credential_notice =
-      profile.certificate_id ? fmt::format(certificate_notice, user.name(), user.certificate_id())
-                             : fmt::format(password_notice, "fqdn:" + user.name());
+      profile.certificate_id
+          ? fmt::format(certificate_notice, user.name(), ike::to_string(user.certificate_id()))
+          : fmt::format(password_notice, "fqdn:" + user.name());
   const SwanctlAuthentication authentication{
       fmt::format(fmt::runtime(notice_template), fmt::arg("user", user.name()),
                   fmt::arg("tenant", user.tenant()),

@@ -169,7 +169,8 @@ SwanctlAuthentication format_certificate_authentication(const proto::TenantRecor
   // The default identity is the certificate's subject, whose attributes peer_id may reorder.
   const bool is_subject = identities.device.type == ike::IdentityType::distinguished_name;
   const std::string name = make_section_name(tunnel);
-  return {fmt::format(certificate_notice_template, name, tunnel.peer_id(), gateway_ca_notice),
+  return {fmt::format(certificate_notice_template, name, identities.device.to_string(),
+                      gateway_ca_notice),
           fmt::format(certificate_template, name,
                       is_subject ? "" : format_id_setting(identities.device),
                       format_id_setting(identities.gateway),
@@ -209,7 +210,7 @@ Expected<std::string> render_swanctl_config(const proto::TenantRecord& tenant,
                                             const proto::TunnelRecord& tunnel,
                                             const ike::TunnelSelectors& selectors,
                                             const proto::FrontendGroupRecord& group, ByteSpan psk) {
-  ASSIGN_OR_RETURN(const auto identities, TunnelIdentities::create(tenant, tunnel));
+  const auto identities = TunnelIdentities::create(tenant, tunnel);
   if (!tunnel.uses_certificates() ||
       identities.device.type != ike::IdentityType::distinguished_name)
     RETURN_IF_ERROR(check_id_size("peer_id", identities.device));

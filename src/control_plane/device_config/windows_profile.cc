@@ -95,14 +95,15 @@ Expected<std::string> format_instruction(const ClientProfile& profile) {
   const std::string realm = '@' + profile.endpoint.gateway_id();
   if (!profile.certificate_id) return "Sign in with the user name " + profile.user.name() + realm;
   if (profile.certificate_id->type != ike::IdentityType::distinguished_name ||
-      !absl::StrContains(absl::AsciiStrToLower(profile.user.certificate_id()), realm)) {
+      !absl::StrContains(absl::AsciiStrToLower(ike::to_string(profile.user.certificate_id())),
+                         realm)) {
     return make_error(ErrorCode::failed_precondition,
                       "this device needs a certificate_id that is a subject and names the "
                       "endpoint, such as CN={}, OU={}",
                       profile.user.name(), realm);
   }
   return "The computer's personal store needs the certificate and key of " +
-         profile.user.certificate_id();
+         ike::to_string(profile.user.certificate_id());
 }
 
 bool is_ipv4_default_route(const IpPrefix& route) {

@@ -26,6 +26,13 @@ std::vector<Identity> list_identities(const crypto::Certificate& certificate) {
   return identities;
 }
 
+bool has_name(const proto::GatewayCertificate& certificate, const Identity& identity) {
+  const std::string lookup_key = identity.get_lookup_key();
+  return absl::c_any_of(certificate.names(), [&](const proto::IkeIdentity& name) {
+    return get_lookup_key(name) == lookup_key;
+  });
+}
+
 std::optional<std::string_view> find_distrust_reason(
     const proto::CertificatePath& path, const proto::CaBundle& ca_bundle,
     std::span<const crypto::CertificateId> revoked_ids) {

@@ -1,7 +1,6 @@
 // What a Policy needs for certificates: whom the local end trusts, and what it signs with.
 #pragma once
 
-#include <algorithm>
 #include <span>
 
 #include "control_plane/ike/encoding/identity.h"
@@ -24,13 +23,7 @@ struct TrustPolicy {
 // Returns the subject alternative names, and then the subject unless it is empty.
 [[nodiscard]] std::vector<Identity> list_identities(const crypto::Certificate& certificate);
 
-// Whether one of texts matches identity.
-[[nodiscard]] bool contains_identity(const auto& texts, const Identity& identity) {
-  const std::string lookup_key = identity.get_lookup_key();
-  return std::any_of(texts.begin(), texts.end(), [&](const std::string& text) {
-    return Identity::parse(text).map(&Identity::get_lookup_key) == lookup_key;
-  });
-}
+[[nodiscard]] bool has_name(const proto::GatewayCertificate& certificate, const Identity& identity);
 
 // Returns why a path that was valid is no longer trusted, or nullopt if it still is. It parses no
 // certificate, so it may run on an event loop.

@@ -42,7 +42,7 @@ TEST(NetworkSelectorsTest, FewOfManyAddedHostRoutesChangeTheSelectors) {
   }
 }
 
-TEST(NetworkSelectorsTest, NetworkOfThePreviousReleaseKeepsItsSelectorsUntilTheyAreConfigured) {
+TEST(NetworkSelectorsTest, NetworkWithoutSummariesKeepsItsSelectorsUntilTheyAreConfigured) {
   proto::NetworkRecord network;
   std::vector<IpPrefix> hosts;
   for (int number = 50; number > 0; --number) {

@@ -101,7 +101,6 @@ struct Policy {
   struct FormerLifetime {
     std::uint64_t change_count = 0;
     Duration lifetime{};
-    bool precedes_stored_state = false;  // It then spares an IKE SA without a change count.
   } former_authentication_lifetime;
 
   // How long a replaced child stays installed for inbound packets after its deletion.

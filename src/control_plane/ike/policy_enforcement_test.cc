@@ -26,13 +26,6 @@ class PolicyEnforcementTest : public testing::Test, public SessionPair {
     gateway.run_step(&Session::apply_policy);
     gateway.fail_over();
   }
-  // As a write by release 0.3.0 does.
-  void clear_lifetime_change_counts() {
-    proto::ike::Session stored;
-    ASSERT_TRUE(stored.ParseFromString(copy_to_string(gateway.session.serialize_state())));
-    for (auto& sa : *stored.mutable_ike_sas()) sa.clear_lifetime_change_count();
-    gateway.session = Session::restore_state(as_byte_span(stored.SerializeAsString())).value();
-  }
   void connect_gateway() {
     gateway.policy.initiates_handshakes = true;
     start_handshake(gateway);
@@ -315,21 +308,6 @@ TEST_F(PolicyEnforcementTest, FormerLifetimeAppliesAfterItsCounterWasCleared) {
   run_for(10s);
 
   EXPECT_THAT(gateway.session.get_children(), IsEmpty());
-}
-
-TEST_F(PolicyEnforcementTest, FormerLifetimeEndsAnSaOfThePreviousReleaseOnlyIfItIsNewer) {
-  for (const bool precedes_stored_state : {false, true}) {
-    connect_peer();
-    clear_lifetime_change_counts();
-
-    gateway.policy.former_authentication_lifetime = {1, 10s, precedes_stored_state};
-    gateway.run_step(&Session::apply_policy);
-    gateway.policy.former_authentication_lifetime.precedes_stored_state = false;
-    change_authentication_lifetime(std::nullopt);
-    run_for(1min);
-
-    EXPECT_EQ(gateway.session.is_established(), precedes_stored_state);
-  }
 }
 
 TEST_F(PolicyEnforcementTest, WiderChildTakesNoPacketsOfAnOldOneUntilThePeerHasIt) {

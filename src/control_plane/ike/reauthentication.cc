@@ -109,11 +109,6 @@ void schedule_reauthentication(Transition& transition) {
   for (IkeSa& sa : transition.state.ike_sas) {
     if (!sa.lifecycle.is_usable()) continue;
     Reauthentication& reauthentication = sa.reauthentication;
-    if (!reauthentication.lifetime_change_count) {
-      reauthentication.lifetime_change_count =
-          former.precedes_stored_state ? former.change_count : 0;
-      transition.effects.must_store = true;
-    }
     if (reauthentication.lifetime_change_count != former.change_count) {
       reauthentication.lifetime_change_count = former.change_count;
       transition.effects.must_store = true;

@@ -172,8 +172,7 @@ struct Reauthentication {
   ReauthenticationPhase phase = ReauthenticationPhase::scheduled;
   std::optional<WallTime> time;      // The end of the phase.
   std::optional<Duration> lifetime;  // The shortest one that has applied since the handshake.
-  // Of the last Policy::FormerLifetime that was handled. Release 0.3.0 does not store it.
-  std::optional<std::uint64_t> lifetime_change_count;
+  std::uint64_t lifetime_change_count = 0;  // Of the last Policy::FormerLifetime that was handled.
   std::optional<WallTime> notice_time;  // When to tell the peer the end of the phase `requested`.
 
   [[nodiscard]] bool is_requested() const { return phase == ReauthenticationPhase::requested; }

@@ -277,9 +277,7 @@ void encode_value(const IkeSa& sa, stored::IkeSa* message) {
   if (sa.reauthentication.lifetime) {
     message->set_authentication_lifetime_nanoseconds(sa.reauthentication.lifetime->count());
   }
-  if (sa.reauthentication.lifetime_change_count) {
-    message->set_lifetime_change_count(*sa.reauthentication.lifetime_change_count);
-  }
+  message->set_lifetime_change_count(sa.reauthentication.lifetime_change_count);
   if (sa.reauthentication.notice_time) {
     message->set_reauthentication_notice_time(encode_time(*sa.reauthentication.notice_time));
   }
@@ -336,9 +334,7 @@ IkeSa decode_value(const stored::IkeSa& message) {
   if (message.has_authentication_lifetime_nanoseconds()) {
     sa.reauthentication.lifetime = Duration(message.authentication_lifetime_nanoseconds());
   }
-  if (message.has_lifetime_change_count()) {
-    sa.reauthentication.lifetime_change_count = message.lifetime_change_count();
-  }
+  sa.reauthentication.lifetime_change_count = message.lifetime_change_count();
   if (message.has_reauthentication_notice_time()) {
     sa.reauthentication.notice_time = decode_time(message.reauthentication_notice_time());
   }

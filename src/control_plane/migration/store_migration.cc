@@ -7,6 +7,7 @@
 #include "control_plane/migration/migrated_records.h"
 #include "control_plane/migration/redo_log.pb.h"
 #include "control_plane/store/cluster_record.h"
+#include "control_plane/store/cluster_state.h"
 #include "shared/common/log.h"
 #include "shared/common/text.h"
 
@@ -37,6 +38,12 @@ std::optional<Marker> read_marker(std::string_view cluster_value) {
     return std::nullopt;
   }
   return marker;
+}
+
+bool is_generation_key(std::string_view store_key) {
+  return std::ranges::any_of(generation_table_names, [&](std::string_view table) {
+    return store_key.starts_with(get_table_prefix(table));
+  });
 }
 
 std::vector<Transaction> split_into_batches(std::vector<StoreWrite> writes) {
@@ -124,10 +131,13 @@ class StoreMigration {
 
     marker_.set_cluster_value(cluster_value);
     marker_.set_is_logged(true);
+    marker_.set_log_revision(marker_revision_);
     return commit_with_marker({});
   }
 
   Expected<void> apply_redo_log() {
+    // `store repair --lost` starts the revisions again, and discards the records that name them.
+    const bool is_rebuilt = marker_revision_ < marker_.log_revision();
     ASSIGN_OR_RETURN(const auto entries, store_.read_prefix(redo_log_prefix));
     for (const StoreEvent& entry : entries) {
       RedoChunk chunk;
@@ -142,6 +152,7 @@ class StoreMigration {
       // The condition fails if another process has applied the chunk.
       Transaction transaction{{{entry.key, entry.mod_revision}}, {{entry.key, std::nullopt}}};
       for (const RedoChunk::Write& write : chunk.writes()) {
+        if (is_rebuilt && is_generation_key(write.key())) continue;
         transaction.writes.push_back(
             {write.key(), write.has_value() ? std::optional(write.value()) : std::nullopt});
       }

@@ -66,7 +66,7 @@ class StoreMigrationTest : public testing::Test {
                          LegacyFormat format = LegacyFormat::second) {
     proto::TenantRecord tenant;
     tenant.set_name(name);
-    tenant.mutable_gateway_certificate()->add_names(std::string(padding_size, 'a'));
+    tenant.mutable_gateway_certificate()->add_chain(std::string(padding_size, 'a'));
     store.put_legacy_record("tenants", name, tenant, format);
   }
 
@@ -225,6 +225,27 @@ TEST_F(StoreMigrationTest, KeepsEachWriteThatARunningControllerCommits) {
     created_count += is_created ? 1 : 0;
   }
   EXPECT_EQ(created_count, 3);  // Before the marker, and before each of two batches of leases.
+}
+
+TEST_F(StoreMigrationTest, RepairAtAnyCommitKeepsTheConfigurationAndRevivesNoRuntimeRecord) {
+  const std::size_t commit_count = run_uninterrupted_migration();
+  for (std::size_t stop_index = 0; stop_index < commit_count; ++stop_index) {
+    LegacyStore store = original;
+    ASSERT_FALSE(InterceptedStore(store, [&](std::size_t index, auto&&) {
+                   return index != stop_index;
+                 }).run_migration());
+    LegacyStore rebuilt_store;
+    for (const auto& [key, entry] : store.entries) {
+      if (!key.starts_with("ipsecgw/leases/"))
+        rebuilt_store.entries[key] = {key, entry.value, 1, 1};
+    }
+
+    ASSERT_TRUE(rebuilt_store.run_migration());
+
+    EXPECT_EQ(rebuilt_store.read_table<proto::TenantRecord>("tenants").size(), tenant_count);
+    EXPECT_THAT(rebuilt_store.read_prefix("ipsecgw/leases/").value(), testing::IsEmpty())
+        << stop_index;
+  }
 }
 
 TEST_F(StoreMigrationTest, DamagedRecordStaysDamagedUnlessAnotherMemberHasItIntact) {

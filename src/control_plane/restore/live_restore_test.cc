@@ -60,7 +60,8 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     tenant.set_uid(uid);
     tenant.mutable_ca_bundle()->add_certificates(fmt::format("authority of VNI {}", vni));
     if (!identity.empty()) {
-      tenant.mutable_verified_identities()->add_texts(identity);
+      *tenant.mutable_verified_identities()->add_identities() =
+          ike::Identity::parse(identity)->to_proto();
       tenant.mutable_verified_identities()->add_lookup_keys(
           ike::Identity::parse(identity)->get_lookup_key());
     }
@@ -77,7 +78,7 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     proto::AdminRequest request = make_create_tunnel(options);
     proto::TunnelRecord& tunnel = *request.mutable_create_tunnel()->mutable_tunnel();
     tunnel.set_uid(random.generate_integer<std::uint64_t>());
-    tunnel.set_peer_id("office.example");
+    *tunnel.mutable_peer_id() = ike::Identity::parse("office.example")->to_proto();
     encrypt_psk(master_key_, random, as_byte_span(psk), tunnel);
     apply_request(request);
   }
@@ -117,7 +118,8 @@ class LiveRestoreTest : public testing::Test, public AdminHarness {
     user.set_name(name);
     user.set_uid(random.generate_integer<std::uint64_t>());
     user.add_networks("prod");
-    user.set_certificate_id(certificate_id);
+    if (!certificate_id.empty())
+      *user.mutable_certificate_id() = ike::Identity::parse(certificate_id)->to_proto();
     apply_request(request);
   }
 
@@ -327,15 +329,16 @@ TEST_F(LiveRestoreTest, DeletedUserIsRevokedAndLeavesItsCertificateIdToTheCurren
   request.mutable_delete_user()->set_name("ada");
   apply_request(request);
   *request.mutable_update_user()->mutable_user() = *state.users.find_record({"acme", "bob"});
-  request.mutable_update_user()->mutable_user()->set_certificate_id("laptop.example");
+  *request.mutable_update_user()->mutable_user()->mutable_certificate_id() =
+      ike::Identity::parse("laptop.example")->to_proto();
   request.mutable_update_user()->add_paths("certificate_id");
   apply_request(request);
 
   EXPECT_EQ(restore(), "1");
 
   EXPECT_TRUE(state.users.find_record({"acme", "ada"})->is_revoked());
-  EXPECT_EQ(state.users.find_record({"acme", "ada"})->certificate_id(), "");
-  EXPECT_EQ(state.users.find_record({"acme", "bob"})->certificate_id(), "laptop.example");
+  EXPECT_FALSE(state.users.find_record({"acme", "ada"})->has_certificate_id());
+  EXPECT_EQ(state.users.find_record({"acme", "bob"})->certificate_id().data(), "laptop.example");
 }
 
 TEST_F(LiveRestoreTest, ConcurrentDeletionIsNotUndone) {

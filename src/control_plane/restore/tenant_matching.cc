@@ -1,10 +1,12 @@
 #include "control_plane/restore/tenant_matching.h"
 
+#include "control_plane/ike/encoding/identity.h"
+
 namespace ipsecgw {
 namespace {
 
 // A tenant outlives its resources, so one that both sides have proves that the tenant is the same.
-// That identifies a tenant whose record was damaged, or is from a release without uids.
+// That identifies a tenant whose record was damaged, or to which the migration gave another uid.
 std::set<std::string> list_same_tenants(const ClusterState& backup, const ClusterState& stored) {
   std::set<std::string> names;
   const auto add_matches = [&](auto table, auto get_id, auto get_tenant) {
@@ -85,9 +87,9 @@ Expected<void> TenantMatching::check_ownership(const proto::NetworkRecord& recor
 
 Expected<void> TenantMatching::check_ownership(const proto::TunnelRecord& record) const {
   if (credentials_.check_tunnel(record)) return {};
-  return make_ownership_error(
-      fmt::format("tunnel '{}/{}'", record.tenant(), record.name()),
-      fmt::format("its pre-shared key is in use with the peer_id {}", record.peer_id()));
+  return make_ownership_error(fmt::format("tunnel '{}/{}'", record.tenant(), record.name()),
+                              fmt::format("its pre-shared key is in use with the peer_id {}",
+                                          ike::to_string(record.peer_id())));
 }
 
 }  // namespace ipsecgw

@@ -1,6 +1,7 @@
 // Endpoints, users, leases and the admission of sessions.
 #include <gmock/gmock.h>
 
+#include "control_plane/ike/encoding/identity.h"
 #include "control_plane/scheduler/testing/admin_harness.h"
 #include "shared/common/proto_conversion.h"
 
@@ -104,7 +105,8 @@ class RemoteAccessTest : public testing::Test, public AdminHarness {
     user.set_name(name);
     user.add_networks("prod");
     user.set_max_sessions(max_sessions);
-    user.set_certificate_id(certificate_id);
+    if (!certificate_id.empty())
+      *user.mutable_certificate_id() = ike::Identity::parse(certificate_id)->to_proto();
     return get_outcome(request);
   }
 

@@ -187,7 +187,6 @@ Expected<Change> SessionAdmission::create_session(const proto::OpenSessionReques
   tunnel.set_uid(request.session().sign_in_id());
   tunnel.set_tenant(request.tenant());
   tunnel.set_name(fmt::format("session-{:016x}", tunnel.uid()));
-  tunnel.set_peer_id(endpoint.gateway_id());  // Unused, but every reader expects an identity.
   *tunnel.mutable_remote_session() = request.session();
   for (const IpAddress& address : addresses) *tunnel.add_remote_prefixes() = to_lease(address);
   return model_.create_session(creation, [&](const auto& record, const auto& assignment) {

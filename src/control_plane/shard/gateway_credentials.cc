@@ -11,15 +11,16 @@ namespace {
 
 struct GatewayCredentialSelector {
   ike::LocalCredential operator()(const std::optional<ike::Identity>& requested_id) const {
-    if (requested_id && ike::contains_identity(uploaded.names(), *requested_id)) {
+    if (requested_id && ike::has_name(uploaded, *requested_id)) {
       return load_uploaded_credential(*requested_id);
     }
-    if (requested_id && ike::contains_identity(built_in_names, *requested_id)) {
+    // Each is in lower case, and so is its own lookup key.
+    if (requested_id && absl::c_linear_search(built_in_names, requested_id->get_lookup_key())) {
       return issue_credential(*requested_id);
     }
     return uploaded.names().empty()
-               ? issue_credential(ike::Identity::parse(built_in_names.front()).value())
-               : load_uploaded_credential(ike::Identity::parse(uploaded.names(0)).value());
+               ? issue_credential(ike::Identity::from_domain_name(built_in_names.front()))
+               : load_uploaded_credential(ike::Identity::from_proto(uploaded.names(0)));
   }
 
   [[nodiscard]] ike::LocalCredential load_uploaded_credential(const ike::Identity& identity) const {
@@ -40,7 +41,7 @@ struct GatewayCredentialSelector {
   std::shared_ptr<const GatewayAuthority> authority;
   WallTime wall_time;
   std::vector<std::string> built_in_names;
-  proto::GatewayCertificate uploaded;  // The API stores only names and keys that parse.
+  proto::GatewayCertificate uploaded;  // The API stores only keys that parse.
   SecretBytes uploaded_key;
 };
 

@@ -29,8 +29,8 @@ void select_initiator_identity(const TunnelRecords& records, unsigned refusal_co
   if (policy.select_credential) {
     // Only a tenant without its own certificate has been checked for use of the built-in one.
     const proto::TenantRecord& tenant = get_tenant(records.state, records.tunnel.record.tenant());
-    const auto& names = tenant.gateway_certificate().names();
-    if (!names.empty() && !ike::contains_identity(names, *address)) return;
+    const proto::GatewayCertificate& certificate = tenant.gateway_certificate();
+    if (!certificate.names().empty() && !ike::has_name(certificate, *address)) return;
     policy.select_credential = [select = policy.select_credential, address](const auto& /*id*/) {
       return select(address);
     };

@@ -3,20 +3,6 @@
 #include <algorithm>
 
 namespace ipsecgw {
-namespace {
-
-// A backup by release 0.2.0 includes the buckets. One that names a revision after its own write was
-// restored from another store, so it covers no handshake of this one and must refuse none.
-proto::HandshakeClaimsRecord read_bucket(const Stored<proto::HandshakeClaimsRecord>* entry) {
-  if (entry == nullptr) return {};
-  Revision max_revision = entry->record.min_sa_init_revision();
-  for (const proto::HandshakeClaim& claim : entry->record.claims()) {
-    max_revision = std::max(max_revision, claim.sa_init_revision());
-  }
-  return max_revision <= entry->mod_revision ? entry->record : proto::HandshakeClaimsRecord();
-}
-
-}  // namespace
 
 HandshakeClaims::Insertion HandshakeClaims::insert_claim(proto::HandshakeClaimsRecord& bucket,
                                                          const proto::HandshakeClaim& claim) {
@@ -52,7 +38,9 @@ bool HandshakeClaims::poll_claim(const ReplicatedHandshake& handshake, std::uint
 
   const auto& table = context_.state.handshake_claims;
   const auto bucket_index = static_cast<std::uint32_t>(local_spi % bucket_count);
-  proto::HandshakeClaimsRecord bucket = read_bucket(table.find_entry(bucket_index));
+  const proto::HandshakeClaimsRecord* stored = table.find_record(bucket_index);
+  proto::HandshakeClaimsRecord bucket =
+      stored != nullptr ? *stored : proto::HandshakeClaimsRecord();
   const Insertion insertion = insert_claim(bucket, claim);
   if (insertion == Insertion::refused) telemetry_.count_refused_message("no_session");
   if (insertion == Insertion::inserted &&

@@ -40,7 +40,7 @@ struct ReplicatedHandshake {
 // The origin's side.
 class HandshakeReplicator {
  public:
-  // A backup that is dead, overloaded or of release 0.2.0 delays a response by this much.
+  // A backup that is dead or overloaded delays a response by this much.
   static constexpr Duration acknowledgement_timeout = 50ms;
 
   explicit HandshakeReplicator(ControllerContext& context) : context_(context) {}

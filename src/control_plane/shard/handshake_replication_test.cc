@@ -141,7 +141,7 @@ struct TwoHoldersTest : HandshakeReplicationTest {
 
   void send_request(TunnelIndex index, std::size_t controller, bool names_gateway_id = true) {
     const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
-    peer->policy.local_id = ike::Identity::parse(tunnel.peer_id()).value();
+    peer->policy.local_id = ike::Identity::from_proto(tunnel.peer_id());
     peer->policy.remote_id =
         ike::Identity::parse(names_gateway_id ? tunnel.gateway_id() : "192.0.2.1").value();
     peer->session = half_open_session;
@@ -226,17 +226,6 @@ TEST_F(TwoHoldersTest, BackupCompletesAHandshakeWhoseOriginDiedDuringItsClaim) {
   send_from_peer(peer->sent_datagrams.at(1));
   loop.run_for(500ms);
   EXPECT_TRUE(wait_until_same_child(1, *peer));
-}
-
-TEST_F(HandshakeReplicationTest, BucketRestoredFromAnotherStoreRefusesNoHandshake) {
-  TestPeer& peer = run_sa_init();
-  const ike::IkeSpi spi = ike::parse_header(peer.received_datagrams.front().payload)->responder_spi;
-  proto::HandshakeClaimsRecord bucket;
-  bucket.set_min_sa_init_revision(1'000'000);
-  put_record(state.handshake_claims,
-             static_cast<std::uint32_t>(spi % HandshakeClaims::bucket_count), bucket);
-  send_auth_request(peer, 1);
-  EXPECT_TRUE(have_same_child(1, peer));
 }
 
 TEST_F(HandshakeReplicationTest, WrongKeyCausesNoClaim) {

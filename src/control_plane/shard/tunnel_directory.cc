@@ -8,11 +8,6 @@
 namespace ipsecgw {
 namespace {
 
-// Only a damaged record has an identity that does not parse. No peer's key is empty.
-std::string get_lookup_key(const std::string& identity_text) {
-  return ike::Identity::parse(identity_text).map(&ike::Identity::get_lookup_key).value_or("");
-}
-
 std::string format_peer_address(const proto::TunnelRecord& tunnel) {
   return tunnel.peer_address().empty() ? "" : to_ip_address(tunnel.peer_address()).to_string();
 }
@@ -70,8 +65,8 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
   const auto index_tunnel = [this](TunnelIndex key, const auto* previous, const auto* current) {
     if (previous != nullptr) {
       const Candidate candidate{previous->create_revision, key};
-      tunnels_by_gateway_id_.remove_entry(get_lookup_key(previous->record.gateway_id()), candidate);
-      tunnels_by_peer_id_.erase(PeerEntry{get_lookup_key(previous->record.peer_id()),
+      tunnels_by_gateway_id_.remove_entry(previous->record.gateway_id(), candidate);
+      tunnels_by_peer_id_.erase(PeerEntry{ike::get_lookup_key(previous->record.peer_id()),
                                           previous->record.tenant(), candidate});
       tunnels_by_peer_address_.erase(
           PeerEntry{format_peer_address(previous->record), previous->record.tenant(), candidate});
@@ -79,8 +74,8 @@ TunnelDirectory::TunnelDirectory(const ClusterState& state, const MasterKey& mas
     if (current != nullptr && !current->record.is_deleted() &&
         !current->record.has_remote_session()) {
       const Candidate candidate{current->create_revision, key};
-      tunnels_by_gateway_id_.add_entry(get_lookup_key(current->record.gateway_id()), candidate);
-      tunnels_by_peer_id_.emplace(get_lookup_key(current->record.peer_id()),
+      tunnels_by_gateway_id_.add_entry(current->record.gateway_id(), candidate);
+      tunnels_by_peer_id_.emplace(ike::get_lookup_key(current->record.peer_id()),
                                   current->record.tenant(), candidate);
       if (!current->record.peer_address().empty()) {
         tunnels_by_peer_address_.emplace(format_peer_address(current->record),
@@ -323,10 +318,10 @@ Expected<CandidateTunnels, AuthenticationFailure> TunnelDirectory::list_candidat
     const ike::AuthRequest& request) const {
   const std::string peer_key = request.initiator_id.get_lookup_key();
   if (const proto::TunnelRecord* tunnel = find_by_gateway_id(request)) {
-    if (get_lookup_key(tunnel->peer_id()) == peer_key) return std::vector{tunnel};
+    if (ike::get_lookup_key(tunnel->peer_id()) == peer_key) return std::vector{tunnel};
     const std::string message =
         fmt::format("tunnel {} has peer_id {}, but the peer sent {}", format_name(*tunnel),
-                    tunnel->peer_id(), request.initiator_id.to_typed_string());
+                    ike::to_string(tunnel->peer_id()), request.initiator_id.to_typed_string());
     return make_unexpected(AuthenticationFailure{message, tunnel, "identity_mismatch", message,
                                                  /*may_show_peer=*/true});
   }

@@ -27,13 +27,9 @@ void set_session_policy(const TunnelRecords& records, ike::Policy& policy) {
   if (tunnel.reauth_lifetime_seconds() != 0) {
     policy.authentication_lifetime = std::chrono::seconds(tunnel.reauth_lifetime_seconds());
   }
-  // A restore into another store lowers the record's revision, but not the counter in the record.
-  const Revision change_revision = std::min(
-      static_cast<Revision>(tunnel.reauth_lifetime_change_count()), records.tunnel.mod_revision);
   policy.former_authentication_lifetime = {
       tunnel.reauth_lifetime_change_count(),
-      std::chrono::seconds(tunnel.former_reauth_lifetime_seconds()),
-      change_revision < records.state.sessions.get_condition(records.index).mod_revision};
+      std::chrono::seconds(tunnel.former_reauth_lifetime_seconds())};
 }
 
 }  // namespace
@@ -59,8 +55,8 @@ ike::Policy create_ike_policy(const TunnelContext& context) {
 Expected<ike::Policy> create_handshake_policy(const TunnelContext& context) {
   const proto::TunnelRecord& tunnel = context.tunnel.record;
   ike::Policy policy = create_ike_policy(context);
-  ASSIGN_OR_RETURN(policy.local_id, ike::Identity::parse(tunnel.gateway_id()));
-  ASSIGN_OR_RETURN(policy.remote_id, ike::Identity::parse(tunnel.peer_id()));
+  policy.local_id = ike::Identity::from_domain_name(tunnel.gateway_id());
+  policy.remote_id = ike::Identity::from_proto(tunnel.peer_id());
   if (tunnel.uses_certificates()) {
     policy.trust = context.services.gateway_credentials.share_trust_policy(tunnel.tenant());
     ASSIGN_OR_RETURN(policy.select_credential, context.services.gateway_credentials.create_selector(

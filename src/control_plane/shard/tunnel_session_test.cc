@@ -22,20 +22,6 @@ struct TunnelSessionTest : ::testing::Test, ShardCluster {
     return nodes[node].tunnels[1].command.sa_set();
   }
 
-  // As a write by release 0.3.0 does.
-  void clear_lifetime_change_counts(TunnelIndex index) {
-    const auto context = get_secret_context(session_state_label, *state.tunnels.find_record(index));
-    proto::SessionRecord record = *state.sessions.find_record(index);
-    proto::ike::Session session;
-    ASSERT_TRUE(session.ParseFromString(copy_to_string(
-        observer.master_key.decrypt_secret(context, record.encrypted_state()).value())));
-    for (auto& sa : *session.mutable_ike_sas()) sa.clear_lifetime_change_count();
-    record.set_encrypted_state(observer.master_key.encrypt_secret(
-        context, as_byte_span(session.SerializeAsString()), observer.random));
-    put_record(state.sessions, index, record);
-    loop.run_for(1ms);
-  }
-
   // Returns the response, or no bytes.
   Bytes check_liveness(TestPeer& peer) {
     peer.received_datagrams.clear();
@@ -65,32 +51,6 @@ TEST_F(TunnelSessionTest, LateAuthRequestOfAbandonedHandshakeSparesTheAcknowledg
   loop.run_for(3min);
 
   EXPECT_TRUE(have_same_child(1, peer));
-}
-
-TEST_F(TunnelSessionTest, UpdateAfterARollbackAppliesAFormerLifetimeOnlyToOlderSessions) {
-  connect_tunnel(1);
-  connect_tunnel(2);
-  controllers.back().reset();
-  clear_lifetime_change_counts(1);
-  const Revision change_revision = state.get_revision();
-  clear_lifetime_change_counts(2);
-  for (const TunnelIndex index : {1, 2}) {
-    proto::TunnelRecord tunnel = *state.tunnels.find_record(index);
-    tunnel.set_former_reauth_lifetime_seconds(10);
-    tunnel.set_reauth_lifetime_change_count(change_revision);
-    put_record(state.tunnels, index, tunnel);
-  }
-  const auto get_ike_spi = [&](TunnelIndex index) {
-    const auto& spis = state.sessions.find_record(index)->local_ike_spis();
-    return spis.empty() ? 0 : spis[0];
-  };
-  const std::array spis{get_ike_spi(1), get_ike_spi(2)};
-
-  replace_controller();
-  loop.run_for(1min);
-
-  EXPECT_NE(get_ike_spi(1), spis[0]);
-  EXPECT_EQ(get_ike_spi(2), spis[1]);
 }
 
 TEST_F(TunnelSessionTest, NegotiatesTheTunnelsPrefixesAndStoresNoKeyInCleartext) {
@@ -419,7 +379,7 @@ TEST_F(TunnelSessionTest, SuccessorDeletesTheSasOfTheFormerGroup) {
 TEST_F(TunnelSessionTest, SuccessorAnswersNoLivenessCheckThroughTheFormerGroup) {
   TestPeer& peer = connect_tunnel(1);
   proto::SessionRecord session = *state.sessions.find_record(1);
-  session.clear_frontend_group();  // As release 0.3.0 stores it.
+  session.clear_frontend_group();  // The successor then does not end the IKE SA itself.
   put_record(state.sessions, TunnelIndex{1}, session);
   proto::NetworkRecord record = *state.networks.find_record(vni);
   record.set_frontend_group("west");

@@ -3,7 +3,7 @@
 //   <kind><number>-<uid>-<tag>.ipsecgw.internal
 //
 // The tag is a hash of the preceding text and of the tenant's name. It proves whose the identity is
-// after its resource is deleted, and in another cluster. Identities from release 0.2.0 lack it.
+// after its resource is deleted, and in another cluster. One without a tag proves nothing.
 #pragma once
 
 #include <string>

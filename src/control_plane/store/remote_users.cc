@@ -24,7 +24,6 @@ proto::TunnelRecord apply_tunnel_template(const proto::TunnelRecord& session,
   tunnel.set_tenant(session.tenant());
   tunnel.set_name(session.name());
   tunnel.set_vni(session.vni());
-  tunnel.set_peer_id(session.peer_id());
   tunnel.set_gateway_id(session.gateway_id());
   *tunnel.mutable_remote_prefixes() = session.remote_prefixes();
   *tunnel.mutable_remote_session() = session.remote_session();

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One empty file has either name. Release 0.3.0 reads it too.
+// One empty file has either name.
 constexpr std::string_view joining_marker = "joining";
 constexpr std::string_view joined_marker = "joined";
 constexpr std::string_view accepted_marker = "accepted";

@@ -73,11 +73,7 @@ std::string join_names(const Members& members) {
 // The token gives the new store another cluster ID than an earlier one on the same machines.
 StartPlan plan_bootstrap(const MemberObservation& local, const Members& members) {
   std::uint64_t token = local.bootstrap_token;
-  if (std::ranges::all_of(members, is_standby)) {
-    const bool is_supported =
-        std::ranges::count(members, 0U, &MemberObservation::proposed_token) == 0;
-    token = is_supported ? members.front().proposed_token : 0;
-  }
+  if (std::ranges::all_of(members, is_standby)) token = members.front().proposed_token;
   const Members late_members = select_members(members, [&](const MemberObservation& member) {
     return !is_running(member) && (!member.is_bootstrapping || member.bootstrap_token != token);
   });

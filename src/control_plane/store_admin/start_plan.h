@@ -23,7 +23,7 @@ enum class MemberPresence {
 struct MemberObservation {
   std::string name;
   MemberPresence presence = MemberPresence::absent;
-  // Of a running member, only cluster_id is known. Of release 0.3.0 in standby, only the log's end.
+  // Of a running member, only cluster_id is known.
   proto::StoreDisk disk;
   // These are known in standby only.
   bool is_bootstrapping = false;

@@ -18,7 +18,7 @@ const MemberObservation empty_member{.presence = MemberPresence::standby};
 const MemberObservation bootstrapping_member{.presence = MemberPresence::standby,
                                              .is_bootstrapping = true};
 
-// It reports no more than release 0.3.0 does.
+// Its membership is unknown, and so matches any.
 MemberObservation make_member(LogPosition position, bool is_disk_full = false) {
   MemberObservation member{.presence = MemberPresence::standby, .is_disk_full = is_disk_full};
   member.disk.set_log_term(position.term);

@@ -27,19 +27,14 @@ constexpr Duration min_poll_interval = 20ms;
 constexpr Duration max_poll_interval = 500ms;
 
 MemberObservation to_observation(const std::string& name, const proto::StandbyStatus& status) {
-  MemberObservation member{.name = name,
-                           .presence = MemberPresence::standby,
-                           .disk = status.disk(),
-                           .is_bootstrapping = status.is_bootstrapping(),
-                           .is_disk_full = status.is_disk_full(),
-                           .is_rebuilding = status.is_rebuilding(),
-                           .proposed_token = status.proposed_token(),
-                           .bootstrap_token = status.bootstrap_token()};
-  if (!status.has_disk()) {
-    member.disk.set_log_term(status.log_term());
-    member.disk.set_log_index(status.log_index());
-  }
-  return member;
+  return {.name = name,
+          .presence = MemberPresence::standby,
+          .disk = status.disk(),
+          .is_bootstrapping = status.is_bootstrapping(),
+          .is_disk_full = status.is_disk_full(),
+          .is_rebuilding = status.is_rebuilding(),
+          .proposed_token = status.proposed_token(),
+          .bootstrap_token = status.bootstrap_token()};
 }
 
 class StoreStarter {
@@ -79,8 +74,6 @@ class StoreStarter {
     if (disk.damaged_record_count() > 0) {
       log_warning("{} records on the disk have an invalid checksum", disk.damaged_record_count());
     }
-    status_.set_log_term(can_vote(disk) ? disk.log_term() : 0);
-    status_.set_log_index(can_vote(disk) ? disk.log_index() : 0);
     status_.set_is_disk_full(!directory_.check_free_space());
     ASSIGN_OR_RETURN(server_, StandbyServer::start(config_, status_));
     return {};

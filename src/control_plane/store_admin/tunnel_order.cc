@@ -30,8 +30,7 @@ class TunnelRanker {
         tunnel.has_remote_session()) {
       return 0;
     }
-    const std::string peer_key =
-        ike::Identity::parse(tunnel.peer_id()).map(&ike::Identity::get_lookup_key).value_or("");
+    const std::string peer_key = ike::get_lookup_key(tunnel.peer_id());
     return std::min(counts_[{tunnel.tenant(), peer_key}]++, max_rank);
   }
 

@@ -10,7 +10,7 @@ namespace {
 TEST(TunnelOrderTest, LargeGroupTakesFewTransactionsAndKeepsItsOldestInOrder) {
   proto::TunnelRecord tunnel;
   tunnel.set_tenant("acme");
-  tunnel.set_peer_id("router.example");
+  tunnel.mutable_peer_id()->set_data("router.example");
   std::vector<proto::etcd::KeyValue> entries(20'000);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     entries[index].set_key(get_table_prefix("tunnels") + std::to_string(index));

@@ -32,13 +32,6 @@ Endpoint read_edge_endpoint(FieldReader& reader, std::string_view name) {
   return endpoint;
 }
 
-// A file of release 0.2.0 may have the field.
-void check_edge_field(FieldReader& reader) {
-  if (reader.read_optional("edge", EnumParser<bool>{{"sockets", "xdp"}}).value_or(false)) {
-    reader.reject_field("edge", "xdp was removed: use `data_path: direct`");
-  }
-}
-
 // The loopback interface takes one more.
 static_assert(max_outside_interface_count < max_steering_interface_count);
 
@@ -75,8 +68,6 @@ EdgeConfig read_edge_config(FieldReader& reader) {
                   .has_virtual_addresses =
                       reader.read_optional("virtual_addresses", parse_boolean).value_or(false),
                   .accepts_raw_esp = settings::raw_esp.read_value(reader)};
-  check_edge_field(reader);
-  std::ignore = settings::vxlan_gro.read_value(reader);
   // The sockets have SO_REUSEPORT, so binding would not report these conflicts.
   if (edge.nat_t_endpoint == edge.ike_endpoint) {
     reader.reject_field("nat_t_endpoint", "must differ from ike_endpoint");

@@ -80,7 +80,6 @@ TEST(FrontendConfigTest, NamesTheInvalidField) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"address", "0.0.0.0"},
       {"mtu", "575"},
-      {"edge", "xdp"},
       {"peer_interfaces", "a b c d e f g h i j k l m n o p"},
       {"peer_routers", "192.0.2.254"},
       {"peer_responders", "example.com"},

@@ -10,12 +10,6 @@ inline constexpr Setting<bool> raw_esp{
     .description = "Accept ESP without UDP encapsulation. Needs CAP_NET_RAW",
     .default_value = false};
 
-inline constexpr Setting<bool> vxlan_gro{
-    .path = "vxlan_gro",
-    .type = setting_types::boolean,
-    .description = "Has no effect. Files of release 0.3.0 may contain it",
-    .default_value = false};
-
 inline constexpr Setting<bool> xdp_steering{
     .path = "xdp_steering",
     .type = setting_types::boolean,

@@ -294,7 +294,6 @@ Expected<NodeConfig> read_node_config(FieldReader& reader) {
       config.data_path == DataPath::direct ? direct_batch_interval : default_batch_interval);
   config.ledger = {.failure_timeout = config.member.failure_timeout,
                    .min_round_interval = settings::ledger_interval.read_value(reader)};
-  reader.read_optional("ledger_hedging", parse_boolean);  // From release 0.2.0. It has no effect.
   config.capacity = read_capacity_override(reader);
   RETURN_IF_ERROR(reader.get_status());
   return config;

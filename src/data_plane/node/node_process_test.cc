@@ -36,7 +36,7 @@ TEST(NodeConfigTest, ReadsCapacityOverrideAndCpuLimit) {
 
 TEST(NodeConfigTest, ReadsBatchingAndLedgerSettings) {
   const Expected<NodeConfig> config = parse_config(
-      "address: 127.0.0.1\nbatch_interval: 50 us\nledger_interval: 1ms\nledger_hedging: On\n"
+      "address: 127.0.0.1\nbatch_interval: 50 us\nledger_interval: 1ms\n"
       "failure_timeout: 2s");
   ASSERT_TRUE(config) << config.error().to_string();
   EXPECT_EQ(config->batch_interval, 50us);

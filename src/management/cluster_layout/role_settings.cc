@@ -61,7 +61,6 @@ const std::vector<RoleSetting>& get_role_settings() {
       bind_setting(settings::capacity_rate, {frontend}, "frontend_"),
       bind_setting(settings::capacity_packet_rate, {frontend}, "frontend_"),
       bind_setting(settings::raw_esp, {frontend}),
-      bind_setting(settings::vxlan_gro, {frontend}),
       bind_setting(settings::xdp_steering, {frontend}),
       bind_setting(settings::max_nodes, {controller}),
       bind_setting(settings::min_nodes, {controller}),

@@ -61,7 +61,6 @@ void read_process_options(FieldReader& reader, LocalClusterOptions& options) {
 void read_edge_options(FieldReader& reader, LocalClusterOptions& options) {
   read_option(reader, "gateway_address", IpAddress::parse, options.gateway_address);
   read_option(reader, "vxlan_address", IpAddress::parse, options.vxlan_address);
-  reader.read_optional("edge", parse_string);  // Every manifest of release 0.2.0 has it.
   if (options.uses_direct_path() && !(options.gateway_address && options.vxlan_address)) {
     reader.reject_field("data_path", "direct needs --gateway-address and --vxlan-address");
   }
@@ -101,9 +100,6 @@ LocalClusterOptions read_stored_options(FieldReader& reader) {
     return settings;
   };
   read_option(reader, "settings", read_settings, options.settings);
-  // Release 0.2.0 wrote these two, and the other settings beside the counts.
-  read_option(reader, "pool", read_settings, options.settings);
-  reader.read_optional("ledger_hedging", parse_boolean);
   read_process_options(reader, options);
   read_edge_options(reader, options);
   read_option(reader, "wrapper", parse_string, options.wrapper);

@@ -1,6 +1,7 @@
 // The JSON form of Manifest.
 #include <nlohmann/json.hpp>
 
+#include "control_plane/migration/manifest_migration.h"
 #include "management/local_cluster/manifest.h"
 #include "shared/common/field_reader.h"
 #include "shared/common/file.h"
@@ -11,7 +12,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view file_name = "cluster.json";
-constexpr int manifest_version = 1;
+constexpr int manifest_version = 2;
 constexpr IntegerParser<std::uint32_t> parse_positive_integer{.min = 1};
 constexpr IntegerParser<std::uint16_t> parse_port;
 
@@ -64,8 +65,14 @@ Expected<Manifest> Manifest::load(const std::filesystem::path& directory) {
                       "{} has no local cluster; start one with `ipsecgw cluster up`",
                       directory.string());
   }
-  ASSIGN_OR_RETURN(FieldReader reader, FieldReader::load_yaml_file(path));
-  reader.read_required("version", IntegerParser<int>{1, manifest_version});
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!document.is_object()) {
+    return make_error(ErrorCode::invalid_argument, "{} is not a JSON object", path.string());
+  }
+  migration::migrate_manifest(document);
+  FieldReader reader(std::move(document));
+  reader.read_required("version", IntegerParser<int>{manifest_version, manifest_version});
   Manifest manifest{
       .executable = reader.read_required("executable", parse_string),
       .options = reader.read_required("options", read_stored_options),

@@ -141,7 +141,7 @@ Expected<proto::GatewayCertificate> parse_gateway_certificate(std::string_view t
   const Certificate& certificate = chain.front();
   for (const ike::Identity& identity : ike::list_identities(certificate)) {
     // This omits wildcards, which IKE does not have.
-    if (ike::Identity::parse(identity.to_string())) record.add_names(identity.to_string());
+    if (ike::Identity::parse(identity.to_string())) *record.add_names() = identity.to_proto();
   }
   if (record.names().empty() || !certificate.allows_signatures()) {
     return make_error(ErrorCode::invalid_argument, "certificate '{}' {}",

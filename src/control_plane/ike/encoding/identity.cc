@@ -190,7 +190,23 @@ Expected<Identity> Identity::parse(std::string_view text) {
   return parse_untyped_identity(value);
 }
 
-// Only the first two kinds of key start with upper-case letters.
+Identity Identity::from_domain_name(std::string_view name) {
+  return {IdentityType::fqdn, Bytes(name.begin(), name.end())};
+}
+
+Identity Identity::from_proto(const proto::IkeIdentity& message) {
+  return {static_cast<IdentityType>(message.type()),
+          Bytes(message.data().begin(), message.data().end())};
+}
+
+proto::IkeIdentity Identity::to_proto() const {
+  proto::IkeIdentity message;
+  message.set_type(static_cast<std::uint8_t>(type));
+  message.set_data(copy_to_string(data));
+  return message;
+}
+
+// Folded text has no upper-case letter, so it equals no key that starts with "DN" or "HEX".
 std::string Identity::get_lookup_key() const {
   if (const auto address = get_address(*this)) return address->to_string();
   const std::string name =
@@ -224,6 +240,14 @@ std::string Identity::to_string() const {
 
 std::string Identity::to_typed_string() const {
   return fmt::format("{} {}", get_type_name(type), to_string());
+}
+
+std::string get_lookup_key(const proto::IkeIdentity& identity) {
+  return Identity::from_proto(identity).get_lookup_key();
+}
+
+std::string to_string(const proto::IkeIdentity& identity) {
+  return Identity::from_proto(identity).to_string();
 }
 
 }  // namespace ipsecgw::ike

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "proto/certificates.pb.h"
 #include "shared/common/bytes.h"
 #include "shared/common/error.h"
 
@@ -31,6 +32,10 @@ struct Identity {
   // space and invisible characters. The error has no field.
   [[nodiscard]] static Expected<Identity> parse(std::string_view text);
 
+  [[nodiscard]] static Identity from_domain_name(std::string_view name);
+  [[nodiscard]] static Identity from_proto(const proto::IkeIdentity& message);
+  [[nodiscard]] proto::IkeIdentity to_proto() const;
+
   // Two identities match if and only if their keys are equal. The key ignores the type, because
   // devices send the same configured text under different types, and it ignores what RFC 4518 does
   // (letter case, spacing and Unicode forms), a final dot, the spelling of an IP address and the
@@ -48,5 +53,9 @@ struct Identity {
 
   bool operator==(const Identity&) const = default;
 };
+
+// The same for a stored identity.
+[[nodiscard]] std::string get_lookup_key(const proto::IkeIdentity& identity);
+[[nodiscard]] std::string to_string(const proto::IkeIdentity& identity);
 
 }  // namespace ipsecgw::ike

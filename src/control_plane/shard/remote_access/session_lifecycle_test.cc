@@ -498,7 +498,7 @@ TEST_F(SessionLifecycleTest, SignOutEndsTheSessionAtOnceAndKeepsItsAddressForThe
   EXPECT_THAT(state.tunnels.get_entries(), SizeIs(1));
 }
 
-// Release 0.4.0 stored a session before its IKE SA.
+// A migrated store can have one.
 TEST_F(SessionLifecycleTest, NewSchedulerEndsASessionThatHasNoIkeSa) {
   const std::string live_session = connect_client(add_client());
   TestRemoteClient& client = add_client();

@@ -7,12 +7,10 @@
 namespace ipsecgw {
 namespace {
 
-// Returns nullopt if user is null, or if its certificate_id is empty or does not parse.
+// Returns nullopt if user is null, or has no certificate_id.
 std::optional<QualifiedName> find_certificate_key(const Stored<proto::UserRecord>* user) {
-  if (user == nullptr) return std::nullopt;
-  const Expected<ike::Identity> identity = ike::Identity::parse(user->record.certificate_id());
-  if (!identity) return std::nullopt;
-  return QualifiedName{user->record.tenant(), identity->get_lookup_key()};
+  if (user == nullptr || !user->record.has_certificate_id()) return std::nullopt;
+  return QualifiedName{user->record.tenant(), ike::get_lookup_key(user->record.certificate_id())};
 }
 
 }  // namespace
@@ -85,8 +83,9 @@ const proto::UserRecord* UserDirectory::find_user_by_name(
 const proto::UserRecord* UserDirectory::find_user_by_certificate(
     const proto::RemoteEndpointRecord& endpoint, const ike::Identity& identity) const {
   const std::vector<std::string> names =
-      names_by_certificate_id_.list_values({endpoint.tenant(), identity.get_lookup_key()}, 1);
-  return names.empty() ? nullptr : state_.users.find_record({endpoint.tenant(), names.front()});
+      names_by_certificate_id_.list_values({endpoint.tenant(), identity.get_lookup_key()}, 2);
+  // The API refuses a duplicate, but a migrated store can have two spellings of one name.
+  return names.size() != 1 ? nullptr : state_.users.find_record({endpoint.tenant(), names.front()});
 }
 
 const proto::RemoteEndpointRecord* UserDirectory::find_by_gateway_id(

@@ -11,7 +11,9 @@ void write_user(ClusterState& state, const std::string& name,
   proto::UserRecord user;
   user.set_tenant("acme");
   user.set_name(name);
-  user.set_certificate_id(certificate_id.value_or(""));
+  if (!certificate_id.value_or("").empty()) {
+    *user.mutable_certificate_id() = ike::Identity::parse(*certificate_id)->to_proto();
+  }
   Transaction transaction;
   state.users.add_put(transaction, {"acme", name}, user);
   const StoreWrite& write = transaction.writes.front();
@@ -20,15 +22,19 @@ void write_user(ClusterState& state, const std::string& name,
       {revision, {{write.key, certificate_id ? write.value : std::nullopt, revision, revision}}}));
 }
 
-TEST(UserDirectoryTest, UnparsableCertificateIdMatchesNobody) {
+TEST(UserDirectoryTest, AbsentOrDuplicateCertificateIdMatchesNobody) {
   ClusterState state;
   write_user(state, "alice", "c3=KEN, CN=alice");
-  write_user(state, "bob", "=x");
+  write_user(state, "bob", "c3=ken, CN=ALICE");
+  write_user(state, "eve", "");
   const UserDirectory directory(state);
   proto::RemoteEndpointRecord endpoint;
   endpoint.set_tenant("acme");
 
   EXPECT_EQ(directory.find_user_by_certificate(endpoint, {ike::IdentityType::fqdn, {'.'}}),
+            nullptr);
+  EXPECT_EQ(directory.find_user_by_certificate(endpoint,
+                                               ike::Identity::parse("c3=KEN, CN=alice").value()),
             nullptr);
   write_user(state, "bob", std::nullopt);
   EXPECT_EQ(directory.find_user_by_certificate(

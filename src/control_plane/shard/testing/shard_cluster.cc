@@ -128,7 +128,9 @@ void ShardCluster::create_tunnel(TunnelIndex index, const ShardTunnelOptions& op
   tunnel.set_tenant(options.tenant);
   tunnel.set_name(fmt::format("office-{}", index));
   tunnel.set_vni(vni);
-  tunnel.set_peer_id(options.peer_id.empty() ? tunnel.name() + ".example" : options.peer_id);
+  *tunnel.mutable_peer_id() =
+      ike::Identity::parse(options.peer_id.empty() ? tunnel.name() + ".example" : options.peer_id)
+          ->to_proto();
   tunnel.set_gateway_id(
       make_gateway_id(GatewayIdKind::tunnel, index, tunnel.uid(), tunnel.tenant()));
   *tunnel.add_remote_prefixes() = to_proto(IpPrefix::parse("10.1.0.0/24").value());
@@ -177,7 +179,7 @@ TestPeer& ShardCluster::add_peer(TunnelIndex index) {
   const proto::TunnelRecord& tunnel = *state.tunnels.find_record(index);
   TestPeer& peer = add_paused_peer();
   peer.is_paused = false;
-  peer.policy = {.local_id = ike::Identity::parse(tunnel.peer_id()).value(),
+  peer.policy = {.local_id = ike::Identity::from_proto(tunnel.peer_id()),
                  .remote_id = ike::Identity::parse(tunnel.gateway_id()).value(),
                  .psk = decrypt_psk(observer.master_key, tunnel).value(),
                  .local_prefixes = ike::parse_prefixes({"10.1.0.0/16"}),

@@ -15,8 +15,6 @@ constexpr unsigned ecn_shift = 2;
 constexpr std::uint8_t from_aggregate_flag = 0x10;
 constexpr std::uint8_t ike_port_flag = from_aggregate_flag;  // Its meaning in a peer_datagram.
 constexpr std::uint8_t has_dscp_flag = 0x20;
-// Version 0.2.0 sends no DSCP to a member whose records lack this flag.
-constexpr std::uint8_t constant_flag = 0x40;
 constexpr std::uint8_t allows_fragmentation_flag = 0x80;
 
 enum class FieldLayout {
@@ -103,11 +101,11 @@ std::size_t get_record_header_size(const LinkRecord& record) {
 void write_record_header(MutableByteSpan output, const LinkRecord& record) {
   write_big_endian(&output[0], static_cast<std::uint16_t>(output.size()));
   output[2] = static_cast<std::uint8_t>(record.type);
-  output[3] = static_cast<std::uint8_t>(
-      constant_flag | (record.allows_fragmentation ? allows_fragmentation_flag : 0) |
-      (record.is_forwarded ? forwarded_flag : 0) |
-      (record.is_from_aggregate ? from_aggregate_flag : 0) |
-      ((record.ds_field & ecn_mask) << ecn_shift));
+  output[3] =
+      static_cast<std::uint8_t>((record.allows_fragmentation ? allows_fragmentation_flag : 0) |
+                                (record.is_forwarded ? forwarded_flag : 0) |
+                                (record.is_from_aggregate ? from_aggregate_flag : 0) |
+                                ((record.ds_field & ecn_mask) << ecn_shift));
   if (has_dscp(record.ds_field)) [[unlikely]] {
     output[3] |= has_dscp_flag;
     output[get_record_header_size(record) - 1] = record.ds_field;

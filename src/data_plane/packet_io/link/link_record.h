@@ -45,7 +45,7 @@ enum class LinkRecordType : std::uint8_t {
   drop_report = 18,
 };
 
-// How a worker receives steered datagrams. One of version 0.2.0 sends neither value.
+// How a worker receives steered datagrams.
 enum class ProbeResponseKind : std::uint8_t { reads_socket = 1, reads_ring = 2 };
 
 struct LinkRecord {
