@@ -4,6 +4,7 @@
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
+#include "simulator/lost_network_run.h"
 #include "simulator/outside_link_faults.h"
 #include "simulator/prefix_run.h"
 #include "simulator/site_faults.h"
@@ -130,6 +131,11 @@ RunResult run_with_prefix_changes(std::uint64_t seed, bool is_verbose) {
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool is_verbose) {
+  if (seed % 64 == 37) {
+    ClusterOptions options = sample_cluster_options(seed, /*is_redundant=*/true);
+    options.is_verbose = is_verbose;
+    return run_with_lost_network(options);
+  }
   if (seed % 16 == 2) return run_with_site_fault(seed, is_verbose);
   if (seed % 16 == 10) return run_with_outside_link_fault(seed, is_verbose);
   if (seed % 16 == 7) return run_with_prefix_changes(seed, is_verbose);
