@@ -68,7 +68,8 @@ void LinuxOffice::expire_children() {
   for (const proto::ChildSaParameters& child : site.device.session.get_children()) {
     const TimePoint creation_time =
         creation_times_.try_emplace(child.sa_id(), current_time).first->second;
-    if (current_time < creation_time + hard_lifetime ||
+    const bool is_deleted = child.outbound_rank() == 0;
+    if (is_deleted || current_time < creation_time + hard_lifetime ||
         !site.expired_child_ids.insert(child.sa_id()).second) {
       continue;
     }

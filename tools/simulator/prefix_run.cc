@@ -33,7 +33,7 @@ class PrefixRun {
         state_(cluster_.store.get_state()),
         name_(TunnelFleet::get_tunnel_name(id)),
         index_(state_.get_tunnels_by_name().at(name_)),
-        office_(cluster_, get_tunnel(), sampler_.sample_value<Duration>({20s, 1h, 1h})),
+        office_(cluster_, get_tunnel(), sampler_.sample_value<Duration>({3s, 20s, 1h, 1h})),
         operations_(sampler_.sample_subset<Operation>(
             {&PrefixRun::reload_device, &PrefixRun::create_child, &PrefixRun::delete_child,
              &PrefixRun::rekey_child, &PrefixRun::add_ike_sa, &PrefixRun::restart_device,
