@@ -213,7 +213,7 @@ TEST_P(LossyDomainRejoinTest, KnownIssueFrontendIsEvictedWhileANodeRejoins) {
   EXPECT_EQ(violation, "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LossyDomainRejoinTest, testing::Values(8));
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyDomainRejoinTest, testing::Values(1));
 
 }  // namespace
 }  // namespace ipsecgw::simulator

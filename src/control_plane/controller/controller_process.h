@@ -1,6 +1,7 @@
 // The controller role: its configuration file, and the wiring of its logic to etcd and gRPC.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 

@@ -34,7 +34,9 @@ void fill_counter_source(const TunnelContext& context, const proto::Predecessor&
     const proto::NodeDescriptor& node = context.state.nodes.find_record(owner)->node();
     *source.mutable_incarnation() = node.incarnation();
     *source.mutable_live() = node.workers().at(static_cast<int>(worker.index()));
-  } else if (owner_state == proto::OWNER_STATE_LOST) {
+  } else if (owner_state == proto::OWNER_STATE_LOST ||
+             context.get_lineage() != context.placement->lineage()) {
+    // Once the lineage is lost, no record is of use, so the target awaits no seal quorum.
     source.set_is_lost(true);
   } else {
     *source.mutable_witnesses() = list_witness_sets(*context.state.nodes.find_record(owner));

@@ -213,7 +213,7 @@ TEST_F(TunnelPlacementTest, DelayedWriteNeverReplacesTheStandbyOfAFailedOwner) {
   owner.set_activates_standbys(true);
   put_record(state.nodes, get_worker(0).owner, owner);
   loop.run_for(5s);
-  EXPECT_EQ(to_worker_id(get_placement().standby()), get_worker(1));
+  EXPECT_EQ(to_worker_id(get_placement().worker()), get_worker(1));
   EXPECT_EQ(get_metric("ipsecgw_shard_transactions_total", "conflict"), 1);
 }
 

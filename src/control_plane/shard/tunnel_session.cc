@@ -349,6 +349,11 @@ bool TunnelSession::is_output_delayed() const {
 TimePoint TunnelSession::get_timeout_deadline(const TunnelContext& context) const {
   // While the store or the node delays a request, the peer must not be declared dead for it.
   if (is_output_delayed()) return no_deadline;
+  // The request that replaces a lost child names a lineage, which is final only on activation.
+  if (context.placement != nullptr && !context.placement->is_active() &&
+      context.session.child_sa_count() == 0 && !context.session.local_ike_spis().empty()) {
+    return no_deadline;
+  }
   if (!session_) return get_stored_deadline(context);
   const WallTime wall_time = context.services.lifetime_clock.get_time();
   return std::min(

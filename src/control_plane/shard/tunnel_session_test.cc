@@ -291,7 +291,8 @@ TEST_F(TunnelSessionTest, ReplacesAChildWhoseLineageIsLostAfterItsHandshake) {
   EXPECT_EQ(peer.count_events(EventKind::child_rekeyed), 1);
 }
 
-TEST_F(TunnelSessionTest, KeepsAChildThatIsStoredBetweenALossAndTheNextAcquire) {
+// Without a target, the handshake has no lineage to name.
+TEST_F(TunnelSessionTest, ReplacesAChildOnceThatIsStoredWhileNoNodeIsActive) {
   create_tunnel(1);
   ASSERT_TRUE(wait_until_active_on(1, 0));
   set_owner_state(1, proto::OWNER_STATE_JOINING);
@@ -303,7 +304,7 @@ TEST_F(TunnelSessionTest, KeepsAChildThatIsStoredBetweenALossAndTheNextAcquire) 
   set_owner_state(1, proto::OWNER_STATE_ACTIVE);
   loop.run_for(1min);
   EXPECT_TRUE(have_same_child(1, peer));
-  EXPECT_EQ(peer.received_datagrams.size(), 2);
+  EXPECT_EQ(peer.received_datagrams.size(), 4);
 }
 
 TEST_F(TunnelSessionTest, PacesTheReplacementOfLostChildren) {

@@ -8,11 +8,14 @@
 #include "shared/common/tenure.h"
 
 namespace ipsecgw::migration {
+namespace {
+
+// No worker has it. The shards replace its SAs in their usual order, once they find the owner lost.
+constexpr TenureId legacy_lineage = 1;
+
+}  // namespace
 
 void convert_lineages(MigratedRecords& records) {
-  // No worker has it. The shards replace its SAs in their usual order, once they find the owner
-  // lost.
-  constexpr TenureId legacy_lineage = 1;
   constexpr int sealed_chunk_count_field = 5;
   records.erase_table("sealed_ledgers");
   records.erase_fields("nodes", {sealed_chunk_count_field});
