@@ -53,10 +53,10 @@ three acquires, or in 36,908,057 with `-DMAX_ACQUIRE=4`. Both searches are exhau
 
 | Rule | Model's mutant | Check of the code |
 |---|---|---|
-| A standby activates only from the sealed ledger | `ACTIVATE_BEFORE_SEAL` | Mutant `standby_before_seal` |
-| It is a predecessor of the next acquire | `STANDBY_IS_NO_PREDECESSOR` | Mutant `standby_is_no_predecessor` |
-| Its SA set was the stored one at or after the failure | `STALE_SA_SET` | Mutant `stale_standby_copy` |
-| A move is conditional on the owner not having failed | `MOVE_AFTER_OWNER_FAILED` | Mutant `move_after_owner_failed` |
+| A standby activates only from the sealed ledger | `ACTIVATE_BEFORE_SEAL` | Mutant `claim_one_witness` |
+| It is a predecessor of the next acquire | `STANDBY_IS_NO_PREDECESSOR` | None: the named successor now keeps P1 and P2 without it |
+| Its SA set was the stored one at or after the failure | `STALE_SA_SET` | None, for the same reason |
+| A move is conditional on the owner not having failed | `MOVE_AFTER_OWNER_FAILED` | None, for the same reason |
 | So is the replacement of a standby | `REPLACE_AFTER_OWNER_FAILED` | A test in `tunnel_placement_test.cc`. Eight minutes of seeds missed this race |
 | A standby is named only with or after the activation | `STANDBY_BEFORE_ACTIVATION` | None: only `commit_activation` names one |
 
