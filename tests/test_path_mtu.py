@@ -179,6 +179,19 @@ def test_packets_reach_a_vtep_on_a_path_without_icmp(tmp_path: Path, data_path: 
         site.check_vtep_mtu(PATH_MTU - VXLAN_OVERHEADS[outer_version])
 
 
+@pytest.mark.xfail(reason="the gateway probes the path MTU only for `tunnel diagnose`",
+                   raises=pytest.fail.Exception, strict=True)
+def test_packet_with_df_is_not_lost_on_a_path_without_icmp(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as resources:
+        site = SmallMtuSite(tmp_path, resources, ip_version=4)
+        site.outside.drop_outgoing_packets("ip protocol icmp")
+        site.insert_router(resources)
+        site.connect_peer()
+        site.check_round_trip()
+
+        site.check_large_packet()
+
+
 def test_packet_with_df_is_not_lost_on_a_pppoe_path_without_icmp(tmp_path: Path,
                                                                  data_path: str) -> None:
     with contextlib.ExitStack() as resources:

@@ -102,7 +102,7 @@ def test_store_with_another_history_gets_a_backup_only_as_a_whole(small_cluster:
     assert list_tenant_names(cluster) == {"early"}
     replace_store(cluster, f"{tmp_path}/backup --replace")
 
-    CheckedConnection(cluster).send_request(*creation)
+    assert CheckedConnection(cluster).send_request(*creation).status == 204
     assert list_tenant_names(cluster) == {"acme"}
     assert cluster.run_json("audit list")["entries"][1:] == expected_entries
 

@@ -31,7 +31,9 @@ void AvailabilityMonitor::observe_handshake(const Member& sender,
         ike::parse_header(as_byte_span(body.datagram().payload())).value().responder_spi);
     if (origin == handshake_origins_.end() || origin->second == sender.incarnation) return;
     handshake_origins_.erase(origin);
-    allow_one_renegotiation();
+    std::set<TunnelId> tunnels = fleet_.get_open_tunnels();
+    std::erase_if(tunnels, [this](TunnelId id) { return fleet_.is_acknowledged(id); });
+    add_allowance(std::move(tunnels));
   }
 }
 
@@ -48,21 +50,63 @@ void AvailabilityMonitor::observe_status(const proto::TunnelStatus& status) {
   for (const TunnelId id : fleet_.get_open_tunnels()) {
     if (TunnelFleet::get_tunnel_name(id).name == tunnel->name() && !fleet_.is_acknowledged(id) &&
         replaced_lineages_.insert(placement->lineage()).second) {
-      allow_one_renegotiation();
+      add_allowance({id});
+    }
+  }
+}
+
+// A fault can delay a tunnel's first placement until after its IKE_SA_INIT. The first child SA then
+// names no lineage, and is rekeyed at once. The fault precedes the acknowledgement of that tunnel.
+void AvailabilityMonitor::observe_unplaced_tunnel(TunnelId id) {
+  const ClusterState& state = cluster_.store.get_state();
+  const auto tunnel = state.get_tunnels_by_name().find(TunnelFleet::get_tunnel_name(id));
+  if (tunnel != state.get_tunnels_by_name().end() &&
+      state.placements.find_record(tunnel->second) == nullptr &&
+      unplaced_tunnels_.insert(id).second) {
+    add_allowance({id});
+  }
+}
+
+void AvailabilityMonitor::allow_one_renegotiation() {
+  allowances_.push_back({fleet_.get_open_tunnels(), TimePoint::max()});
+}
+
+void AvailabilityMonitor::add_allowance(std::set<TunnelId> tunnels) {
+  allowances_.push_back({std::move(tunnels), cluster_.loop.get_time() + checker::outage_limit});
+}
+
+void AvailabilityMonitor::check_renegotiations() {
+  const checker::IncidentLog& renegotiations = fleet_.get_findings().renegotiations;
+  for (; checked_renegotiation_count_ < renegotiations.count; ++checked_renegotiation_count_) {
+    // The log names only the tunnels of its first incidents.
+    const bool has_example = checked_renegotiation_count_ < renegotiations.examples.size();
+    const TunnelId id = has_example ? renegotiations.examples[checked_renegotiation_count_].tunnel
+                                    : renegotiations.examples.back().tunnel;
+    const auto allowance = std::ranges::find_if(allowances_, [&](const Allowance& candidate) {
+      return cluster_.loop.get_time() <= candidate.deadline &&
+             (!has_example || candidate.tunnels.contains(id));
+    });
+    if (allowance == allowances_.end()) {
+      cluster_.trace.report_violation("P3", "the peer of tunnel t{} renegotiated", id);
+    } else {
+      allowances_.erase(allowance);
     }
   }
 }
 
 void AvailabilityMonitor::check_tunnels() {
   Trace& trace = cluster_.trace;
-  const checker::IncidentLog& renegotiations = fleet_.get_findings().renegotiations;
-  if (renegotiations.count > allowed_renegotiation_count_) {
-    trace.report_violation("P3", "the peer of tunnel t{} renegotiated",
-                           renegotiations.examples.back().tunnel);
-  }
+  check_renegotiations();
   const TimePoint current_time = cluster_.loop.get_time();
   for (const TunnelId id : fleet_.get_open_tunnels()) {
     TimePoint& start_time = silence_start_times_.try_emplace(id, current_time).first->second;
+    if (!fleet_.is_acknowledged(id)) {
+      observe_unplaced_tunnel(id);
+      for (Allowance& allowance : allowances_) {
+        if (!allowance.tunnels.contains(id)) continue;
+        allowance.deadline = std::max(allowance.deadline, current_time + checker::outage_limit);
+      }
+    }
     if (!fleet_.is_acknowledged(id) || fleet_.has_delivered_since(id, start_time)) {
       start_time = current_time;
       continue;

@@ -15,9 +15,18 @@ class AvailabilityMonitor {
   AvailabilityMonitor(Cluster& cluster, TunnelFleet& fleet);
 
   // For faults beyond P3 that can take the write quorum of a surviving node's witnesses.
-  void allow_one_renegotiation() { ++allowed_renegotiation_count_; }
+  void allow_one_renegotiation();
 
  private:
+  // Excuses one renegotiation of one of these tunnels, until 3 s after their acknowledgement.
+  struct Allowance {
+    std::set<TunnelId> tunnels;
+    TimePoint deadline;
+  };
+
+  void add_allowance(std::set<TunnelId> tunnels);
+  void check_renegotiations();
+  void observe_unplaced_tunnel(TunnelId id);
   void check_tunnels();
   void observe_handshake(const Member& sender, const proto::ControlMessage& message);
   void observe_status(const proto::TunnelStatus& status);
@@ -29,7 +38,9 @@ class AvailabilityMonitor {
   // The controller that answered IKE_SA_INIT, until another has continued the handshake.
   std::map<ike::IkeSpi, IncarnationId> handshake_origins_;
   std::set<std::uint64_t> replaced_lineages_;
-  std::uint64_t allowed_renegotiation_count_ = 0;
+  std::set<TunnelId> unplaced_tunnels_;
+  std::vector<Allowance> allowances_;
+  std::uint64_t checked_renegotiation_count_ = 0;
   Timer timer_;
   CallbackScope scope_;
 };

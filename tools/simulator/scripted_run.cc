@@ -50,8 +50,8 @@ class ScriptedRun {
     const bool crashes_second_node = script_.operation >= Operation::failover && script_.fault &&
                                      script_.fault->target.starts_with("node") &&
                                      script_.fault->target != source_->get_name();
-    std::optional<AvailabilityMonitor> monitor;
-    if (!crashes_second_node) monitor.emplace(cluster_, fleet_);
+    AvailabilityMonitor monitor(cluster_, fleet_);
+    if (crashes_second_node) monitor.allow_one_renegotiation();
     ProtocolSteps steps = run_operations();
     // Only now does a crashed process return, so the recovery cannot have depended on it.
     wait_for_completion();

@@ -3,8 +3,10 @@
 #include "simulator/simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/encoding/datagram.h"
+#include "control_plane/scheduler/testing/admin_requests.h"
 #include "simulator/availability_monitor.h"
 #include "simulator/convergence.h"
 #include "simulator/enumeration.h"
@@ -70,6 +72,49 @@ TEST_P(TwoDomainPoolTest, TunnelResumesAfterOneRekeyWhenItsWitnessesDieWithTheSt
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoDomainPoolTest, testing::Range(0U, 8U));
+
+struct DomainLossTest : testing::Test {
+  // Has one tunnel for each node, and returns the violation of P3, if any.
+  static std::string crash_first_domain(const ClusterOptions& options,
+                                        bool drains_last_node = false) {
+    Simulation simulation(options);
+    Cluster& cluster = simulation.cluster;
+    simulation.run_for(3s);
+    for (std::size_t index = 0; index < options.node_count; ++index)
+      simulation.fleet.create_tunnel({});
+    simulation.wait_for_convergence();
+    if (drains_last_node) {
+      simulation.fleet.apply_change(make_set_draining({cluster.nodes.back().get_name()}, true),
+                                    [] {});
+      simulation.run_for(2s);
+    }
+    EXPECT_EQ(cluster.trace.get_result().violation, "");
+    const AvailabilityMonitor monitor(cluster, simulation.fleet);
+
+    Processes targets;
+    for (std::size_t index = 0; index < options.node_count; index += options.domain_count)
+      targets.push_back(&cluster.nodes[index]);
+    std::ignore = crash_processes(cluster, targets);
+    simulation.run_for(4s);
+    return cluster.trace.get_result().violation;
+  }
+};
+
+TEST_F(DomainLossTest, PoolOfThreeDomainsKeepsItsChildSas) {
+  for (const std::size_t node_count : {3, 4, 5, 6, 7}) {
+    EXPECT_EQ(crash_first_domain({.node_count = node_count, .domain_count = 3}), "") << node_count;
+  }
+}
+
+TEST_F(DomainLossTest, KnownIssuePoolOfTwoNodesRenegotiatesAfterTheLossOfOne) {
+  const std::string violation = crash_first_domain({.node_count = 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "renegotiated");
+}
+
+TEST_F(DomainLossTest, KnownIssuePoolOfThreeNodesRenegotiatesAfterTheLossOfOneDuringADrain) {
+  const std::string violation = crash_first_domain({.node_count = 3}, /*drains_last_node=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "renegotiated");
+}
 
 class SimulationTest : public testing::Test, public Simulation {
  public:

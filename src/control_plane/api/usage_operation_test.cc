@@ -1,5 +1,6 @@
 // Usage, from a node's reports to the API.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/testing/api_service_fixture.h"
@@ -442,6 +443,17 @@ TEST_F(UsageTest, CountsInTheCurrentHourAfterEveryClockWasAhead) {
   EXPECT_EQ(list_records().at(0)["is_final"], false);
   loop_.run_for(2h);
   EXPECT_THAT(summarize_items(list_new_entries()), ElementsAre("0 acme/office 100"));
+}
+
+// The scheduler and the other node have the right time.
+TEST_F(UsageTest, KnownIssueNodeWithAWrongClockCountsInAWrongHour) {
+  add_node().clock_offset = 5h;
+  count_packets({create_tunnel(1, {"acme", "office"})}, 1, /*node_index=*/1);
+  loop_.run_for(5min);
+
+  const std::vector<std::string> summaries = list_summaries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, ElementsAre("0 acme/office 1")),
+                          "5 acme/office 1");
 }
 
 TEST_F(UsageTest, WrongClockOfOneNodeAffectsNoOtherNodesTraffic) {

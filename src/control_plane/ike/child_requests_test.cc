@@ -574,6 +574,52 @@ TEST_F(ChildRequestsTest, TwoChangesReachADeviceWithTwoIkeSas) {
   expect_reachable({"10.1.0.1", "10.1.1.1", "10.1.4.1"});
 }
 
+TEST_F(ChildRequestsTest, TwoChangesReachADeviceWithTwoIkeSasOnOnePort) {
+  set_peer_prefixes({"10.1.0.0/16"});
+  peer.policy.sends_initial_contact = false;
+  connect_peer();
+  connect_peer();
+
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+  run_for(10s);
+  change_prefixes({"10.1.0.0/23", "10.1.4.0/24"});
+  run_for(10s);
+
+  expect_reachable({"10.1.0.1", "10.1.1.1", "10.1.4.1"});
+}
+
+TEST_F(ChildRequestsTest, UnconfirmedWiderChildOnAnOlderIkeSaStopsNoPrefix) {
+  set_peer_prefixes({"10.1.0.0/23"});
+  peer.policy.sends_initial_contact = peer.fails_over_before_each_message = false;
+  connect_peer();
+  const Session older_session = peer.session;
+  connect_peer();
+  run_for(1s);
+  change_prefixes({"10.1.0.0/23"});
+  const Session session_with_both_sas = std::exchange(peer.session, older_session);
+  peer.start_child_creation();
+  deliver_from(peer);
+  gateway.output_queue.pop_front();
+  peer.session = session_with_both_sas;
+
+  run_for(1min);
+
+  expect_reachable({"10.1.0.1", "10.1.1.1"});
+}
+
+TEST_F(ChildRequestsTest, WidenedPrefixReachesADeviceWithAnIkeSaOnAnotherPort) {
+  set_peer_prefixes({"10.1.0.0/23"});
+  peer.policy.sends_initial_contact = false;
+  connect_peer();
+  connect_peer_from_another_port();
+
+  change_prefixes({"10.1.0.0/23"});
+  run_for(10s);
+
+  ASSERT_THAT(gateway.session.get_local_ike_spis(), SizeIs(2));
+  expect_reachable({"10.1.0.1", "10.1.1.1"});
+}
+
 TEST_F(ChildRequestsTest, WiderChildOnAnOlderIkeSaOfTheDeviceStopsNoPrefix) {
   set_peer_prefixes({"10.1.0.0/23"});
   peer.policy.sends_initial_contact = false;
@@ -711,6 +757,24 @@ TEST_F(ChildRequestsTest, DeleteOfAnExcludedChildDoesNotOvertakeTheResponseThatC
   run_for(20s);
 
   EXPECT_THAT(peer.session.get_children(), IsEmpty());
+}
+
+TEST_F(ChildRequestsTest, SuccessorThatThePeerDiscardedInARekeyCollisionIsReplaced) {
+  connect_peer();
+  const Session session_before_rekey = peer.session;
+  peer.start_child_rekey();
+  deliver_from(peer);
+  gateway.output_queue.clear();
+  peer.session = session_before_rekey;
+  peer.fails_over_before_each_message = false;
+  gateway.events.clear();
+
+  gateway.run_step(&Session::rekey_child, gateway.session.get_children().back().sa_id());
+  run_for(1min);
+
+  ASSERT_THAT(gateway.get_event_reason(EventKind::rekey_postponed), testing::Not(IsEmpty()));
+  EXPECT_EQ(gateway.count_events(EventKind::child_created), 1U);
+  expect_reachable({"10.1.0.1"});
 }
 
 TEST_F(ChildRequestsTest, SuccessorThatThePeerDiscardedIsReplaced) {

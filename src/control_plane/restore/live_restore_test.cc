@@ -305,6 +305,20 @@ TEST_F(LiveRestoreTest, RefusesVniOfAnotherTenant) {
   EXPECT_THAT(restore(all), HasSubstr("'shop (created after the backup)'"));
 }
 
+TEST_F(LiveRestoreTest, RefusesVniThatAFrontendMayStillForwardForAnotherTenant) {
+  create_tenant("shop", 1, 10);
+  take_backup();
+  delete_tenant("shop");
+  create_tenant("other", 2, 10);
+  confirmation_timer_.cancel();
+  delete_tenant("other");
+  ASSERT_NE(state.retired_vnis.find_entry(10), nullptr);
+
+  EXPECT_THAT(restore(all), HasSubstr("VNI 10 may still be forwarded"));
+
+  EXPECT_EQ(state.networks.find_entry(10), nullptr);
+}
+
 TEST_F(LiveRestoreTest, RefusesIdentityOrKeyOfAnotherTenant) {
   create_tenant("shop", 1, 10, "vpn.example");
   create_tunnel({0}, "the key");
@@ -339,6 +353,33 @@ TEST_F(LiveRestoreTest, DeletedUserIsRevokedAndLeavesItsCertificateIdToTheCurren
   EXPECT_TRUE(state.users.find_record({"acme", "ada"})->is_revoked());
   EXPECT_FALSE(state.users.find_record({"acme", "ada"})->has_certificate_id());
   EXPECT_EQ(state.users.find_record({"acme", "bob"})->certificate_id().data(), "laptop.example");
+}
+
+TEST_F(LiveRestoreTest, UndoesNoRevocationOfAUserAndRevivesAnEndpointOnlyOnRequest) {
+  proto::AdminRequest request;
+  proto::RemoteEndpointRecord& endpoint = *request.mutable_create_endpoint();
+  endpoint.set_tenant("acme");
+  endpoint.set_name("prod");
+  *endpoint.add_address_pools() = to_proto(IpPrefix::parse("10.9.0.0/24").value());
+  endpoint.mutable_tunnel_template()->mutable_committed_rate()->set_bits_per_second(1'000'000);
+  endpoint.mutable_tunnel_template()->mutable_committed_rate()->set_packets_per_second(100);
+  apply_request(request);
+  create_user("ada", "laptop.example");
+  take_backup();
+  *request.mutable_update_user()->mutable_user() = *state.users.find_record({"acme", "ada"});
+  request.mutable_update_user()->mutable_user()->set_is_revoked(true);
+  request.mutable_update_user()->add_paths("is_revoked");
+  apply_request(request);
+  request.mutable_delete_endpoint()->set_tenant("acme");
+  request.mutable_delete_endpoint()->set_name("prod");
+  apply_request(request);
+
+  EXPECT_THAT(restore(), HasSubstr("endpoint 'acme/prod'"));
+  EXPECT_EQ(state.endpoints.get_entries().size(), 0);
+  EXPECT_EQ(restore(tunnels), "1");
+
+  EXPECT_EQ(state.endpoints.get_entries().size(), 1);
+  EXPECT_TRUE(state.users.find_record({"acme", "ada"})->is_revoked());
 }
 
 TEST_F(LiveRestoreTest, ConcurrentDeletionIsNotUndone) {

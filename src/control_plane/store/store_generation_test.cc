@@ -1,6 +1,7 @@
 #include "control_plane/store/store_generation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "shared/common/testing/virtual_event_loop.h"
@@ -108,6 +109,23 @@ TEST_F(StoreGenerationTest, RunningClientLeavesLostMembersAtAnyAnswerOfTheRepair
 
   EXPECT_EQ(count_accepted_calls(1), 0);
   EXPECT_EQ(count_accepted_calls(0), 3);
+}
+
+TEST_F(StoreGenerationTest, KnownIssueUnpinnedClientUsesLostMembersWhileTheRepairedOneIsDown) {
+  repair_from_first_member(1h);
+  start_connection(0);
+  const int accepted_count = count_accepted_calls(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 3");
+}
+
+// As after a pause of the client and the lost members. The repaired member would answer in 1 ms.
+TEST_F(StoreGenerationTest, KnownIssueRunningClientNeverAsksTheRepairedMember) {
+  start_connection(0);
+  loop_.run_for(1s);
+  repair_from_first_member(1ms);
+  loop_.run_for(1min);
+  const int accepted_count = count_accepted_calls(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 3");
 }
 
 TEST_F(StoreGenerationTest, AnotherStoreSupersedesNothing) {

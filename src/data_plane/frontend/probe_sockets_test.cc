@@ -74,6 +74,15 @@ TEST_F(ProbeSocketsTest, VrrpBackupGetsRepliesOnItsOwnAddress) {
   EXPECT_EQ(wait_for_reply(), "wan0");
 }
 
+// The router has no route to 10.9.0.14, so a probe from that address gets no reply.
+TEST_F(ProbeSocketsTest, SourceAddressOfAnotherLinkInARouteIsIgnored) {
+  PrivateNetwork::run_commands(R"(
+      ip address add 10.9.0.14/32 dev lo
+      ip route add 10.1.0.2/32 dev wan0 src 10.9.0.14)");
+  open_sockets("10.1.0.1:4500", "10.1.0.2");
+  EXPECT_EQ(wait_for_reply(), "wan0");
+}
+
 TEST_F(ProbeSocketsTest, DeprecatedAddressOfTheNamedInterfaceRemainsTheSource) {
   PrivateNetwork::run_commands("ip address change fd00:1::11/64 dev wan0 preferred_lft 0");
   open_sockets("[fd00:1::1]:4500", "fd00:1::2");

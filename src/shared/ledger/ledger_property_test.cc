@@ -189,14 +189,16 @@ TEST(LedgerPropertyTest, SealedLedgerCoversEveryCommittedValue) {
 }
 
 TEST(LedgerPropertyTest, ConvergesWithoutLeakedEntriesOnceFaultsStop) {
+  constexpr int expected_count = 30;
   int converged_count = 0;
-  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 60 && converged_count < expected_count && !HasFailure();
+       ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RandomRun run(seed);
     run.run_steps(run.draw_below(600));
     if (run.stop_faults_and_check_convergence()) ++converged_count;
   }
-  EXPECT_GE(converged_count, 10);
+  EXPECT_EQ(converged_count, expected_count);
 }
 
 }  // namespace

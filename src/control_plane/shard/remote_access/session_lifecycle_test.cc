@@ -1,5 +1,6 @@
 // The sessions of remote users, between a real scheduler, real shard hosts and IKE clients.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/message.h"
 #include "control_plane/scheduler/admin_client.h"
@@ -315,6 +316,20 @@ TEST_F(SessionLifecycleTest, SimultaneousSignInsAtTheLimitLeaveOneConnectedClien
   EXPECT_THAT((std::vector{first_client.get_state(), second_client.get_state()}),
               UnorderedElementsAre(ClientState::connected, ClientState::refused));
   EXPECT_THAT(list_sessions(), SizeIs(1));
+}
+
+TEST_F(SessionLifecycleTest, KnownIssueClientThatMissesAProbeIsNotToldOfItsSessionsEnd) {
+  set_max_sessions(1);
+  TestRemoteClient& client = add_client();
+  connect_client(client);
+  client.is_offline = true;
+  const std::string session = connect_client(add_client());
+
+  client.is_offline = false;
+  loop.run_for(1min);
+
+  ASSERT_THAT(list_sessions(), UnorderedElementsAre(session));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.get_state(), ClientState::deleted), "get_state");
 }
 
 TEST_F(SessionLifecycleTest, ExhaustedPoolTakesTheAddressOfAnotherUserOnlyIfItsClientIsDead) {
