@@ -17,11 +17,13 @@ import yaml
 from harness.cluster import (CLOUD_HOST, CLOUD_PREFIX, IPSECGW, OFFICE_HOST, OFFICE_PREFIX, PEER_ID,
                              Cluster, Resource, make_network_options, make_tunnel_options)
 from harness.ike_initiator import InitiatorConfig
+from harness.loopback_site import LoopbackSite
 from harness.process import TIMEOUT_SECONDS, run_in_background, wait_until
 from harness.routed_site import VTEP_SUBNET, RoutedSite
 from harness.scapy_endpoints import (MAX_DATAGRAM_SIZE, ScapyPeer, ScapyVtep, build_udp_packet,
                                      open_loopback_socket)
-from harness.store import STORE_MEMBERS, kill_processes, read_log, serve_members, wait_for_voters
+from harness.store import (STORE_MEMBERS, kill_processes, read_log, serve_members,
+                           wait_for_new_generation, wait_for_voters)
 
 VNI, PSK = 400, "an office's key of a sufficient length"
 LATE_NODES = ("late-1", "late-2", "late-3")
@@ -213,3 +215,76 @@ def test_revived_network_is_suspended_if_its_vni_has_passed_to_another_tenant(
     site.wait_for_delivery(TIMEOUT_SECONDS)
     cluster.run_json("network update acme/prod", suspended="on")
     assert "network is suspended" in cluster.run_text("tunnel diagnose acme/office")
+
+
+@pytest.mark.xfail(reason="a front end contests only the networks of a generation's first table",
+                   raises=pytest.fail.Exception, strict=True)
+def test_live_restore_suspends_a_network_with_the_vni_of_a_lost_one(
+        new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
+    def connect_peer(tenant: str, tunnel: Resource) -> ScapyPeer:
+        return ScapyPeer(resources.enter_context(open_loopback_socket()), tunnel, InitiatorConfig(
+            PEER_ID, tunnel["gateway_id"], PSK + tenant, OFFICE_PREFIX, CLOUD_PREFIX))
+
+    def create_tenant(tenant: str) -> Resource:
+        cluster.run_json(f"tenant create {tenant}")
+        wait_until(lambda: cluster.try_command(f"network create {tenant}/prod", **options),
+                   f"VNI {VNI} is free")
+        (tmp_path / "psk").write_text(PSK + tenant)
+        return cluster.run_json(f"tunnel create {tenant}/office",
+                                **make_tunnel_options(psk_file=tmp_path / "psk"))
+
+    def is_suspended_or_delivered() -> bool:
+        peer.send_packet(build_udp_packet(OFFICE_HOST, CLOUD_HOST, b"from acme's device"))
+        return bool(cluster.run_json("network show acme/prod")["is_suspended"] or has_packet())
+
+    def has_packet() -> bool:
+        return bool(select.select([vtep_socket], [], [], 0)[0])
+
+    cluster, vtep_socket = new_cluster, resources.enter_context(open_loopback_socket())
+    options = make_network_options(vni=VNI, vtep="%s:%d" % vtep_socket.getsockname())
+    cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    acme_tunnel = create_tenant("acme")
+    cluster.run_json(f"store backup {tmp_path}/backup")
+    cluster.run_json("tunnel delete acme/office")
+    cluster.run_json("network delete acme/prod")
+    copy_store_disks(cluster, tmp_path)
+    connect_peer("globex", create_tenant("globex")).check_round_trip(
+        ScapyVtep(vtep_socket, cluster.run_json("network show globex/prod")), payload_size=32)
+    kill_processes(cluster, *STORE_MEMBERS)
+    put_back_store_disks(cluster, tmp_path)
+    cluster.run_json("cluster up")
+    wait_for_new_generation(cluster)
+
+    wait_until(lambda: cluster.try_command(f"store restore {tmp_path}/backup", revive="tunnels"),
+               "the restore succeeds")
+
+    peer = connect_peer("acme", acme_tunnel)
+    wait_until(is_suspended_or_delivered, "the network is suspended or delivers a packet")
+    if has_packet():
+        pytest.fail(f"tenant acme sends into VNI {VNI}, which the VTEP has as tenant globex's")
+
+
+@pytest.mark.xfail(reason="processes forget the store's history when its generation changes",
+                   raises=pytest.fail.Exception, strict=True)
+def test_rollback_to_an_earlier_generation_discards_its_sas(new_cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    def count_frontend_starts() -> int:
+        return read_log(cluster, "frontend-1").count("accepting IKE")
+
+    cluster = new_cluster
+    cluster.run_json("cluster up", nodes=1, controllers=1, frontends=1)
+    with LoopbackSite(cluster):
+        copy_store_disks(cluster, tmp_path)
+        cluster.run_json(f"store backup {tmp_path}/backup")
+        cluster.run_json(f"store restore {tmp_path}/backup --replace", revive="all")
+        wait_for_new_generation(cluster)
+        wait_until(lambda: count_frontend_starts() == 2, "the front end has the restored store")
+
+        kill_processes(cluster, *STORE_MEMBERS)
+        put_back_store_disks(cluster, tmp_path)
+        with serve_members(cluster, *STORE_MEMBERS):
+            wait_until(lambda: count_frontend_starts() > 2, "the front end has the old store")
+            reasons = cluster.run_json("cluster show")["unready_reasons"]
+
+    if "wait to reconnect" not in " ".join(reasons):
+        pytest.fail(f"the discarded IKE SA is in use again; unready_reasons is {reasons}")
