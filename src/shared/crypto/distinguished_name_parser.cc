@@ -25,6 +25,10 @@ bool starts_with_typographic_quote(std::string_view text) {
   return text >= "\u2018" && text < "\u2020";
 }
 
+bool is_escapable(char character) {
+  return absl::ascii_ispunct(character) || absl::ascii_isspace(character);
+}
+
 // libldap reads some of these notations too, but takes a line break for a part of the value, and
 // "\2c" within quotes for "2c".
 Expected<StandardName> convert_to_standard_syntax(std::string_view text) {
@@ -43,6 +47,13 @@ Expected<StandardName> convert_to_standard_syntax(std::string_view text) {
     if (character == '\\' && text.size() > 2 && parse_hex_digits(text.substr(1, 2))) {
       size = 3;
       name.text += text.substr(0, size);
+    } else if (text.starts_with("\\x") && text.size() > 3 && parse_hex_digits(text.substr(2, 2))) {
+      size = 4;  // OpenSSL prints each byte outside ASCII so in a name with slashes.
+      name.text += fmt::format("\\{}", text.substr(2, 2));
+    } else if (character == '\\' && text.size() > 1 && !is_escapable(text[1])) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the backslash of {} escapes nothing; write a backslash as two",
+                        quote_text(text));
     } else if ((character == '\\' && text.size() > 1) || (is_quoted && text.starts_with("\"\""))) {
       size = 2;
       escape_character(text[1]);

@@ -104,6 +104,16 @@ TEST(IdentityTest, ReadsANameAsWindowsAndRoutersPrintIt) {
   EXPECT_EQ(get_key(R"(O="A ""B""; \2c")"), get_key(R"(O=A \22B\22\3b \2c)"));
 }
 
+// The output of `openssl x509 -subject` with each of -nameopt compat, oneline and RFC2253.
+TEST(IdentityTest, ReadsEachEscapeOfOpenSsl) {
+  for (const char* text : {R"(subject=/CN=a/O=M\xC3\xBCller Caf\xC3\xA9)",
+                           R"(subject=CN = a, O = M\C3\BCller Caf\C3\A9)",
+                           R"(subject=O=M\C3\BCller Caf\C3\A9,CN=a)"}) {
+    EXPECT_EQ(get_key(text), get_key("CN=a, O=Müller Café")) << text;
+  }
+  EXPECT_EQ(Identity::parse(R"(CN=ACME\\x41)").value().to_string(), R"(CN=ACME\5cx41)");
+}
+
 TEST(IdentityTest, RefusesTextThatCouldMeanTwoThings) {
   const std::vector<std::pair<std::string_view, std::string_view>> cases{
       {"CN=office O=Acme", "contains '='"},
@@ -115,6 +125,9 @@ TEST(IdentityTest, RefusesTextThatCouldMeanTwoThings) {
       {"O=Acme\nInc", "expected a name"},
       {"E=vpn+1@b", "expected a name"},
       {"CN=a+b=1", "\"b\" is not an attribute type"},
+      {R"(CN=ACME\jan)", "escapes nothing"},
+      {R"(/CN=ACME\xavier)", "escapes nothing"},
+      {R"(CN="ACME\Émile")", "escapes nothing"},
       {"CN=#130137", "starts with '#'"},
       {"192.168.001.010", "not an IPv4 address"},
       {"10.0.0.256", "not an IPv4 address"}};
