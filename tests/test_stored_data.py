@@ -151,7 +151,9 @@ def test_store_of_release_opens_whole(empty_cluster: Cluster, snapshot: Resource
         wait_until(lambda: peer_socket.recv(MAX_DATAGRAM_SIZE)[4:12] == expected_spi,
                    "the gateway uses the stored IKE SA")
         check_new_handshake(snapshot)
-    assert not any("damaged" in read_log(cluster, f"controller-{number}") for number in (1, 2, 3))
+    logs = "".join(read_log(cluster, f"controller-{number}") for number in (1, 2, 3))
+    assert "damaged" not in logs
+    assert "records to store format 3\n" in logs
 
 
 @pytest.mark.parametrize("version", VERSIONS)

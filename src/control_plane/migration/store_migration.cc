@@ -126,7 +126,8 @@ class StoreMigration {
     std::vector<StoreWrite> deletions;
     for (const StoreEvent& chunk : obsolete_chunks) deletions.push_back({chunk.key, std::nullopt});
     RETURN_IF_ERROR(commit_in_batches(std::move(deletions)));
-    log_info("migrating {record_count} records to store format {:d}", writes.size(), store_format);
+    log_info("migrating {record_count} records to store format {format}", writes.size(),
+             int{store_format});
     RETURN_IF_ERROR(commit_in_batches(create_redo_log(std::move(writes))));
 
     marker_.set_cluster_value(cluster_value);

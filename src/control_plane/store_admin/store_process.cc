@@ -67,8 +67,8 @@ class StoreStarter {
   Expected<void> enter_standby() {
     RETURN_IF_ERROR(directory_.resolve_staged_copies());
     const proto::StoreDisk& disk = *status_.mutable_disk() = directory_.inspect_disk();
-    log_info("the Raft log ends at term {}, index {}, in etcd cluster {:x}", disk.log_term(),
-             disk.log_index(), disk.cluster_id());
+    log_info("the Raft log ends at term {}, index {}, in etcd cluster {}", disk.log_term(),
+             disk.log_index(), fmt::format("{:x}", disk.cluster_id()));
     if (!disk.damage().empty()) log_warning("the disk cannot vote: {}", disk.damage());
     if (disk.is_suspect()) log_warning("the database is inconsistent, so other disks start first");
     if (disk.damaged_record_count() > 0) {
