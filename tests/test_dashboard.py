@@ -1,9 +1,11 @@
 """Every view of the dashboard in headless Chromium, against a running cluster."""
 
+import contextlib
 import dataclasses
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from urllib.parse import quote
 
 import pytest
@@ -13,8 +15,9 @@ from selenium.webdriver.common.keys import Keys
 from bench.api_calls import ROUTE, ApiConnection, make_tunnel
 from harness.api import CheckedConnection
 from harness.browser import Browser, open_browser
-from harness.cluster import CLOUD_HOST, IPSECGW, Cluster, scrape_metrics
+from harness.cluster import CLOUD_HOST, IPSECGW, Cluster, manage_cluster, scrape_metrics
 from harness.loopback_site import LoopbackSite
+from harness.namespace import NetworkNamespace
 from harness.process import run_in_background, wait_until
 from harness.scapy_endpoints import ScapyPeer, build_udp_packet, open_loopback_socket
 from harness.store import kill_processes
@@ -356,13 +359,18 @@ def test_cluster_is_ready_only_with_current_data_and_every_member(new_cluster: C
     browser.find_element("#sign-out").click()
 
 
-def test_cluster_whose_front_end_has_no_router_is_down(new_cluster: Cluster,
-                                                       browser: Browser) -> None:
+def test_cluster_whose_front_end_has_no_carrier_is_down(tmp_path: Path,
+                                                        resources: contextlib.ExitStack) -> None:
+    namespace = resources.enter_context(contextlib.closing(NetworkNamespace()))
+    namespace.run_commands("ip link add wan0 type veth peer name router0", "ip link set wan0 up")
+    resources.enter_context(namespace.enter_with_calling_thread())
+    new_cluster = resources.enter_context(manage_cluster(tmp_path / "cluster"))
+    browser = resources.enter_context(open_browser())
     endpoint = new_cluster.run_json("cluster up", controllers=1, nodes=1)["api_endpoints"][0]
     process = new_cluster.list_processes()["frontend-1"]
     kill_processes(new_cluster, "frontend-1", "frontend-2")
     path = new_cluster.state_directory / "config" / "frontend-1.yaml"
-    path.write_text(path.read_text() + "peer_routers: [240.0.0.1]\n")  # It is on no link.
+    path.write_text(path.read_text() + "peer_interfaces: [wan0]\n")
 
     with run_in_background([IPSECGW, "serve", "frontend", "--config", path],
                            path.with_suffix(".log")):
@@ -372,6 +380,7 @@ def test_cluster_whose_front_end_has_no_router_is_down(new_cluster: Cluster,
         browser.wait_for_text(".statistic:first-child", "ClusterDown", "takes no traffic")
         assert scrape_metrics(process)['ipsecgw_frontend_health{check="routers"}'] == 0
     browser.find_element("#sign-out").click()
+    assert browser.take_errors() == []
 
 
 def test_total_outage_is_down_and_its_reasons_fit_a_phone(new_cluster: Cluster,

@@ -141,10 +141,10 @@ def test_export_restores_every_field_that_a_response_has(cluster: Cluster, tmp_p
                      max_sessions=2, revoked="true")
     commands = ("user {} restored/alice", "endpoint {} restored/prod", "tunnel {} restored/office",
                 "network {} restored/prod", "tenant {} restored")
-    placement = dict.fromkeys(("state", "node", "worker", "target_node", "fallback_node"))
+    assigned = dict.fromkeys(("state", "node", "worker", "target_node", "fallback_node", "uid"))
 
     def show_resources() -> list[Resource]:
-        return [cluster.run_json(command.format("show")) | placement for command in commands]
+        return [cluster.run_json(command.format("show")) | assigned for command in commands]
 
     expected_resources = show_resources()
     path = tmp_path / "export.json"

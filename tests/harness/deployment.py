@@ -9,7 +9,7 @@ from pathlib import Path
 
 import yaml
 
-from harness.cluster import FRONTEND_CAPACITY, IPSECGW, Resource
+from harness.cluster import FRONTEND_CAPACITY, IPSECGW, Resource, default_options
 from harness.namespace import NetworkNamespace
 from harness.process import run_in_background, wait_until
 
@@ -33,6 +33,8 @@ class Deployment:
         self.executable = IPSECGW
         self.inventory_fields: Resource = {"frontend_groups": GROUPS,
                                            "frontend": {"capacity": FRONTEND_CAPACITY}}
+        self.inventory_fields |= {name: value for name, value in default_options.items()
+                                  if not name.startswith("frontend_")}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.api_options = ["--endpoint", self.api_endpoint,
                             "--token-file", str(directory / "out/client/api-token"),
