@@ -146,10 +146,10 @@ def test_export_restores_every_field_that_a_response_has(cluster: Cluster, tmp_p
     def show_resources() -> list[Resource]:
         return [cluster.run_json(command.format("show")) | assigned for command in commands]
 
+    cluster.run_json("token delete restored/admin")  # An export has no tokens.
     expected_resources = show_resources()
     path = tmp_path / "export.json"
     path.write_text(json.dumps(cluster.run_json("export restored --secrets")))
-    cluster.run_json("token delete restored/admin")
     for command in commands:
         cluster.run_json(command.format("delete"))
 

@@ -38,8 +38,9 @@ def test_invalid_rates_create_nothing(cluster: Cluster, options: dict[str, str],
 
 
 def test_only_operator_sets_rates(cluster: Cluster) -> None:
-    expected = cluster.run_json("tenant create globex", committed_rate="1M", peak_rate="2M")
+    cluster.run_json("tenant create globex", committed_rate="1M", peak_rate="2M")
     tenant = CheckedConnection(cluster, cluster.run_json("token create globex/admin")["token"])
+    expected = cluster.run_json("tenant show globex")
 
     for field, value in (("committed_rate", "2M"), ("committed_packet_rate", 9000),
                          ("outbound_committed_rate", "2M"), ("peak_rate", "unlimited"),

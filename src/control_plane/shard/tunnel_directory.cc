@@ -236,6 +236,7 @@ std::vector<AuthenticationFailure> TunnelDirectory::list_tunnel_failures(
   const auto joint_result = select_among(tunnels);
   if (joint_result) return {};
   const bool has_valid_credential = joint_result.error().has_valid_credential;
+  const bool has_one_tunnel = tunnels.size() == 1;
   const auto is_connected = std::bind_front(&TunnelDirectory::has_ike_sa, this);
   if (!has_valid_credential && !std::ranges::all_of(tunnels, is_connected))
     std::erase_if(tunnels, is_connected);
@@ -244,6 +245,8 @@ std::vector<AuthenticationFailure> TunnelDirectory::list_tunnel_failures(
     const auto result = select_among({tunnel});
     const AuthenticationFailure& failure = result ? joint_result.error() : result.error();
     if (failure.tunnel == nullptr || failure.has_valid_credential != has_valid_credential) continue;
+    // The device is probably that of the tenant which has verified the identity.
+    if (failure.event_kind == "unverified_identity" && !has_one_tunnel) continue;
     failures.emplace_back(failure).tunnel = tunnel;
     if (failures.size() == max_notified_tunnels_per_tenant) break;
   }

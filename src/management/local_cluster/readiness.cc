@@ -122,15 +122,22 @@ Expected<void> wait_until_ready(const LocalCluster& cluster, const Manifest& man
   ASSIGN_OR_RETURN(const Duration failure_timeout,
                    parse_duration(*manifest.options.settings.get_text("failure_timeout")));
   const Duration timeout = std::max(start_timeout, 10 * failure_timeout);
-  const TimePoint deadline = Clock::now() + timeout;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + timeout;
+  const PoolOptions pool = manifest.options.get_pool_options();
+  LocalClusterOptions options = manifest.options;
   while (true) {
     std::this_thread::sleep_for(poll_interval);
+    // After scale_in_delay, the autoscaler may have stopped some of the initial nodes.
+    if (pool.max_node_count > 0 && Clock::now() - start_time > pool.scale_in_delay) {
+      options.node_count = std::min<std::uint32_t>(options.node_count, pool.min_node_count);
+    }
     for (const ProcessRecord& process : manifest.processes) {
       RETURN_IF_ERROR(check_process(cluster.get_state_directory(), process));
     }
     Expected<void> readiness = check_store_members(store_client, manifest);
     if (!readiness && readiness.error().code == ErrorCode::failed_precondition) return readiness;
-    if (readiness) readiness = check_controllers(clients, manifest.options);
+    if (readiness) readiness = check_controllers(clients, options);
     if (readiness) readiness = check_edge_sockets(manifest, manifest.processes);
     if (readiness) return {};
     if (Clock::now() > deadline) {
