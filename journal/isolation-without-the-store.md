@@ -23,6 +23,8 @@ to 48 bits, so that a 1,400-byte packet still fits one segment at an MTU of 1,50
 statement from outside that the list of front ends is complete. An operator makes it, or controllers that share a directory of front ends' names.
 
 **Front ends remember each VNI's last tenant** when they restart into a new generation, and block a network of the first table that has another. The scheduler stores that as a suspension.
+They also remember which networks still existed when the generation ended. If the store has lost one, they block any later network of another tenant on its VNI,
+until an operator ends that suspension. Checking only the first table let a live restore or a creation take such a VNI.
 A suspended network is steered with the uid zero, so shards still converge and every packet is dropped by the check above.
 
 ## Options that were rejected

@@ -217,8 +217,6 @@ def test_revived_network_is_suspended_if_its_vni_has_passed_to_another_tenant(
     assert "network is suspended" in cluster.run_text("tunnel diagnose acme/office")
 
 
-@pytest.mark.xfail(reason="a front end contests only the networks of a generation's first table",
-                   raises=pytest.fail.Exception, strict=True)
 def test_live_restore_suspends_a_network_with_the_vni_of_a_lost_one(
         new_cluster: Cluster, tmp_path: Path, resources: contextlib.ExitStack) -> None:
     def connect_peer(tenant: str, tunnel: Resource) -> ScapyPeer:
@@ -262,6 +260,10 @@ def test_live_restore_suspends_a_network_with_the_vni_of_a_lost_one(
     wait_until(is_suspended_or_delivered, "the network is suspended or delivers a packet")
     if has_packet():
         pytest.fail(f"tenant acme sends into VNI {VNI}, which the VTEP has as tenant globex's")
+
+    cluster.run_json("network update acme/prod", suspended="off")
+    wait_until(lambda: is_suspended_or_delivered() and has_packet(), "a packet is delivered")
+    assert not cluster.run_json("network show acme/prod")["is_suspended"]
 
 
 @pytest.mark.xfail(reason="processes forget the store's history when its generation changes",

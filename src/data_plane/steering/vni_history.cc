@@ -1,15 +1,48 @@
 #include "data_plane/steering/vni_history.h"
 
+#include <cstdint>
+
 #include "shared/common/log.h"
 
 namespace ipsecgw {
+namespace {
+
+// Set in a key of VniTenants, above the 24 bits of the VNI, if its network was not deleted.
+constexpr std::uint32_t undeleted_network_flag = 1U << 31U;
+
+}  // namespace
 
 VniHistory::VniHistory(const std::string& saved_state) {
-  if (!history_.ParseFromString(saved_state)) history_.Clear();
+  proto::VniTenants state;
+  if (!state.ParseFromString(saved_state)) return;
+  for (const auto& [key, tenant] : state.tenants()) {
+    const Vni vni = key & ~undeleted_network_flag;
+    last_tenants_[vni] = tenant;
+    if ((key & undeleted_network_flag) != 0) lost_vnis_.insert(vni);
+  }
+}
+
+std::string VniHistory::export_state() const {
+  proto::VniTenants state;
+  for (const auto& [vni, tenant] : last_tenants_) {
+    const bool is_undeleted =
+        live_vnis_.contains(vni) || stale_vnis_.contains(vni) || lost_vnis_.contains(vni);
+    (*state.mutable_tenants())[is_undeleted ? vni | undeleted_network_flag : vni] = tenant;
+  }
+  return state.SerializeAsString();
 }
 
 void VniHistory::filter_update(proto::SteeringUpdate& update) {
-  for (const Vni vni : update.removed_vnis()) contested_networks_.erase(vni);
+  if (update.sequence_number() == 1 && !update.is_resumed()) {
+    stale_vnis_.insert(live_vnis_.begin(), live_vnis_.end());
+    live_vnis_.clear();
+  }
+  for (const Vni vni : update.removed_vnis()) {
+    contested_networks_.erase(vni);
+    suspended_networks_.erase(vni);
+    live_vnis_.erase(vni);
+    stale_vnis_.erase(vni);
+  }
   for (proto::NetworkRecord& network : *update.mutable_networks()) {
     if (admit_network(network)) {
       blocked_vnis_.erase(network.vni());
@@ -21,19 +54,28 @@ void VniHistory::filter_update(proto::SteeringUpdate& update) {
   for (proto::SteeringTunnel& tunnel : *update.mutable_tunnels()) {
     if (blocked_vnis_.contains(tunnel.vni())) tunnel.clear_network_uid();
   }
+  if (update.is_complete() && !update.is_resumed()) stale_vnis_.clear();
   has_complete_table_ |= update.is_complete();
 }
 
 bool VniHistory::admit_network(const proto::NetworkRecord& network) {
   const Vni vni = network.vni();
   const auto contest = contested_networks_.extract(vni);
-  if (network.is_suspended()) return false;
-  std::string& tenant = (*history_.mutable_tenants())[vni];
+  const auto suspension = suspended_networks_.extract(vni);
+  if (network.is_suspended()) suspended_networks_[vni] = network.uid();
+  std::string& tenant = last_tenants_[vni];
   const bool is_old = contest ? contest.mapped() == network.uid() : !has_complete_table_;
-  if (!is_old || tenant.empty() || tenant == network.tenant()) {
-    tenant = network.tenant();
-    return true;
+  const bool is_suspect = is_old || lost_vnis_.contains(vni);
+  const bool was_suspended = suspension && suspension.mapped() == network.uid();
+  const bool is_admitted =
+      !network.is_suspended() &&
+      (!is_suspect || was_suspended || tenant.empty() || tenant == network.tenant());
+  if (is_admitted) tenant = network.tenant();
+  if (tenant == network.tenant()) {
+    live_vnis_.insert(vni);
+    lost_vnis_.erase(vni);
   }
+  if (is_admitted || network.is_suspended()) return is_admitted;
   log_error("network {}/{} is blocked: VNI {} belonged to tenant {} before the store lost writes",
             network.tenant(), network.name(), vni, tenant);
   contested_networks_[vni] = network.uid();

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <string>
 
 #include "proto/steering.pb.h"
 #include "shared/common/identifiers.h"
@@ -11,8 +12,10 @@ namespace ipsecgw {
 
 // A store that has lost writes may name a VNI's earlier tenant, while the VTEPs have its later one.
 // A front end therefore remembers each VNI's last tenant across a change of generation, and
-// contests a network of the new generation's first table that has another. A network that arrives
-// after that table is new, and so has passed the scheduler's checks.
+// contests a network of the new generation's first table that has another. The store may also have
+// lost a VNI's network altogether. So if a network still existed at the end of its generation, a
+// later network of another tenant on its VNI is contested too, until the operator ends its
+// suspension.
 class VniHistory {
  public:
   // saved_state is empty, or from export_state() of the previous incarnation.
@@ -26,15 +29,22 @@ class VniHistory {
   [[nodiscard]] const std::map<Vni, NetworkUid>& get_contested_networks() const {
     return contested_networks_;
   }
-  [[nodiscard]] std::string export_state() const { return history_.SerializeAsString(); }
+  [[nodiscard]] std::string export_state() const;
 
  private:
   // Returns whether network may carry packets.
   bool admit_network(const proto::NetworkRecord& network);
 
-  proto::VniTenants history_;
+  std::map<Vni, std::string> last_tenants_;
+  // Those whose last tenant has a network in this generation.
+  absl::flat_hash_set<Vni> live_vnis_;
+  // Those that were live before the current stream began. Its first complete update deletes them.
+  absl::flat_hash_set<Vni> stale_vnis_;
+  // Those that were live at the end of an earlier generation, and have not been live since.
+  absl::flat_hash_set<Vni> lost_vnis_;
   bool has_complete_table_ = false;
   std::map<Vni, NetworkUid> contested_networks_;
+  std::map<Vni, NetworkUid> suspended_networks_;
   absl::flat_hash_set<Vni> blocked_vnis_;
 };
 

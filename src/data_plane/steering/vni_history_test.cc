@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <string>
+
 namespace ipsecgw {
 namespace {
 
@@ -27,6 +29,21 @@ bool is_network_admitted(VniHistory& history, const std::string& tenant, Network
   return network.uid() == uid;
 }
 
+// Applies the first and only update of a stream, which names no network.
+void apply_empty_table(VniHistory& history) {
+  proto::SteeringUpdate update;
+  update.set_sequence_number(1);
+  update.set_is_complete(true);
+  history.filter_update(update);
+}
+
+void remove_test_network(VniHistory& history) {
+  proto::SteeringUpdate update;
+  update.set_is_complete(true);
+  update.add_removed_vnis(100);
+  history.filter_update(update);
+}
+
 std::string make_state_after_handover() {
   VniHistory history;
   EXPECT_TRUE(is_network_admitted(history, "first", 1));
@@ -45,14 +62,60 @@ TEST(VniHistoryTest, BlocksAnEarlierTenantUntilItsSuspensionEnds) {
   EXPECT_TRUE(is_network_admitted(history, "first", 1));
 }
 
-TEST(VniHistoryTest, AdmitsTheLastTenantAndANewNetwork) {
+TEST(VniHistoryTest, AdmitsANetworkOfTheLastTenant) {
   VniHistory unchanged(make_state_after_handover());
   EXPECT_TRUE(is_network_admitted(unchanged, "second", 2));
 
   VniHistory history(make_state_after_handover());
   EXPECT_FALSE(is_network_admitted(history, "first", 1));
-  EXPECT_TRUE(is_network_admitted(history, "third", 3));
+  EXPECT_TRUE(is_network_admitted(history, "second", 3));
   EXPECT_THAT(history.get_contested_networks(), IsEmpty());
+}
+
+TEST(VniHistoryTest, BlocksANewNetworkOnTheVniOfALostOneUntilItsSuspensionEnds) {
+  VniHistory history(make_state_after_handover());
+  apply_empty_table(history);
+  EXPECT_FALSE(is_network_admitted(history, "third", 3));
+  EXPECT_THAT(history.get_contested_networks(), ElementsAre(Pair(100, 3)));
+  EXPECT_FALSE(is_network_admitted(history, "third", 3, /*is_suspended=*/true));
+
+  // Neither a replacement nor a deletion of the suspended network confirms the reuse.
+  EXPECT_FALSE(is_network_admitted(history, "third", 4));
+  remove_test_network(history);
+  EXPECT_FALSE(is_network_admitted(history, "third", 5));
+  EXPECT_FALSE(is_network_admitted(history, "third", 5, /*is_suspended=*/true));
+  EXPECT_TRUE(is_network_admitted(history, "third", 5));
+
+  remove_test_network(history);
+  EXPECT_TRUE(is_network_admitted(history, "fourth", 6));
+}
+
+TEST(VniHistoryTest, RemembersALostNetworkAcrossGenerations) {
+  VniHistory earlier_history(make_state_after_handover());
+  apply_empty_table(earlier_history);
+  VniHistory history(earlier_history.export_state());
+  apply_empty_table(history);
+  EXPECT_FALSE(is_network_admitted(history, "third", 3));
+}
+
+TEST(VniHistoryTest, AdmitsReuseAfterTheDeletionOfANetworkThatSurvivedTheRollback) {
+  for (const bool is_suspended : {false, true}) {
+    VniHistory history(make_state_after_handover());
+    EXPECT_EQ(is_network_admitted(history, "second", 2, is_suspended), !is_suspended);
+    remove_test_network(history);
+    EXPECT_TRUE(is_network_admitted(history, "third", 3));
+  }
+}
+
+TEST(VniHistoryTest, AdmitsReuseAfterADeletionBeforeTheRollback) {
+  for (const auto delete_network : {remove_test_network, apply_empty_table}) {
+    VniHistory earlier_history;
+    EXPECT_TRUE(is_network_admitted(earlier_history, "first", 1));
+    delete_network(earlier_history);
+    VniHistory history(earlier_history.export_state());
+    apply_empty_table(history);
+    EXPECT_TRUE(is_network_admitted(history, "second", 2));
+  }
 }
 
 TEST(VniHistoryTest, OutlastsTheEmptyStoreBeforeARestore) {
