@@ -77,8 +77,10 @@ void process_new_request(Transition& transition, IkeSa& sa, const Header& header
   }
   sa.is_last_response_for_liveness = is_liveness_check;
   transition.send_response(sa, header.exchange_type, header.message_id, *response, path);
-  // After a restore, a liveness check that was answered but not stored can be replayed.
-  if (sa.uses_mobike ? sa.announced_path == path : is_liveness_check) {
+  if (sa.lifecycle.phase == SaPhase::deleting) {
+    continue_deletion_on_path(transition, sa, path);
+  } else if (sa.uses_mobike ? sa.announced_path == path : is_liveness_check) {
+    // After a restore, a liveness check that was answered but not stored can be replayed.
     probe_path(transition, sa, path);
   } else if (is_liveness_check && response->find_notify(NotifyType::cookie2) == nullptr) {
     probe_unannounced_path(transition, sa, path);

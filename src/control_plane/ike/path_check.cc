@@ -92,6 +92,14 @@ void probe_unannounced_path(Transition& transition, IkeSa& sa, const Path& path)
   }
 }
 
+void continue_deletion_on_path(Transition& transition, IkeSa& sa, const Path& path) {
+  if (is_new_path(sa, path) && sa.unverified_path != path) {
+    probe_path(transition, sa, path);
+  } else if (sa.request) {
+    transition.transmit_request_on_path(sa, path);
+  }
+}
+
 void follow_esp_source(Transition& transition, IkeSa& sa, const Endpoint& source) {
   const bool is_overdue = sa.request && sa.request->route != RequestRoute::unverified_path;
   if (sa.unverified_path && (!is_overdue || sa.followed_esp_source == source)) return;

@@ -18,6 +18,10 @@ void follow_announced_path(Transition& transition, IkeSa& sa, const Path& path);
 // For a MOBIKE peer's liveness check. The peer may not know that its NAT mapping has changed, or
 // may only test another address, so that is checked only once the current one does not answer.
 void probe_unannounced_path(Transition& transition, IkeSa& sa, const Path& path);
+// For any new request on an SA in the phase `deleting`, for which no node reports an ESP source.
+// Transmits the pending request, which is the DELETE or precedes it, on path. Later transmissions
+// also use path.
+void continue_deletion_on_path(Transition& transition, IkeSa& sa, const Path& path);
 // For a node's report, which it repeats even if the peer has moved on without sending ESP. So only
 // a new source replaces a check in progress, and only once that check's request is overdue.
 void follow_esp_source(Transition& transition, IkeSa& sa, const Endpoint& source);

@@ -1,4 +1,7 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <algorithm>
 
 #include "control_plane/ike/message.h"
 #include "control_plane/ike/testing/session_pair.h"
@@ -178,6 +181,40 @@ TEST_F(PathCheckTest, MobikeLivenessCheckFromANewAddressMovesOnlyADeadPath) {
   run_until_idle();
   EXPECT_EQ(get_peer_endpoint(), new_endpoint);
 }
+
+// The parameter is the source of the peer's request.
+struct PendingDeleteTest : PathCheckTest, testing::WithParamInterface<std::string_view> {
+  [[nodiscard]] std::size_t count_transmissions(const Bytes& message) const {
+    return std::ranges::count_if(gateway.output_queue, [&](const Datagram& datagram) {
+      return datagram.payload == message && datagram.path.remote == new_endpoint;
+    });
+  }
+};
+
+TEST_P(PendingDeleteTest, RekeyRequestOfAMobikePeerGetsTheDeleteOnItsPath) {
+  connect_with_mobike();
+  new_endpoint =
+      Endpoint::parse(fmt::format(fmt::runtime(GetParam()), peer.address.to_string())).value();
+  gateway.run_step(&Session::delete_all_sas);
+  const Bytes deletion = take_datagram(gateway).payload;
+  gateway.fail_over();
+  gateway.run_due_timeout();
+  gateway.output_queue.clear();
+
+  peer.start_child_rekey();
+  Datagram request = take_datagram(peer);
+  request.path.remote = new_endpoint;
+  gateway.receive_datagram(request);
+  EXPECT_EQ(count_transmissions(deletion), 1);
+
+  gateway.output_queue.clear();
+  gateway.fail_over();
+  gateway.run_due_timeout();
+  EXPECT_EQ(count_transmissions(deletion), 1) << "the retransmission after a failover";
+}
+
+INSTANTIATE_TEST_SUITE_P(, PendingDeleteTest,
+                         testing::Values("{}:4500", "{}:4501", "198.51.100.9:4500"));
 
 TEST_F(PathCheckTest, PeerWithoutMobikeProvesTheAddressByARekey) {
   report_new_endpoint();
