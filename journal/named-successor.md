@@ -36,6 +36,10 @@ Three holes showed only when the store was taken to be arbitrary:
 A round can span datagrams, so a sealed ledger may have a tenure's entry without those of its SAs. A missing entry would mean an unused SA. So a tenure is marked complete one round
 after its registration, packets do not wait for that, and the predecessors are kept until then.
 
+The simulator found a fourth, once in 10,800 seeds. During a partition, the scheduler replaced a proposed set because of a status that the owner had sent before it got that proposal.
+The owner had meanwhile moved its ledger there, so after its eviction the claimant asked the wrong witnesses, and the child SA was rekeyed. A proposal is now replaced only
+after a status that has seen it. The owner can still move while such a replacement is being stored. Closing that too needs a record that keeps abandoned proposals.
+
 ## Models
 
 `scripts/check-models.sh` searches both exhaustively. Neither has a store: any command may arrive at any time.

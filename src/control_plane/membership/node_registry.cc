@@ -214,7 +214,15 @@ void NodeRegistry::change_witness_sets() {
     if (is_ready &&
         (record->state() != proto::OWNER_STATE_JOINING || !hold_down_.is_held_down(incarnation))) {
       commit_record(owner, adopt_proposal(*record));
-    } else if (auto proposal = planner.plan_proposal(*record, report.status, may_rebalance)) {
+      continue;
+    }
+    // An owner moves its ledger to a proposal as soon as it gets it. If a status from before that
+    // replaced the proposal, the record would no longer name the witnesses that hold the ledger.
+    if (!is_new_change &&
+        report.status.directive_revision() < state_.nodes.find_entry(owner)->mod_revision) {
+      continue;
+    }
+    if (auto proposal = planner.plan_proposal(*record, report.status, may_rebalance)) {
       proto::NodeRecord changed_record = *record;
       *changed_record.mutable_proposed_witness_set() = std::move(*proposal);
       commit_record(owner, std::move(changed_record));
