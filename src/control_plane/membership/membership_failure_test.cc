@@ -1,6 +1,10 @@
 // Failure detection, sealing and the deletion of records.
 #include <gmock/gmock.h>
 
+#include <algorithm>
+#include <limits>
+
+#include "control_plane/membership/node_records.h"
 #include "control_plane/scheduler/testing/membership_cluster.h"
 
 namespace ipsecgw {
@@ -286,6 +290,40 @@ TEST_F(MembershipFailureTest, ReplacesWitnessThatOnlyItsOwnerCannotReach) {
   const Revision revision = state.get_revision();
   loop.run_for(30s);
   EXPECT_LE(state.get_revision(), revision + 6);
+}
+
+TEST_F(MembershipFailureTest, OnlyAStatusThatHasSeenAProposalReplacesIt) {
+  ASSERT_TRUE(start_pool(6, 6));
+  const OwnerId owner = nodes["node-0"]->get_owner();
+  const proto::WitnessSet original_set = get_record("node-0").witness_set();
+  proto::Id128 silent_witness = original_set.witnesses(0).incarnation();
+  Revision max_directive_revision = std::numeric_limits<Revision>::max();
+  control_network.set_message_rewriter([&](proto::ControlMessage& message) {
+    if (!message.has_node_status() || to_owner_id(message.node_status().owner()) != owner) return;
+    proto::NodeStatus& status = *message.mutable_node_status();
+    status.clear_ready_witness_generation();  // Prevents the adoption of any proposal.
+    *status.add_silent_witnesses() = silent_witness;
+    status.set_directive_revision(
+        std::min<Revision>(status.directive_revision(), max_directive_revision));
+  });
+  ASSERT_TRUE(loop.run_until([&] { return has_proposal(get_record("node-0")); }, 1s));
+  const proto::WitnessSet proposal = get_record("node-0").proposed_witness_set();
+  const Revision proposal_revision = state.nodes.find_entry(owner)->mod_revision;
+
+  silent_witness = proposal.witnesses(0).incarnation();
+  max_directive_revision = proposal_revision - 1;
+  loop.run_for(1s);
+  ASSERT_EQ(get_record("node-0").proposed_witness_set().generation(), proposal.generation());
+
+  max_directive_revision = proposal_revision;
+  loop.run_for(1s);
+  const proto::WitnessSet replacement = get_record("node-0").proposed_witness_set();
+  EXPECT_GT(replacement.generation(), proposal.generation());
+  EXPECT_FALSE(contains_witness(replacement, to_incarnation_id(silent_witness)));
+
+  control_network.set_message_rewriter({});
+  EXPECT_TRUE(wait_until_stable());
+  EXPECT_TRUE(state.is_owner_active(owner));
 }
 
 TEST_F(MembershipFailureTest, SuccessorThatFirstHearsACutOffNodeLeavesItItsWitnesses) {
