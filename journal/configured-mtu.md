@@ -16,7 +16,7 @@ Release 0.4.0 learned the MTU toward a VTEP from ICMP errors and from its own fa
 
 `underlay_mtu` is a setting, of at least 1,350, so an IPv6 packet of 1,280 bytes fits in either address family. Only the worker enforces it, before it adds
 the VXLAN header. The relay's socket uses `IP_PMTUDISC_PROBE`, and the direct path uses only the interface's MTU, so neither a route nor ICMP has any effect.
-That socket option [failed before](forged-icmp-lowers-vtep-mtu.md) because routes were the configuration. The second ICMP socket, the reports about VTEPs, and the
+That socket option [failed before](bugs/forged-icmp-lowers-vtep-mtu.md) because routes were the configuration. The second ICMP socket, the reports about VTEPs, and the
 fragmentation and ICMP errors in the front end and in the Ethernet output are gone.
 
 A packet above the underlay's MTU whose sender cannot be told is dropped and counted. Its only alternative is outer fragments.

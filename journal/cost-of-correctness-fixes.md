@@ -52,5 +52,5 @@ One run of `full_scale` on the direct path for each version, on the same VM. The
 | Outages: three nodes, and the scheduler, in ms | 287, 226, 669, 2,573 | 214, 225, 880, 2,446 |
 | Worst throughput of a move | 95.4% | 93.8% |
 
-The longer drain fits the [wait for stored counts](drain-lost-last-usage.md), which was designed to take up to 33 s at this size. It was not isolated.
-Both versions set up tunnels more slowly here than the 1,000 to 1,200 a second of [earlier runs](full-scale-delays.md#the-direct-path-with-standbys) on another VM.
+The longer drain fits the [wait for stored counts](bugs/drain-lost-last-usage.md), which was designed to take up to 33 s at this size. It was not isolated.
+Both versions set up tunnels more slowly here than the 1,000 to 1,200 a second of [earlier runs](bugs/full-scale-delays.md#the-direct-path-with-standbys) on another VM.

@@ -17,4 +17,4 @@ Release 0.2.0 (05fcbc4) and the code with the fault fixes, except the last chang
 
 `full_scale` did not finish within the comparison's timeout for either version. One later run with all fixes violated P4 (worst bin 88.5%, no loss),
 as 0.2.0 does. Its drain took 10.2 s, and it set up 1,729 tunnels a second.
-[Later runs](full-scale-delays.md#the-direct-path-with-standbys) show that the pool's size costs more setups than the backups and claims do.
+[Later runs](bugs/full-scale-delays.md#the-direct-path-with-standbys) show that the pool's size costs more setups than the backups and claims do.

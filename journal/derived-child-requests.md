@@ -4,7 +4,7 @@
 
 Release 0.4.0 had eleven open bugs about child SAs, and five left a prefix unreachable while the tunnel showed `up`. Fifteen call sites appended to a stored list of
 planned children, steered by four flags, and a plan that was lost never returned. The gateway created overlapping children, merged them, and sent on the newest.
-Each fix of [a widened prefix](widened-prefix-stopped-kernel-strongswan.md) had uncovered another order of messages that failed.
+Each fix of [a widened prefix](bugs/widened-prefix-stopped-kernel-strongswan.md) had uncovered another order of messages that failed.
 
 ## What the devices do
 
@@ -12,8 +12,8 @@ Each fix of [a widened prefix](widened-prefix-stopped-kernel-strongswan.md) had 
 |---|---|---|
 | strongSwan, kernel ESP | Each pair of selectors is a policy. Its priority is the sum of the prefix lengths, then the protocol, then the ports. Equal pairs belong to the newest child. Only children with exactly that child's selectors share its request ID, and so pass the inbound check | `get_priority` and `add_policy` in `kernel_netlink_ipsec.c`, `alloc_reqid` in `kernel_interface.c`, and `tests/test_child_sas.py` |
 | strongSwan, user-space ESP | Looks up the inbound policy by the SA's request ID, so it accepts any child | `ipsec_processor.c` |
-| Libreswan 4.10 | One pair for each child. It needs a request that contains its subnets, and reads at most 15 selectors | [Earlier entry](libreswan-gets-one-child-of-a-wide-selector.md), and the same tests |
-| OpenIKED 7.2 | Answers every request with its own selectors | [Earlier entry](added-prefix-stopped-openiked.md), and the same tests |
+| Libreswan 4.10 | One pair for each child. It needs a request that contains its subnets, and reads at most 15 selectors | [Earlier entry](bugs/libreswan-gets-one-child-of-a-wide-selector.md), and the same tests |
+| OpenIKED 7.2 | Answers every request with its own selectors | [Earlier entry](bugs/added-prefix-stopped-openiked.md), and the same tests |
 
 ## Design
 
@@ -58,4 +58,4 @@ Under a fixed policy each answer shrinks the difference or is a refusal, so the 
 - A device that narrows on purpose logs refused requests, and its tunnel has their event.
 - A child that the device adds within one IKE SA sends at once, even if it overlaps another. A device with user-space ESP can lose the packets that overtake the response.
   Waiting for a confirmation instead stopped a kernel device's packets for 10 s, and those of a nested child until its next request.
-- An expired child whose rekey is unanswered or postponed lives for `dpd_timeout` more. That [cannot be removed](child-sa-outlives-its-lifetime.md) without a gap on lossy paths, so it is now the stated limit.
+- An expired child whose rekey is unanswered or postponed lives for `dpd_timeout` more. That [cannot be removed](bugs/child-sa-outlives-its-lifetime.md) without a gap on lossy paths, so it is now the stated limit.

@@ -9,7 +9,7 @@ Four mechanisms guessed whether a member's outside links worked, and each guess 
 | Front ends probed the other machines of their group, and trials withdrew one of two machines | Any fault beyond the shared link, and every fault with `addressing: local`. A trial could stop a healthy machine for 2.5 s |
 | A keepalived backup took its outside link from the route to the virtual address | A link that was down at the start, a route with a gateway, a deprecated address |
 | A front end with BGP read its routers' neighbor entries | A router that answers ARP and drops packets |
-| A direct node read routes and neighbor entries, and inferred which routers replace each other | A filter on its source address. And [identical tables](multipath-route-hides-default-router.md) needed opposite verdicts |
+| A direct node read routes and neighbor entries, and inferred which routers replace each other | A filter on its source address. And [identical tables](bugs/multipath-route-hides-default-router.md) needed opposite verdicts |
 
 In each case tunnels lost all traffic while the cluster was ready.
 
@@ -64,7 +64,7 @@ One run each on a busy 32-core machine, with unoptimized binaries, BIRD and the 
 ## A stop beside a starting sibling
 
 A stopping front end used to wait up to 30 s for a sibling that had announced its start. No announcement can precede the sibling's own `exec`, so a
-[gap remained](stop-ignored-a-starting-sibling.md). The wait is gone. Where the addresses can move, a stop withdraws the machine and needs no sibling.
+[gap remained](bugs/stop-ignored-a-starting-sibling.md). The wait is gone. Where the addresses can move, a stop withdraws the machine and needs no sibling.
 With `addressing: local`, stopping the only healthy front end is an outage like any other, and `is_ready` says when another is healthy.
 
 ## Limits

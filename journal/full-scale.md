@@ -6,7 +6,7 @@ The brief's three failures appear only at full size, and nothing had run with mo
 run on a 32-vCPU VM. There was no time to alternate versions, and most changes went in together, so their separate gains
 are unknown unless stated.
 
-[A later entry](full-scale-delays.md) finds the causes of the delays that these attempts left.
+[A later entry](bugs/full-scale-delays.md) finds the causes of the delays that these attempts left.
 
 ## Attempts
 

@@ -34,4 +34,4 @@ Checking the first segment's inner IP length would tell the two cases apart for 
 built, but a bridged virtual machine writes that length itself. So GRO is off on the VXLAN socket, and
 the kernel splits both kinds correctly. `vxlan_gro: true` turns it on where every VTEP is behind a
 physical card. It can help only bulk traffic from tenants, by saving one receive per packet.
-That setting was later [removed](vxlan-gro-reads-tenant-payload.md).
+That setting was later [removed](bugs/vxlan-gro-reads-tenant-payload.md).

@@ -27,4 +27,4 @@ exclusively, because the public interface does not tell how it is held. Timed wa
 covered, and neither gRPC nor the gateway uses them. `tests/test_system_clock.py` reads each thread's futex call, so it fails if the
 interposition stops working.
 
-As before, a step between gRPC's reading of the system clock and the conversion, microseconds later, lengthened that one wait. It is [now bounded](clock-step-within-a-conversion.md).
+As before, a step between gRPC's reading of the system clock and the conversion, microseconds later, lengthened that one wait. It is [now bounded](bugs/clock-step-within-a-conversion.md).

@@ -3,7 +3,7 @@
 ## Problem
 
 The store held a failed owner's sealed counters, chose who got them, and said which child SAs were new. A store that returned to older data did all three again.
-[`RollbackGuard`](old-sa-restarts-at-zero.md) looked for evidence afterwards, and two cases left none:
+[`RollbackGuard`](bugs/old-sa-restarts-at-zero.md) looked for evidence afterwards, and two cases left none:
 
 - A state from the middle of a failover gave one sealed ledger to a second worker.
 - A state that awaited the response to a rekey derived the same keys again from the repeated response, as a new SA. With every process restarted, 60 sequence numbers repeated, and 60 of 60 replays were delivered.

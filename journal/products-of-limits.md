@@ -78,7 +78,7 @@ The other tenants lost no packet. But the scheduler lost its lease, and the tena
 Those runs had 18 quiet cores and two of the eight full tunnels. The p99 delay was 6.4 and 4.1 ms, and the outage 337 and 519 ms.
 With all eight, on 32 cores with a load average of about 90, the lease was still lost and changes timed out.
 
-After the work for [a large transit network](large-transit-network-delays-failover.md), the test passed in its one run with all eight, on 20 cores at a load average of about 90.
+After the work for [a large transit network](bugs/large-transit-network-delays-failover.md), the test passed in its one run with all eight, on 20 cores at a load average of about 90.
 No change timed out, and the other tenants stayed within every limit of the test. Which change removed the timeouts was not examined.
 
 ## What remains

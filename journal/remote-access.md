@@ -19,7 +19,7 @@ makes it unique. It is held until the shard removes the record, not merely until
 the old node forwards until it has wiped the keys.
 
 A reauthentication that deletes its IKE SA first therefore waits for the old session's removal. At first every reauthentication did, with a gap of
-129 ms (126-137, 5 runs). One with make-before-break now [joins the old tunnel](laptop-reauthentication-lost-packets.md).
+129 ms (126-137, 5 runs). One with make-before-break now [joins the old tunnel](bugs/laptop-reauthentication-lost-packets.md).
 
 ## Where EAP runs
 

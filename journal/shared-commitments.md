@@ -30,7 +30,7 @@ until 99.9% is delivered.
 | 20, full | 80% | Never | 1.25, 1.60 s | 1.20, 1.80 s |
 | 20, full, one failed | 80% | Never | 1.25, 1.75 s | 1.25, 1.95 s |
 
-The last division is in use, [with a bound on that rest](limited-worker-took-all-spare-rate.md). The proportional one is the commit "Let a tenant's tunnels share a commitment and a peak rate". They differ little here, and the
+The last division is in use, [with a bound on that rest](bugs/limited-worker-took-all-spare-rate.md). The proportional one is the commit "Let a tenant's tunnels share a commitment and a peak rate". They differ little here, and the
 proportional one is better in the last two rows. They differ more when demand is better hidden, as in the next section, and TCP hides demand too.
 
 ## Hidden demand

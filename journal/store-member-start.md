@@ -47,8 +47,8 @@ they wait, and `store repair --lost B` is the operator's statement that it is th
 
 | The other members | The member |
 |---|---|
-| Have a quorum | Copies the data as a learner with a new ID, which replaces it once [the copy is verified](corrupt-member-spread.md). |
-| Have no quorum, and all answer | Compares the ends of the Raft logs [of one cluster](lost-members-replaced-repaired-store.md). A bare majority of [the voters](member-removal-ended-quorum.md) with the newest logs starts, and the rest join it as learners. |
+| Have a quorum | Copies the data as a learner with a new ID, which replaces it once [the copy is verified](bugs/corrupt-member-spread.md). |
+| Have no quorum, and all answer | Compares the ends of the Raft logs [of one cluster](bugs/lost-members-replaced-repaired-store.md). A bare majority of [the voters](bugs/member-removal-ended-quorum.md) with the newest logs starts, and the rest join it as learners. |
 | All answer, and every disk is empty | Creates a new store with them. |
 | Have no quorum, and one does not answer | Waits, because only that one may have the latest writes. |
 

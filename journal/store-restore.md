@@ -53,4 +53,4 @@ A token is kept only if both have it, so a restore also removes one that an intr
 leaves the four tables with credentials, or a repeat of an interrupted restore would know no revocation. They are read again after that
 transaction, which fences the controllers.
 
-Tunnels and users are matched by uid. A tenant had none at first: see [the bug that followed](restore-mixed-tenants.md).
+Tunnels and users are matched by uid. A tenant had none at first: see [the bug that followed](bugs/restore-mixed-tenants.md).

@@ -69,7 +69,7 @@ More xdist workers were not tried, because they take CPU time from tests that me
 
 | Test | Race | Evidence | Now |
 |---|---|---|---|
-| `test_rollback_without_a_change_of_steering_is_detected` | Only a heartbeat, every 500 ms, gives the front end a mark of the lost writes. A fast host can finish the 100 writes between two | With a heartbeat every 5 s and 10 writes, 1 of 3 runs failed | It waits for four heartbeat intervals before the rollback. A rollback within one interval is a [known limit](store-rolled-back-by-repair.md) |
+| `test_rollback_without_a_change_of_steering_is_detected` | Only a heartbeat, every 500 ms, gives the front end a mark of the lost writes. A fast host can finish the 100 writes between two | With a heartbeat every 5 s and 10 writes, 1 of 3 runs failed | It waits for four heartbeat intervals before the rollback. A rollback within one interval is a [known limit](bugs/store-rolled-back-by-repair.md) |
 | `test_deleted_sa_does_not_restart_at_zero` | It sent its replays without waiting for the restarted front end | Its port was still closed in 1 of 8 failovers | It waits until the front end listens, so the replays always reach it |
 
 ## Failures on an overloaded host
@@ -78,11 +78,11 @@ The end-to-end tests ran at a load average of 80 to 200 on 20 to 32 cores. These
 
 | Test | Failed runs | Cause |
 |---|---|---|
-| The small scenario `shared_commitment` on the relay | 7 of 12 | The front end fell behind the flood, so its [filter dropped committed packets](flood-filter-drops-committed-packets.md) of the flooding tunnels. The filter was active in every failed run, and in none that passed |
+| The small scenario `shared_commitment` on the relay | 7 of 12 | The front end fell behind the flood, so its [filter dropped committed packets](bugs/flood-filter-drops-committed-packets.md) of the flooding tunnels. The filter was active in every failed run, and in none that passed |
 | `test_each_peer_lasts_through_rekeys_moves_and_a_node_kill` | 2 of 8 | The guest took 4 to 5 s to start its IKE rekey, which then crossed the gateway's child rekey. Libreswan 4.10 ignores a response while it has a request to answer, and reconnects |
 | `test_keepalived_moves_addresses_until_the_repair` | 1 of 14 | On both front ends, the checks of their contact with controllers and nodes failed for a second. The [trial](outside-links.md) then reached its second phase, in which the faulty machine passes its check |
 
-The same runs revealed a [crash at exit](crash-at-exit.md), which could fail any test that requires an exit status of 0.
+The same runs revealed a [crash at exit](bugs/crash-at-exit.md), which could fail any test that requires an exit status of 0.
 
 ## Tentative IPv6 addresses
 

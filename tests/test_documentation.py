@@ -1,4 +1,4 @@
-"""The README's first tunnel, and every link to a page of the documentation."""
+"""The README's first tunnel, every link to a page of the documentation, and the known issues."""
 
 import re
 from pathlib import Path
@@ -43,7 +43,7 @@ def test_first_tunnel_of_readme_carries_pings(tmp_path: Path) -> None:
 
 
 def test_markdown_links_name_existing_files_and_headings() -> None:
-    links = [(page, link) for pattern in ("*.md", "docs/*.md", "journal/*.md")
+    links = [(page, link) for pattern in ("*.md", "docs/*.md", "journal/**/*.md")
              for page in REPOSITORY_DIRECTORY.glob(pattern)
              for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(page))]
 
@@ -54,8 +54,23 @@ def test_markdown_links_name_existing_files_and_headings() -> None:
 def test_source_files_name_existing_pages() -> None:
     references = [(path, page.decode()) for directory in SOURCE_DIRECTORIES
                   for path in (REPOSITORY_DIRECTORY / directory).rglob("*") if path.is_file()
-                  for page in re.findall(rb"(?:docs|journal)/[\w-]+\.md", path.read_bytes())]
+                  for page in re.findall(rb"(?:docs|journal)/[\w/-]+\.md", path.read_bytes())]
 
     assert references
     assert [f"{path.name}: {page}" for path, page in references
             if not (REPOSITORY_DIRECTORY / page).exists()] == []
+
+
+def test_known_issues_list_exactly_the_expected_failures() -> None:
+    page = (REPOSITORY_DIRECTORY / "docs/known-issues.md").read_text()
+    rows = re.findall(r"^\| .*` \|$", page, re.MULTILINE)
+    expected_failures = {
+        name for directory, files, pattern in (
+            ("src", "*_test.cc", r"\b(KnownIssue\w+)"),
+            ("tools", "*_test.cc", r"\b(KnownIssue\w+)"),
+            ("tests", "test_*.py", r"(?s)pytest\.mark\.xfail\(.*?def (test_\w+)"))
+        for path in (REPOSITORY_DIRECTORY / directory).rglob(files) if path != Path(__file__)
+        for name in re.findall(pattern, path.read_text())}
+
+    assert set(re.findall(r"`((?:KnownIssue|test_)\w+)`", page)) == expected_failures
+    assert f"[{len(rows)} bugs are open]" in (REPOSITORY_DIRECTORY / "README.md").read_text()

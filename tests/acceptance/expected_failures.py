@@ -27,13 +27,13 @@ class ExpectedFailure:
 
 
 EXPECTED_FAILURES = [
-    # A packet thread waits over 10 ms for a core. See journal/slow-moves-on-shared-cores.md.
+    # A packet thread waits over 10 ms for a core. See journal/bugs/slow-moves-on-shared-cores.md.
     ExpectedFailure("chaos", DATA_PATHS, SLOW_MOVE, {"min_move_throughput_ratio": 0.8}),
     ExpectedFailure("full_scale", ["relay"], SLOW_MOVE, {"min_move_throughput_ratio": 0.75}),
-    # See journal/outage-of-healthy-nodes.md.
+    # See journal/bugs/outage-of-healthy-nodes.md.
     ExpectedFailure("full_scale", DATA_PATHS, "interruption_ms of 'kill of the scheduler'",
                     maximums={"max_outage_ms": 3000}),
-    # The tunnel saturates its worker. See journal/single-tunnel-saturates-worker.md.
+    # The tunnel saturates its worker. See journal/bugs/single-tunnel-saturates-worker.md.
     ExpectedFailure("single_tunnel", ["direct"], SATURATION, {"delivered_gbps": 8}),
     ExpectedFailure("single_tunnel", ["relay"], SATURATION, {"delivered_gbps": 7}),
     # Admission refuses that one tunnel or its move, and the 200 others carry their traffic.

@@ -1,5 +1,5 @@
 // A full store refuses rekeys and failovers too, so the API leaves the last part of its quota to
-// them. See journal/full-store-stopped-tunnels.md.
+// them. See journal/bugs/full-store-stopped-tunnels.md.
 #pragma once
 
 #include <atomic>

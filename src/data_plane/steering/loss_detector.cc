@@ -16,7 +16,7 @@ constexpr int heavy_loss_score = 4;
 constexpr int max_heavy_score = 80;
 constexpr std::size_t recent_probe_count = 64;
 // has_excess_loss() needs excess_loss_factor times the expected losses, plus excess_loss_margin.
-// That is over four standard deviations. See journal/background-loss-delayed-eviction.md.
+// That is over four standard deviations. See journal/bugs/background-loss-delayed-eviction.md.
 constexpr double excess_loss_factor = 1.5;
 constexpr double excess_loss_margin = 19;
 // Also the most losses that one echo can reveal, so that a single interruption is no lasting loss.
