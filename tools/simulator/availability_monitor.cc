@@ -83,8 +83,8 @@ void AvailabilityMonitor::check_renegotiations() {
     const TunnelId id = has_example ? renegotiations.examples[checked_renegotiation_count_].tunnel
                                     : renegotiations.examples.back().tunnel;
     // P3 never covered a tunnel whose deletion was requested before its acknowledgement.
-    if (has_example && !fleet_.get_open_tunnels().contains(id) &&
-        unacknowledged_tunnels_.erase(id) != 0) {
+    if (has_example && fleet_.was_deleted_unacknowledged(id) &&
+        excused_tunnels_.insert(id).second) {
       continue;
     }
     const auto allowance = std::ranges::find_if(allowances_, [&](const Allowance& candidate) {
@@ -105,10 +105,7 @@ void AvailabilityMonitor::check_tunnels() {
   const TimePoint current_time = cluster_.loop.get_time();
   for (const TunnelId id : fleet_.get_open_tunnels()) {
     TimePoint& start_time = silence_start_times_.try_emplace(id, current_time).first->second;
-    if (fleet_.is_acknowledged(id)) {
-      unacknowledged_tunnels_.erase(id);
-    } else {
-      unacknowledged_tunnels_.insert(id);
+    if (!fleet_.is_acknowledged(id)) {
       observe_unplaced_tunnel(id);
       for (Allowance& allowance : allowances_) {
         if (!allowance.tunnels.contains(id)) continue;

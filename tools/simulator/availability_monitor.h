@@ -38,7 +38,7 @@ class AvailabilityMonitor {
   // The controller that answered IKE_SA_INIT, until another has continued the handshake.
   std::map<ike::IkeSpi, IncarnationId> handshake_origins_;
   std::set<std::uint64_t> replaced_lineages_;
-  std::set<TunnelId> unacknowledged_tunnels_;  // At the last sample at which each was open.
+  std::set<TunnelId> excused_tunnels_;
   std::set<TunnelId> unplaced_tunnels_;
   std::vector<Allowance> allowances_;
   std::uint64_t checked_renegotiation_count_ = 0;

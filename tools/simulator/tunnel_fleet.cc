@@ -91,6 +91,7 @@ TunnelId TunnelFleet::create_tunnel(const TunnelOptions& options) {
 void TunnelFleet::delete_tunnel(TunnelId id) {
   ++pending_change_count_;
   open_tunnels_.erase(id);
+  if (!is_acknowledged(id)) deleted_unacknowledged_tunnels_.insert(id);
   apply_change(make_delete_tunnel(get_tunnel_name(id)), [this, id] { delete_tenant(id); });
   cluster_.loop.post_delayed_task(deleted_peer_lifetime, [this, id] {
     apply_command(id, &peer::SimulatedTunnel::close_tunnel);

@@ -41,6 +41,9 @@ class TunnelFleet {
   [[nodiscard]] bool is_acknowledged(TunnelId id) const {
     return peers_.get_tunnel(id).is_acknowledged();
   }
+  [[nodiscard]] bool was_deleted_unacknowledged(TunnelId id) const {
+    return deleted_unacknowledged_tunnels_.contains(id);
+  }
   [[nodiscard]] static QualifiedName get_tunnel_name(TunnelId id);
   [[nodiscard]] const std::set<TunnelId>& get_open_tunnels() const { return open_tunnels_; }
   // Counts the creations and deletions that are in progress.
@@ -77,6 +80,7 @@ class TunnelFleet {
   Port vtep_port_;
   peer::TunnelSet peers_;
   TunnelId next_id_ = 0;
+  std::set<TunnelId> deleted_unacknowledged_tunnels_;
   std::set<TunnelId> open_tunnels_;
   std::size_t pending_change_count_ = 0;
   Timer timer_;
