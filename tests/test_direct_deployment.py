@@ -47,7 +47,7 @@ def test_ecmp_withdraws_each_failed_frontend(deployment: RoutedDeployment, timin
     start_with_bgp(deployment)
     outside = deployment.namespace
 
-    with run_under_load(deployment, timing, fault_count=2) as declare_fault:
+    with run_under_load(deployment, timing, fault_count=4) as declare_fault:
         for name in deployment.list_names("frontend"):
             check_direct_path(deployment, [name])
         for name in deployment.list_names("node"):
@@ -165,13 +165,14 @@ def test_frontend_that_starts_without_a_router_is_not_ready_and_adds_no_capacity
 def test_relay_behind_keepalived_changes_to_the_direct_path(deployment: RoutedDeployment) -> None:
     machines = [*(make_machine(number, "store", "controller", "node") for number in (1, 2, 3)),
                 make_machine(4, "frontend"), make_machine(5, "frontend", "node")]
-    deployment.inventory_fields = {
-        "frontend_groups": [{"gateway_address": "192.0.2.1", "vxlan_address": "198.51.100.1",
-                             "addressing": "keepalived"}], "mtu": 9000, "workers": 2}
+    [group] = deployment.inventory_fields["frontend_groups"]
+    del group["bgp"]
+    group["addressing"] = "keepalived"
+    deployment.inventory_fields["data_path"] = "relay"
     deployment.generate_files(machines).check_returncode()
     deployment.start_roles()
 
-    with run_under_load(deployment, Timing(has_limits=True), fault_count=4) as declare_fault:
+    with run_under_load(deployment, Timing(has_limits=True), fault_count=2) as declare_fault:
         deployment.inventory_fields["data_path"] = "direct"
         deployment.generate_files(machines).check_returncode()
         for name in deployment.list_names("frontend"):
