@@ -28,3 +28,15 @@ Each target is compiled in batches of at most 16 files. Larger batches save more
 CMake's `UNITY_BUILD` writes absolute paths into the batch, so ccache would share nothing between checkouts. `cmake/unity.cmake` writes paths relative to `src/`.
 
 The cost: about 50 names in unnamed namespaces had to become unique within their target, and a missing `#include` can go unnoticed. `-DIPSECGW_BATCH_SIZE=1` finds those.
+
+## The sanitizer build
+
+CPU seconds for `ledger_test` under ASan and UBSan, in one run each on a loaded machine:
+
+| Flags | Build | Run |
+|---|---|---|
+| `-O0` with `trace-cmp`, as before | 154 | 39 |
+| `-O0` | 148 | 29 |
+| `-O1` | About 270 | 12 |
+
+The whole suite had taken 120 minutes of summed test time at `-O0`, and its longest test 5 minutes, so `-O1` pays for its build. Only `make fuzz` keeps `trace-cmp`.

@@ -88,3 +88,19 @@ The same runs revealed a [crash at exit](bugs/crash-at-exit.md), which could fai
 
 `test_field_case_12_large_packets_are_never_lost_silently[direct-6]` once could not bind an address that it had just added. Even on loopback, an IPv6 address is tentative until a kernel worker has run.
 While other processes created namespaces, 6 of 300 such binds failed, and none with `nodad`. The tests now add their IPv6 addresses with that flag.
+
+## Independence from the machine's speed
+
+Tests that forbid loss ran with the default `failure_timeout`, under which a stall of 150 ms evicts a node. Nodes calibrated their capacity, and the order of tests that share a cluster varied.
+
+| Change | Evidence |
+|---|---|
+| A `failure_timeout` of 2 s and a fixed node capacity, except in tests of failure detection and in acceptance | At a load average near 100, 834 of 838 tests passed or failed as expected. Three of the other four depended on the old defaults. The fourth was an expected failure that passed |
+| The same for generated deployments | `test_master_key_is_rotated` lost 329 packets to two false evictions at a load average of 180 before it |
+| Stores and logs in `/dev/shm` | Not measured by itself |
+| `--dist loadscope` | Dropped. One module took 526 s on one worker |
+| `--dist loadgroup`, with a group for each shared fixture, and a worker for every two cores | 946 tests took 540 s on 32 cores, beside five other clusters |
+| A set of cores for each worker | Not tried |
+
+The longer timeout exposed a test that left systemd notifications unread until their sender blocked, and a `cluster up` that waited for nodes which the autoscaler had already stopped.
+One failure that looked like load was a product bug: a pending DELETE did not follow a laptop's rekey request to its new port.
