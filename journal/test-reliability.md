@@ -104,3 +104,10 @@ Tests that forbid loss ran with the default `failure_timeout`, under which a sta
 
 The longer timeout exposed a test that left systemd notifications unread until their sender blocked, and a `cluster up` that waited for nodes which the autoscaler had already stopped.
 One failure that looked like load was a product bug: a pending DELETE did not follow a laptop's rekey request to its new port.
+
+Two tests depended on chance:
+
+| Test | Cause | Now |
+|---|---|---|
+| The scenario `partitions` on the direct path | Its minimum outage needs traffic on the cut link between one node and one front end. In 1 of 12 runs there was none, probably because the hash sent every flow to the other front end | A second fault cuts a link of the other front end. In 14 runs, 6 of the 28 faults lost next to nothing, never both of one run |
+| `test_restore_reserves_the_vni_of_a_removed_network` | A paused node that is still a member delays a VNI's release only if it hosts the tunnel | The test waits for the eviction before the restore. It passed 6 of 6 runs |

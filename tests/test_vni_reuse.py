@@ -48,10 +48,11 @@ def test_restore_reserves_the_vni_of_a_removed_network(new_cluster: Cluster,
     cluster.run_json(f"store backup {tmp_path}/backup")
     create_network(cluster, "old", 302)
     cluster.signal_process("node-2", signal.SIGSTOP)
+    # A member that is still live delays only the removal of the tunnels that it hosts.
+    wait_until(lambda: cluster.get_node_states().get("node-2") != "active", "the node is evicted")
 
     cluster.run_json(f"store restore {tmp_path}/backup")
 
-    wait_until(lambda: cluster.get_node_states().get("node-2") != "active", "the node is evicted")
     assert "node 'node-2'" in cluster.run_expecting_error("network create new/prod", **options)
     cluster.signal_process("node-2", signal.SIGCONT)
     wait_until(lambda: cluster.try_command("network create new/prod", **options), "it returns")
