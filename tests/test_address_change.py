@@ -7,7 +7,7 @@ import pytest
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, Cluster
 from harness.loopback_site import LoopbackSite
 from harness.process import wait_until
-from harness.scapy_endpoints import build_udp_packet
+from harness.scapy_endpoints import build_udp_packet, open_loopback_socket
 from harness.store import STORE_MEMBERS, kill_processes
 from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
 
@@ -36,8 +36,8 @@ def receive_burst(site: LoopbackSite, new_socket: socket.socket) -> int:
 
 
 @pytest.mark.parametrize("names", [STORE_MEMBERS, CONTROLLERS], ids=["store", "controllers"])
-def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster: Cluster,
-                                                                     names: list[str]) -> None:
+def test_unverified_address_stays_limited_through_an_outage(new_cluster: Cluster,
+                                                            names: list[str]) -> None:
     def is_marker_delivered() -> bool:
         site.vtep.send_packet(build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(MARKER_PAYLOAD_SIZE)))
         return len(site.peer.socket.recv(2000)) > MARKER_PAYLOAD_SIZE
@@ -49,17 +49,10 @@ def test_unverified_address_is_limited_only_while_it_can_be_verified(new_cluster
 
         kill_processes(new_cluster, *names)
 
-        wait_until(lambda: receive_burst(site, new_socket) == BURST_PACKET_COUNT,
-                   "a whole burst arrives")
-
-        new_cluster.run_json("cluster up")
-
-        wait_until(lambda: receive_burst(site, new_socket) == 0, "the limit applies again")
+        assert sum(receive_burst(site, new_socket) for _ in range(7)) == 0
         wait_until(is_marker_delivered, "traffic returns to the verified address")
 
 
-@pytest.mark.xfail(reason="a node suspends the limit while no controller answers",
-                   raises=AssertionError, strict=False)
 def test_unverified_address_is_limited_without_controllers(new_cluster: Cluster) -> None:
     new_cluster.run_json("cluster up", controllers=3)
     with LoopbackSite(new_cluster) as site, socket.socket(type=socket.SOCK_DGRAM) as new_socket:
@@ -68,3 +61,17 @@ def test_unverified_address_is_limited_without_controllers(new_cluster: Cluster)
         send_from_new_address(site, new_socket)
 
         assert sum(receive_burst(site, new_socket) for _ in range(7)) < BURST_PACKET_COUNT
+
+
+def test_new_port_is_not_limited_without_controllers(new_cluster: Cluster) -> None:
+    new_cluster.run_json("cluster up", controllers=3)
+    with LoopbackSite(new_cluster) as site, open_loopback_socket() as new_socket:
+        kill_processes(new_cluster, *CONTROLLERS)
+        new_socket.connect(site.peer.socket.getpeername())
+        site.peer.esp_socket = new_socket
+        site.peer.check_round_trip(site.vtep, payload_size=32)
+
+        packet = build_udp_packet(CLOUD_HOST, OFFICE_HOST, bytes(1000))
+        for _ in range(BURST_PACKET_COUNT):
+            site.vtep.send_packet(packet)
+            assert site.peer.receive_packet() == packet

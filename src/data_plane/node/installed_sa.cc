@@ -105,10 +105,8 @@ Expected<esp::InnerPacket, DropReason> InstalledSa::decrypt_packet(
       if (source.port != raw_esp_port && ike_peer_.port != raw_esp_port) {
         has_new_peer = source != ike_peer_ && source != counters_.observed_peer;
         counters_.observed_peer = source == ike_peer_ ? Endpoint{} : source;
-        if (counters_.observed_peer.port != 0) [[unlikely]] {
-          unverified_credit_ = std::min(
-              unverified_credit_ + max_amplification_factor * packet.size(), max_unverified_credit);
-        }
+        unverified_credit_ = std::min(unverified_credit_ + max_amplification_factor * packet.size(),
+                                      max_unverified_credit);
       }
       ledger.raise_inbound_mark(ledger_handle_, number, counters_.observed_peer);
       // Further changes do not extend the wait, or a peer that alternates ports would get nothing.

@@ -22,7 +22,8 @@ enum class OutboundState : std::uint8_t {
 class InstalledSa {
  public:
   // The bytes that may go to an address which IKE has not verified: an initial amount, and a
-  // multiple of the bytes that came from such addresses, with a limit on the unused amount.
+  // multiple of the bytes that the peer has sent from any address, with a limit on the unused
+  // amount (compare RFC 9000, section 8, and the credit-based authorization of RFC 4866).
   static constexpr std::size_t initial_unverified_credit = 8 << 10;
   static constexpr std::size_t max_amplification_factor = 3;
   static constexpr std::size_t max_unverified_credit = 256 << 10;
@@ -142,6 +143,7 @@ class InstalledSa {
   LedgerRound reservation_round_ = 0;
   // Commits a new observed_peer. To a failed owner, a replay of its successor's packet looks new.
   LedgerRound peer_round_ = 0;
+  std::size_t unverified_credit_ = initial_unverified_credit;
   Epoch first_epoch_;
   Epoch epoch_ = 0;  // Of the registration.
   LedgerHandle ledger_handle_{};
@@ -154,7 +156,6 @@ class InstalledSa {
   SaId id_;
   SaOrigin origin_;
   LedgerRound registration_round_ = 0;
-  std::size_t unverified_credit_ = initial_unverified_credit;
   esp::FragmentTracker inbound_fragments_;
   esp::FragmentTracker outbound_fragments_;
   esp::Transform inbound_;

@@ -2,9 +2,8 @@
 
 namespace ipsecgw {
 
-bool PeerMonitor::finish_scan(const HostedTunnelSettings& settings, bool has_sa, bool has_received,
-                              bool has_peer_moved) {
-  unanswered_report_count_ = has_peer_moved ? unanswered_report_count_ + 1 : 0;
+bool PeerMonitor::finish_scan(const HostedTunnelSettings& settings, bool has_sa,
+                              bool has_received) {
   if (std::exchange(has_sent_, false) || unanswered_scan_count_ > 0) ++unanswered_scan_count_;
   const bool has_dpd_delay = settings.dpd_delay_seconds != 0 && has_sa;
   if (has_dpd_delay) ++silent_scan_count_;

@@ -12,29 +12,23 @@ inline constexpr Duration peer_silence_timeout = 30s;
 // The same for a tunnel whose routes another tunnel can take.
 inline constexpr Duration redundant_peer_silence_timeout = 2s;
 
-// Whether one tunnel's peer has fallen silent or moved. Time is counted in status scans.
+// Whether one tunnel's peer has fallen silent. Time is counted in status scans.
 class PeerMonitor {
  public:
   void record_sent_packet() { has_sent_ = true; }
-  // A controller has sent a command for the tunnel.
-  void record_command() { unanswered_report_count_ = 0; }
 
   // Since the last scan.
   [[nodiscard]] bool has_sent() const { return has_sent_; }
-  // Without a controller and the store nothing can verify a new address of the peer, so the limit
-  // on what is sent there is suspended.
-  [[nodiscard]] bool can_verify_address() const { return unanswered_report_count_ <= 1; }
 
   // Returns true once per dpd_delay without a received packet, and once per silence timeout after a
   // sent packet that no received one follows.
   [[nodiscard]] bool finish_scan(const HostedTunnelSettings& settings, bool has_sa,
-                                 bool has_received, bool has_peer_moved);
+                                 bool has_received);
 
  private:
   bool has_sent_ = false;
-  std::uint32_t unanswered_report_count_ = 0;  // Of a moved peer, since the last command.
-  int silent_scan_count_ = 0;                  // Since the last received packet.
-  int unanswered_scan_count_ = 0;              // Since the first sent packet after that.
+  int silent_scan_count_ = 0;      // Since the last received packet.
+  int unanswered_scan_count_ = 0;  // Since the first sent packet after that.
 };
 
 }  // namespace ipsecgw

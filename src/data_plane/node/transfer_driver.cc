@@ -58,7 +58,6 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
   if (tunnel->ownership.get_phase() != OwnershipPhase::idle &&
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
     if (command.is_steered()) tunnel->release_requests.mark_steered();
-    tunnel->peer.record_command();
     tunnels_.apply_spec(*tunnel, command.spec(), routes, current_time);
     const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
     if (tunnel->collector) tunnel->collector->apply_command(command);

@@ -53,8 +53,8 @@ void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   keepalives_.scan_tunnel(tunnel);
   const bool has_peer_moved = std::ranges::any_of(
       tunnel.sas.get_children(), [](const auto& child) { return child.sa->has_peer_moved(); });
-  const bool is_peer_silent = tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(),
-                                                      take_received_flags(tunnel), has_peer_moved);
+  const bool is_peer_silent =
+      tunnel.peer.finish_scan(tunnel.settings, !tunnel.sas.is_empty(), take_received_flags(tunnel));
   const bool has_sa_alert =
       has_peer_moved || std::ranges::any_of(tunnel.sas.get_children(), [&](const auto& child) {
         return child.sa->is_lost() || child.sa->is_expiring(tunnel.settings.child_lifetime_bytes);

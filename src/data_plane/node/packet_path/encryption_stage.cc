@@ -46,9 +46,7 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
                                           const IpPacketInfo& info) {
   const std::size_t esp_size = sa.get_esp_size(packet.size());
   const OutputHeader header{.egress = tunnel.egress.get_egress(),
-                            .destination = tunnel.peer.can_verify_address()
-                                               ? sa.select_destination(esp_size)
-                                               : sa.get_peer(),
+                            .destination = sa.select_destination(esp_size),
                             .ds_field = get_ds_field(packet),
                             .allows_fragmentation = allows_outer_fragmentation(packet),
                             .path_mtu = tunnel.path_mtu.value};

@@ -334,23 +334,33 @@ TEST_P(PacketPathTest, UnverifiedAddressGetsOnlyItsCredit) {
   EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
 }
 
-TEST_P(PacketPathTest, CreditAppliesOnlyWhileAControllerAnswers) {
+TEST_P(PacketPathTest, CreditAppliesWhileNoControllerAnswers) {
   place_tunnel(worker);
   const std::string_view source = "198.51.100.77:1000";
   send_esp(1, make_inbound_packet(1), source);
   for (int count = 0; probe_peer_endpoint() == make_endpoint(source); ++count)
     ASSERT_LT(count, 500);
+
   for (int count = 0; count < 5; ++count) {
-    send_command();
-    loop.run_for(900ms);
+    loop.run_for(status_scan_interval);
     EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
   }
+}
 
-  loop.run_for(1200ms);
-  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(source));
+TEST_P(PacketPathTest, PacketsFromTheVerifiedAddressEarnCredit) {
+  place_tunnel(worker);
+  const std::string_view source = "198.51.100.77:1000";
+  constexpr std::uint32_t packet_count = 100;
+  for (std::uint32_t number = 1; number < packet_count; ++number)
+    send_esp(number, make_inbound_packet(number), test_peer);
+  send_esp(packet_count, make_inbound_packet(packet_count), source);
 
-  send_command();
-  EXPECT_EQ(probe_peer_endpoint(), make_endpoint(test_peer));
+  std::size_t byte_count = 0;
+  while (probe_peer_endpoint() == make_endpoint(source)) {
+    byte_count += edge.peer_datagrams.back().payload.size();
+    ASSERT_LE(byte_count, InstalledSa::max_unverified_credit);
+  }
+  EXPECT_GT(byte_count, 2 * InstalledSa::initial_unverified_credit);
 }
 
 TEST_P(PacketPathTest, PeerEndpointSurvivesMoveAndFailoverUntilIkeChangesIt) {
