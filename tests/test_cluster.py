@@ -62,7 +62,7 @@ def test_up_on_running_cluster_restarts_only_exited_processes(new_cluster: Clust
     new_cluster.run_json("cluster up")
     old_processes = new_cluster.list_processes()
     new_cluster.signal_process("node-2", signal.SIGKILL)
-    wait_until(lambda: "node-2" not in new_cluster.list_processes(), "node-2 has exited")
+    assert "node-2" not in new_cluster.list_processes()
     assert new_cluster.run_json("cluster status")["exited_processes"] == ["node-2"]
 
     assert "other options" in new_cluster.run_expecting_error("cluster up", nodes=9)

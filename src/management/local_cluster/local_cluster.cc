@@ -81,6 +81,8 @@ LocalProcess describe_process(const fs::path& directory, const Manifest& manifes
                               const ProcessRecord& process) {
   const ProcessLayout layout = manifest.get_layout(process);
   const std::optional<std::uint32_t> machine_number = manifest.get_machine_number(process);
+  // A killed process closes its sockets long before the kernel has removed its BPF programs.
+  if (is_exiting(process.identity)) std::ignore = kill_process(process.identity, 0s);
   return {.name = layout.name,
           .role = process.role,
           .failure_domain = layout.failure_domain,
