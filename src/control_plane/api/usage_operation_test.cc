@@ -1,6 +1,5 @@
 // Usage, from a node's reports to the API.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/testing/api_service_fixture.h"
@@ -8,6 +7,7 @@
 #include "control_plane/scheduler/usage_trimmer.h"
 #include "control_plane/store/tunnel_names.h"
 #include "control_plane/store/usage_log.h"
+#include "shared/common/testing/stepped_event_loop.h"
 
 namespace ipsecgw {
 namespace {
@@ -17,29 +17,14 @@ using testing::ElementsAre;
 
 constexpr std::uint64_t packet_size = 1400;
 
-// A view of loop whose wall clock can step.
-struct SteppedEventLoop final : EventLoop {
-  explicit SteppedEventLoop(EventLoop& base_loop) : loop(base_loop) {}
-
-  [[nodiscard]] TimePoint get_time() const override { return loop.get_time(); }
-  [[nodiscard]] WallTime get_wall_time() const override {
-    return loop.get_wall_time() + clock_offset;
-  }
-  void post_task(Task task) override { loop.post_task(std::move(task)); }
-  void post_delayed_task(Duration delay, Task task) override {
-    loop.post_delayed_task(delay, std::move(task));
-  }
-  void post_background_task(Task work, Task completion) override {
-    loop.post_background_task(std::move(work), std::move(completion));
-  }
-
-  EventLoop& loop;
-  std::chrono::minutes clock_offset{};
-};
-
 // It starts one minute after the start of hour 0.
 class UsageTest : public testing::Test {
  protected:
+  struct Report {
+    std::int64_t unix_milliseconds = 0;
+    proto::TrafficReport sums;
+  };
+
   // It sends its load and its unacknowledged reports every 10 s.
   struct Node {
     OwnerId owner;
@@ -47,7 +32,7 @@ class UsageTest : public testing::Test {
     bool is_connected = true;
     bool sends_reports = true;
     std::uint64_t stored_number = 0;
-    std::deque<proto::TrafficReport> reports;  // After stored_number.
+    std::deque<Report> reports;  // After stored_number.
     std::unique_ptr<Transport> transport;
   };
 
@@ -137,9 +122,9 @@ class UsageTest : public testing::Test {
     Node& node = nodes_[node_index];
     for (std::size_t index = 0; index < tunnels.size(); ++index) {
       if (index % max_report_tunnel_count == 0) {
-        node.reports.emplace_back().set_first_unix_milliseconds(get_node_time(node));
+        node.reports.push_back({get_node_time(node)});
       }
-      proto::TunnelTraffic& traffic = *node.reports.back().add_tunnels();
+      proto::TunnelTraffic& traffic = *node.reports.back().sums.add_tunnels();
       traffic.set_tunnel_index(tunnels[index].index());
       traffic.set_tunnel_uid(tunnels[index].uid());
       traffic.set_inbound_packets(packet_count);
@@ -247,17 +232,21 @@ class UsageTest : public testing::Test {
       load.set_has_unstored_traffic(!node.reports.empty());
       load.set_unix_milliseconds(get_node_time(node));
       load.set_first_unstored_unix_milliseconds(
-          node.reports.empty() ? get_node_time(node)
-                               : node.reports.front().first_unix_milliseconds());
+          node.reports.empty() ? get_node_time(node) : node.reports.front().unix_milliseconds);
       watermark_->handle_load(load);
       collector_->handle_load(node.transport->get_local_member().incarnation, load);
       if (node.reports.empty() || !node.sends_reports) continue;
       proto::TrafficResponse response;
       *response.mutable_owner() = load.owner();
       response.set_stored_number(node.stored_number);
-      response.set_first_number(node.stored_number + 1);
-      for (const auto& report : node.reports) response.add_reports(report.SerializeAsString());
-      collector_->handle_response(response);
+      response.set_previous_number(node.stored_number);
+      for (const Report& report : node.reports) {
+        proto::NumberedReport& header = *response.add_reports();
+        header.set_number(node.stored_number + response.reports_size());
+        header.set_first_unix_milliseconds(report.unix_milliseconds);
+        header.set_report(report.sums.SerializeAsString());
+      }
+      collector_->handle_response(Member(), response);
     }
   }
 
@@ -443,17 +432,6 @@ TEST_F(UsageTest, CountsInTheCurrentHourAfterEveryClockWasAhead) {
   EXPECT_EQ(list_records().at(0)["is_final"], false);
   loop_.run_for(2h);
   EXPECT_THAT(summarize_items(list_new_entries()), ElementsAre("0 acme/office 100"));
-}
-
-// The scheduler and the other node have the right time.
-TEST_F(UsageTest, KnownIssueNodeWithAWrongClockCountsInAWrongHour) {
-  add_node().clock_offset = 5h;
-  count_packets({create_tunnel(1, {"acme", "office"})}, 1, /*node_index=*/1);
-  loop_.run_for(5min);
-
-  const std::vector<std::string> summaries = list_summaries();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summaries, ElementsAre("0 acme/office 1")),
-                          "5 acme/office 1");
 }
 
 TEST_F(UsageTest, WrongClockOfOneNodeAffectsNoOtherNodesTraffic) {
@@ -659,7 +637,7 @@ TEST_F(UsageTest, ThirtyTwoHoursOfFourHundredThousandBusyTunnelsFitTheRetention)
     put_tenant(tenant, random_.generate_integer<std::uint64_t>());
     tunnels.push_back(create_tunnel(index, {tenant, fmt::format("office-{}", sample_below(100))}));
     count_packets({tunnels.back()}, 1);
-    proto::TunnelTraffic& traffic = *nodes_[0].reports.back().mutable_tunnels(0);
+    proto::TunnelTraffic& traffic = *nodes_[0].reports.back().sums.mutable_tunnels(0);
     traffic.set_inbound_packets(sample_below(6'000'000));
     traffic.set_outbound_packets(sample_below(6'000'000));
     traffic.set_inbound_bytes(sample_below(4'000'000'000));

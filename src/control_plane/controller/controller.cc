@@ -85,6 +85,9 @@ std::vector<Metric> Controller::collect_metrics() const {
             context_.state.get_revision());
   add_gauge("ipsecgw_controller_damaged_records", "Stored records that it cannot read.",
             context_.state.count_damaged_records());
+  add_gauge("ipsecgw_controller_unstored_traffic_bytes",
+            "Size of its copies of the nodes' traffic reports that the store lacks.",
+            traffic_copies_.count_bytes());
   add_gauge("ipsecgw_controller_reconnecting_tunnels",
             "Tunnels that wait to reconnect since a restore or repair discarded their SAs.",
             count_reconnections(context_.state));
@@ -108,6 +111,7 @@ void Controller::handle_message(const Member& sender, const proto::ControlMessag
   // Front ends send IKE to each controller that answers them, and this one could not forward it.
   if (!lease_manager_.is_isolated()) steering_publisher_.handle_message(sender, message);
   admin_client_.handle_message(sender, message);
+  traffic_copies_.handle_message(sender, message);
   if (scheduler_) scheduler_->handle_message(sender, message);
   if (message.has_path_check_response()) {
     admin_client_.get_path_checker().handle_response(sender.incarnation,

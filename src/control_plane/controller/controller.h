@@ -11,6 +11,7 @@
 #include "control_plane/scheduler/admin_client.h"
 #include "control_plane/scheduler/request_batch_runner.h"
 #include "control_plane/scheduler/scheduler.h"
+#include "control_plane/scheduler/traffic_copies.h"
 #include "control_plane/shard/shard_host.h"
 
 namespace ipsecgw {
@@ -46,6 +47,7 @@ class Controller final : private LeaseManager::Listener {
   RequestBatchRunner request_batch_runner_{context_, admin_client_};
   MemberContacts member_contacts_{context_, failure_timeout_};
   RecoveryMeter recovery_meter_{context_.loop, context_.state};
+  TrafficCopies traffic_copies_{context_};
   std::optional<Scheduler> scheduler_;
   MessageBacklog backlog_{context_.loop, context_.state,
                           std::bind_front(&Controller::handle_message, this)};

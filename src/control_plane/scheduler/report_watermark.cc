@@ -24,13 +24,19 @@ void ReportWatermark::handle_load(const proto::NodeLoad& load) {
   readings_[to_owner_id(load.owner())] = {context_.loop.get_time() - backlog, node_time};
 }
 
+void ReportWatermark::handle_offer(WallTime first_time, Duration backlog) {
+  if (earliest_offer_ && earliest_offer_->node_time <= first_time) return;
+  earliest_offer_ = {context_.loop.get_time() - backlog, first_time};
+}
+
 // The stored hour can also decrease, so that it stays true after the nodes' clocks were ahead.
 void ReportWatermark::update_watermark() {
   const ClusterState& state = context_.state;
   std::erase_if(readings_,
                 [&](const auto& entry) { return state.nodes.find_entry(entry.first) == nullptr; });
+  Reading earliest =
+      std::exchange(earliest_offer_, {}).value_or(Reading{TimePoint::max(), WallTime::max()});
   if (context_.loop.get_time() < start_time_ + join_timeout) return;
-  Reading earliest{TimePoint::max(), WallTime::max()};
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     if (entry.record.state() > proto::OWNER_STATE_ACTIVE) continue;
     const auto reading = readings_.find(owner);

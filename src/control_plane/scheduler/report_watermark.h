@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "control_plane/store/controller_context.h"
 #include "proto/load.pb.h"
@@ -20,6 +21,9 @@ class ReportWatermark {
   ReportWatermark(ControllerContext& context, Lease lease);
 
   void handle_load(const proto::NodeLoad& load);
+  // A controller has a failed owner's reports. The earliest is from first_time, which is backlog
+  // ago.
+  void handle_offer(WallTime first_time, Duration backlog);
 
   // On this controller's monotonic clock. It is TimePoint::min() until every node has reported.
   [[nodiscard]] TimePoint get_time() const { return time_; }
@@ -27,7 +31,7 @@ class ReportWatermark {
  private:
   struct Reading {
     TimePoint time;
-    WallTime node_time;  // The same time on the node's clock.
+    WallTime node_time;  // The same time on the usage clock.
   };
 
   void update_watermark();
@@ -37,6 +41,7 @@ class ReportWatermark {
   TimePoint start_time_ = context_.loop.get_time();
   TimePoint time_ = TimePoint::min();
   std::map<OwnerId, Reading> readings_;
+  std::optional<Reading> earliest_offer_;  // Since the last update.
   Timer timer_;
 };
 

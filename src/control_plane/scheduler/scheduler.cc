@@ -62,12 +62,7 @@ void Scheduler::handle_message(const Member& sender, const proto::ControlMessage
     components_->admin_service.get_retired_vnis().handle_subscription(
         sender.incarnation, message.steering_subscription());
   } else if (message.has_traffic_response()) {
-    const proto::TrafficResponse& response = message.traffic_response();
-    TrafficCollector& collector = components_->traffic_collector;
-    collector.handle_response(response);
-    if (response.reports().empty()) {
-      collector.request_reports(sender.incarnation, to_owner_id(response.owner()));
-    }
+    components_->traffic_collector.handle_response(sender, message.traffic_response());
   } else {
     if (message.has_node_status())
       components_->admin_service.handle_node_status(message.node_status());

@@ -10,13 +10,15 @@ namespace ipsecgw {
 namespace {
 
 constexpr Duration closing_check_interval = 10s;
+constexpr std::uint64_t max_report_number = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
 
 TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
-                                   const ReportWatermark& watermark)
+                                   ReportWatermark& watermark)
     : context_(context),
       lease_(std::move(lease)),
+      watermark_(watermark),
       counted_owners_(context, lease_, watermark),
       write_timer_(context.loop),
       closing_timer_(context.loop) {
@@ -26,58 +28,88 @@ TrafficCollector::TrafficCollector(ControllerContext& context, Lease lease,
 }
 
 void TrafficCollector::handle_load(const IncarnationId& node, const proto::NodeLoad& load) {
-  if (load.has_unstored_traffic()) request_reports(node, to_owner_id(load.owner()));
+  if (!load.has_unstored_traffic()) return;
+  handle_offer(to_owner_id(load.owner()), {node, max_report_number, context_.loop.get_time()});
 }
 
-void TrafficCollector::request_reports(const IncarnationId& node, const OwnerId& owner) {
+void TrafficCollector::handle_response(const Member& sender,
+                                       const proto::TrafficResponse& response) {
+  if (response.has_clocks()) usage_clock_.handle_reading(sender.incarnation, response.clocks());
+  if (response.is_copy()) return;
+  if (!response.reports().empty()) return add_reports(response);
+  const bool is_controller = sender.role == Role::controller;
+  if (is_controller) {
+    const WallTime first_time(response.first_unix_milliseconds() * 1ms);
+    watermark_.handle_offer(first_time, usage_clock_.compute_time() - first_time);
+  }
+  handle_offer(to_owner_id(response.owner()),
+               {sender.incarnation, is_controller ? response.last_number() : max_report_number,
+                context_.loop.get_time()});
+}
+
+void TrafficCollector::handle_offer(const OwnerId& owner, const Offer& offer) {
   proto::ControlMessage message;
   proto::TrafficRequest& request = *message.mutable_traffic_request();
   *request.mutable_owner() = to_proto(owner);
   if (!counted_owners_.is_counted(owner)) {
-    // Its reports might count twice, so the node is to free them.
-    request.set_stored_number(std::numeric_limits<std::uint64_t>::max());
-    return context_.transport.send_message(node, std::move(message));
+    // Its reports might count twice, so the sender is to free them.
+    request.set_stored_number(max_report_number);
+    return context_.transport.send_message(offer.sender, std::move(message));
   }
   if (!sources_.contains(owner)) {
     std::erase_if(sources_,
                   [this](const auto& entry) { return !counted_owners_.is_counted(entry.first); });
   }
   Source& source = sources_[owner];
-  if (context_.loop.get_time() < source.next_request_time) return;
-  source.next_request_time = context_.loop.get_time() + request_interval;
+  const bool has_recent_offer = source.best_offer.time > offer.time - offer_timeout;
+  if (offer.last_number == max_report_number) {
+    if (source.best_offer.last_number != max_report_number) source.next_request_time = offer.time;
+  } else if (!has_recent_offer) {
+    source.next_request_time = offer.time + offer_timeout;
+  }
+  if (!has_recent_offer || offer.sender == source.best_offer.sender ||
+      offer.last_number > source.best_offer.last_number || offer.last_number == max_report_number) {
+    source.best_offer = offer;
+  }
+  const bool is_best = offer.sender == source.best_offer.sender;
+  if (is_best) {
+    if (offer.time < source.next_request_time) return;
+    source.next_request_time = offer.time + request_interval;
+  }
 
   const Serial first_unstored_serial = find_first_unstored_serial();
-  source.stored_number += std::erase_if(
-      source.unstored_serials, [&](Serial serial) { return serial < first_unstored_serial; });
-  request.set_received_number(source.get_received_number());
+  while (!source.unstored_numbers.empty() &&
+         source.unstored_numbers.front().first < first_unstored_serial) {
+    source.stored_number = source.unstored_numbers.front().second;
+    source.unstored_numbers.pop_front();
+  }
+  request.set_received_number(is_best ? source.get_received_number() : max_report_number);
   request.set_stored_number(source.stored_number);
-  context_.transport.send_message(node, std::move(message));
+  context_.transport.send_message(offer.sender, std::move(message));
 }
 
-void TrafficCollector::handle_response(const proto::TrafficResponse& response) {
+void TrafficCollector::add_reports(const proto::TrafficResponse& response) {
   const OwnerId owner = to_owner_id(response.owner());
   if (!counted_owners_.is_counted(owner)) return;
   Source& source = sources_[owner];
   // An earlier scheduler has stored these.
   if (response.stored_number() > source.get_received_number()) {
     source.stored_number = response.stored_number();
-    source.unstored_serials.clear();
+    source.unstored_numbers.clear();
   }
-  std::uint64_t number = response.first_number();
+  if (response.previous_number() > source.get_received_number()) return;
   proto::TrafficReport report;
-  for (const std::string& serialized_report : response.reports()) {
-    if (number == source.get_received_number() + 1) {
-      if (!report.ParseFromString(serialized_report) ||
-          report.tunnels_size() > max_report_tunnel_count) {
-        log_error("omitting malformed traffic report {number} of owner {owner}", number,
-                  owner.to_string());
-        report.Clear();
-      }
-      if (!make_room(report)) break;  // The next request asks for it again.
-      source.unstored_serials.push_back(++serial_);
-      add_report(owner, number, report);
+  for (const proto::NumberedReport& header : response.reports()) {
+    if (header.number() <= source.get_received_number()) continue;
+    if (!report.ParseFromString(header.report()) ||
+        report.tunnels_size() > max_report_tunnel_count) {
+      log_error("omitting malformed traffic report {number} of owner {owner}", header.number(),
+                owner.to_string());
+      report.Clear();
     }
-    ++number;
+    if (!make_room(report)) break;  // The next request asks for it again.
+    source.unstored_numbers.emplace_back(++serial_, header.number());
+    add_report(owner, header, report);
   }
   if (!is_writing_) write_oldest_chunks();
 }
@@ -94,17 +126,22 @@ bool TrafficCollector::make_room(const proto::TrafficReport& report) {
 }
 
 // A report is sorted by tunnel index, so each chunk's increments are adjacent.
-void TrafficCollector::add_report(const OwnerId& owner, std::uint64_t number,
+void TrafficCollector::add_report(const OwnerId& owner, const proto::NumberedReport& header,
                                   const proto::TrafficReport& report) {
-  const UnixHour hour = to_unix_hour(get_first_time(report));
+  const UnixHour hour = to_unix_hour(get_first_time(header));
   for (auto begin = report.tunnels().begin(); begin != report.tunnels().end();) {
     const std::uint32_t key = begin->tunnel_index() / traffic_chunk_size;
     const auto end = std::find_if(begin, report.tunnels().end(), [key](const auto& increment) {
       return increment.tunnel_index() / traffic_chunk_size != key;
     });
     Chunk& chunk = load_chunk(key);
-    if (std::uint64_t& last_number = chunk.report_numbers[owner]; number > last_number) {
-      last_number = number;
+    std::uint64_t& last_number = chunk.report_numbers[owner];
+    // A controller's copy from before a merge may have supplied some of the replaced reports.
+    const bool is_partly_counted = last_number != 0 &&
+                                   last_number >= header.first_replaced_number() &&
+                                   last_number <= header.last_replaced_number();
+    if (header.number() > last_number && !is_partly_counted) {
+      last_number = header.number();
       std::for_each(begin, end, [&](const auto& entry) { add_increment(chunk, entry, hour); });
       chunk.first_unstored_serial = std::min(chunk.first_unstored_serial, serial_);
       chunk.first_unwritten_serial = std::min(chunk.first_unwritten_serial, serial_);

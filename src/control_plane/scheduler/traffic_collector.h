@@ -5,6 +5,7 @@
 
 #include "control_plane/scheduler/counted_owners.h"
 #include "control_plane/scheduler/open_usage.h"
+#include "control_plane/scheduler/usage_clock.h"
 #include "control_plane/store/controller_context.h"
 
 namespace ipsecgw {
@@ -19,13 +20,15 @@ class TrafficCollector {
   static constexpr Duration min_write_interval = 250ms;
   static constexpr std::int64_t max_written_bytes_per_second = std::int64_t{256} << 10U;
 
+  // A controller's copy is read only after the node, and any controller with a later copy, has had
+  // this long to offer the reports.
+  static constexpr Duration offer_timeout = 6s;
+
   // watermark must outlive this object.
-  TrafficCollector(ControllerContext& context, Lease lease, const ReportWatermark& watermark);
+  TrafficCollector(ControllerContext& context, Lease lease, ReportWatermark& watermark);
 
   void handle_load(const IncarnationId& node, const proto::NodeLoad& load);
-  void handle_response(const proto::TrafficResponse& response);
-  // A node names each of its former owners that has unstored reports in a response without any.
-  void request_reports(const IncarnationId& node, const OwnerId& owner);
+  void handle_response(const Member& sender, const proto::TrafficResponse& response);
 
  private:
   // Counts the reports of all owners, in their order of arrival.
@@ -40,19 +43,29 @@ class TrafficCollector {
     Serial first_unwritten_serial = no_serial;  // Since the latest write began.
   };
 
+  struct Offer {
+    IncarnationId sender;
+    std::uint64_t last_number = 0;  // The maximum if the sender is the owner's node.
+    TimePoint time = TimePoint::min();
+  };
+
   struct Source {
     std::uint64_t stored_number = 0;
-    std::deque<Serial> unstored_serials;  // Of the reports after stored_number.
+    std::deque<std::pair<Serial, std::uint64_t>> unstored_numbers;  // Those after stored_number.
     TimePoint next_request_time = TimePoint::min();
+    Offer best_offer;
 
     [[nodiscard]] std::uint64_t get_received_number() const {
-      return stored_number + unstored_serials.size();
+      return unstored_numbers.empty() ? stored_number : unstored_numbers.back().second;
     }
   };
 
+  void handle_offer(const OwnerId& owner, const Offer& offer);
+  void add_reports(const proto::TrafficResponse& response);
   // If false, the chunks that lack room for report are written next.
   [[nodiscard]] bool make_room(const proto::TrafficReport& report);
-  void add_report(const OwnerId& owner, std::uint64_t number, const proto::TrafficReport& report);
+  void add_report(const OwnerId& owner, const proto::NumberedReport& header,
+                  const proto::TrafficReport& report);
   void add_increment(Chunk& chunk, const proto::TunnelTraffic& increment, UnixHour hour) const;
   [[nodiscard]] Chunk& load_chunk(std::uint32_t key);
   [[nodiscard]] Serial find_first_unstored_serial() const;
@@ -63,6 +76,8 @@ class TrafficCollector {
 
   ControllerContext& context_;
   Lease lease_;
+  ReportWatermark& watermark_;
+  UsageClock usage_clock_{context_};
   CountedOwners counted_owners_;
   std::map<std::uint32_t, Chunk> chunks_;
   std::map<OwnerId, Source> sources_;

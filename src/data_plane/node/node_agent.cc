@@ -13,8 +13,6 @@ namespace {
 // The status interval of an owner that is not yet active, which bounds the time to join, and of a
 // witness that reports an owner, which a new scheduler must learn quickly.
 constexpr Duration urgent_status_interval = 50ms;
-// Groups the last counts of tunnels that leave. A drained node must have sent them when it stops.
-constexpr Duration departure_report_interval = 100ms;
 // Groups the demand reports of all workers.
 constexpr Duration demand_report_delay = 10ms;
 // A worker that hangs must not keep the node in its generation.
@@ -42,6 +40,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       status_interval_(LivenessTimings(failure_timeout).node_status_interval),
       workers_(std::move(workers)),
       witness_(std::move(witness)),
+      traffic_(loop, transport, saved_counts),
       crash_detector_(loop, std::move(probe_port), failure_timeout, [this] { send_node_status(); }),
       status_timer_(loop) {
   for (const HostBinding<WorkerHost>& worker : workers_) {
@@ -54,7 +53,6 @@ NodeAgent::NodeAgent(EventLoop& loop, Transport& transport, RandomSource& random
       scope_.bind_callback([this](const Member& sender, const proto::ControlMessage& message) {
         handle_message(sender, message);
       }));
-  traffic_.load_counts(saved_counts);
   start_owner();
 }
 
@@ -91,10 +89,7 @@ void NodeAgent::replace_failed_owner() {
   for (const HostBinding<WorkerHost>& worker : workers_) {
     worker.post_task([host = worker.host] { host->stop_owner(); });
   }
-  // A failed owner's latest counts include packets that it could not deliver, and that its
-  // successor may. Its reports and its earlier hours stay, which are many in an outage of the
-  // store.
-  traffic_.get_outbox().discard_open_sums(to_unix_hour(loop_.get_wall_time()));
+  traffic_.discard_latest_counts();
   has_former_owner_ |= owner_.state != proto::OWNER_STATE_UNSPECIFIED;
   start_owner();
 }
@@ -119,9 +114,7 @@ void NodeAgent::handle_message(const Member& sender, const proto::ControlMessage
   } else if (message.has_port_probe_request()) {
     crash_detector_.handle_request(message.port_probe_request());
   } else if (message.has_traffic_request()) {
-    const proto::TrafficRequest& request = message.traffic_request();
-    send_traffic(sender.incarnation, to_owner_id(request.owner()),
-                 traffic_.handle_request(request));
+    traffic_.handle_request(sender.incarnation, message.traffic_request());
   }
 }
 
@@ -132,6 +125,7 @@ void NodeAgent::handle_directive(const IncarnationId& scheduler,
     return;
   }
   scheduler_ = scheduler;
+  traffic_.set_scheduler(scheduler);
   const bool is_newer =
       std::exchange(owner_.directive_revision, directive.revision()) < directive.revision();
   const auto shared_directive = std::make_shared<const proto::NodeDirective>(directive);
@@ -258,7 +252,7 @@ void NodeAgent::send_node_status() {
   status.set_sequence_number(++status_count_);
   *status.mutable_history_mark() = history_mark_;
   status.set_has_former_owner(has_former_owner_);
-  owner_.has_reported_traffic = !traffic_.get_outbox().is_empty();
+  owner_.has_reported_traffic = traffic_.has_unstored_traffic();
   status.set_has_unstored_traffic(owner_.has_reported_traffic);
 
   std::set<std::uint64_t> ready_generations;
@@ -329,16 +323,11 @@ void NodeAgent::send_load() {
   proto::NodeLoad& node_load = *message.mutable_node_load();
   *node_load.mutable_owner() = to_proto(owner_.id);
   node_load.set_sequence_number(++owner_.load_count);
-  const WallTime time = loop_.get_wall_time();
-  node_load.set_unix_milliseconds(time.time_since_epoch() / 1ms);
-  node_load.set_first_unstored_unix_milliseconds(
-      std::min(time, traffic_.find_first_unstored_time()).time_since_epoch() / 1ms);
-  node_load.set_has_unstored_traffic(!traffic_.get_outbox().is_empty());
+  traffic_.complete_load(node_load);
   for (auto& entry : std::exchange(owner_.unsent_loads, {})) {
     *node_load.add_workers() = std::move(entry.second);
   }
   transport_.send_message(scheduler_, std::move(message));
-  announce_former_owners();
 }
 
 void NodeAgent::handle_shares(const proto::NodeShares& shares) {
@@ -366,35 +355,10 @@ void NodeAgent::collect_demand(WorkerIndex index, proto::WorkerDemand demand) {
 }
 
 void NodeAgent::collect_traffic(const TrafficBatch& batch) {
-  const WallTime time = loop_.get_wall_time();
-  for (const TrafficIncrement& increment : batch.increments)
-    traffic_.get_outbox().add_increment(increment, time);
+  traffic_.add_batch(batch);
   // Controllers must know of the counts before the store shows that the tunnel has left.
-  if (batch.has_departure && !owner_.has_reported_traffic && !traffic_.get_outbox().is_empty()) {
+  if (batch.has_departure && !owner_.has_reported_traffic && traffic_.has_unstored_traffic()) {
     send_node_status();
-  }
-  if (batch.has_departure && !departure_timer_.is_pending()) {
-    departure_timer_.start_once(departure_report_interval, [this] {
-      send_traffic(scheduler_, owner_.id, traffic_.get_outbox().take_response());
-    });
-  }
-}
-
-void NodeAgent::send_traffic(const IncarnationId& controller, const OwnerId& owner,
-                             proto::TrafficResponse response) {
-  if (response.reports().empty()) return;
-  *response.mutable_owner() = to_proto(owner);
-  proto::ControlMessage message;
-  *message.mutable_traffic_response() = std::move(response);
-  transport_.send_message(controller, std::move(message));
-}
-
-// The scheduler answers a response without reports with a request.
-void NodeAgent::announce_former_owners() {
-  for (const OwnerId& owner : traffic_.list_former_owners()) {
-    proto::ControlMessage message;
-    *message.mutable_traffic_response()->mutable_owner() = to_proto(owner);
-    transport_.send_message(scheduler_, std::move(message));
   }
 }
 

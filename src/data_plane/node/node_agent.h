@@ -8,7 +8,7 @@
 #include "data_plane/node/crash_detector.h"
 #include "data_plane/node/route_cache.h"
 #include "data_plane/node/standby_copies.h"
-#include "data_plane/node/unstored_traffic.h"
+#include "data_plane/node/traffic_reporter.h"
 #include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
@@ -92,9 +92,6 @@ class NodeAgent {
   void handle_shares(const proto::NodeShares& shares);
   void collect_demand(WorkerIndex index, proto::WorkerDemand demand);
   void collect_traffic(const TrafficBatch& batch);
-  void send_traffic(const IncarnationId& controller, const OwnerId& owner,
-                    proto::TrafficResponse response);
-  void announce_former_owners();
   void send_tunnel_statuses(StatusBatch statuses);
 
   EventLoop& loop_;
@@ -107,7 +104,7 @@ class NodeAgent {
   const HostBinding<WitnessHost> witness_;
 
   Owner owner_;
-  UnstoredTraffic traffic_;
+  TrafficReporter traffic_;
   bool is_stopping_ = false;
   std::size_t stopped_worker_count_ = 0;
   Timer stop_timer_{loop_};
@@ -122,7 +119,6 @@ class NodeAgent {
   std::uint64_t status_count_ = 0;
   bool can_join_ = true;
   Timer status_timer_;
-  Timer departure_timer_{loop_};
   Timer demand_timer_{loop_};
   std::map<WorkerIndex, CapacityCorrector> correctors_;
   Timer correction_timer_{loop_};

@@ -4,29 +4,44 @@
 #include <limits>
 
 namespace ipsecgw {
+namespace {
 
-TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
-    : stored_number_(reports.stored_number()), sent_number_(stored_number_) {
-  proto::TrafficReport report;
-  for (const std::string& serialized_report : reports.reports()) {
-    report.ParseFromString(serialized_report);
-    reports_.push_back({get_first_time(report), serialized_report});
-    unstored_size_ += serialized_report.size();
-  }
+// Holds all the reports of a merge, which a controller must not get in parts.
+constexpr std::size_t max_copy_size = std::size_t{4} << 20U;
+
+std::uint64_t get_end_number(const proto::TrafficResponse& response) {
+  return response.reports().empty() ? response.previous_number()
+                                    : response.reports().rbegin()->number();
 }
 
-void TrafficOutbox::OpenSums::add_sum(const proto::TunnelTraffic& traffic) {
+}  // namespace
+
+TrafficOutbox::TrafficOutbox(const proto::TrafficResponse& reports)
+    : sent_number_(reports.stored_number()), max_sent_number_(reports.last_number()) {
+  log_.apply_response(reports);
+}
+
+void TrafficOutbox::OpenSums::add_sum(const proto::TunnelTraffic& traffic, WallTime time) {
+  first_time = std::min(first_time, time);
   const auto [sum, is_new] =
       tunnels.try_emplace({traffic.tunnel_index(), traffic.tunnel_uid()}, traffic);
   if (!is_new) add_traffic(sum->second, traffic);
 }
 
-proto::TrafficReport TrafficOutbox::OpenSums::take_report(int max_tunnel_count) {
-  proto::TrafficReport report;
-  report.set_first_unix_milliseconds(first_time.time_since_epoch() / 1ms);
-  while (!tunnels.empty() && report.tunnels_size() < max_tunnel_count) {
-    *report.add_tunnels() = std::move(tunnels.extract(tunnels.begin()).mapped());
+void TrafficOutbox::OpenSums::add_report(const proto::NumberedReport& report) {
+  proto::TrafficReport sums;
+  sums.ParseFromString(report.report());
+  for (const proto::TunnelTraffic& sum : sums.tunnels()) add_sum(sum, get_first_time(report));
+}
+
+proto::NumberedReport TrafficOutbox::OpenSums::take_report(int max_tunnel_count) {
+  proto::TrafficReport sums;
+  while (!tunnels.empty() && sums.tunnels_size() < max_tunnel_count) {
+    *sums.add_tunnels() = std::move(tunnels.extract(tunnels.begin()).mapped());
   }
+  proto::NumberedReport report;
+  report.set_first_unix_milliseconds(first_time.time_since_epoch() / 1ms);
+  report.set_report(sums.SerializeAsString());
   return report;
 }
 
@@ -43,75 +58,117 @@ void TrafficOutbox::add_increment(const TrafficIncrement& increment, WallTime ti
     drop.set_reason(std::string(to_string(reason)));
     drop.set_packet_count(packet_count);
   }
-  add_sum(traffic, time);
+  get_open_sums(time).add_sum(traffic, time);
 }
 
-void TrafficOutbox::add_sums(const proto::TrafficReport& sums) {
-  for (const proto::TunnelTraffic& sum : sums.tunnels()) add_sum(sum, get_first_time(sums));
+void TrafficOutbox::add_sums(const proto::NumberedReport& sums) {
+  get_open_sums(get_first_time(sums)).add_report(sums);
 }
 
-void TrafficOutbox::add_sum(const proto::TunnelTraffic& traffic, WallTime time) {
-  OpenSums& sums = open_sums_[to_unix_hour(time)];
-  sums.first_time = std::min(sums.first_time, time);
-  sums.add_sum(traffic);
-  if (open_sums_.size() <= max_open_hour_count) return;
-  const auto first_hour = open_sums_.extract(open_sums_.begin());
-  for (const auto& [key, sum] : first_hour.mapped().tunnels) {
-    open_sums_.begin()->second.add_sum(sum);
+TrafficOutbox::OpenSums& TrafficOutbox::get_open_sums(WallTime time) {
+  const UnixHour hour = to_unix_hour(time);
+  if (open_sums_.size() == max_open_hour_count && !open_sums_.contains(hour)) {
+    const auto first_hour = open_sums_.extract(open_sums_.begin());
+    for (const auto& [key, sum] : first_hour.mapped().tunnels) {
+      open_sums_.begin()->second.add_sum(sum, WallTime::max());
+    }
   }
+  return open_sums_[hour];
 }
 
-std::vector<proto::TrafficReport> TrafficOutbox::take_open_sums() {
-  std::vector<proto::TrafficReport> reports;
+std::vector<proto::NumberedReport> TrafficOutbox::take_open_sums() {
+  std::vector<proto::NumberedReport> reports;
   for (auto& [hour, sums] : std::exchange(open_sums_, {})) {
     reports.push_back(sums.take_report(std::numeric_limits<int>::max()));
   }
   return reports;
 }
 
+void TrafficOutbox::close_reports() {
+  while (!open_sums_.empty() && log_.get_byte_count() <= max_unstored_size) {
+    auto first_hour = open_sums_.extract(open_sums_.begin());
+    const auto& reports = log_.get_reports();
+    if (reports.empty() || reports.back().number() <= max_sent_number_) {
+      unmerged_closing_count_ = 0;
+    } else if (unmerged_closing_count_ >= max_unmerged_closing_count ||
+               to_unix_hour(get_first_time(reports.back())) != first_hour.key()) {
+      merge_last_hour();
+    }
+    append_reports(std::move(first_hour.mapped()));
+    ++unmerged_closing_count_;
+  }
+}
+
+void TrafficOutbox::append_reports(OpenSums sums, std::uint64_t first_replaced_number) {
+  const std::uint64_t last_replaced_number =
+      first_replaced_number == 0 ? 0 : log_.get_last_number();
+  while (!sums.tunnels.empty()) {
+    proto::NumberedReport report = sums.take_report(max_report_tunnel_count);
+    report.set_number(log_.get_last_number() + 1);
+    report.set_first_replaced_number(first_replaced_number);
+    report.set_last_replaced_number(last_replaced_number);
+    log_.append_report(std::move(report));
+  }
+}
+
+void TrafficOutbox::merge_last_hour() {
+  if (std::exchange(unmerged_closing_count_, 0) <= 1) return;
+  const auto& reports = log_.get_reports();
+  const UnixHour hour = to_unix_hour(get_first_time(reports.back()));
+  OpenSums sums;
+  std::uint64_t first_replaced_number = 0;
+  for (auto report = reports.rbegin(); report != reports.rend(); ++report) {
+    const std::uint64_t first_number =
+        report->first_replaced_number() == 0 ? report->number() : report->first_replaced_number();
+    if (first_number <= max_sent_number_ || to_unix_hour(get_first_time(*report)) != hour) break;
+    sums.add_report(*report);
+    first_replaced_number = first_number;
+  }
+  append_reports(std::move(sums), first_replaced_number);
+}
+
 proto::TrafficResponse TrafficOutbox::copy_reports() const {
-  proto::TrafficResponse response;
-  response.set_stored_number(stored_number_);
-  for (const Report& report : reports_) response.add_reports(report.serialized_report);
-  return response;
+  return log_.make_response(/*previous_number=*/0, std::numeric_limits<std::size_t>::max());
 }
 
 WallTime TrafficOutbox::find_first_unstored_time() const {
-  WallTime time = open_sums_.empty() ? WallTime::max() : open_sums_.begin()->second.first_time;
-  for (const Report& report : reports_) time = std::min(time, report.first_time);
-  return time;
+  return std::min(log_.find_first_time(),
+                  open_sums_.empty() ? WallTime::max() : open_sums_.begin()->second.first_time);
 }
 
 void TrafficOutbox::handle_request(const proto::TrafficRequest& request) {
-  for (; stored_number_ < request.stored_number() && !reports_.empty(); ++stored_number_) {
-    unstored_size_ -= reports_.front().serialized_report.size();
-    reports_.pop_front();
-  }
-  sent_number_ = std::clamp(request.received_number(), stored_number_, get_last_number());
+  log_.free_reports(request.stored_number());
+  sent_number_ = std::min(request.received_number(), log_.get_last_number());
+  // A controller's copy may have supplied those.
+  max_sent_number_ = std::max(
+      {max_sent_number_, sent_number_, std::min(request.stored_number(), log_.get_last_number())});
 }
 
 proto::TrafficResponse TrafficOutbox::take_response() {
-  proto::TrafficResponse response;
-  response.set_stored_number(stored_number_);
-  response.set_first_number(sent_number_ + 1);
-  std::size_t size = 0;
-  while (size < max_response_size && (sent_number_ < get_last_number() || close_reports())) {
-    const std::string& report = reports_[sent_number_++ - stored_number_].serialized_report;
-    response.add_reports(report);
-    size += report.size();
-  }
+  close_reports();
+  proto::TrafficResponse response =
+      log_.make_response(sent_number_, ReportLog::scheduler_response_size);
+  sent_number_ = get_end_number(response);
+  max_sent_number_ = std::max(max_sent_number_, sent_number_);
   return response;
 }
 
-bool TrafficOutbox::close_reports() {
-  if (open_sums_.empty() || unstored_size_ > max_unstored_size) return false;
-  auto first_hour = open_sums_.extract(open_sums_.begin());
-  for (OpenSums& sums = first_hour.mapped(); !sums.tunnels.empty();) {
-    reports_.push_back(
-        {sums.first_time, sums.take_report(max_report_tunnel_count).SerializeAsString()});
-    unstored_size_ += reports_.back().serialized_report.size();
-  }
-  return true;
+proto::TrafficResponse TrafficOutbox::take_copy() {
+  if (log_.get_reports().empty() || acknowledged_number_ == log_.get_last_number()) close_reports();
+  proto::TrafficResponse response = make_copy(copied_number_);
+  copied_number_ = get_end_number(response);
+  return response;
+}
+
+proto::TrafficResponse TrafficOutbox::acknowledge_copy(std::uint64_t received_number) {
+  acknowledged_number_ = std::max(acknowledged_number_, received_number);
+  return make_copy(received_number);
+}
+
+proto::TrafficResponse TrafficOutbox::make_copy(std::uint64_t previous_number) const {
+  proto::TrafficResponse response = log_.make_response(previous_number, max_copy_size);
+  response.set_is_copy(true);
+  return response;
 }
 
 }  // namespace ipsecgw

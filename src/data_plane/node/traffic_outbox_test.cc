@@ -81,10 +81,10 @@ class TrafficTotalsTest : public testing::Test {
     }
     loop_.run_for(step_duration);
     for (const proto::TrafficResponse& response : std::exchange(responses_, {})) {
-      if (!draw_fault()) collector_->handle_response(response);
+      if (!draw_fault()) collector_->handle_response(Member(), response);
       if (!draw_fault()) continue;
       old_responses_.push_back(response);
-      collector_->handle_response(old_responses_[draw_below(old_responses_.size())]);
+      collector_->handle_response(Member(), old_responses_[draw_below(old_responses_.size())]);
     }
   }
 
@@ -141,7 +141,9 @@ class TrafficTotalsTest : public testing::Test {
     node.transport = network_.create_transport(loop_, {IncarnationId::generate(random_)});
     node.transport->set_message_handler([this, &node](const Member&, const auto& message) {
       node.outbox.handle_request(message.traffic_request());
-      *responses_.emplace_back(node.outbox.take_response()).mutable_owner() = to_proto(node.owner);
+      proto::TrafficResponse response = node.outbox.take_response();
+      *response.mutable_owner() = to_proto(node.owner);
+      if (!response.reports().empty()) responses_.push_back(std::move(response));
     });
     put_record(state_.nodes, node.owner, proto::NodeRecord());
   }
@@ -156,10 +158,10 @@ class TrafficTotalsTest : public testing::Test {
 std::vector<std::pair<UnixHour, std::uint64_t>> take_hourly_counts(TrafficOutbox& outbox) {
   const proto::TrafficResponse response = outbox.take_response();
   std::vector<std::pair<UnixHour, std::uint64_t>> counts;
-  for (const std::string& serialized_report : response.reports()) {
+  for (const proto::NumberedReport& header : response.reports()) {
     proto::TrafficReport report;
-    EXPECT_TRUE(report.ParseFromString(serialized_report));
-    counts.emplace_back(to_unix_hour(get_first_time(report)), report.tunnels(0).inbound_packets());
+    EXPECT_TRUE(report.ParseFromString(header.report()));
+    counts.emplace_back(to_unix_hour(get_first_time(header)), report.tunnels(0).inbound_packets());
   }
   return counts;
 }
@@ -284,14 +286,14 @@ TEST_F(TrafficTotalsTest, CountOnceTheReportsThatANodeKeepsThroughARestart) {
   EXPECT_EQ(get_totals(1).inbound_packets(), 103);
   replace_scheduler();
   proto::TrafficRequest request;
-  *request.mutable_owner() = to_proto(traffic.list_former_owners().at(0));
+  *request.mutable_owner() = traffic.list_offers().at(0).owner();
   nodes_[0].outbox = TrafficOutbox(traffic.handle_request(request));
   wait_until_stored();
 
   EXPECT_EQ(get_totals(1).inbound_packets(), 123);
   request.set_stored_number(2);
   EXPECT_TRUE(traffic.handle_request(request).reports().empty());
-  EXPECT_TRUE(traffic.list_former_owners().empty());
+  EXPECT_TRUE(traffic.list_offers().empty());
 }
 
 TEST_F(TrafficTotalsTest, UsageHasEveryTunnelOfAChunkThatWasReplacedBetweenTwoWrites) {

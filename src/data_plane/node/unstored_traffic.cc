@@ -8,11 +8,11 @@
 namespace ipsecgw {
 
 void UnstoredTraffic::start_owner(const OwnerId& owner) {
-  const std::vector<proto::TrafficReport> open_sums = get_outbox().take_open_sums();
+  const std::vector<proto::NumberedReport> open_sums = get_outbox().take_open_sums();
   if (get_outbox().is_empty()) outboxes_.pop_back();
   while (outboxes_.size() > max_former_owner_count) outboxes_.pop_front();
   outboxes_.emplace_back(owner, TrafficOutbox());
-  for (const proto::TrafficReport& sums : open_sums) get_outbox().add_sums(sums);
+  for (const proto::NumberedReport& sums : open_sums) get_outbox().add_sums(sums);
 }
 
 proto::TrafficResponse UnstoredTraffic::handle_request(const proto::TrafficRequest& request) {
@@ -20,17 +20,33 @@ proto::TrafficResponse UnstoredTraffic::handle_request(const proto::TrafficReque
     return other.first == to_owner_id(request.owner());
   });
   if (entry == outboxes_.end()) return {};
-  entry->second.handle_request(request);
-  proto::TrafficResponse response = entry->second.take_response();
+  proto::TrafficResponse response;
+  if (request.is_for_copy()) {
+    response = entry->second.acknowledge_copy(request.received_number());
+  } else {
+    entry->second.handle_request(request);
+    response = entry->second.take_response();
+  }
+  *response.mutable_owner() = request.owner();
   if (entry->second.is_empty() && std::next(entry) != outboxes_.end()) outboxes_.erase(entry);
   return response;
 }
 
-std::vector<OwnerId> UnstoredTraffic::list_former_owners() const {
-  std::vector<OwnerId> owners;
-  std::transform(outboxes_.begin(), std::prev(outboxes_.end()), std::back_inserter(owners),
-                 [](const auto& entry) { return entry.first; });
-  return owners;
+std::vector<proto::TrafficResponse> UnstoredTraffic::list_offers() const {
+  std::vector<proto::TrafficResponse> offers;
+  std::for_each(outboxes_.begin(), std::prev(outboxes_.end()), [&](const auto& entry) {
+    offers.push_back(entry.second.get_log().make_response(/*previous_number=*/0, /*max_size=*/0));
+    *offers.back().mutable_owner() = to_proto(entry.first);
+  });
+  return offers;
+}
+
+std::vector<proto::TrafficResponse> UnstoredTraffic::take_copies() {
+  std::vector<proto::TrafficResponse> copies;
+  for (auto& [owner, outbox] : outboxes_) {
+    *copies.emplace_back(outbox.take_copy()).mutable_owner() = to_proto(owner);
+  }
+  return copies;
 }
 
 WallTime UnstoredTraffic::find_first_unstored_time() const {
@@ -44,8 +60,8 @@ WallTime UnstoredTraffic::find_first_unstored_time() const {
 // The format is an Envelope of TrafficResponses. Each without an owner has one hour's open sums.
 std::string UnstoredTraffic::take_counts() {
   proto::Envelope counts;
-  for (const proto::TrafficReport& sums : get_outbox().take_open_sums()) {
-    counts.add_messages()->mutable_traffic_response()->add_reports(sums.SerializeAsString());
+  for (const proto::NumberedReport& sums : get_outbox().take_open_sums()) {
+    *counts.add_messages()->mutable_traffic_response()->add_reports() = sums;
   }
   for (const auto& [owner, outbox] : std::exchange(*this, {}).outboxes_) {
     if (outbox.is_empty()) continue;
@@ -61,12 +77,11 @@ void UnstoredTraffic::load_counts(const std::string& counts) {
   if (!envelope.ParseFromString(counts)) return;
   for (const proto::ControlMessage& message : envelope.messages()) {
     const proto::TrafficResponse& response = message.traffic_response();
-    proto::TrafficReport sums;
     if (response.has_owner()) {
       outboxes_.emplace(std::prev(outboxes_.end()), to_owner_id(response.owner()),
                         TrafficOutbox(response));
-    } else if (response.reports_size() == 1 && sums.ParseFromString(response.reports(0))) {
-      get_outbox().add_sums(sums);
+    } else {
+      for (const proto::NumberedReport& sums : response.reports()) get_outbox().add_sums(sums);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "data_plane/node/traffic_outbox.h"
@@ -19,7 +20,10 @@ class UnstoredTraffic {
 
   // Returns the answer, which may have no reports.
   [[nodiscard]] proto::TrafficResponse handle_request(const proto::TrafficRequest& request);
-  [[nodiscard]] std::vector<OwnerId> list_former_owners() const;
+  // Returns a response without reports for each former owner.
+  [[nodiscard]] std::vector<proto::TrafficResponse> list_offers() const;
+  // Returns the result of TrafficOutbox::take_copy() for each owner, the present one last.
+  [[nodiscard]] std::vector<proto::TrafficResponse> take_copies();
   // Of any owner. Returns WallTime::max() if everything is stored.
   [[nodiscard]] WallTime find_first_unstored_time() const;
 

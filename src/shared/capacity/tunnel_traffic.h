@@ -17,7 +17,7 @@ using UnixHour = std::uint32_t;
   return static_cast<UnixHour>(time.time_since_epoch() / 1h);
 }
 
-[[nodiscard]] inline WallTime get_first_time(const proto::TrafficReport& report) {
+[[nodiscard]] inline WallTime get_first_time(const proto::NumberedReport& report) {
   return WallTime(report.first_unix_milliseconds() * 1ms);
 }
 

@@ -25,13 +25,19 @@ void set_log_format(LogFormat format);
                                            std::initializer_list<std::string> values);
 void write_log(LogLevel level, std::string_view format, std::initializer_list<std::string> values);
 
-// Does not compile unless text has argument_count placeholders.
+// Does not compile unless text has argument_count placeholders. A format specification such as
+// `{:x}` does not compile either, because it would be ignored.
 template <std::size_t argument_count>
 struct LogTemplate {
   // NOLINTNEXTLINE(google-explicit-constructor): a string literal converts to it.
   consteval LogTemplate(const char* literal) : text(literal) {
     std::size_t placeholder_count = 0;
-    for (const char character : text) placeholder_count += character == '{' ? 1 : 0;
+    bool is_in_placeholder = false;
+    for (const char character : text) {
+      if (character == '{') ++placeholder_count;
+      is_in_placeholder = character == '{' || (is_in_placeholder && character != '}');
+      if (is_in_placeholder && character == ':') __builtin_trap();
+    }
     if (placeholder_count != argument_count) __builtin_trap();
   }
 

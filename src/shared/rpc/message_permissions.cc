@@ -10,7 +10,6 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
     case Message::kNodeDemand:
     case Message::kRouteTableRequest:
     case Message::kSealResponse:
-    case Message::kTrafficResponse:
     case Message::kTunnelStatuses:
       return sender_role == Role::node;
     case Message::kFrontendStatus:
@@ -18,6 +17,8 @@ bool is_message_permitted(Role sender_role, proto::ControlMessage::BodyCase kind
     case Message::kSteerAcknowledgement:
     case Message::kSteeringSubscription:
       return sender_role == Role::frontend;
+    case Message::kTrafficResponse:
+      return sender_role != Role::frontend;
     case Message::kEdgeReport:
       return sender_role != Role::controller;
     case Message::kIkeDatagram:
