@@ -12,6 +12,7 @@
 #include "data_plane/transfer/ownership.h"
 #include "data_plane/transfer/record_collector.h"
 #include "data_plane/transfer/release_requests.h"
+#include "data_plane/transfer/session_replica.h"
 #include "data_plane/transfer/source_drain.h"
 #include "data_plane/transfer/tunnel_tenures.h"
 #include "shared/common/inside_address.h"
@@ -65,6 +66,7 @@ struct alignas(64) HostedTunnel {
 
   const std::uint64_t uid;
   TunnelTenures tenures;
+  SessionReplica session;
   std::unique_ptr<RecordCollector> collector;  // Set in the collecting phase.
   // The ledger has committed the present tenure as complete, so its predecessors may discard.
   bool is_activation_committed = false;

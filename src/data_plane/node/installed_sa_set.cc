@@ -7,7 +7,7 @@ namespace ipsecgw {
 std::vector<InstalledSaSet::Child> InstalledSaSet::replace_sas(const proto::SaSet& sa_set,
                                                                HugePagePool& pool,
                                                                LedgerReplicator& ledger) {
-  version_ = sa_set.version();
+  is_registered_ = false;
   pending_inbound_spis_.assign(sa_set.pending_inbound_spis().begin(),
                                sa_set.pending_inbound_spis().end());
   auto previous_children = std::exchange(children_, {});

@@ -56,11 +56,9 @@ class InstalledSaSet {
   // Of the newest SA.
   [[nodiscard]] proto::EspCipher get_cipher() const { return cipher_; }
 
-  [[nodiscard]] std::uint64_t get_version() const { return version_; }
-  // Returns the latest version whose SAs can all carry packets.
-  [[nodiscard]] std::uint64_t get_registered_version() const { return registered_version_; }
-  [[nodiscard]] bool is_registered() const { return registered_version_ == version_; }
-  void mark_registered() { registered_version_ = version_; }
+  // Whether all SAs can carry packets.
+  [[nodiscard]] bool is_registered() const { return is_registered_; }
+  void mark_registered() { is_registered_ = true; }
 
  private:
   [[nodiscard]] InstalledSa* find_child(auto matches_child) const {
@@ -72,8 +70,7 @@ class InstalledSaSet {
 
   absl::InlinedVector<Child, 2> children_;
   std::vector<Spi> pending_inbound_spis_;
-  std::uint64_t version_ = 0;
-  std::uint64_t registered_version_ = 0;
+  bool is_registered_ = true;
   proto::EspCipher cipher_ = proto::ESP_CIPHER_UNSPECIFIED;
 };
 

@@ -190,6 +190,11 @@ void NodeAgent::handle_commands(const IncarnationId& controller,
     if (!accept_command(controller, command)) continue;
     batches[command.worker().index()].discards.push_back(command);
   }
+  for (const proto::RecordRequest& request : commands.record_requests()) {
+    const WorkerId worker = to_worker_id(request.worker());
+    if (worker.owner != owner_.id || worker.index >= workers_.size()) continue;
+    batches[worker.index].record_requests.push_back(request);
+  }
   for (auto& [worker_index, batch] : batches) {
     const HostBinding<WorkerHost>& worker = workers_[worker_index];
     const auto shared_batch = std::make_shared<WorkerCommands>(std::move(batch));
@@ -369,6 +374,12 @@ void NodeAgent::send_tunnel_statuses(StatusBatch statuses) {
     *messages[holder.controller].mutable_tunnel_statuses()->add_statuses() = std::move(status);
   }
   for (auto& [controller, message] : messages) {
+    transport_.send_message(controller, std::move(message));
+  }
+  for (proto::RecordResponse& response : statuses.record_responses) {
+    proto::ControlMessage message;
+    const IncarnationId controller = to_incarnation_id(response.request().controller());
+    *message.mutable_tunnel_statuses()->add_record_responses() = std::move(response);
     transport_.send_message(controller, std::move(message));
   }
 

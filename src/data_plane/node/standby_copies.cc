@@ -11,9 +11,11 @@ constexpr std::size_t max_reports_per_cycle = 128;
 
 void StandbyCopies::apply_command(const proto::AcquireCommand& command, SharedRoutes routes) {
   if (!command.has_sa_set() && find_copy(command) == nullptr) return;
+  const bool is_update = command.has_sa_set() && find_copy(command) != nullptr;
   WorkerCommands::Acquire& copy = copies_[command.tunnel_index()];
-  if (command.spec().revision() >= copy.command.spec().revision())
-    copy = {command, std::move(routes)};
+  WorkerCommands::Acquire other{command, std::move(routes)};
+  if (command.spec().revision() >= copy.command.spec().revision()) std::swap(copy, other);
+  if (is_update) merge_sa_sets(other.command, copy.command);
   if (!copy.command.has_sa_set()) copies_.erase(command.tunnel_index());
 }
 
@@ -36,6 +38,9 @@ proto::TunnelStatus StandbyCopies::get_status(const proto::AcquireCommand& comma
   if (const proto::AcquireCommand* copy = find_copy(command)) {
     status.set_sa_set_version(copy->sa_set().version());
     status.set_spec_revision(copy->spec().revision());
+    for (const proto::SaSet& proposal : copy->proposed_sa_sets()) {
+      status.add_proposed_record_ids(proposal.record_id());
+    }
   }
   return status;
 }

@@ -59,12 +59,10 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
       tunnel->ownership.get_acquired_epoch() == command.epoch()) {
     if (command.is_steered()) tunnel->release_requests.mark_steered();
     tunnels_.apply_spec(*tunnel, command.spec(), routes, current_time);
-    const bool is_new_sa_set = tunnels_.apply_sa_set(*tunnel, command.sa_set());
+    receive_sa_sets(*tunnel, command);
     if (tunnel->collector) tunnel->collector->apply_command(command);
     request_records(*tunnel, current_time);
     advance_registration(*tunnel, current_time);
-    // The packets of a pending SPI precede those that arrive after its keys.
-    if (is_new_sa_set && tunnel->is_forwarding()) packets_.resume_packets(tunnel->index);
   }
   // No front end waits to learn that a standby buffers, so only its activation is reported. A move
   // is reported with its first request, so that the pause does not include the round before it.
@@ -72,6 +70,28 @@ void TransferDriver::handle_acquire(const proto::AcquireCommand& command,
                                   tunnel->tenures.get_start_round() > ledger_.get_committed_round();
   if (command.standby_sa_set_version() == 0 && !awaits_start_round)
     reporter_.report_tunnel(*tunnel);
+}
+
+void TransferDriver::receive_sa_sets(HostedTunnel& tunnel, const proto::AcquireCommand& command) {
+  SessionReplica& session = tunnel.session;
+  if (session.is_selected()) {
+    if (!session.accept_proposal(command.sa_set())) return;
+    return tunnel.tenures.name_session_record(session.get_newest_name(), ledger_);
+  }
+  if (command.lost_record_id() != 0) session.abandon_record(command.lost_record_id());
+  if (session.add_candidate(command.sa_set())) tunnels_.apply_sa_set(tunnel, command.sa_set());
+  for (const proto::SaSet& sa_set : command.proposed_sa_sets()) {
+    if (session.add_candidate(sa_set)) tunnels_.apply_sa_set(tunnel, sa_set);
+  }
+}
+
+// The SAs change only afterwards, so no ledger has the counters of an SA that its record lacks.
+void TransferDriver::advance_commit(HostedTunnel& tunnel) {
+  if (!tunnel.session.has_unfinished_commit()) return;
+  if (!poll_round(tunnel.tenures.get_session_round(), tunnel.index)) return;
+  tunnels_.apply_sa_set(tunnel, tunnel.session.finish_commit());
+  // The packets of a pending SPI precede those that arrive after its keys.
+  if (tunnel.is_forwarding()) packets_.resume_packets(tunnel.index);
 }
 
 void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoint current_time) {
@@ -88,6 +108,7 @@ void TransferDriver::start_acquire(const proto::AcquireCommand& command, TimePoi
   if (tunnel->tenures.get_id() != 0) tunnel->tenures.name_successor(tenure, ledger_);
   TunnelTable::end_tenure(*tunnel);
   tunnel->tenures.start_tenure(tenure, ledger_);
+  tunnel->session.start_tenure();
   tunnel->collector = std::make_unique<RecordCollector>(command);
   // The worker's own records need no commit, because that of the registration follows it.
   for (const proto::CounterSource& source : command.predecessors()) {
@@ -226,10 +247,23 @@ void TransferDriver::handle_response(const proto::ReleaseResponse& response,
   advance_registration(*tunnel, current_time);
 }
 
-void TransferDriver::inherit_counters(HostedTunnel& tunnel) {
+bool TransferDriver::select_session_record(HostedTunnel& tunnel, std::uint64_t record_id) {
+  SessionReplica& session = tunnel.session;
+  const bool was_missing = session.get_missing_record_id() != 0;
+  if (const std::optional<proto::SaSet> sa_set = session.select_record(record_id)) {
+    tunnels_.apply_sa_set(tunnel, *sa_set);
+  }
+  if (!session.is_selected()) {
+    if (!was_missing) reporter_.report_tunnel(tunnel);
+    return false;
+  }
+  tunnel.tenures.name_session_record(session.get_installed_name(), ledger_);
+  return true;
+}
+
+void TransferDriver::inherit_counters(HostedTunnel& tunnel, TenureRecord inheritance) {
   TunnelTenures& tenures = tunnel.tenures;
-  TenureRecord inheritance =
-      std::exchange(tunnel.collector, nullptr)->get_inheritance(tenures.get_id());
+  tunnel.collector.reset();
   tenures.set_lineage(inheritance.lineage, inheritance.deletion_watermark, ledger_);
   for (const auto& [spi, sa] : tunnel.sas.get_children()) {
     const auto inherited = inheritance.sas.extract(sa->get_id());
@@ -243,7 +277,7 @@ void TransferDriver::inherit_counters(HostedTunnel& tunnel) {
       sa->mark_lost();
     }
   }
-  // The set has removed these, or a rolled-back store has yet to add them again.
+  // The set has removed these, or it is an outdated one that replaces a lost record.
   for (const auto& [sa_id, sa] : inheritance.sas)
     tenures.record_deletion(sa.serial_number, ledger_);
 }
@@ -253,18 +287,22 @@ void TransferDriver::advance_registration(HostedTunnel& tunnel, TimePoint curren
   if (ownership.get_phase() == OwnershipPhase::idle) return;
   if (ownership.get_phase() == OwnershipPhase::collecting) {
     if (!tunnel.collector->get_pending_predecessors().empty()) return;
-    inherit_counters(tunnel);
+    TenureRecord inheritance = tunnel.collector->get_inheritance(tunnel.tenures.get_id());
+    if (!select_session_record(tunnel, inheritance.session.record_id)) return;
+    inherit_counters(tunnel, std::move(inheritance));
     ownership.start_registration();
   }
+  advance_commit(tunnel);
   const bool is_activation = ownership.get_phase() == OwnershipPhase::registering;
   if (is_activation || !tunnel.sas.is_registered()) {
-    LedgerRound round = 0;
+    LedgerRound round = is_activation ? tunnel.tenures.get_session_round() : 0;
     for (const auto& [spi, sa] : tunnel.sas.get_children()) {
       round = std::max(round, sa->register_counters(tunnel.tenures.get_id(),
                                                     ownership.get_acquired_epoch(), ledger_));
     }
     if (!poll_round(round, tunnel.index)) return;
     tunnel.sas.mark_registered();
+    tunnel.session.publish_record();
     if (is_activation) activate_tunnel(tunnel, current_time);
     packets_.resume_packets(tunnel.index);
     if (tunnel.is_activation_committed) reporter_.report_tunnel(tunnel);
@@ -395,6 +433,8 @@ void TransferDriver::answer_requests(HostedTunnel& tunnel, TimePoint current_tim
       response.set_successor(record->successor);
       response.set_lineage(record->lineage);
       response.set_deletion_watermark(record->deletion_watermark);
+      response.set_session_version(record->session.version);
+      response.set_session_record_id(record->session.record_id);
     }
     if (record == nullptr || record->sas.empty()) {
       outbox_.queue_response(target.address, std::move(response));

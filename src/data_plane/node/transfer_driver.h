@@ -52,7 +52,11 @@ class TransferDriver {
   void request_releases(HostedTunnel& tunnel, TimePoint current_time);
   void send_claims(HostedTunnel& tunnel, TimePoint current_time);
   void handle_response(const proto::ReleaseResponse& response, TimePoint current_time);
-  void inherit_counters(HostedTunnel& tunnel);
+  void receive_sa_sets(HostedTunnel& tunnel, const proto::AcquireCommand& command);
+  // Returns false while the worker lacks the record.
+  [[nodiscard]] bool select_session_record(HostedTunnel& tunnel, std::uint64_t record_id);
+  void inherit_counters(HostedTunnel& tunnel, TenureRecord inheritance);
+  void advance_commit(HostedTunnel& tunnel);
   void advance_registration(HostedTunnel& tunnel, TimePoint current_time);
   void activate_tunnel(HostedTunnel& tunnel, TimePoint current_time);
 

@@ -33,12 +33,21 @@ bool take_received_flags(HostedTunnel& tunnel) {
 }  // namespace
 
 void TunnelReporter::report_tunnel(const HostedTunnel& tunnel) {
-  if (tunnel.is_forwarding() && !tunnel.sas.is_registered()) return;
+  const bool is_committing = tunnel.session.has_unfinished_commit() || !tunnel.sas.is_registered();
+  if (tunnel.is_forwarding() && is_committing) return;
   batch_.answers.push_back(make_status(tunnel));
 }
 
 void TunnelReporter::report_discard(TunnelIndex index, Epoch epoch) {
   batch_.answers.push_back(make_status(index, epoch, proto::TUNNEL_PHASE_DISCARDED));
+}
+
+void TunnelReporter::report_record(const proto::RecordRequest& request) {
+  proto::RecordResponse& response = batch_.record_responses.emplace_back();
+  *response.mutable_request() = request;
+  if (const HostedTunnel* tunnel = tunnels_.find_tunnel(request.tunnel_index())) {
+    response.set_encrypted_record(tunnel->session.find_encrypted_record(request.record_id()));
+  }
 }
 
 void TunnelReporter::scan_tunnels(TimePoint current_time) {
@@ -79,10 +88,12 @@ proto::TunnelStatus TunnelReporter::make_status(const HostedTunnel& tunnel) cons
       make_status(tunnel.index, tunnel.ownership.get_acquired_epoch(), get_tunnel_phase(tunnel));
   status.set_spec_revision(tunnel.settings.revision);
   if (status.phase() != proto::TUNNEL_PHASE_ACTIVE) {
-    status.set_sa_set_version(tunnel.sas.get_version());
+    status.set_sa_set_version(tunnel.session.get_newest_name().version);
+    status.set_missing_record_id(tunnel.session.get_missing_record_id());
     return status;
   }
-  status.set_sa_set_version(tunnel.sas.get_registered_version());
+  status.set_sa_set_version(tunnel.session.get_published_name().version);
+  status.set_record_id(tunnel.session.get_published_name().record_id);
   status.set_lineage(tunnel.tenures.get_lineage());
   for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
     const SaId sa_id = child.sa->get_id();

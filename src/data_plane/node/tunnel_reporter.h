@@ -9,8 +9,11 @@ namespace ipsecgw {
 struct StatusBatch {
   std::vector<proto::TunnelStatus> answers;  // For the sender of the shard's latest command.
   std::vector<proto::TunnelStatus> alerts;   // For every controller, as the shard may have moved.
+  std::vector<proto::RecordResponse> record_responses;
 
-  [[nodiscard]] bool is_empty() const { return answers.empty() && alerts.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return answers.empty() && alerts.empty() && record_responses.empty();
+  }
 };
 
 class TunnelReporter {
@@ -19,9 +22,10 @@ class TunnelReporter {
   TunnelReporter(const WorkerId& worker, TunnelTable& tunnels, KeepaliveSender keepalives)
       : worker_(worker), tunnels_(tunnels), keepalives_(keepalives) {}
 
-  // Does nothing while an active tunnel registers a new SA set, because that ends with a report.
+  // Does nothing while an active tunnel commits a new SA set, because that ends with a report.
   void report_tunnel(const HostedTunnel& tunnel);
   void report_discard(TunnelIndex index, Epoch epoch);
+  void report_record(const proto::RecordRequest& request);
 
   // Examines a bounded number of tunnels, so that the packet path only has to set two flags.
   void scan_tunnels(TimePoint current_time);

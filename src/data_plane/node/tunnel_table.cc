@@ -99,8 +99,7 @@ void TunnelTable::apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec
   tunnel.meters.tenant = tenants_.get_tenant(network.tenant());
 }
 
-bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {
-  if (sa_set.version() <= tunnel.sas.get_version()) return false;
+void TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set) {
   const auto removed_children = tunnel.sas.replace_sas(sa_set, sa_pool_, ledger_);
   TunnelTenures& tenures = tunnel.tenures;
   // The deletions follow, because an SA may be older than one that it replaces.
@@ -118,7 +117,6 @@ bool TunnelTable::apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set)
   tunnel.keepalive.separate_ike_peer = to_endpoint(sa_set.separate_ike_peer());
   tunnel.keepalive.is_ike_on_nat_t_port = sa_set.is_ike_on_nat_t_port();
   tunnel.meters.cost = measured_capacity_.get_packet_cost(tunnel.sas.get_cipher());
-  return true;
 }
 
 void TunnelTable::end_tenure(HostedTunnel& tunnel) {

@@ -47,10 +47,9 @@ class TunnelTable {
   // Ignores a spec that is not newer than the tunnel's.
   void apply_spec(HostedTunnel& tunnel, const proto::TunnelSpec& spec, const SharedRoutes& routes,
                   TimePoint current_time);
-  // Returns false, and changes nothing, unless sa_set is newer than the tunnel's. Keeps the
-  // counters of the SAs that remain. Once the tenure has a lineage, it marks the new ones that
-  // it may not start as lost. The caller registers the others before their use.
-  bool apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
+  // Keeps the counters of the SAs that remain. Once the tenure has a lineage, it marks the new ones
+  // that it may not start as lost. The caller registers the others before their use.
+  void apply_sa_set(HostedTunnel& tunnel, const proto::SaSet& sa_set);
 
   // Does nothing without a present tenure. Otherwise keeps its record, and resets the SAs'
   // counters.

@@ -49,6 +49,9 @@ class Worker {
     transfers_.handle_acquire(command, routes, current_time);
   }
   void handle_discard(const proto::DiscardCommand& command) { transfers_.handle_discard(command); }
+  void handle_record_request(const proto::RecordRequest& request) {
+    reporter_.report_record(request);
+  }
   void handle_shares(const proto::WorkerShares& shares, TimePoint current_time) {
     tunnels_.get_tenants().set_shares(shares, current_time);
   }

@@ -51,9 +51,12 @@ TimePoint WorkerHost::run_iteration(TimePoint current_time) {
 // Commands tolerate any order. Taking the last one lets each be freed as soon as it has run, where
 // freeing a whole batch at once would stall the thread.
 int WorkerHost::run_next_command(TimePoint current_time) {
-  auto& [acquires, discards] = *command_batches_.front();
+  auto& [acquires, discards, record_requests] = *command_batches_.front();
   int selector_count = 0;
-  if (acquires.empty()) {
+  if (!record_requests.empty()) {
+    worker_->handle_record_request(record_requests.back());
+    record_requests.pop_back();
+  } else if (acquires.empty()) {
     worker_->handle_discard(discards.back());
     discards.pop_back();
   } else {
@@ -65,7 +68,7 @@ int WorkerHost::run_next_command(TimePoint current_time) {
     worker_->handle_acquire(command, current_time, routes);
     acquires.pop_back();
   }
-  if (acquires.empty() && discards.empty()) command_batches_.pop_front();
+  if (acquires.empty() && discards.empty() && record_requests.empty()) command_batches_.pop_front();
   return 1 + selector_count / selectors_per_command;
 }
 

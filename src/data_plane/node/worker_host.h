@@ -28,6 +28,7 @@ struct WorkerCommands {
 
   std::vector<Acquire> acquires;
   std::vector<proto::DiscardCommand> discards;
+  std::vector<proto::RecordRequest> record_requests;
 };
 
 // Sans-I/O and not thread-safe. Call run_iteration() after each batch of other calls, and again by

@@ -20,7 +20,8 @@ TenureRecord to_tenure_record(const SealedTenure& sealed) {
                       .lineage = own_entry.inbound_mark,
                       .deletion_watermark = own_entry.serial_number};
   for (const auto& [sa_id, entry] : sealed.entries) {
-    if (sa_id == 0) continue;
+    if (sa_id == session_entry_id) record.session = {entry.inbound_mark, entry.outbound_limit};
+    if (!is_sa_entry(sa_id)) continue;
     TenureRecord::Sa& sa = record.sas[sa_id];
     sa.serial_number = entry.serial_number;
     sa.counters.merge_sealed_entry(entry);
@@ -70,6 +71,7 @@ void RecordCollector::add_release(const proto::ReleaseResponse& response) {
   record.successor = response.successor();
   record.lineage = response.lineage();
   record.deletion_watermark = response.deletion_watermark();
+  record.session = {response.session_version(), response.session_record_id()};
   if (response.has_counters()) {
     TenureRecord::Sa& sa = record.sas[response.counters().sa_id()];
     sa.serial_number = response.counters().serial_number();

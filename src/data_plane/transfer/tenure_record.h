@@ -9,6 +9,14 @@
 
 namespace ipsecgw {
 
+// Names a session record. A record_id of zero names none.
+struct SessionRecordName {
+  std::uint64_t version = 0;
+  std::uint64_t record_id = 0;
+
+  bool operator==(const SessionRecordName&) const = default;
+};
+
 struct TenureRecord {
   struct Sa {
     std::uint64_t serial_number = 0;
@@ -21,6 +29,8 @@ struct TenureRecord {
   TenureId lineage = 0;
   std::uint64_t deletion_watermark = 0;
   std::map<SaId, Sa> sas;
+  // The newest that the tenure accepted. An incomplete tenure has reported none to a controller.
+  SessionRecordName session;
 };
 
 // Returns the state of lineage if the successors lead from one of its complete records to heir.

@@ -27,6 +27,13 @@ void TunnelTenures::record_deletion(std::uint64_t serial_number, LedgerReplicato
   ledger.raise_serial_number(handle_, deletion_watermark_);
 }
 
+void TunnelTenures::name_session_record(const SessionRecordName& name, LedgerReplicator& ledger) {
+  if (name.version <= session_.version) return;
+  session_ = name;
+  ledger.name_session_record(id_, name.version, name.record_id);
+  session_round_ = ledger.get_required_round();
+}
+
 void TunnelTenures::mark_complete(LedgerReplicator& ledger) {
   ledger.raise_inbound_mark(handle_, lineage_, {});
   completion_round_ = ledger.get_required_round();
@@ -44,7 +51,8 @@ void TunnelTenures::end_tenure(std::map<SaId, TenureRecord::Sa> sas) {
   records_[id_] = {.successor = successor_,
                    .lineage = completion_round_ != 0 ? lineage_ : 0,
                    .deletion_watermark = deletion_watermark_,
-                   .sas = std::move(sas)};
+                   .sas = std::move(sas),
+                   .session = std::exchange(session_, {})};
   id_ = lineage_ = successor_ = deletion_watermark_ = completion_round_ = 0;
 }
 
@@ -60,6 +68,7 @@ std::vector<LedgerKey> TunnelTenures::discard_records(LedgerReplicator& ledger) 
     ledger.raise_serial_number(ledger.open_entry({id, 0}),
                                std::numeric_limits<std::uint64_t>::max());
     keys.emplace_back(id, 0);
+    keys.emplace_back(id, session_entry_id);
     for (const auto& [sa_id, sa] : record.sas) keys.emplace_back(id, sa_id);
   }
   return keys;

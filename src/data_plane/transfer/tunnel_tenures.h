@@ -32,7 +32,12 @@ class TunnelTenures {
   // The SA's entry may be deleted once the required round has committed.
   void record_deletion(std::uint64_t serial_number, LedgerReplicator& ledger);
 
-  // Requires that the entries of all inherited SAs have committed.
+  // Ignores a name whose version is not above the last one.
+  void name_session_record(const SessionRecordName& name, LedgerReplicator& ledger);
+  // The round that carries the last name.
+  [[nodiscard]] LedgerRound get_session_round() const { return session_round_; }
+
+  // Requires that the entries of all inherited SAs and of the session record have committed.
   void mark_complete(LedgerReplicator& ledger);
   // The predecessors' records are needed until this round has committed.
   [[nodiscard]] LedgerRound get_completion_round() const { return completion_round_; }
@@ -59,6 +64,8 @@ class TunnelTenures {
   LedgerRound start_round_ = 0;
   LedgerRound completion_round_ = 0;  // Zero while the tenure is incomplete.
   LedgerRound successor_round_ = 0;
+  SessionRecordName session_;
+  LedgerRound session_round_ = 0;
   std::map<TenureId, TenureRecord> records_;
 };
 

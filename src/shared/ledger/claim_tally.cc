@@ -21,7 +21,8 @@ void ClaimTally::add_response(const IncarnationId& witness, const proto::ClaimRe
               .entry_count = response.entry_count()};
   }
   for (const proto::LedgerEntry& entry : response.entries()) {
-    answer.entries[entry.sa_id()] = {{.inbound_mark = entry.inbound_mark(),
+    answer.entries[entry.sa_id()] = {{.sa_id = entry.sa_id(),
+                                      .inbound_mark = entry.inbound_mark(),
                                       .outbound_limit = entry.outbound_limit(),
                                       .serial_number = entry.serial_number(),
                                       .peer = to_endpoint(entry.peer())},

@@ -14,7 +14,7 @@ LedgerHandle EntryTable::open_entry(const LedgerKey& key) {
     iterator->second = free_handles_.back();
     free_handles_.pop_back();
   }
-  if (sa_id == 0) ++tenure_count_;
+  if (is_sa_entry(sa_id)) ++sa_count_;
   get_entry(iterator->second).record = {.tenure = tenure, .sa_id = sa_id};
   mark_changed(iterator->second);
   return iterator->second;
@@ -24,7 +24,7 @@ bool EntryTable::delete_entry(const LedgerKey& key) {
   const auto iterator = handles_.find(key);
   if (iterator == handles_.end()) return false;
   LedgerRecord& record = get_entry(iterator->second).record;
-  if (record.sa_id == 0) --tenure_count_;
+  if (is_sa_entry(record.sa_id)) --sa_count_;
   // The handle may remain in changed_ or unsent_, where it at worst sends its next entry early.
   record = {};
   free_handles_.push_back(iterator->second);
@@ -37,6 +37,14 @@ void EntryTable::raise_serial_number(LedgerHandle handle, std::uint64_t serial_n
   if (serial_number <= entry.record.serial_number) return;
   entry.record.serial_number = serial_number;
   entry.is_serial_number_changed = true;
+  mark_changed(handle);
+}
+
+void EntryTable::name_session_record(TenureId tenure, std::uint64_t version,
+                                     std::uint64_t record_id) {
+  const LedgerHandle handle = open_entry({tenure, session_entry_id});
+  get_entry(handle).record.merge_counters(
+      {.sa_id = session_entry_id, .inbound_mark = version, .outbound_limit = record_id});
   mark_changed(handle);
 }
 

@@ -39,9 +39,10 @@ class EntryTable {
     mark_changed(handle);
   }
   void raise_serial_number(LedgerHandle handle, std::uint64_t serial_number);
+  void name_session_record(TenureId tenure, std::uint64_t version, std::uint64_t record_id);
 
   // Counts the entries of SAs.
-  [[nodiscard]] std::size_t get_entry_count() const { return handles_.size() - tenure_count_; }
+  [[nodiscard]] std::size_t get_entry_count() const { return sa_count_; }
   [[nodiscard]] bool has_had_entries() const { return !entries_.empty(); }
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
   void mark_all_changed();
@@ -71,7 +72,7 @@ class EntryTable {
   std::vector<LedgerHandle> free_handles_;
   std::vector<LedgerHandle> changed_;
   std::vector<LedgerHandle> unsent_;
-  std::size_t tenure_count_ = 0;
+  std::size_t sa_count_ = 0;
 };
 
 }  // namespace ipsecgw

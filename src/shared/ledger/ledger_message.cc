@@ -52,6 +52,11 @@ std::size_t LedgerRecord::get_encoded_size() const {
 }
 
 void LedgerRecord::merge_counters(const LedgerRecord& other) {
+  if (other.sa_id == session_entry_id) [[unlikely]] {
+    if (other.inbound_mark > inbound_mark) outbound_limit = other.outbound_limit;
+    inbound_mark = std::max(inbound_mark, other.inbound_mark);
+    return;
+  }
   if (other.inbound_mark > inbound_mark) {
     inbound_mark = other.inbound_mark;
     peer = other.peer;

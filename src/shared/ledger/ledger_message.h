@@ -24,6 +24,14 @@ inline constexpr std::size_t update_window_size = 64;
 // Names an entry of a ledger. With an sa_id of zero, that is the entry of the tenure itself.
 using LedgerKey = std::pair<TenureId, SaId>;
 
+// The sa_id of the entry that names a tenure's session record. Its inbound_mark is the record's
+// version. Its outbound_limit is the record's ID, which follows the mark and need not grow.
+inline constexpr SaId session_entry_id = UINT64_MAX;
+
+[[nodiscard]] constexpr bool is_sa_entry(SaId sa_id) {
+  return sa_id != 0 && sa_id != session_entry_id;
+}
+
 // tenure (8) | sa_id (8) | inbound_mark (8) | outbound_limit (8) | port (2) | family and flag (1) |
 // address (4 or 16) | serial_number (8), unless it is zero
 //
@@ -40,7 +48,7 @@ struct LedgerRecord {
   [[nodiscard]] LedgerKey get_key() const { return {tenure, sa_id}; }
   [[nodiscard]] std::size_t get_encoded_size() const;
   // Takes the maximum of each number, and the peer of the higher inbound_mark. With equal marks, a
-  // cleared peer is the later value.
+  // cleared peer is the later value. other.sa_id says whether it is a session entry.
   void merge_counters(const LedgerRecord& other);
   bool operator==(const LedgerRecord&) const = default;
 };

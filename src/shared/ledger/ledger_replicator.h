@@ -66,6 +66,9 @@ class LedgerReplicator {
   void raise_serial_number(LedgerHandle handle, std::uint64_t serial_number) {
     entries_.raise_serial_number(handle, serial_number);
   }
+  void name_session_record(TenureId tenure, std::uint64_t version, std::uint64_t record_id) {
+    entries_.name_session_record(tenure, version, record_id);
+  }
   // For when IKE has a newer endpoint than the source of the packet that set the mark.
   void clear_peer(LedgerHandle handle) { entries_.clear_peer(handle); }
 

@@ -52,7 +52,7 @@ void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledge
     ledger.checkpoint_round = header.checkpoint_round;
     absl::erase_if(ledger.entries, [&](const auto& entry) {
       const bool is_deleted = entry.second.round < ledger.checkpoint_round;
-      if (is_deleted && entry.second.record.sa_id != 0) --ledger.sa_count;
+      if (is_deleted && is_sa_entry(entry.second.record.sa_id)) --ledger.sa_count;
       return is_deleted;
     });
   }
@@ -62,7 +62,7 @@ void LedgerWitness::apply_update(const UpdateHeader& header, WorkerLedger& ledge
   }
   for (const LedgerRecord& record : parsed_records_) {
     const auto [iterator, is_new] = ledger.entries.try_emplace(record.get_key());
-    if (is_new && record.sa_id != 0) ++ledger.sa_count;
+    if (is_new && is_sa_entry(record.sa_id)) ++ledger.sa_count;
     Entry& entry = iterator->second;
     entry.record.tenure = record.tenure;
     entry.record.sa_id = record.sa_id;

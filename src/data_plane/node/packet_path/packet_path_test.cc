@@ -407,10 +407,11 @@ TEST_P(PacketPathTest, DropsPacketsOfAbandonedPendingSpi) {
 TEST_P(PacketPathTest, OutboundSwitchWaitsForRegistrationAndLosesNothing) {
   place_tunnel(worker);
   send_outbound(1);
-  isolate_from_nodes(0);
   get_first_sa().mutable_parameters()->set_is_outbound_enabled(false);
   add_sa(2);
   send_command();
+  wait_until([&] { return get_counters(worker).ledger_entry_count == 2; });
+  isolate_from_nodes(0);
   loop.run_for(settle_time);
   send_outbound(2);
   EXPECT_THAT(collect_sent_packets(), SizeIs(1));

@@ -67,13 +67,16 @@ proto::AcquireCommand add_lineage(proto::AcquireCommand command, TenureId lineag
   command.set_lineage(lineage != 0 ? lineage
                                    : make_tenure_id(to_worker_id(command.worker()),
                                                     command.tunnel_index(), command.epoch()));
-  if (!command.has_sa_set()) return command;
-  for (proto::ChildSa& child : *command.mutable_sa_set()->mutable_child_sas()) {
-    proto::ChildSaParameters& parameters = *child.mutable_parameters();
-    if (parameters.has_origin()) continue;
-    parameters.mutable_origin()->set_lineage(command.lineage());
-    parameters.mutable_origin()->set_serial_number(parameters.sa_id());
-  }
+  const auto add_origins = [&](proto::SaSet& sa_set) {
+    for (proto::ChildSa& child : *sa_set.mutable_child_sas()) {
+      proto::ChildSaParameters& parameters = *child.mutable_parameters();
+      if (parameters.has_origin()) continue;
+      parameters.mutable_origin()->set_lineage(command.lineage());
+      parameters.mutable_origin()->set_serial_number(parameters.sa_id());
+    }
+  };
+  if (command.has_sa_set()) add_origins(*command.mutable_sa_set());
+  for (proto::SaSet& sa_set : *command.mutable_proposed_sa_sets()) add_origins(sa_set);
   return command;
 }
 
