@@ -23,7 +23,7 @@ TunnelChecker::TunnelChecker(const TunnelIdentity& identity, const Commitment& c
 std::uint64_t TunnelChecker::offer_packet(Direction direction, TimePoint send_time,
                                           Duration wan_delay, MutableByteSpan packet) {
   finalize_until(send_time - loss_timeout);
-  const std::uint64_t index = first_record_index_ + records_.size();
+  const std::uint64_t index = get_offered_count();
   write_test_packet(identity_, direction, index, packet);
   records_.push_back({.send_time = send_time,
                       .wan_delay = std::chrono::floor<Microseconds>(wan_delay),
@@ -36,8 +36,7 @@ std::uint64_t TunnelChecker::offer_packet(Direction direction, TimePoint send_ti
 std::optional<std::uint64_t> TunnelChecker::verify_packet(Direction direction, ByteSpan packet,
                                                           TimePoint arrival_time) {
   const std::optional<PacketLabel> label = read_packet_label(packet);
-  if (label && label->direction == direction &&
-      label->index < first_record_index_ + records_.size() &&
+  if (label && label->direction == direction && label->index < get_offered_count() &&
       is_packet_intact(identity_, *label, packet)) {
     return label->index;
   }
@@ -53,6 +52,7 @@ void TunnelChecker::record_delivery(Direction direction, std::uint64_t index,
     findings_.duplicate_deliveries.add_incident({arrival_time, identity_.id, direction, index});
     return;
   }
+  ++delivered_count_;
   if (record == nullptr) {
     finalized_deliveries_[index] = true;  // It was finalized as lost, and stays so.
     return;

@@ -78,6 +78,11 @@ class TunnelChecker {
   // Reports the tunnel as unreachable if find_silent_direction(time) finds a direction.
   void check_reachability(TimePoint time);
 
+  // Each counts both directions since the tunnel's creation.
+  [[nodiscard]] std::uint64_t get_offered_count() const {
+    return first_record_index_ + records_.size();
+  }
+  [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_; }
   // Counts the delivered packets that were sent in range and are not finalized.
   [[nodiscard]] std::uint64_t count_delivered_packets(const TimeRange& range) const;
 
@@ -101,6 +106,7 @@ class TunnelChecker {
   Findings& findings_;
   std::deque<PacketRecord> records_;
   std::uint64_t first_record_index_ = 0;
+  std::uint64_t delivered_count_ = 0;
   // By index, below first_record_index_. An IntervalSet would take a late packet for a duplicate.
   std::vector<bool> finalized_deliveries_;
   PerDirection<TimePoint> last_delivered_send_time_{TimePoint::min(), TimePoint::min()};

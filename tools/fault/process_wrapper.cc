@@ -25,6 +25,10 @@ if [ "${name%-*}" = controller ]; then
   export IPSECGW_CLOCK_OFFSET_FILE="${0%/*}/$name.clock-offset"
   truncate --size=8 "$IPSECGW_CLOCK_OFFSET_FILE"
   export LD_PRELOAD="${0%/*}/clock-offset.so"
+elif [ "${name%-*}" = store ] && [ -f "${0%/*}/sync-delay.so" ]; then
+  export IPSECGW_SYNC_DELAY_FILE="${0%/*}/$name.sync-delay"
+  truncate --size=8 "$IPSECGW_SYNC_DELAY_FILE"
+  export LD_PRELOAD="${0%/*}/sync-delay.so"
 fi
 group=$((first_group + ${name##*-}))
 # The router cannot see the group of a socket on a machine, so each SYN carries it.
@@ -39,13 +43,24 @@ fi
 exec setpriv --regid=$group --keep-groups "$@"
 )script";
 
-Expected<void> set_clock_offsets(const fs::path& state_directory,
-                                 const std::vector<LocalProcess>& processes, Duration offset) {
+Expected<void> copy_library(const fs::path& state_directory, const fs::path& binary_directory,
+                            const std::string& name) {
+  const fs::path library = binary_directory / ("../lib/ipsecgw/libipsecgw-" + name);
+  if (std::error_code error; !fs::copy_file(library, state_directory / name, error)) {
+    return make_error(ErrorCode::not_found, "cannot copy {}: {}", library.string(),
+                      error.message());
+  }
+  return {};
+}
+
+Expected<void> write_durations(const fs::path& state_directory,
+                               const std::vector<LocalProcess>& processes, const char* extension,
+                               Duration duration) {
   for (const LocalProcess& process : processes) {
     // The process has mapped the file, so it is overwritten and not replaced.
-    const fs::path path = state_directory / (process.name + ".clock-offset");
+    const fs::path path = state_directory / (process.name + extension);
     const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-    const std::int64_t nanoseconds = offset.count();
+    const std::int64_t nanoseconds = duration.count();
     if (!file.is_open() || write(file.get_value(), &nanoseconds, sizeof(nanoseconds)) < 0) {
       return make_system_error("write " + path.string());
     }
@@ -57,14 +72,15 @@ Expected<void> set_clock_offsets(const fs::path& state_directory,
 
 Expected<fs::path> write_process_wrapper(const fs::path& state_directory,
                                          const fs::path& binary_directory) {
-  const fs::path library = binary_directory / "../lib/ipsecgw/libipsecgw-clock-offset.so";
-  if (std::error_code error; !fs::copy_file(library, state_directory / "clock-offset.so", error)) {
-    return make_error(ErrorCode::not_found, "cannot copy {}: {}", library.string(),
-                      error.message());
-  }
+  RETURN_IF_ERROR(copy_library(state_directory, binary_directory, "clock-offset.so"));
   const fs::path path = state_directory / "wrapper";
   RETURN_IF_ERROR(write_file_atomically(path, wrapper_script, 0700));
   return path;
+}
+
+Expected<void> prepare_sync_delays(const fs::path& state_directory,
+                                   const fs::path& binary_directory) {
+  return copy_library(state_directory, binary_directory, "sync-delay.so");
 }
 
 gid_t get_group_id(const LocalProcess& process) {
@@ -74,8 +90,14 @@ gid_t get_group_id(const LocalProcess& process) {
 
 Expected<Repair> jump_clocks(const fs::path& state_directory,
                              const std::vector<LocalProcess>& processes, Duration offset) {
-  RETURN_IF_ERROR(set_clock_offsets(state_directory, processes, offset));
-  return Repair([=] { return set_clock_offsets(state_directory, processes, 0s); });
+  RETURN_IF_ERROR(write_durations(state_directory, processes, ".clock-offset", offset));
+  return Repair([=] { return write_durations(state_directory, processes, ".clock-offset", 0s); });
+}
+
+Expected<Repair> delay_syncs(const fs::path& state_directory,
+                             const std::vector<LocalProcess>& processes, Duration delay) {
+  RETURN_IF_ERROR(write_durations(state_directory, processes, ".sync-delay", delay));
+  return Repair([=] { return write_durations(state_directory, processes, ".sync-delay", 0s); });
 }
 
 }  // namespace ipsecgw::fault

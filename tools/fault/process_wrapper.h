@@ -1,5 +1,5 @@
-// The wrapper through which a cluster's processes start, so that link faults and clock jumps can
-// address each of them while the gateway itself is unchanged.
+// The wrapper through which a cluster's processes start, so that link faults, clock jumps and slow
+// disks can address each of them while the gateway itself is unchanged.
 #pragma once
 
 #include <span>
@@ -14,6 +14,10 @@ namespace ipsecgw::fault {
 [[nodiscard]] Expected<std::filesystem::path> write_process_wrapper(
     const std::filesystem::path& state_directory, const std::filesystem::path& binary_directory);
 
+// Lets delay_syncs() affect the store members that the wrapper starts from now on.
+[[nodiscard]] Expected<void> prepare_sync_delays(const std::filesystem::path& state_directory,
+                                                 const std::filesystem::path& binary_directory);
+
 // Each process runs in a group of its own, which identifies the connections that it opens.
 [[nodiscard]] gid_t get_group_id(const LocalProcess& process);
 inline constexpr gid_t first_group_id = 50'000;
@@ -24,5 +28,10 @@ inline constexpr gid_t last_group_id = 57'999;
 [[nodiscard]] Expected<Repair> jump_clocks(const std::filesystem::path& state_directory,
                                            const std::vector<LocalProcess>& processes,
                                            Duration offset);
+
+// Adds delay to each fsync() and fdatasync() of processes, which must be store members.
+[[nodiscard]] Expected<Repair> delay_syncs(const std::filesystem::path& state_directory,
+                                           const std::vector<LocalProcess>& processes,
+                                           Duration delay);
 
 }  // namespace ipsecgw::fault

@@ -6,15 +6,7 @@
 
 namespace ipsecgw::load {
 
-// The names of the processes that events have left in each state.
-struct ProcessChanges {
-  std::set<std::string> killed;
-  std::set<std::string> paused;
-  std::set<std::string> draining;
-  std::set<std::string> externally_failed;
-};
-
-// Resumes, restarts and undrains those processes.
+// Resumes, restarts and undrains the processes in changes.
 [[nodiscard]] Expected<void> revert_process_changes(const RunContext& context,
                                                     const ProcessChanges& changes);
 
@@ -56,6 +48,11 @@ class ActionExecutor {
   Expected<Targets> execute_action(const scenario::ExpectFault& action);
   Expected<Targets> execute_action(const scenario::RunChaos& action);
   Expected<Targets> execute_action(const scenario::MeasureRecovery& action);
+  Expected<Targets> execute_action(const scenario::ExpectTraffic& action);
+  Expected<Targets> execute_action(const scenario::ExpectFrontends& action);
+  Expected<Targets> execute_action(const scenario::ExpectWitnesses& action);
+  Expected<Targets> execute_action(const scenario::ExpectRefusal& action);
+  Expected<Targets> execute_action(const scenario::ExpectConvergence& action);
 
  private:
   // One in this many of a fault's tunnels gets no probe before checker::outage_limit, which shows
@@ -102,6 +99,8 @@ class ActionExecutor {
                                        const ResolvedFault& fault);
   Expected<fault::Repair> apply_effect(const scenario::JumpClock& effect,
                                        const ResolvedFault& fault);
+  Expected<fault::Repair> apply_effect(const scenario::DelaySyncs& effect,
+                                       const ResolvedFault& fault);
   static Expected<fault::Repair> apply_effect(const scenario::Starve& effect,
                                               const ResolvedFault& fault);
   // Probes the tunnels until the watched port stops accepting connections. Returns the start of the
@@ -110,6 +109,7 @@ class ActionExecutor {
                                        std::span<const TunnelId> slowest_first);
   void observe_fault(const ResolvedFault& fault, TimePoint fault_time, bool is_overlapping);
   void record_stopped_processes(const ResolvedFault& fault, TimePoint fault_time);
+  void excuse_recent_usage(const Targets& targets, TimePoint fault_time);
 
   Expected<std::vector<ResolvedFault>> resolve_episode(const scenario::RunChaos& chaos,
                                                        const scenario::Episode& episode);
@@ -120,10 +120,17 @@ class ActionExecutor {
   // For a single fault, that ends at most checker::outage_limit after inject_faults has returned.
   Expected<void> run_exempt_period(const std::function<Expected<void>()>& inject_faults,
                                    bool is_overlapping);
+  // Calls check until it succeeds, fails with ErrorCode::internal, or has failed for 45 s.
+  Expected<void> wait_for_success(const std::function<Expected<void>()>& check);
+  // As wait_for_success(), for each responsive process of role.
+  Expected<Targets> wait_for_processes(
+      ProcessRole role, const std::function<Expected<void>(const LocalProcess&)>& check);
   // Waits until every process is a member again and every tunnel works.
   Expected<void> wait_for_recovery();
   // Fails with ErrorCode::internal if a process has exited that no event stopped.
   Expected<void> check_membership();
+  // Fails unless the API shows each acknowledged tunnel as up on a node that no event stopped.
+  Expected<void> check_tunnel_placement();
   Expected<void> probe_all_tunnels();
   [[nodiscard]] TimePoint get_start_time();
 

@@ -49,7 +49,7 @@ Expected<Targets> ActionExecutor::execute_action(const scenario::RunChaos& actio
   return Targets{.tunnel_ids = context_.all_tunnel_ids};
 }
 
-// Targets are selected in advance, because the API may not answer once the first fault has begun.
+// Targets are selected in advance, so that each fault starts on time.
 // A fault that finds no process is left out.
 Expected<std::vector<ActionExecutor::ResolvedFault>> ActionExecutor::resolve_episode(
     const scenario::RunChaos& chaos, const scenario::Episode& episode) {
@@ -135,11 +135,16 @@ Expected<void> ActionExecutor::run_exempt_period(
 }
 
 Expected<void> ActionExecutor::wait_for_recovery() {
+  return wait_for_success(
+      [this] { return check_membership().and_then([this] { return probe_all_tunnels(); }); });
+}
+
+Expected<void> ActionExecutor::wait_for_success(const std::function<Expected<void>()>& check) {
   const TimePoint deadline = Clock::now() + chaos_recovery_timeout;
   TimePoint print_time = Clock::now() + recovery_print_interval;
   Expected<void> status;
   RETURN_IF_ERROR(wait_until(context_.stop_token, deadline, [&] {
-    status = check_membership().and_then([this] { return probe_all_tunnels(); });
+    status = check();
     if (!status && Clock::now() >= print_time) {
       print_timed_progress(Clock::now() - get_start_time(),
                            "waiting: " + status.error().to_string());
@@ -157,7 +162,7 @@ Expected<void> ActionExecutor::check_membership() {
   const ProcessChanges changes = changes_.copy_value();
   std::set<std::string> member_names;
   for (const LocalProcess& process : processes) {
-    if (changes.killed.contains(process.name) || changes.paused.contains(process.name)) continue;
+    if (changes.is_stopped(process.name)) continue;
     if (!process.pid) return make_error(ErrorCode::internal, "{} has exited", process.name);
     if (process.role == ProcessRole::store && !is_voting(process)) {
       return make_error(ErrorCode::unavailable, "{} does not vote", process.name);
@@ -175,7 +180,7 @@ Expected<void> ActionExecutor::probe_all_tunnels() {
   RETURN_IF_ERROR(apply_paced_command(context_, ids, [&](SimulatedTunnel& tunnel, TimePoint time) {
     tunnel.schedule_probes(time, probe_time);
   }));
-  RETURN_IF_ERROR(wait_until(context_.stop_token, probe_time + checker::outage_limit, [&] {
+  RETURN_IF_ERROR(wait_until(context_.stop_token, Clock::now() + checker::outage_limit, [&] {
     ids = context_.generator.filter_tunnels(ids, [&](const SimulatedTunnel& tunnel) {
       return tunnel.is_acknowledged() && tunnel.get_checker().find_silent_direction(probe_time);
     });

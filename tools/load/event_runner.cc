@@ -14,6 +14,7 @@ constexpr Duration min_print_interval = 1s;
 
 std::string describe_targets(const Targets& targets) {
   const TunnelIds& ids = targets.tunnel_ids;
+  if (ids.empty() && targets.processes.empty()) return "done";
   std::string tunnels = ids.size() == 1 ? fmt::format("tunnel-{}", ids.front())
                                         : fmt::format("{} tunnels", ids.size());
   if (targets.processes.empty()) return tunnels;
@@ -69,7 +70,8 @@ Expected<Targets> EventRunner::run_event(std::size_t index, const Completion& pr
   if (!targets) return make_error(ErrorCode::failed_precondition, "its triggering event failed");
   ASSIGN_OR_RETURN(TimePoint time, wait_for_trigger(event.trigger));
 
-  ActionExecutor executor(context_, lifecycle_, changes_, {context_, seed, *targets}, index);
+  ActionExecutor executor(context_, lifecycle_, changes_, {context_, changes_, seed, *targets},
+                          index);
   TimePoint next_print_time = time;
   std::uint32_t repeat_count = 0;
   do {

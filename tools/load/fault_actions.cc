@@ -5,6 +5,7 @@
 #include "fault/process_wrapper.h"
 #include "load/action_executor.h"
 #include "load/process_metrics.h"
+#include "load/usage_check.h"
 
 namespace ipsecgw::load {
 
@@ -77,6 +78,22 @@ Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::JumpClock& 
                             fault.targets.processes, effect.offset);
 }
 
+Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::DelaySyncs& effect,
+                                                     const ResolvedFault& fault) {
+  ASSIGN_OR_RETURN(const fault::Repair repair,
+                   fault::delay_syncs(context_.cluster.get_local().get_state_directory(),
+                                      fault.targets.processes, effect.delay));
+  const std::vector<std::string> names = fault.targets.get_process_names();
+  changes_.access_value(
+      [&](ProcessChanges& changes) { changes.with_slow_disk.insert(names.begin(), names.end()); });
+  return fault::Repair([this, repair, names] {
+    changes_.access_value([&](ProcessChanges& changes) {
+      for (const std::string& name : names) changes.with_slow_disk.erase(name);
+    });
+    return repair();
+  });
+}
+
 Expected<fault::Repair> ActionExecutor::apply_effect(const scenario::Starve& effect,
                                                      const ResolvedFault& fault) {
   return fault::starve_processes(fault.targets.processes, effect.competitor_count);
@@ -117,12 +134,27 @@ void ActionExecutor::record_stopped_processes(const ResolvedFault& fault, TimePo
   context_.generator.apply_command(ids, [&](SimulatedTunnel& tunnel, TimePoint /*time*/) {
     packet_count += tunnel.get_checker().count_delivered_packets({fault_time - 1s, fault_time});
   });
+  context_.placements.forget_nodes(fault.targets.get_process_names());
+  if (context_.scenario.compares_usage) excuse_recent_usage(fault.targets, fault_time);
   context_.record.access_value([&](RunRecord& record) {
     record.failed_leader_count += fault.leader_count;
     record.failed_over_tunnel_count += ids.size();
     if (ids.empty()) return;
     record.failed_node_packets_per_second =
         std::max(record.failed_node_packets_per_second, {packet_count.load()});
+  });
+}
+
+void ActionExecutor::excuse_recent_usage(const Targets& targets, TimePoint fault_time) {
+  const checker::TimeRange period{fault_time - max_unreported_usage_age, Clock::now()};
+  std::vector<std::uint64_t> counts(context_.plan.tunnels.size());
+  for (const TunnelIds* ids : {&targets.hosted_tunnel_ids, &targets.unlocated_tunnel_ids}) {
+    context_.generator.apply_command(*ids, [&](SimulatedTunnel& tunnel, TimePoint /*time*/) {
+      counts[tunnel.get_id()] = tunnel.get_checker().count_delivered_packets(period);
+    });
+  }
+  context_.record.access_value([&](RunRecord& record) {
+    for (const TunnelId id : context_.all_tunnel_ids) record.excused_usage_counts[id] += counts[id];
   });
 }
 

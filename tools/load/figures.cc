@@ -207,12 +207,27 @@ std::vector<Figure> compute_flood_figures(const RunRecord& record) {
   };
 }
 
+std::vector<Figure> compute_outage_figures(const RunRecord& record) {
+  const std::optional<UsageComparison>& usage = record.usage;
+  return {
+      {"refused_change_count", to_value(record.refused_tenant_names.size())},
+      {"max_refusal_ms", to_millisecond_value(record.max_refusal_time)},
+      {"max_convergence_ms", to_millisecond_value(record.max_convergence_time)},
+      {"usage_ratio",
+       usage ? compute_quotient(usage->reported_count, static_cast<double>(usage->delivered_count))
+             : std::nullopt},
+      {"missing_usage_packet_count", usage ? to_value(usage->missing_count) : std::nullopt},
+      {"excess_usage_packet_count", usage ? to_value(usage->excess_count) : std::nullopt},
+  };
+}
+
 }  // namespace
 
 std::vector<Figure> compute_figures(const RunRecord& record) {
   std::vector<Figure> figures = compute_promise_figures(record);
   std::ranges::copy(compute_resource_figures(record), std::back_inserter(figures));
   std::ranges::copy(compute_flood_figures(record), std::back_inserter(figures));
+  std::ranges::copy(compute_outage_figures(record), std::back_inserter(figures));
   return figures;
 }
 

@@ -71,6 +71,27 @@ Expected<Json> GatewayApi::list_resources(std::string_view path) {
   return send_request([&](ApiClient& client) { return client.list_resources(path); });
 }
 
+Expected<Json> GatewayApi::list_current_resources(std::string_view path) const {
+  ApiClientConfig config = config_;
+  config.check_stale_response = []() -> Expected<void> {
+    return make_error(ErrorCode::unavailable, "the controllers have only stale data");
+  };
+  ASSIGN_OR_RETURN(const auto client, ApiClient::create(config));
+  return client->list_resources(path);
+}
+
+Expected<void> GatewayApi::visit_tunnels(
+    const Json& items, std::string_view name_field,
+    const std::function<void(peer::TunnelId, const Json&)>& visit) const {
+  for (const Json& item : items) {
+    if (!get_field(item, "tenant").starts_with(tenant_prefix_)) continue;
+    const std::string id_text = get_field(item, name_field).erase(0, tunnel_name_prefix.size());
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_integer(id_text, 0, plan_.tunnels.size() - 1));
+    visit(static_cast<peer::TunnelId>(id), item);
+  }
+  return {};
+}
+
 Expected<Json> GatewayApi::post_resource(std::string_view path, const Json& body) {
   return send_request([&](ApiClient& client) { return client.post_resource(path, body); });
 }
@@ -82,8 +103,12 @@ Expected<void> GatewayApi::delete_resource(std::string_view path) {
   return result;
 }
 
+std::string GatewayApi::get_tenant_path(std::string_view name) const {
+  return fmt::format("/v1/tenants/{}{}", tenant_prefix_, name);
+}
+
 std::string GatewayApi::get_tenant_path(std::size_t tenant_index) const {
-  return fmt::format("/v1/tenants/{}{}", tenant_prefix_, tenant_index);
+  return get_tenant_path(std::to_string(tenant_index));
 }
 
 std::string GatewayApi::get_tunnels_path(peer::TunnelId id) const {
@@ -210,6 +235,21 @@ Expected<peer::Credentials> GatewayApi::create_tunnel(peer::TunnelId id) {
   return peer::Credentials{get_field(tunnel, "gateway_id"), psk};
 }
 
+Expected<void> GatewayApi::create_empty_tenant(std::string_view name) {
+  RETURN_IF_ERROR(post_resource("/v1/tenants", {{"name", tenant_prefix_ + std::string(name)}}));
+  return {};
+}
+
+Expected<bool> GatewayApi::has_empty_tenant(std::string_view name) {
+  const Expected<Json> tenant = get_resource(get_tenant_path(name));
+  if (tenant || tenant.error().code == ErrorCode::not_found) return tenant.has_value();
+  return make_unexpected(tenant.error());
+}
+
+Expected<void> GatewayApi::delete_empty_tenant(std::string_view name) {
+  return delete_resource(get_tenant_path(name));
+}
+
 Expected<void> GatewayApi::delete_tenant(std::size_t tenant_index) {
   return delete_resource(get_tenant_path(tenant_index));
 }
@@ -227,19 +267,36 @@ Expected<std::vector<std::string>> GatewayApi::list_tunnel_nodes(
     const std::vector<std::string>& node_names) {
   const std::string query =
       node_names.empty() ? "" : fmt::format("&node={}", fmt::join(node_names, ","));
-  Expected<Json> result = list_resources("/v1/tunnels?fields=tenant,name,node" + query);
+  Expected<Json> result = list_current_resources("/v1/tunnels?fields=tenant,name,node" + query);
   // Benchmarks also drive releases that lack these parameters.
   if (!result && result.error().code == ErrorCode::invalid_argument)
-    result = list_resources("/v1/tunnels");
+    result = list_current_resources("/v1/tunnels");
   ASSIGN_OR_RETURN(const Json tunnels, std::move(result));
   std::vector<std::string> nodes(plan_.tunnels.size());
-  for (const Json& tunnel : tunnels) {
-    if (!get_field(tunnel, "tenant").starts_with(tenant_prefix_)) continue;
-    const std::string id_text = get_field(tunnel, "name").erase(0, tunnel_name_prefix.size());
-    ASSIGN_OR_RETURN(const std::uint64_t id, parse_integer(id_text, 0, nodes.size() - 1));
+  RETURN_IF_ERROR(visit_tunnels(tunnels, "name", [&](peer::TunnelId id, const Json& tunnel) {
     nodes[id] = get_field(tunnel, "node");
-  }
+  }));
   return nodes;
+}
+
+Expected<std::vector<std::string>> GatewayApi::list_up_tunnel_nodes() {
+  ASSIGN_OR_RETURN(const Json tunnels,
+                   list_current_resources("/v1/tunnels?fields=tenant,name,node,state"));
+  std::vector<std::string> nodes(plan_.tunnels.size());
+  RETURN_IF_ERROR(visit_tunnels(tunnels, "name", [&](peer::TunnelId id, const Json& tunnel) {
+    if (get_field(tunnel, "state") == "up") nodes[id] = get_field(tunnel, "node");
+  }));
+  return nodes;
+}
+
+Expected<std::vector<std::uint64_t>> GatewayApi::list_usage() {
+  ASSIGN_OR_RETURN(const Json records, list_resources("/v1/usage"));
+  std::vector<std::uint64_t> counts(plan_.tunnels.size());
+  RETURN_IF_ERROR(visit_tunnels(records, "tunnel", [&](peer::TunnelId id, const Json& record) {
+    counts[id] += get_field<std::uint64_t>(record, "inbound_packets") +
+                  get_field<std::uint64_t>(record, "outbound_packets");
+  }));
+  return counts;
 }
 
 Expected<std::string> GatewayApi::get_tunnel_node(peer::TunnelId id) {

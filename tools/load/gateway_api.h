@@ -50,15 +50,25 @@ class GatewayApi {
   // Fails with ErrorCode::resource_exhausted if admission refuses the tunnel.
   [[nodiscard]] Expected<peer::Credentials> create_tunnel(peer::TunnelId id);
 
+  // For tenants outside the plan. name follows the run's tenant prefix.
+  [[nodiscard]] Expected<void> create_empty_tenant(std::string_view name);
+  [[nodiscard]] Expected<bool> has_empty_tenant(std::string_view name);
+  [[nodiscard]] Expected<void> delete_empty_tenant(std::string_view name);
+
   // Each succeeds if the resource does not exist.
   [[nodiscard]] Expected<void> delete_tenant(std::size_t tenant_index);
   [[nodiscard]] Expected<void> delete_network(std::size_t network_index);
   [[nodiscard]] Expected<void> delete_tunnel(peer::TunnelId id);
 
   // Returns node names by TunnelId. A name is empty if the tunnel is on no node. Unless node_names
-  // is empty, it may also be empty for a tunnel on none of those nodes.
+  // is empty, it may also be empty for a tunnel on none of those nodes. Fails with
+  // ErrorCode::unavailable if the controllers have only stale data.
   [[nodiscard]] Expected<std::vector<std::string>> list_tunnel_nodes(
       const std::vector<std::string>& node_names = {});
+  // As list_tunnel_nodes(), but a name is also empty unless the tunnel's state is `up`.
+  [[nodiscard]] Expected<std::vector<std::string>> list_up_tunnel_nodes();
+  // Returns the packets of both directions in the usage records, by TunnelId.
+  [[nodiscard]] Expected<std::vector<std::uint64_t>> list_usage();
   [[nodiscard]] Expected<std::string> get_tunnel_node(peer::TunnelId id);
   // Returns the tunnel's node when the move is complete.
   [[nodiscard]] Expected<std::string> move_tunnel(peer::TunnelId id,
@@ -70,10 +80,17 @@ class GatewayApi {
   std::invoke_result_t<Request, ApiClient&> send_request(Request request);
   [[nodiscard]] Expected<nlohmann::json> get_resource(std::string_view path);
   [[nodiscard]] Expected<nlohmann::json> list_resources(std::string_view path);
+  // Fails instead of returning stale data.
+  [[nodiscard]] Expected<nlohmann::json> list_current_resources(std::string_view path) const;
+  // Calls visit for each of items that belongs to this run. name_field has the tunnel's name.
+  [[nodiscard]] Expected<void> visit_tunnels(
+      const nlohmann::json& items, std::string_view name_field,
+      const std::function<void(peer::TunnelId, const nlohmann::json&)>& visit) const;
   [[nodiscard]] Expected<nlohmann::json> post_resource(std::string_view path,
                                                        const nlohmann::json& body);
   [[nodiscard]] Expected<void> delete_resource(std::string_view path);
 
+  [[nodiscard]] std::string get_tenant_path(std::string_view name) const;
   [[nodiscard]] std::string get_tenant_path(std::size_t tenant_index) const;
   [[nodiscard]] std::string get_tunnels_path(peer::TunnelId id) const;
   [[nodiscard]] std::string get_tunnel_path(peer::TunnelId id) const;

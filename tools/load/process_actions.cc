@@ -203,11 +203,8 @@ Expected<void> ActionExecutor::wait_for_nodes(const Targets& targets, bool NodeS
 
 bool ActionExecutor::is_responsive(const LocalProcess& process) {
   return context_.cluster.is_running(process) &&
-         changes_.access_value([&](const ProcessChanges& changes) {
-           return !changes.paused.contains(process.name) &&
-                  !changes.killed.contains(process.name) &&
-                  !changes.externally_failed.contains(process.name);
-         });
+         changes_.access_value(
+             [&](const ProcessChanges& changes) { return !changes.is_stopped(process.name); });
 }
 
 }  // namespace ipsecgw::load

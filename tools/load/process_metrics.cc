@@ -63,6 +63,22 @@ std::map<std::string, WallTime> fetch_failover_steps(const LocalProcess& control
   return steps;
 }
 
+double fetch_packet_count(const LocalProcess& node) {
+  double total = 0;
+  for (const auto& [direction, count] : fetch_values(node, "ipsecgw_node_packets_total")) {
+    total += count;
+  }
+  return total;
+}
+
+std::set<std::string> fetch_witness_names(const LocalProcess& node) {
+  std::set<std::string> names;
+  for (const auto& [name, value] : fetch_values(node, "ipsecgw_node_witness{")) {
+    if (value > 0) names.insert(name);
+  }
+  return names;
+}
+
 bool hold_all_leases(std::span<const LocalProcess> controllers) {
   double held_shard_count = 0;
   for (const LocalProcess& controller : controllers) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "load/run_record.h"
 #include "management/local_cluster/local_cluster.h"
 
@@ -15,6 +17,12 @@ namespace ipsecgw::load {
 
 // Returns the time of each step of the latest failover that controller has seen.
 [[nodiscard]] std::map<std::string, WallTime> fetch_failover_steps(const LocalProcess& controller);
+
+// Returns the packets that node has forwarded, or zero if it does not answer.
+[[nodiscard]] double fetch_packet_count(const LocalProcess& node);
+
+// Returns the names of the witnesses that node uses.
+[[nodiscard]] std::set<std::string> fetch_witness_names(const LocalProcess& node);
 
 // Whether controllers together run every shard and the scheduler.
 [[nodiscard]] bool hold_all_leases(std::span<const LocalProcess> controllers);

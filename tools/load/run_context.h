@@ -3,6 +3,7 @@
 #include "load/gateway_api.h"
 #include "load/generator.h"
 #include "load/part_barrier.h"
+#include "load/placement_cache.h"
 #include "load/tested_cluster.h"
 
 namespace ipsecgw::load {
@@ -18,6 +19,7 @@ struct RunContext {
   Synchronized<RunRecord>& record;
   std::stop_token stop_token;
   PartBarrier barrier;
+  mutable PlacementCache placements;
 };
 
 }  // namespace ipsecgw::load

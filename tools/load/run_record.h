@@ -1,6 +1,7 @@
 // The raw measurements of a run, from which the report is computed.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 
@@ -63,6 +64,30 @@ struct FloodTotals {
   double committed_count = 0;  // What the flooded tunnels' commitments cover.
 };
 
+// The gateway's usage records against what the generator saw, in packets.
+struct UsageComparison {
+  struct TunnelCounts {
+    std::uint64_t offered = 0;
+    std::uint64_t delivered = 0;
+    std::uint64_t excused = 0;  // Delivered just before a node that may have had the tunnel died.
+    std::uint64_t reported = 0;
+  };
+
+  std::uint64_t delivered_count = 0;
+  std::uint64_t reported_count = 0;
+  // Both are sums over tunnels, so that the errors of two tunnels cannot cancel.
+  std::uint64_t missing_count = 0;
+  std::uint64_t excess_count = 0;  // A packet that was lost after its node may have been counted.
+
+  void add_tunnel(const TunnelCounts& counts) {
+    delivered_count += counts.delivered;
+    reported_count += counts.reported;
+    missing_count +=
+        counts.delivered - std::min(counts.delivered, counts.reported + counts.excused);
+    excess_count += counts.reported - std::min(counts.reported, counts.offered);
+  }
+};
+
 struct RunRecord {
   std::uint64_t seed = 0;
   TimePoint start_time;  // Of the traffic.
@@ -86,6 +111,12 @@ struct RunRecord {
   std::uint64_t failed_leader_count = 0;
   std::uint64_t failed_over_tunnel_count = 0;
   std::optional<std::uint64_t> failed_node_packets_per_second;
+
+  std::vector<std::string> refused_tenant_names;
+  std::optional<Duration> max_refusal_time;
+  std::optional<Duration> max_convergence_time;
+  std::map<checker::TunnelId, std::uint64_t> excused_usage_counts;
+  std::optional<UsageComparison> usage;
 
   std::optional<std::uint64_t> min_node_count;
   std::optional<std::uint64_t> max_node_count;

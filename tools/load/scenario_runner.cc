@@ -11,6 +11,7 @@
 #include "load/progress.h"
 #include "load/router_transport.h"
 #include "load/run_monitor.h"
+#include "load/usage_check.h"
 #include "shared/common/file.h"
 
 namespace ipsecgw::load {
@@ -49,6 +50,7 @@ class RunPhases {
     RETURN_IF_ERROR(context_.barrier.wait_for_all_parts("connected", context_.stop_token));
     RETURN_IF_ERROR(run_traffic());
     RETURN_IF_ERROR(finish_checks());
+    if (context_.scenario.compares_usage) RETURN_IF_ERROR(compare_usage(context_));
     return context_.barrier.wait_for_all_parts("finished", context_.stop_token);
   }
 
@@ -88,6 +90,7 @@ class RunPhases {
 
   Expected<void> record_min_node_packet_rate(std::span<const NodeStatus> nodes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> tunnel_nodes, context_.api.list_tunnel_nodes());
+    context_.placements.update_tunnel_nodes({}, tunnel_nodes);
     std::map<std::string, double> packet_rates =
         sum_node_packet_rates(context_.plan, context_.all_tunnel_ids, tunnel_nodes);
     double min_rate = packet_rates[nodes.front().name];
@@ -313,6 +316,9 @@ Expected<LocalCluster> start_cluster(const std::filesystem::path& state_director
     RETURN_IF_ERROR(fault::prepare_link_faults());
     ASSIGN_OR_RETURN(options.wrapper,
                      fault::write_process_wrapper(state_directory, executable.parent_path()));
+  }
+  if (std::ranges::any_of(scenario.events, scenario::delays_syncs)) {
+    RETURN_IF_ERROR(fault::prepare_sync_delays(state_directory, executable.parent_path()));
   }
   print_progress("Starting {} data nodes, {} front ends, {} controllers and etcd in {}",
                  options.node_count, options.frontend_count, options.controller_count,

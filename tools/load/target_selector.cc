@@ -8,6 +8,22 @@ namespace {
 
 using scenario::Selection;
 
+constexpr Duration rate_measurement_time = 250ms;
+
+bool is_node(const LocalProcess& process) { return process.role == ProcessRole::node; }
+
+bool is_in_control_plane(const LocalProcess& process) {
+  return process.role == ProcessRole::controller || process.role == ProcessRole::store;
+}
+
+std::size_t count_role(std::span<const LocalProcess> processes, ProcessRole role) {
+  return std::ranges::count(processes, role, &LocalProcess::role);
+}
+
+std::size_t compute_store_quorum_size(std::span<const LocalProcess> processes) {
+  return count_role(processes, ProcessRole::store) / 2 + 1;
+}
+
 template <typename T>
 Expected<void> keep_first(std::vector<T>& candidates, std::size_t count, std::string_view kind) {
   if (candidates.size() < count) {
@@ -68,34 +84,110 @@ Expected<Targets> TargetSelector::select_processes(const scenario::ProcessSelect
   TunnelIds ids = context_.generator.filter_tunnels(context_.all_tunnel_ids,
                                                     &peer::SimulatedTunnel::is_acknowledged);
   sort_by_packet_rate(ids);
-  // A list of every tunnel would delay the action by seconds in a large run.
-  std::vector<std::string> tunnel_nodes(context_.plan.tunnels.size());
+  Placement placement{.tunnel_nodes = std::vector<std::string>(context_.plan.tunnels.size())};
   std::map<std::string, double> packet_rates;
   if (selector.selection == Selection::busiest) {
-    ASSIGN_OR_RETURN(tunnel_nodes, context_.api.list_tunnel_nodes());
-    packet_rates = sum_node_packet_rates(context_.plan, ids, tunnel_nodes);
+    ASSIGN_OR_RETURN(placement, find_placement({}));
+    ASSIGN_OR_RETURN(packet_rates,
+                     placement.is_cached
+                         ? measure_node_packet_rates()
+                         : sum_node_packet_rates(context_.plan, ids, placement.tunnel_nodes));
   }
   Targets targets;
   ASSIGN_OR_RETURN(targets.processes, choose_processes(selector, is_eligible, packet_rates));
-  const auto is_node = [](const LocalProcess& process) {
-    return process.role == ProcessRole::node;
-  };
-  if (selector.selection != Selection::busiest && std::ranges::any_of(targets.processes, is_node)) {
-    Targets nodes = targets;
-    std::erase_if(nodes.processes, std::not_fn(is_node));
-    ASSIGN_OR_RETURN(tunnel_nodes, context_.api.list_tunnel_nodes(nodes.get_process_names()));
+  Targets nodes = targets;
+  std::erase_if(nodes.processes, std::not_fn(is_node));
+  // A list of every tunnel delays the action by seconds in a large run, so it is made only before
+  // a fault that may end the API.
+  if (std::ranges::count_if(targets.processes, is_in_control_plane) > 1) {
+    ASSIGN_OR_RETURN(placement, find_placement({}));
+  } else if (selector.selection != Selection::busiest && !nodes.processes.empty()) {
+    std::vector<std::string> names = nodes.get_process_names();
+    if (selector.witnessed_node) names.push_back(*selector.witnessed_node);
+    ASSIGN_OR_RETURN(placement, find_placement(names));
   }
-  std::ranges::copy_if(ids, std::back_inserter(targets.hosted_tunnel_ids),
-                       [&](TunnelId id) { return targets.has_process(tunnel_nodes[id]); });
-  targets.tunnel_ids =
-      std::ranges::all_of(targets.processes, is_node) ? targets.hosted_tunnel_ids : ids;
+  const bool has_only_nodes = nodes.processes.size() == targets.processes.size();
+  for (const TunnelId id : ids) {
+    const std::string& node_name = placement.tunnel_nodes[id];
+    const bool is_hosted = nodes.has_process(node_name);
+    const bool is_unlocated = placement.is_cached && node_name.empty() && !nodes.processes.empty();
+    if (is_hosted) targets.hosted_tunnel_ids.push_back(id);
+    if (is_unlocated) targets.unlocated_tunnel_ids.push_back(id);
+    if (is_hosted || is_unlocated || node_name == selector.witnessed_node || !has_only_nodes) {
+      targets.tunnel_ids.push_back(id);
+    }
+  }
   return targets;
+}
+
+Expected<TargetSelector::Placement> TargetSelector::find_placement(
+    const std::vector<std::string>& node_names) {
+  // A request would delay the action until it has timed out.
+  ASSIGN_OR_RETURN(const bool is_down, is_control_plane_down());
+  if (!is_down) {
+    Expected<std::vector<std::string>> tunnel_nodes = context_.api.list_tunnel_nodes(node_names);
+    if (tunnel_nodes) {
+      context_.placements.update_tunnel_nodes(node_names, *tunnel_nodes);
+      return Placement{std::move(*tunnel_nodes)};
+    }
+    if (tunnel_nodes.error().code != ErrorCode::unavailable || !context_.cluster.is_local()) {
+      return make_unexpected(tunnel_nodes.error());
+    }
+  }
+  return Placement{context_.placements.get_tunnel_nodes(context_.plan.tunnels.size()),
+                   /*is_cached=*/true};
+}
+
+Expected<bool> TargetSelector::is_control_plane_down() {
+  if (!context_.cluster.is_local()) return false;
+  ASSIGN_OR_RETURN(std::vector<LocalProcess> processes, context_.cluster.list_processes());
+  const std::size_t quorum_size = compute_store_quorum_size(processes);
+  const ProcessChanges changes = changes_.copy_value();
+  std::erase_if(processes, [&](const auto& process) {
+    return changes.is_stopped(process.name) || changes.with_slow_disk.contains(process.name);
+  });
+  return count_role(processes, ProcessRole::controller) == 0 ||
+         count_role(processes, ProcessRole::store) < quorum_size;
+}
+
+Expected<std::map<std::string, double>> TargetSelector::measure_node_packet_rates() {
+  ASSIGN_OR_RETURN(std::vector<LocalProcess> nodes, context_.cluster.list_processes());
+  const ProcessChanges changes = changes_.copy_value();
+  std::erase_if(nodes, [&](const LocalProcess& process) {
+    return !is_node(process) || changes.is_stopped(process.name);
+  });
+  std::map<std::string, double> rates;
+  for (const LocalProcess& node : nodes) rates[node.name] = fetch_packet_count(node);
+  RETURN_IF_ERROR(sleep_until(context_.stop_token, Clock::now() + rate_measurement_time));
+  for (const LocalProcess& node : nodes) {
+    rates[node.name] =
+        (fetch_packet_count(node) - rates[node.name]) / to_seconds(rate_measurement_time);
+  }
+  return rates;
+}
+
+Expected<void> TargetSelector::keep_witnesses(std::vector<LocalProcess>& candidates,
+                                              const std::string& node_name) {
+  ASSIGN_OR_RETURN(const std::vector<LocalProcess> owners,
+                   choose_processes({node_name}, [](auto& /*process*/) { return true; }));
+  const std::set<std::string> names = fetch_witness_names(owners.front());
+  if (names.empty()) {
+    return make_error(ErrorCode::unavailable, "the metrics of {} name no witness", node_name);
+  }
+  const std::set<std::string> first_names =
+      context_.placements.get_first_witnesses(node_name, names);
+  std::erase_if(candidates, [&](const LocalProcess& node) { return !names.contains(node.name); });
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [&](const LocalProcess& node) { return first_names.contains(node.name); });
+  return {};
 }
 
 Expected<std::vector<LocalProcess>> TargetSelector::choose_processes(
     const scenario::ProcessSelector& selector, const ProcessFilter& is_eligible,
     std::map<std::string, double> packet_rates) {
   ASSIGN_OR_RETURN(std::vector<LocalProcess> eligible, context_.cluster.list_processes());
+  const std::size_t default_count =
+      selector.selection == Selection::quorum ? compute_store_quorum_size(eligible) : 1;
   std::erase_if(eligible, std::not_fn(is_eligible));
   std::vector<LocalProcess> selected = eligible;
   std::erase_if(selected,
@@ -105,10 +197,11 @@ Expected<std::vector<LocalProcess>> TargetSelector::choose_processes(
     std::ranges::stable_sort(selected, std::greater(),
                              [&](const LocalProcess& node) { return packet_rates[node.name]; });
   }
+  if (selector.witnessed_node) RETURN_IF_ERROR(keep_witnesses(selected, *selector.witnessed_node));
   const bool selects_all =
       selector.selection == Selection::previous || selector.selection == Selection::all;
   if (selector.count || !selects_all) {
-    RETURN_IF_ERROR(keep_first(selected, selector.count.value_or(1), "processes"));
+    RETURN_IF_ERROR(keep_first(selected, selector.count.value_or(default_count), "processes"));
   }
   if (!selector.includes_failure_domain) return selected;
   std::erase_if(eligible, [&](const LocalProcess& process) {

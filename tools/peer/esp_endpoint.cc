@@ -9,7 +9,8 @@ constexpr std::ptrdiff_t max_deleted_child_count = 4;
 
 }  // namespace
 
-void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& children) {
+void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& children,
+                                   TimePoint expiry_time) {
   sending_child_ = nullptr;
   for (const auto& child : children_) child->is_installed = false;
   for (const proto::ChildSaParameters& parameters : children) {
@@ -20,6 +21,7 @@ void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& 
                            std::make_unique<ChildSa>(ChildSa{
                                .id = parameters.sa_id(),
                                .receive_key_id = std::hash<std::string>()(parameters.inbound_key()),
+                               .expiry_time = expiry_time,
                                .replay_filter = ReplayFilter(replay_window_),
                                .receive_transform = esp::Transform::create_inbound(parameters),
                                .send_transform = esp::Transform::create_outbound(parameters)}));
@@ -28,6 +30,24 @@ void EspEndpoint::install_children(const std::vector<proto::ChildSaParameters>& 
     if (parameters.is_outbound_enabled()) sending_child_ = child->get();
   }
   forget_old_children();
+}
+
+TimePoint EspEndpoint::get_next_expiry_time() const {
+  TimePoint time = TimePoint::max();
+  for (const auto& child : children_) {
+    if (child->is_installed) time = std::min(time, child->expiry_time);
+  }
+  return time;
+}
+
+std::vector<SaId> EspEndpoint::take_expired_children(TimePoint time) {
+  std::vector<SaId> ids;
+  for (const auto& child : children_) {
+    if (!child->is_installed || child->expiry_time > time) continue;
+    child->expiry_time = TimePoint::max();
+    ids.push_back(child->id);
+  }
+  return ids;
 }
 
 void EspEndpoint::forget_old_children() {

@@ -17,6 +17,7 @@ class EspEndpoint {
     SaId id = 0;
     checker::KeyId receive_key_id = 0;
     bool is_installed = true;
+    TimePoint expiry_time = TimePoint::max();
     std::uint64_t sent_count = 0;
     std::uint64_t last_received_number = 0;
     ReplayFilter replay_filter;
@@ -29,7 +30,14 @@ class EspEndpoint {
 
   // Installs exactly these children. The latest few deleted ones stay available to find_child(), so
   // that the checker still sees the sequence numbers that a stale node sends under their keys.
-  void install_children(const std::vector<proto::ChildSaParameters>& children);
+  // expiry_time applies to the children that are new.
+  void install_children(const std::vector<proto::ChildSaParameters>& children,
+                        TimePoint expiry_time = TimePoint::max());
+
+  // Returns the earliest expiry time of an installed child.
+  [[nodiscard]] TimePoint get_next_expiry_time() const;
+  // Returns the installed children that have expired by time, each only once.
+  [[nodiscard]] std::vector<SaId> take_expired_children(TimePoint time);
 
   // Returns null if no child receives on spi.
   [[nodiscard]] ChildSa* find_child(Spi spi);

@@ -19,19 +19,25 @@ ike::Identity make_fqdn_identity(const std::string& name) {
 ike::Policy make_policy(const TunnelConfig& config) {
   const PeerProfile& profile = config.profile;
   const bool starts_rekeys = profile.rekey_initiator != RekeyInitiator::gateway;
-  return {.local_id = make_fqdn_identity(config.peer_id),
-          .local_prefixes = {config.peer_prefix},
-          .remote_prefixes = {config.network.prefix},
-          .ike = {.ciphers = {profile.ike_cipher},
-                  .groups = {profile.dh_group},
-                  .forces_encapsulation = false},
-          .esp = {.ciphers = {profile.esp_cipher},
-                  .integrity_algorithms = {profile.esp_hash},
-                  .esn_modes = {profile.uses_esn ? ike::Esn::enabled : ike::Esn::disabled},
-                  .groups = {profile.uses_pfs ? profile.dh_group : ike::DhGroup::none}},
-          .child_lifetime = starts_rekeys ? std::optional(profile.lifetimes.child) : std::nullopt,
-          .ike_lifetime = starts_rekeys ? std::optional(profile.lifetimes.ike) : std::nullopt,
-          .liveness_interval = profile.liveness_interval};
+  ike::Policy policy{
+      .local_id = make_fqdn_identity(config.peer_id),
+      .local_prefixes = {config.peer_prefix},
+      .remote_prefixes = {config.network.prefix},
+      .ike = {.ciphers = {profile.ike_cipher},
+              .groups = {profile.dh_group},
+              .forces_encapsulation = false},
+      .esp = {.ciphers = {profile.esp_cipher},
+              .integrity_algorithms = {profile.esp_hash},
+              .esn_modes = {profile.uses_esn ? ike::Esn::enabled : ike::Esn::disabled},
+              .groups = {profile.uses_pfs ? profile.dh_group : ike::DhGroup::none}},
+      .child_lifetime = starts_rekeys ? std::optional(profile.lifetimes.child) : std::nullopt,
+      .ike_lifetime = starts_rekeys ? std::optional(profile.lifetimes.ike) : std::nullopt,
+      .liveness_interval = profile.liveness_interval};
+  if (profile.retransmission == Retransmission::strongswan) {
+    policy.retransmission_timeout = 4s;
+    policy.set_request_timeout(165s);
+  }
+  return policy;
 }
 
 // A peer compares wall times only with each other, so its wall clock can be the monotonic one.
@@ -66,7 +72,7 @@ void IkeEndpoint::connect_to_gateway(TimePoint time, const Credentials& credenti
 
 void IkeEndpoint::delete_all_sas(TimePoint time) {
   state_ = State::closed;
-  reconnect_time_ = TimePoint::max();
+  reconnect_time_ = ike_expiry_time_ = TimePoint::max();
   apply_effects(time, session_.delete_all_sas(make_context(time)));
 }
 
@@ -93,6 +99,7 @@ void IkeEndpoint::handle_message(TimePoint time, bool is_nat_t_port, ByteSpan me
 }
 
 void IkeEndpoint::handle_timeout(TimePoint time) {
+  if (expiry_time_ <= time) drop_expired_sas(time);
   if (reconnect_time_ <= time) {
     if (state_ == State::established) {
       state_ = State::reconnecting;
@@ -113,14 +120,31 @@ void IkeEndpoint::start_handshake(TimePoint time) {
                                    handshake_count_++ * spis_per_handshake % spis_per_tunnel,
                           .count = spis_per_handshake};
   reconnect_time_ = TimePoint::max();
+  ike_expiry_time_ = TimePoint::max();
   session_ = {};
   esp_.install_children({});
   apply_effects(time, session_.start_handshake(make_context(time), ike_path_, nat_t_path_));
 }
 
+void IkeEndpoint::drop_expired_sas(TimePoint time) {
+  const bool has_ike_sa_expired = ike_expiry_time_ <= time;
+  if (has_ike_sa_expired) ike_expiry_time_ = TimePoint::max();
+  apply_effects(time,
+                session_.discard_children(make_context(time), esp_.take_expired_children(time)));
+  if (state_ != State::established || (!has_ike_sa_expired && session_.is_established())) return;
+  log_warning("peer {}: its {} SA expired without a rekey", config_.peer_id,
+              has_ike_sa_expired ? "IKE" : "child");
+  reconnect_time_ = time;
+}
+
 void IkeEndpoint::apply_effects(TimePoint time, ike::Effects effects) {
   for (const ike::Event& event : effects.events) handle_event(time, event);
-  if (effects.must_store) esp_.install_children(session_.get_children());
+  if (effects.must_store) {
+    const PeerProfile& profile = config_.profile;
+    esp_.install_children(session_.get_children(),
+                          time + profile.get_hard_lifetime(profile.lifetimes.child));
+  }
+  expiry_time_ = std::min(ike_expiry_time_, esp_.get_next_expiry_time());
   for (ike::Datagram& datagram : effects.datagrams) {
     record_request(time, datagram);
     outbox_.push_back(std::move(datagram));
@@ -139,6 +163,10 @@ void IkeEndpoint::apply_effects(TimePoint time, ike::Effects effects) {
 }
 
 void IkeEndpoint::handle_event(TimePoint time, const ike::Event& event) {
+  if (event.kind == ike::EventKind::ike_sa_established ||
+      event.kind == ike::EventKind::ike_sa_rekeyed) {
+    ike_expiry_time_ = time + config_.profile.get_hard_lifetime(config_.profile.lifetimes.ike);
+  }
   switch (event.kind) {
     case ike::EventKind::ike_sa_established:
       ike_creation_time_ = creation_request_time_;

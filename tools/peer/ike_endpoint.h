@@ -13,7 +13,8 @@ namespace ipsecgw::peer {
 [[nodiscard]] TunnelId get_tunnel_of_spi(Spi spi);
 
 // The IKE daemon of a simulated peer. It connects, reconnects if it loses the tunnel, keeps the
-// EspEndpoint up to date, and reports each negotiation to the checker.
+// EspEndpoint up to date, and reports each negotiation to the checker. It drops an SA at its hard
+// lifetime, and reconnects if that leaves the tunnel without one.
 class IkeEndpoint {
  public:
   // Every argument outlives this object.
@@ -31,7 +32,7 @@ class IkeEndpoint {
   void handle_message(TimePoint time, bool is_nat_t_port, ByteSpan message);
   void handle_timeout(TimePoint time);
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min(session_deadline_, reconnect_time_);
+    return std::min({session_deadline_, reconnect_time_, expiry_time_});
   }
 
   // Returns the messages that the calls above produced.
@@ -46,6 +47,7 @@ class IkeEndpoint {
 
   [[nodiscard]] ike::StepContext make_context(TimePoint time);
   void start_handshake(TimePoint time);
+  void drop_expired_sas(TimePoint time);
   void apply_effects(TimePoint time, ike::Effects effects);
   void handle_event(TimePoint time, const ike::Event& event);
   void record_rekey(TimePoint time, const ike::Event& event);
@@ -54,6 +56,8 @@ class IkeEndpoint {
   State state_ = State::closed;
   TimePoint session_deadline_ = TimePoint::max();
   TimePoint reconnect_time_ = TimePoint::max();
+  TimePoint ike_expiry_time_ = TimePoint::max();
+  TimePoint expiry_time_ = TimePoint::max();  // The earliest of the IKE SA and the children.
   const TunnelConfig& config_;
   Environment& environment_;
   EspEndpoint& esp_;

@@ -1,6 +1,7 @@
 // The settings of one kind of customer device.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "control_plane/ike/encoding/algorithms.h"
@@ -9,6 +10,10 @@
 namespace ipsecgw::peer {
 
 enum class RekeyInitiator { peer, gateway, both };
+
+// `fast` makes 12 transmissions of a request in 143 s, the second after 1 s. `strongswan` makes 6
+// in 165 s, the second after 4 s. The device then drops its SAs.
+enum class Retransmission { fast, strongswan };
 
 struct SaLifetimes {
   Duration child = 1h;
@@ -31,6 +36,15 @@ struct PeerProfile {
   RekeyInitiator rekey_initiator = RekeyInitiator::both;
   SaLifetimes lifetimes;  // At the ends that rekey_initiator names.
   std::optional<Duration> liveness_interval;
+  std::optional<Duration> rekey_margin;  // See get_hard_lifetime().
+  Retransmission retransmission = Retransmission::fast;
+
+  // Returns the age at which the device drops an SA, whichever end should have rekeyed it. The
+  // default margin is strongSwan's 10%, but at least 30 s: tests shorten lifetimes, but not
+  // failovers or retransmission timeouts.
+  [[nodiscard]] Duration get_hard_lifetime(Duration lifetime) const {
+    return lifetime + rekey_margin.value_or(std::max<Duration>(lifetime / 10, 30s));
+  }
 
   [[nodiscard]] SaLifetimes get_gateway_lifetimes() const {
     return rekey_initiator == RekeyInitiator::peer ? SaLifetimes{max_sa_lifetime, max_sa_lifetime}

@@ -149,6 +149,58 @@ INSTANTIATE_TEST_SUITE_P(Profiles, PeerProfileTest,
                                                      .rekey_initiator = RekeyInitiator::gateway,
                                                      .liveness_interval = 500ms}));
 
+class ExpiryTest : public TunnelSetTest,
+                   public testing::WithParamInterface<std::tuple<RekeyInitiator, SaLifetimes>> {
+ protected:
+  // The SA is due at 4 s, and expires at 10 s. The IKE messages are dropped from 1 s.
+  void start_ike_outage() {
+    std::tie(config_.profile.rekey_initiator, config_.profile.lifetimes) = GetParam();
+    config_.profile.rekey_margin = 6s;
+    start_traffic();
+    gateway_->get_defects().drops_ike_messages = true;
+  }
+};
+
+TEST_P(ExpiryTest, LateRekeyWithinTheMarginLosesNothing) {
+  start_ike_outage();
+  run_for(5s);
+  gateway_->get_defects().drops_ike_messages = false;
+  run_for(10s);
+  EXPECT_EQ(find_violations(), "");
+  EXPECT_EQ(findings_.other_losses.count, 0);
+}
+
+TEST_P(ExpiryTest, MissedRekeyIsAnOutageAndARenegotiation) {
+  start_ike_outage();
+  run_for(8900ms);
+  EXPECT_EQ(findings_.renegotiations.count, 0);
+  run_for(200ms);
+  EXPECT_EQ(findings_.renegotiations.count, 1);
+  const std::uint64_t delivered_count = findings_.delivered.packet_count;
+  run_for(2s);
+  EXPECT_EQ(findings_.delivered.packet_count, delivered_count);
+  gateway_->get_defects().drops_ike_messages = false;
+  run_for(2s);
+  EXPECT_GT(findings_.delivered.packet_count, delivered_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Lifetimes, ExpiryTest,
+    testing::Combine(testing::Values(RekeyInitiator::peer, RekeyInitiator::gateway),
+                     testing::Values(SaLifetimes{.child = 4s}, SaLifetimes{.ike = 4s})));
+
+TEST_F(TunnelSetTest, StrongswanProfileReconnectsAfter165SecondsWithoutAResponse) {
+  config_.profile.retransmission = Retransmission::strongswan;
+  config_.packets_per_second = {1, 1};
+  start_traffic();
+  gateway_->get_defects().drops_ike_messages = true;
+  apply_command(&SimulatedTunnel::rekey_child_sa);
+  run_for(164s);
+  EXPECT_EQ(findings_.renegotiations.count, 0);
+  run_for(3s);
+  EXPECT_EQ(findings_.renegotiations.count, 1);
+}
+
 TEST_F(TunnelSetTest, DoesNotAttributeWanImpairmentsToGateway) {
   config_.wan = {.delay = 20ms,
                  .jitter = 10ms,

@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace ipsecgw::scenario {
+namespace {
+
+template <typename... Effects>
+bool has_fault_effect(const Event& event) {
+  const auto has_effect = [](const InjectFault& fault) {
+    return (std::holds_alternative<Effects>(fault.effect) || ...);
+  };
+  if (const auto* chaos = std::get_if<RunChaos>(&event.action)) {
+    return std::ranges::any_of(chaos->faults, has_effect);
+  }
+  const auto* fault = std::get_if<InjectFault>(&event.action);
+  return fault != nullptr && has_effect(*fault);
+}
+
+}  // namespace
 
 bool InjectFault::is_exempt() const {
   const auto* links = std::get_if<FailLinks>(&effect);
@@ -13,16 +28,10 @@ bool InjectFault::is_exempt() const {
 }
 
 bool requires_fault_environment(const Event& event) {
-  const auto requires_environment = [](const InjectFault& fault) {
-    return std::holds_alternative<FailLinks>(fault.effect) ||
-           std::holds_alternative<JumpClock>(fault.effect);
-  };
-  if (const auto* chaos = std::get_if<RunChaos>(&event.action)) {
-    return std::ranges::any_of(chaos->faults, requires_environment);
-  }
-  const auto* fault = std::get_if<InjectFault>(&event.action);
-  return fault != nullptr && requires_environment(*fault);
+  return has_fault_effect<FailLinks, JumpClock, DelaySyncs>(event);
 }
+
+bool delays_syncs(const Event& event) { return has_fault_effect<DelaySyncs>(event); }
 
 bool requires_local_cluster(const Event& event) {
   const Action& action = event.action;
@@ -31,6 +40,10 @@ bool requires_local_cluster(const Event& event) {
          std::holds_alternative<ResumeProcesses>(action) ||
          std::holds_alternative<ElectLeader>(action) ||
          std::holds_alternative<MeasureRecovery>(action) ||
+         std::holds_alternative<ExpectFrontends>(action) ||
+         std::holds_alternative<ExpectWitnesses>(action) ||
+         std::holds_alternative<ExpectRefusal>(action) ||
+         std::holds_alternative<ExpectConvergence>(action) ||
          std::holds_alternative<InjectFault>(action) || std::holds_alternative<RunChaos>(action);
 }
 

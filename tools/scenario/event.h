@@ -13,8 +13,9 @@
 namespace ipsecgw::scenario {
 
 // `previous` selects among the processes or tunnels that the triggering event affected. `leader`
-// is the scheduler's controller or the store's leader.
-enum class Selection { random, busiest, previous, leader, all };
+// is the scheduler's controller or the store's leader. `quorum` is a majority of the role's
+// processes.
+enum class Selection { random, busiest, previous, leader, all, quorum };
 
 struct TunnelSelector {
   std::optional<std::size_t> group_index;
@@ -28,6 +29,7 @@ struct ProcessSelector {
   Selection selection = Selection::random;
   std::optional<std::uint32_t> count;    // Default: one, or all with Selection::previous and all.
   bool includes_failure_domain = false;  // Adds the processes that share one with those selected.
+  std::optional<std::string> witnessed_node;  // If set, only its witnesses are candidates.
 };
 
 struct SetLoad {
@@ -115,6 +117,9 @@ struct FailLinks {
 struct JumpClock {
   Duration offset{};
 };
+struct DelaySyncs {
+  Duration delay{};
+};
 struct Starve {
   unsigned competitor_count = 0;
 };
@@ -122,7 +127,7 @@ struct Starve {
 struct InjectFault {
   std::string name;
   ProcessSelector processes;
-  std::variant<Kill, Pause, FailLinks, JumpClock, Starve> effect;
+  std::variant<Kill, Pause, FailLinks, JumpClock, DelaySyncs, Starve> effect;
   std::optional<Duration> duration;                  // Until the repair. nullopt: there is none.
   std::optional<std::uint32_t> probed_tunnel_count;  // Default: all that depend on the processes.
 
@@ -147,6 +152,18 @@ struct ExpectFault {
 // Waits until the cluster has recovered from the fault of the triggering event.
 struct MeasureRecovery {};
 
+// Waits until every tunnel carries packets in both directions. It needs no API.
+struct ExpectTraffic {};
+// Waits until each running front end says that it forwards packets and reaches most nodes.
+struct ExpectFrontends {};
+// Waits until each running node has witnesses, and no stopped node among them.
+struct ExpectWitnesses {};
+// Requests a change, which the API must refuse as unavailable.
+struct ExpectRefusal {};
+// Waits until the cluster is ready, shows every tunnel as up, and accepts a change. No refused
+// change may have been applied.
+struct ExpectConvergence {};
+
 struct RunChaos {
   std::vector<InjectFault> faults;                // Each has a duration.
   std::optional<std::uint32_t> overlap_interval;  // One episode in this many has several faults.
@@ -158,7 +175,8 @@ using Action =
     std::variant<SetLoad, ShuffleLoad, OpenTunnels, CloseTunnels, MoveTunnels, RekeyTunnels,
                  RestartPeers, RebindNats, JumpSequenceNumbers, ProbeTunnels, ReplayPackets,
                  ForgePackets, FloodTunnel, AddNodes, DrainNodes, UndrainNodes, RestartProcesses,
-                 ResumeProcesses, ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery>;
+                 ResumeProcesses, ElectLeader, InjectFault, ExpectFault, RunChaos, MeasureRecovery,
+                 ExpectTraffic, ExpectFrontends, ExpectWitnesses, ExpectRefusal, ExpectConvergence>;
 
 // A bound on one numeric field of the report.
 struct FigureBound {
@@ -185,6 +203,8 @@ struct Event {
 // Whether the event has a fault that works only in a network namespace and with the process
 // wrapper.
 [[nodiscard]] bool requires_fault_environment(const Event& event);
+
+[[nodiscard]] bool delays_syncs(const Event& event);
 
 // Whether the event starts, signals or inspects processes.
 [[nodiscard]] bool requires_local_cluster(const Event& event);

@@ -52,7 +52,8 @@ struct ActionFields {
     ProcessSelector selector{.name = reader.read_optional("process", parse_string),
                              .includes_failure_domain = read_flag("whole_domain")};
     if (selector.name) return selector;
-    selector.selection = read_selection({{"random", "busiest", "previous", "leader", "all"}});
+    selector.selection =
+        read_selection({{"random", "busiest", "previous", "leader", "all", "quorum"}});
     selector.count = reader.read_optional("count", parse_positive_count);
     if (selector.selection == Selection::previous) return selector;
     selector.role = reader.read_optional("role", parse_role).value_or(ProcessRole::node);
@@ -63,6 +64,14 @@ struct ActionFields {
         selector.role != ProcessRole::store) {
       reader.reject_field("select", "'leader' requires the role controller or store");
     }
+    if (selector.selection == Selection::quorum &&
+        (selector.role != ProcessRole::store || selector.count)) {
+      reader.reject_field("select", "'quorum' requires the role store, and no count");
+    }
+    selector.witnessed_node = reader.read_optional("witness_of", parse_string);
+    if (selector.witnessed_node && selector.role != ProcessRole::node) {
+      reader.reject_field("witness_of", "requires the role node");
+    }
     return selector;
   }
 
@@ -71,7 +80,9 @@ struct ActionFields {
     InjectFault fault{name, read_processes(), std::move(effect),
                       reader.read_optional("duration", DurationParser{}),
                       reader.read_optional("probed_tunnels", parse_positive_count)};
-    if (!fault.duration && !fault.stops_processes()) reader.reject_field("duration", "is required");
+    if (!fault.duration && !fault.stops_processes() && !std::is_same_v<Effect, DelaySyncs>) {
+      reader.reject_field("duration", "is required");
+    }
     return fault;
   }
 
@@ -186,6 +197,20 @@ Action read_jump_clock(const ActionFields& fields) {
   return fault;
 }
 
+Action read_delay_syncs(const ActionFields& fields) {
+  const Duration delay = fields.reader.read_required("sync_time", DurationParser{1ms, 1min});
+  InjectFault fault = fields.read_fault(DelaySyncs{delay});
+  if (fault.processes.role != ProcessRole::store || fault.processes.includes_failure_domain) {
+    fields.reader.reject_field("role", "must be store, without process or whole_domain");
+  }
+  return fault;
+}
+
+template <typename T>
+Action read_empty_action(const ActionFields& /*fields*/) {
+  return T{};
+}
+
 Action read_starve(const ActionFields& fields) {
   const auto count = fields.reader.read_optional("competitors", IntegerParser<unsigned>{0, 256});
   return fields.read_fault(Starve{count.value_or(0)});
@@ -235,10 +260,16 @@ constexpr auto action_syntaxes = std::to_array<ActionSyntax>({
     {"partition", read_partition},
     {"impair", read_impair},
     {"jump_clock", read_jump_clock},
+    {"slow_disk", read_delay_syncs},
     {"starve", read_starve},
     {"expect_fault", read_expect_fault},
     {"chaos", read_chaos},
-    {"measure_recovery", [](const ActionFields& /*fields*/) { return Action(MeasureRecovery{}); }},
+    {"measure_recovery", read_empty_action<MeasureRecovery>},
+    {"expect_traffic", read_empty_action<ExpectTraffic>},
+    {"expect_frontends", read_empty_action<ExpectFrontends>},
+    {"expect_witnesses", read_empty_action<ExpectWitnesses>},
+    {"expect_refusal", read_empty_action<ExpectRefusal>},
+    {"expect_convergence", read_empty_action<ExpectConvergence>},
 });
 
 Expected<std::size_t> parse_action_index(std::string_view text) {
@@ -262,8 +293,9 @@ Action read_chaos(const ActionFields& fields) {
     const Action action = read_named_action(reader, fields.groups).second;
     const auto* fault = std::get_if<InjectFault>(&action);
     if (fault == nullptr) {
-      return make_field_error(ErrorCode::invalid_argument, "action",
-                              "expected kill, pause, partition, impair, jump_clock or starve");
+      return make_field_error(
+          ErrorCode::invalid_argument, "action",
+          "expected kill, pause, partition, impair, jump_clock, slow_disk or starve");
     }
     if (!fault->duration) reader.reject_field("duration", "is required");
     return *fault;

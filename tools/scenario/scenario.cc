@@ -48,6 +48,10 @@ NamedProfile read_profile(FieldReader& reader) {
                 profile.rekey_initiator);
   read_override(reader, "child_lifetime", parse_lifetime, profile.lifetimes.child);
   read_override(reader, "ike_lifetime", parse_lifetime, profile.lifetimes.ike);
+  profile.rekey_margin =
+      reader.read_optional("rekey_margin", DurationParser{1ms, peer::max_sa_lifetime});
+  read_override(reader, "retransmission", EnumParser<peer::Retransmission>{{"fast", "strongswan"}},
+                profile.retransmission);
   profile.liveness_interval = reader.read_optional("liveness_interval", DurationParser{10ms});
   return {reader.read_required("name", parse_string), profile};
 }
@@ -230,6 +234,7 @@ Expected<Scenario> read_scenario(FieldReader& reader,
   scenario.generator_thread_count =
       reader.read_optional("generator_threads", IntegerParser<std::uint32_t>{1, 64});
   read_override(reader, "expect_overload", parse_boolean, scenario.is_overload_expected);
+  read_override(reader, "compare_usage", parse_boolean, scenario.compares_usage);
   scenario.groups = read_groups(reader);
   scenario.events = read_events(reader, scenario, figure_names);
   scenario.minimums = read_figure_bounds(reader, "minimums", figure_names);

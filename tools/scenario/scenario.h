@@ -50,6 +50,7 @@ struct Scenario {
   Duration duration{};
   MeasurementWindow measurement;
   bool is_overload_expected = false;
+  bool compares_usage = false;
   LocalClusterOptions cluster;
   std::optional<std::uint32_t> generator_thread_count;
   std::vector<TunnelGroup> groups;

@@ -26,7 +26,7 @@ void ReferenceGateway::handle_datagram(TimePoint time, const ReceivedDatagram& d
     if (!defects_.drops_packets) handle_vxlan_packet(datagram.payload.subspan(vxlan_headers_size));
   } else if (is_nat_t_port && esp::parse_header(datagram.payload).value().spi != 0) {
     if (!defects_.drops_packets) handle_esp_packet(datagram);
-  } else {
+  } else if (!defects_.drops_ike_messages) {
     handle_ike_message(datagram, is_nat_t_port);
   }
 }
@@ -98,6 +98,7 @@ void ReferenceGateway::handle_vxlan_packet(ByteSpan packet) {
 
 void ReferenceGateway::send_ike_messages() {
   for (auto& [path, payload, transmission_index] : std::exchange(host_.output_queue, {})) {
+    if (defects_.drops_ike_messages) continue;
     if (path.is_nat_t_port) payload.insert(payload.begin(), marker_size, 0);
     tunnels_.handle_peer_datagram(time_, time_, {path.local, path.remote, payload});
   }

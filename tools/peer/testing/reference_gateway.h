@@ -12,6 +12,7 @@ class ReferenceGateway {
  public:
   struct Defects {
     bool drops_packets = false;
+    bool drops_ike_messages = false;  // In both directions.
     bool accepts_replays = false;
     bool follows_replays = false;  // Takes the source of a replay for the peer's new endpoint.
     bool corrupts_esp = false;
