@@ -5,6 +5,7 @@
 
 #include "control_plane/scheduler/counted_owners.h"
 #include "control_plane/scheduler/open_usage.h"
+#include "control_plane/scheduler/traffic_copies.h"
 #include "control_plane/scheduler/usage_clock.h"
 #include "control_plane/store/controller_context.h"
 
@@ -22,7 +23,8 @@ class TrafficCollector {
 
   // A controller's copy is read only after the node, and any controller with a later copy, has had
   // this long to offer the reports.
-  static constexpr Duration offer_timeout = 6s;
+  static constexpr Duration offer_timeout =
+      TrafficCopies::silence_timeout + 2 * TrafficCopies::offer_interval;
 
   // watermark must outlive this object.
   TrafficCollector(ControllerContext& context, Lease lease, ReportWatermark& watermark);
