@@ -35,6 +35,7 @@ class Controller final : private LeaseManager::Listener {
   void handle_message(const Member& sender, const proto::ControlMessage& message);
   void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) override;
   void handle_lease_lost(std::uint32_t lease_index) override;
+  void handle_peers(const std::set<IncarnationId>& peers) override { shard_host_.set_peers(peers); }
 
   ControllerContext& context_;
   Duration failure_timeout_;

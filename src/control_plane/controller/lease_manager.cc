@@ -46,6 +46,11 @@ void LeaseManager::handle_message(const Member& sender, const proto::ControlMess
 
 void LeaseManager::handle_tick() {
   monitor_.handle_tick();
+  std::set<IncarnationId> peers;
+  for (const auto& [controller, duration] : monitor_.get_connection_durations()) {
+    if (controller != incarnation_) peers.insert(controller);
+  }
+  listener_.handle_peers(peers);
   is_isolated_ = has_lost_lease_ && monitor_.is_store_reachable();
   if (!monitor_.is_store_reachable()) return;
   backoff_.remove_expired_entries(context_.loop.get_time());

@@ -27,6 +27,8 @@ class LeaseManager {
     virtual void handle_lease_acquired(std::uint32_t lease_index, const Lease& lease) = 0;
     // Called from a table listener, as soon as the state shows the loss.
     virtual void handle_lease_lost(std::uint32_t lease_index) = 0;
+    // Called periodically with the other controllers to which this one is connected.
+    virtual void handle_peers(const std::set<IncarnationId>& /*peers*/) {}
   };
 
   LeaseManager(ControllerContext& context, const LeaseOptions& options, Listener& listener);

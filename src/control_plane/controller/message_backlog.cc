@@ -38,6 +38,7 @@ std::optional<std::string_view> classify_message(const proto::ControlMessage& me
   if (message.has_node_load() || message.has_node_demand() || message.has_traffic_response()) {
     return load_class;
   }
+  if (message.shard_message().has_record_batch()) return std::nullopt;
   if (message.has_shard_message()) return routed_ike_class;
   if (!message.has_ike_datagram()) return std::nullopt;
   const auto header = ike::parse_header(as_byte_span(message.ike_datagram().payload()));

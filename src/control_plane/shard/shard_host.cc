@@ -51,6 +51,8 @@ class ShardHost::Implementation {
 
   void start_shard(ShardIndex shard_index, Lease lease) {
     shards_.at(shard_index) = Shard{std::move(lease)};
+    services_.placements.set_shard_held(shard_index, true);
+    services_.sessions.set_shard_held(shard_index, true);
     const TimePoint current_time = services_.controller.loop.get_time();
     for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
       // In a listener, the index may still have a tunnel that the same update deletes.
@@ -69,6 +71,8 @@ class ShardHost::Implementation {
 
   void stop_shard(ShardIndex shard_index) {
     shards_.at(shard_index).reset();
+    services_.placements.set_shard_held(shard_index, false);
+    services_.sessions.set_shard_held(shard_index, false);
     for (const TunnelIndex index : services_.index.get_shard_tunnels(shard_index)) {
       unconverged_tunnels_.erase(index);
     }
@@ -85,6 +89,9 @@ class ShardHost::Implementation {
       for (const auto& target : message.steer_acknowledgement().targets()) {
         handle_steer_acknowledgement(sender.incarnation, target);
       }
+    } else if (message.shard_message().has_record_batch()) {
+      services_.placements.handle_batch(sender.incarnation, message.shard_message().record_batch());
+      services_.sessions.handle_batch(sender.incarnation, message.shard_message().record_batch());
     } else if (message.has_route_table_request()) {
       route_publisher_.handle_request(sender.incarnation, message.route_table_request());
     } else if (message.has_ike_datagram()) {
@@ -113,6 +120,10 @@ class ShardHost::Implementation {
                                  std::ranges::count_if(partial_tunnels_, [this](TunnelIndex index) {
                                    return is_partial_tunnel(index);
                                  })));
+    metrics.push_back(make_gauge(
+        "ipsecgw_controller_unstored_records",
+        "Placements and sessions that are ahead of the store.",
+        state_.placements.get_unstored_keys().size() + state_.sessions.get_unstored_keys().size()));
     metrics.push_back(make_gauge("ipsecgw_ike_half_open_sas", "Handshakes that are not yet stored.",
                                  router_.get_half_open_count()));
     metrics.push_back(make_gauge("ipsecgw_ike_handshake_copies",
@@ -382,6 +393,11 @@ void ShardHost::start_shard(ShardIndex shard_index, Lease lease) {
 }
 
 void ShardHost::stop_shard(ShardIndex shard_index) { implementation_->stop_shard(shard_index); }
+
+void ShardHost::set_peers(const std::set<IncarnationId>& peers) {
+  implementation_->get_services().placements.set_peers(peers);
+  implementation_->get_services().sessions.set_peers(peers);
+}
 
 void ShardHost::handle_message(const Member& sender, const proto::ControlMessage& message) {
   implementation_->handle_message(sender, message);

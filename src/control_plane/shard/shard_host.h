@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "control_plane/shard/remote_access/admin_submitter.h"
@@ -29,6 +30,9 @@ class ShardHost {
 
   // Does nothing unless the shard is running. A table listener may call it.
   void stop_shard(ShardIndex shard_index);
+
+  // Names the other controllers, which get every placement and session that this one publishes.
+  void set_peers(const std::set<IncarnationId>& peers);
 
   // Handles TunnelStatuses, SteerAcknowledgement, route table requests, IkeDatagram and
   // ShardMessage. Ignores the rest.

@@ -10,6 +10,7 @@
 #include "control_plane/shard/network_index.h"
 #include "control_plane/shard/pacing.h"
 #include "control_plane/shard/placement_index.h"
+#include "control_plane/shard/record_replicator.h"
 #include "control_plane/shard/shard_telemetry.h"
 #include "control_plane/shard/timeout_pacer.h"
 #include "control_plane/shard/tunnel_records.h"
@@ -58,6 +59,10 @@ struct ShardServices {
   PeerAddressFilter peer_address_filter{controller.state, controller.peer_address_rules};
   ShardTelemetry telemetry;
   GatewayCredentials gateway_credentials{controller};
+  RecordReplicator<proto::PlacementRecord> placements{controller, controller.state.placements,
+                                                      telemetry, CommitPriority::placement};
+  RecordReplicator<proto::SessionRecord> sessions{controller, controller.state.sessions, telemetry,
+                                                  CommitPriority::normal};
 };
 
 // Valid for one call, so that a tunnel keeps no reference and no copy of a record.

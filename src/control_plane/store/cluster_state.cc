@@ -75,8 +75,40 @@ Expected<void> Table<Key, Record>::apply_event(const StoreEvent& event) {
     return {};
   }
   ASSIGN_OR_RETURN(std::optional<Entry> current, read_entry(key, event));
+  if constexpr (is_mergeable_record<Record>) {
+    if (current && unstored_keys_.contains(key)) {
+      if (std::optional<Record> merged = merge_unstored(*find_record(key), &current->record)) {
+        current = Entry{std::move(*merged), current->create_revision, current->mod_revision,
+                        /*is_damaged=*/false, /*is_unstored=*/true};
+      }
+    }
+  }
+  replace_entry(key, std::move(current));
+  return {};
+}
+
+template <typename Key, typename Record>
+bool Table<Key, Record>::apply_unstored(const Key& key,
+                                        const Record& record) requires is_mergeable_record<Record> {
+  const Entry* previous = find_entry(key);
+  std::optional<Record> merged = merge_unstored(record, find_record(key));
+  if (!merged) return false;
+  replace_entry(key,
+                Entry{std::move(*merged), previous != nullptr ? previous->create_revision : 0,
+                      get_condition(key).mod_revision, /*is_damaged=*/false, /*is_unstored=*/true});
+  notify_listeners();
+  return true;
+}
+
+template <typename Key, typename Record>
+void Table<Key, Record>::replace_entry(const Key& key, std::optional<Entry> current) {
+  if (current && current->is_unstored) {
+    unstored_keys_.insert(key);
+  } else {
+    unstored_keys_.erase(key);
+  }
   auto previous = entries_.extract(key);
-  if (!current && previous.empty()) return {};
+  if (!current && previous.empty()) return;
   const Change& change = changes_.emplace_back(Change{key, std::move(previous)});
   if (current) {
     const Entry& entry = entries_.emplace(key, std::move(*current)).first->second;
@@ -85,7 +117,19 @@ Expected<void> Table<Key, Record>::apply_event(const StoreEvent& event) {
     hash_index_.erase(key);
   }
   if (indexer_) indexer_(key, change.get_previous(), find_entry(key));
-  return {};
+}
+
+template <typename Key, typename Record>
+void Table<Key, Record>::abandon_unstored(const Key& key) {
+  if (unstored_keys_.erase(key) != 0) abandoned_keys_.push_back(key);
+}
+
+template <typename Key, typename Record>
+void Table<Key, Record>::erase_abandoned_entries() {
+  for (const Key& key : std::exchange(abandoned_keys_, {})) {
+    const Entry* entry = find_entry(key);
+    if (entry != nullptr && entry->is_unstored) replace_entry(key, std::nullopt);
+  }
 }
 
 template <typename Key, typename Record>
@@ -99,6 +143,13 @@ void Table<Key, Record>::plan_damage_removal(std::vector<Transaction>& transacti
   }
 }
 
+template bool Table<OwnerId, proto::NodeRecord>::apply_unstored(const OwnerId&,
+                                                                const proto::NodeRecord&);
+template bool Table<TunnelIndex, proto::PlacementRecord>::apply_unstored(
+    const TunnelIndex&, const proto::PlacementRecord&);
+template bool Table<TunnelIndex, proto::SessionRecord>::apply_unstored(const TunnelIndex&,
+                                                                       const proto::SessionRecord&);
+
 ClusterState::ClusterState()
     : networks("networks", make_name_indexer(networks_by_name_)),
       tunnels("tunnels",
@@ -106,7 +157,16 @@ ClusterState::ClusterState()
                 make_name_indexer(tunnels_by_name_)(index, previous, current);
                 if (previous != nullptr) transit_prefixes_.remove_tunnel(previous->record);
                 if (current != nullptr) transit_prefixes_.add_tunnel(current->record);
+                if (current == nullptr ||
+                    (previous != nullptr && previous->record.uid() != current->record.uid())) {
+                  placements.abandon_unstored(index);
+                  sessions.abandon_unstored(index);
+                }
               }),
+      assignments("assignments",
+                  [this](TunnelIndex index, const auto* /*previous*/, const auto* current) {
+                    if (current == nullptr) placements.abandon_unstored(index);
+                  }),
       endpoints("endpoints", make_name_indexer(endpoints_by_name_)) {
   tables_ = {&cluster,
              &leases,
@@ -154,11 +214,19 @@ Revision ClusterState::find_revision(std::string_view store_key) const {
 }
 
 Expected<void> ClusterState::apply_update(const StoreUpdate& update) {
+  // Tunnels go first, so that a new tunnel's records are not merged with those of a deleted one.
+  for (const StoreEvent& event : update.events) {
+    if (event.key.starts_with(tunnels.get_prefix())) RETURN_IF_ERROR(tunnels.apply_event(event));
+  }
   for (const StoreEvent& event : update.events) {
     for (TableUpdater* table : tables_) {
-      if (event.key.starts_with(table->get_prefix())) RETURN_IF_ERROR(table->apply_event(event));
+      if (table != &tunnels && event.key.starts_with(table->get_prefix())) {
+        RETURN_IF_ERROR(table->apply_event(event));
+      }
     }
   }
+  placements.erase_abandoned_entries();
+  sessions.erase_abandoned_entries();
   if (update.revision != revision_ + 1) snapshot_revision_ = update.revision;
   revision_ = update.revision;
   for (TableUpdater* table : tables_) table->notify_listeners();

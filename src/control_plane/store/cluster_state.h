@@ -41,8 +41,9 @@ inline constexpr auto generation_table_names = std::to_array<std::string_view>(
      "handshake_claims", "last_repair", "leases", "nodes", "password_throttles", "placements",
      "pool_load", "request_batch", "sessions", "transfer_groups", "tunnel_events"});
 
-// Code reads this copy, and changes it only by committing a transaction whose conditions name the
+// Code reads this copy, and changes it by committing a transaction whose conditions name the
 // records that the decision depends on. The copy may lag, and then the transaction conflicts.
+// What runs on the nodes can be ahead of the store: see Table::apply_unstored().
 class ClusterState {
  public:
   ClusterState();
@@ -95,7 +96,7 @@ class ClusterState {
   Table<Vni, proto::NetworkRecord> networks;
   Table<Vni, proto::RetiredVniRecord> retired_vnis{"retired_vnis"};
   Table<TunnelIndex, proto::TunnelRecord> tunnels;
-  Table<TunnelIndex, proto::AssignmentRecord> assignments{"assignments"};
+  Table<TunnelIndex, proto::AssignmentRecord> assignments;
   Table<TunnelIndex, proto::PlacementRecord> placements{"placements"};
   Table<TunnelIndex, proto::SessionRecord> sessions{"sessions"};
   Table<TunnelIndex, proto::ReconnectionRecord> reconnections{"reconnections"};

@@ -48,7 +48,7 @@ TEST(CommitQueueTest, StoresSecretsOfARetiredKeyUnderTheCurrentOne) {
   MemoryStore store;
   MemoryNetwork network;
   TestController controller(loop, store, network, /*seed=*/1);
-  const ClusterState& state = controller.state;
+  ClusterState& state = controller.state;
   SecretBytes versions(MasterKey::key_size, 1);
   const MasterKey retired_key(versions);
   proto::ClusterRecord cluster;

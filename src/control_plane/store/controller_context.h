@@ -17,7 +17,7 @@ struct ControllerContext {
   RandomSource& random;  // Background tasks use it too.
   Transport& transport;
   Store& store;
-  const ClusterState& state;  // Fed by the watch of store.
+  ClusterState& state;  // Fed by the watch of store.
   const MasterKey& master_key;
   PeerAddressRules peer_address_rules{};
   std::size_t configured_controller_count = 1;

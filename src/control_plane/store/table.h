@@ -1,6 +1,7 @@
 // The in-memory copy of all stored records of one kind.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
@@ -11,6 +12,7 @@
 
 #include "control_plane/store/record_codec.h"
 #include "control_plane/store/record_key.h"
+#include "control_plane/store/record_order.h"
 #include "control_plane/store/store.h"
 #include "shared/common/error.h"
 
@@ -22,6 +24,8 @@ struct Stored {
   Revision create_revision = 0;
   Revision mod_revision = 0;
   bool is_damaged = false;  // The stored value is unreadable, and record is a substitute.
+  // record is ahead of the store. The revisions are those of the stored value, or zero without one.
+  bool is_unstored = false;
 };
 
 // Keeps a listener registered until it is destroyed.
@@ -71,6 +75,12 @@ class Table final : public TableUpdater {
   // The mod_revision of each unreadable record. Each is absent from the entries or has a
   // substitute there (damaged_records.h).
   [[nodiscard]] const std::map<Key, Revision>& get_damaged_keys() const { return damaged_keys_; }
+
+  // Merges record into the entry of key without the store, and calls the listeners. Returns false
+  // if the entry already covers record. Only for the records of record_order.h, which also decides
+  // whether a later store event replaces it. A listener must not call this method.
+  bool apply_unstored(const Key& key, const Record& record) requires is_mergeable_record<Record>;
+  [[nodiscard]] const absl::btree_set<Key>& get_unstored_keys() const { return unstored_keys_; }
 
   // Calls listener for each later change, after every table has applied the whole update.
   // A listener must not call this method, because its scan would count the pending changes twice.
@@ -130,6 +140,8 @@ class Table final : public TableUpdater {
   }
 
  private:
+  friend class ClusterState;
+
   // Each step of a tunnel looks up five records, and a tree costs a cache miss per level.
   static constexpr bool has_hash_index = std::is_same_v<Key, std::uint32_t>;
   using HashIndex = absl::flat_hash_map<std::uint32_t, const Entry*>;
@@ -148,6 +160,13 @@ class Table final : public TableUpdater {
     transaction.writes.push_back({transaction.conditions.back().key, std::move(value)});
   }
 
+  // nullopt erases the entry.
+  void replace_entry(const Key& key, std::optional<Entry> current);
+  // The next event of key then replaces its unstored record, whatever their order.
+  void abandon_unstored(const Key& key);
+  // Erases the abandoned records that no event has replaced.
+  void erase_abandoned_entries();
+
   // Returns nullopt for a deletion, and for a damaged record that has no substitute.
   [[nodiscard]] Expected<std::optional<Entry>> read_entry(const Key& key, const StoreEvent& event);
 
@@ -156,6 +175,8 @@ class Table final : public TableUpdater {
   std::map<Key, Entry> entries_;
   std::conditional_t<has_hash_index, HashIndex, std::monostate> hash_index_;
   std::map<Key, Revision> damaged_keys_;
+  absl::btree_set<Key> unstored_keys_;
+  std::vector<Key> abandoned_keys_;
   std::vector<Change> changes_;
   mutable std::vector<std::weak_ptr<Listener>> listeners_;
 };
