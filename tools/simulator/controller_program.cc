@@ -1,5 +1,7 @@
 #include "simulator/controller_program.h"
 
+#include "data_plane/node/testing/memory_node.h"
+
 namespace ipsecgw::simulator {
 
 ControllerProgram::ControllerProgram(Process& process, Network& network, SimulatedStore& store,
@@ -11,10 +13,16 @@ ControllerProgram::ControllerProgram(Process& process, Network& network, Simulat
       store_(store.connect_client(process, get_incarnation())),
       context_{process, random, *transport_, *store_, state_, master_key},
       bootstrap_(process, random, *store_, state_, master_key,
-                 [this, options](const auto& generation) {
+                 [this, options, &process, &network](const auto& generation) {
                    IPSECGW_CHECK(generation.has_value(), "{}", generation.error().to_string());
                    // Indexes are dense, so that tenants often reuse each other's.
                    controller_.emplace(context_, options, PoolOptions{.tunnel_index_bits = 1});
+                   const Endpoint endpoint{process.get_address(), MemoryNode::witness_port};
+                   witness_socket_ = network.get_datagram_network().open_socket(
+                       process, endpoint,
+                       [this](auto datagrams) { tie_breaker_->handle_datagrams(datagrams); });
+                   tie_breaker_.emplace(context_, endpoint, *witness_socket_,
+                                        options.failure_timeout);
                  }) {}
 
 }  // namespace ipsecgw::simulator

@@ -2,6 +2,7 @@
 
 #include "control_plane/controller/cluster_bootstrap.h"
 #include "control_plane/controller/controller.h"
+#include "control_plane/membership/tie_breaker.h"
 #include "simulator/simulated_store.h"
 
 namespace ipsecgw::simulator {
@@ -26,6 +27,8 @@ class ControllerProgram {
   ControllerContext context_;
   ClusterBootstrap bootstrap_;
   std::optional<Controller> controller_;
+  std::unique_ptr<DatagramOutput> witness_socket_;
+  std::optional<TieBreaker> tie_breaker_;
 };
 
 }  // namespace ipsecgw::simulator

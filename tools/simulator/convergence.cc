@@ -23,17 +23,23 @@ Expected<void> check_count(std::string_view holder, std::string_view noun, std::
 }
 
 Expected<void> check_node_record(const ClusterState& state, const NodeProcess& node,
-                                 const std::set<IncarnationId>& running_nodes) {
+                                 const std::set<IncarnationId>& running_witnesses) {
   const OwnerId& owner = node.get_program()->get_owner_id();
   RETURN_IF_ERROR(
       check_condition(state.is_owner_active(owner), "{} is not active", node.get_name()));
   const proto::NodeRecord& record = *state.nodes.find_record(owner);
   for (const proto::Witness& witness : record.witness_set().witnesses()) {
-    const bool is_usable = running_nodes.contains(to_incarnation_id(witness.incarnation())) &&
+    const bool is_usable = running_witnesses.contains(to_incarnation_id(witness.incarnation())) &&
                            !state.is_node_draining(witness.name());
     RETURN_IF_ERROR(check_condition(is_usable, "witness {} of {} has restarted or is draining",
                                     witness.name(), node.get_name()));
   }
+  const bool has_other_node =
+      std::ranges::any_of(state.nodes.get_entries(), [&](const auto& entry) {
+        return entry.first != owner && !state.is_node_draining(entry.second.record.node().name());
+      });
+  RETURN_IF_ERROR(check_condition(!has_other_node || record.witness_set().witnesses_size() >= 2,
+                                  "{} has too few witnesses", node.get_name()));
   return check_condition(record.proposed_witness_set().generation() == 0,
                          "{} is changing its witnesses", node.get_name());
 }
@@ -110,11 +116,13 @@ Expected<void> check_membership(Cluster& cluster) {
                               cluster.nodes.size()));
   RETURN_IF_ERROR(check_count("the store", "front ends", state.frontends.get_entries().size(),
                               cluster.frontends.size()));
-  std::set<IncarnationId> running_nodes;
+  std::set<IncarnationId> running_witnesses;
   for (const NodeProcess& node : cluster.nodes)
-    running_nodes.insert(node.get_program()->get_incarnation());
+    running_witnesses.insert(node.get_program()->get_incarnation());
+  for (const ControllerProcess& controller : cluster.controllers)
+    running_witnesses.insert(controller.get_program()->get_incarnation());
   for (const NodeProcess& node : cluster.nodes)
-    RETURN_IF_ERROR(check_node_record(state, node, running_nodes));
+    RETURN_IF_ERROR(check_node_record(state, node, running_witnesses));
   for (const FrontendProcess& process : cluster.frontends) {
     const FrontendProgram& frontend = *process.get_program();
     const bool is_member = state.frontends.find_record(frontend.get_incarnation()) != nullptr;

@@ -150,7 +150,8 @@ Processes FaultInjector::list_witnesses(const Process& node) const {
   for (const auto& [owner, entry] : cluster_.store.get_state().nodes.get_entries()) {
     if (entry.record.node().name() != node.get_name()) continue;
     for (const proto::Witness& witness : entry.record.witness_set().witnesses()) {
-      witnesses.push_back(&cluster_.get_process(witness.name()));
+      witnesses.push_back(
+          &cluster_.get_process(witness.name().substr(witness.name().find('/') + 1)));
     }
   }
   return witnesses;

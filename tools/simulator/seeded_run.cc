@@ -17,14 +17,14 @@ namespace {
 // The longest election of etcd, and the client's retry after it.
 constexpr Duration store_election_time = 650ms;
 
-// P3 needs a second instance of each role, and witnesses in two other failure domains.
+// P3 needs a second instance of each role, and controllers in three failure domains.
 ClusterOptions sample_cluster_options(std::uint64_t seed, bool is_redundant) {
   Sampler sampler(seed);
   ClusterOptions options{.seed = sampler.sample_bits()};
   options.controller_count = is_redundant ? 3 : sampler.sample_value({1, 2, 3, 3, 3, 5});
   options.frontend_count = is_redundant ? 2 : sampler.sample_value({1, 2, 2, 3});
-  options.node_count =
-      is_redundant ? sampler.sample_integer(4, 6) : sampler.sample_value({2, 3, 4, 4, 5, 5, 6, 7});
+  options.node_count = is_redundant ? sampler.sample_value({2, 3, 4, 5, 5, 6})
+                                    : sampler.sample_value({2, 3, 4, 4, 5, 5, 6, 7});
   options.workers_per_node = sampler.sample_value({1, 1, 1, 2});
   options.domain_count =
       is_redundant ? sampler.sample_integer(3, 6) : sampler.sample_value({1, 2, 3, 3, 4, 5, 7});

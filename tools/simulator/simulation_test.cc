@@ -3,7 +3,6 @@
 #include "simulator/simulation.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control_plane/ike/encoding/datagram.h"
 #include "control_plane/scheduler/testing/admin_requests.h"
@@ -47,17 +46,15 @@ TEST(ScriptedRunTest, FaultChangesNoEarlierStep) {
 // The parameter is a seed, which decides the phases of statuses and probes.
 using TwoDomainPoolTest = testing::TestWithParam<unsigned>;
 
-// The owner cannot tell dead witnesses from ones that are cut off, and that a store could have
-// sealed.
-TEST_P(TwoDomainPoolTest, TunnelResumesAfterOneRekeyWhenItsWitnessesDieWithTheStoreLeader) {
+TEST_P(TwoDomainPoolTest, OwnerIsNotEvictedWhenItsWitnessesDieWithTheStoreLeader) {
   Simulation simulation({.seed = GetParam(), .node_count = 1, .domain_count = 8});
   Cluster& cluster = simulation.cluster;
   simulation.fleet.create_tunnel({});
   simulation.wait_for_convergence();
   const Processes witnesses{&cluster.add_node("a", "rack"), &cluster.add_node("b", "rack")};
   simulation.run_for(1s + cluster.sampler.sample_duration(300ms));
-  AvailabilityMonitor monitor(cluster, simulation.fleet);
-  monitor.allow_one_renegotiation();
+  const OwnerId owner = cluster.nodes[0].get_program()->get_owner_id();
+  const AvailabilityMonitor monitor(cluster, simulation.fleet);
 
   std::ignore = crash_processes(cluster, witnesses);
   const Task end_election = cluster.store.add_fault(
@@ -66,8 +63,7 @@ TEST_P(TwoDomainPoolTest, TunnelResumesAfterOneRekeyWhenItsWitnessesDieWithTheSt
   end_election();
   simulation.run_for(3s);
 
-  EXPECT_TRUE(
-      cluster.store.get_state().is_owner_active(cluster.nodes[0].get_program()->get_owner_id()));
+  EXPECT_TRUE(cluster.store.get_state().is_owner_active(owner));
   EXPECT_EQ(cluster.trace.get_result().violation, "");
 }
 
@@ -106,14 +102,12 @@ TEST_F(DomainLossTest, PoolOfThreeDomainsKeepsItsChildSas) {
   }
 }
 
-TEST_F(DomainLossTest, KnownIssuePoolOfTwoNodesRenegotiatesAfterTheLossOfOne) {
-  const std::string violation = crash_first_domain({.node_count = 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "renegotiated");
+TEST_F(DomainLossTest, PoolOfTwoNodesKeepsItsChildSas) {
+  EXPECT_EQ(crash_first_domain({.node_count = 2}), "");
 }
 
-TEST_F(DomainLossTest, KnownIssuePoolOfThreeNodesRenegotiatesAfterTheLossOfOneDuringADrain) {
-  const std::string violation = crash_first_domain({.node_count = 3}, /*drains_last_node=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "renegotiated");
+TEST_F(DomainLossTest, PoolOfThreeNodesKeepsItsChildSasDuringADrain) {
+  EXPECT_EQ(crash_first_domain({.node_count = 3}, /*drains_last_node=*/true), "");
 }
 
 class SimulationTest : public testing::Test, public Simulation {

@@ -1,7 +1,6 @@
 #include "simulator/workload.h"
 
 #include "control_plane/scheduler/testing/admin_requests.h"
-#include "simulator/faults.h"
 
 namespace ipsecgw::simulator {
 namespace {
@@ -138,14 +137,7 @@ void Workload::move_tunnel() {
 
 void Workload::drain_node() {
   const std::string& node = sampler_.sample_element(cluster_.nodes).get_name();
-  if (kind_ == Kind::steady) {
-    std::set<std::string> remaining_domains;
-    for (const Process* process : list_processes(cluster_.nodes)) {
-      if (process->get_name() != node) remaining_domains.insert(process->get_failure_domain());
-    }
-    // P3 assumes that the nodes which are not drained span three failure domains.
-    if (!draining_nodes_.empty() || remaining_domains.size() < 3) return;
-  }
+  if (kind_ == Kind::steady && !draining_nodes_.empty()) return;
   if (!draining_nodes_.insert(node).second) return;
   cluster_.trace.print_event("workload: drain {}", node);
   const Task undrain_node = scope_.bind_callback([this, node] {

@@ -28,7 +28,7 @@ FieldSpec make_node_spec() {
                {"failure_domain", text, "Its machine or rack"},
                make_version_spec(),
                {"worker_count", integer, "Packet threads"},
-               {"witness_count", integer, "Nodes that hold its counters"},
+               {"witness_count", integer, "Nodes and controllers that hold its counters"},
                {"tunnel_count", integer, "Tunnels that it holds"},
                {"is_draining", boolean, "Whether it is excluded from new work"},
                {"is_drained", boolean, "Whether it can be stopped"},

@@ -29,18 +29,6 @@ void add_unready_reason(Json& cluster, std::string reason) {
   cluster["unready_reasons"].push_back(std::move(reason));
 }
 
-// Nodes of the owner's failure domain are witnesses only if the pool has no other domain.
-int get_required_witness_count(const proto::NodeDescriptor& owner,
-                               const std::vector<const proto::NodeDescriptor*>& candidates) {
-  int local_count = 0;
-  int remote_count = 0;
-  for (const proto::NodeDescriptor* candidate : candidates) {
-    if (candidate == &owner) continue;
-    ++(candidate->failure_domain() == owner.failure_domain() ? local_count : remote_count);
-  }
-  return std::min(sufficient_witness_count, remote_count > 0 ? remote_count : local_count);
-}
-
 bool has_complete_witness_set(const proto::NodeRecord& record, int required_count,
                               const LivenessTracker& liveness) {
   const auto& witnesses = record.witness_set().witnesses();
@@ -297,17 +285,18 @@ void ClusterReporter::add_controller_status(Json& cluster) const {
 
 void ClusterReporter::add_node_status(Json& cluster) const {
   std::vector<const proto::NodeRecord*> members;
-  std::vector<const proto::NodeDescriptor*> witness_candidates;
+  std::size_t undrained_count = 0;
   for (const auto& [name, summary] : summarize_nodes()) {
     const proto::NodeRecord& record = summary.latest->record;
     if (!is_live(record)) continue;
     members.push_back(&record);
-    if (!state_.is_node_draining(name)) witness_candidates.push_back(&record.node());
+    if (!state_.is_node_draining(name)) ++undrained_count;
   }
   std::size_t ready_count = 0;
   for (const proto::NodeRecord* record : members) {
     const std::string& name = record->node().name();
-    const int required_count = get_required_witness_count(record->node(), witness_candidates);
+    const bool has_other_node = undrained_count > (state_.is_node_draining(name) ? 0 : 1);
+    const int required_count = has_other_node ? sufficient_witness_count : 0;
     if (const char* state = find_inactive_state(*record)) {
       add_unready_reason(cluster, fmt::format("node '{}' is {}", name, state));
     } else if (!has_complete_witness_set(*record, required_count, liveness_)) {

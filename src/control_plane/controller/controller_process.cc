@@ -10,6 +10,7 @@
 #include "control_plane/controller/huge_page_heap.h"
 #include "control_plane/controller/space_repair_finisher.h"
 #include "control_plane/controller/store_migrator.h"
+#include "control_plane/controller/tie_breaker_socket.h"
 #include "control_plane/store/cluster_record.h"
 #include "control_plane/store/etcd_store.h"
 #include "control_plane/store/store_settings.h"
@@ -115,12 +116,22 @@ class ControllerProcess {
              !controller_->get_admin_client().get_liveness().is_live(id) &&
              !transport_->may_be_reconnecting(id);
     };
+    start_witness();
     authority_creator_.emplace(*context_);
     repair_finisher_.emplace(loop_, *store_, config_);
     ASSIGN_OR_RETURN(service_, start_service_(loop_, *context_, controller_->get_admin_client()));
     log_info("controller {controller} started as incarnation {incarnation}", member.name,
              incarnation.to_string());
     return {};
+  }
+
+  // control_endpoint may have the wildcard address, which no node can send to.
+  void start_witness() {
+    std::vector<Endpoint> addresses = config_.member.controllers;
+    addresses.insert(addresses.begin(), config_.control_endpoint);
+    auto result = start_tie_breaker(loop_, *context_, addresses, config_.member.failure_timeout);
+    if (!result) log_warning("this controller is no witness: {error}", result.error().to_string());
+    tie_breaker_ = result.value_or(nullptr);
   }
 
   void announce_master_key(const IncarnationId& incarnation) {
@@ -172,6 +183,7 @@ class ControllerProcess {
   std::optional<Controller> controller_;
   std::optional<GatewayAuthorityCreator> authority_creator_;
   std::optional<SpaceRepairFinisher> repair_finisher_;
+  std::shared_ptr<void> tie_breaker_;
   std::shared_ptr<void> service_;
 };
 

@@ -265,11 +265,9 @@ bool FailureDetector::is_eviction_useful(const Snapshot& snapshot, std::size_t i
     return true;
   const auto& witnesses =
       state_.nodes.find_record(snapshot.identities[index].owner)->witness_set().witnesses();
-  const std::size_t responsive_count =
-      std::count_if(witnesses.begin(), witnesses.end(), [this](const proto::Witness& witness) {
-        const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-        return reports_.nodes.is_responsive(incarnation) && !reports_.is_node_overdue(incarnation);
-      });
+  const std::size_t responsive_count = std::count_if(
+      witnesses.begin(), witnesses.end(),
+      [this](const proto::Witness& witness) { return reports_.is_witness_responsive(witness); });
   return responsive_count >= get_seal_quorum(witnesses.size());
 }
 

@@ -21,7 +21,8 @@ void LedgerSealer::send_requests(Duration current_time) {
   *message.mutable_seal_request()->mutable_owner() = to_proto(owner_);
   for (const proto::Witness& witness : witness_set_.witnesses()) {
     const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-    if (!sealed_witnesses_.contains(incarnation)) {
+    // A tie-breaker seals as soon as its controller sees the record.
+    if (!sealed_witnesses_.contains(incarnation) && !witness.is_tie_breaker()) {
       context_.transport.send_message(incarnation, message);
     }
   }

@@ -1,5 +1,7 @@
 #include "control_plane/membership/member_reports.h"
 
+#include "shared/common/proto_conversion.h"
+
 namespace ipsecgw {
 
 MemberReports::MemberReports(const Transport& controller_transport, Duration timeout,
@@ -7,7 +9,8 @@ MemberReports::MemberReports(const Transport& controller_transport, Duration tim
     : transport(controller_transport),
       liveness(timeout, current_time),
       nodes(liveness, liveness.get_timings().node_control_timeout),
-      frontends(liveness, liveness.get_timings().control_timeout) {}
+      frontends(liveness, liveness.get_timings().control_timeout),
+      tie_breakers(liveness, liveness.get_timings().node_control_timeout) {}
 
 bool MemberReports::has_report_from_outside(const std::string& failure_domain) const {
   const Duration failure_timeout = liveness.get_timings().failure_timeout;
@@ -34,6 +37,16 @@ bool MemberReports::is_group_reachable(std::string_view group) const {
 bool MemberReports::is_node_overdue(const IncarnationId& node) const {
   const LivenessTimings& timings = liveness.get_timings();
   return nodes.get_silence(node) >= timings.node_status_interval + timings.status_margin;
+}
+
+bool MemberReports::is_witness_responsive(const proto::Witness& witness) const {
+  const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+  const auto is_on_time = [&](const auto& table) {
+    const LivenessTimings& timings = liveness.get_timings();
+    return table.is_responsive(incarnation) &&
+           table.get_silence(incarnation) < timings.node_status_interval + timings.status_margin;
+  };
+  return witness.is_tie_breaker() ? is_on_time(tie_breakers) : is_on_time(nodes);
 }
 
 }  // namespace ipsecgw

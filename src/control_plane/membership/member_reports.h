@@ -93,11 +93,14 @@ struct MemberReports {
   // Whether a front end of the group answers the probes of a responsive node.
   [[nodiscard]] bool is_group_reachable(std::string_view group) const;
   [[nodiscard]] bool is_node_overdue(const IncarnationId& node) const;
+  // Whether the latest status of the node or tie-breaker was on time.
+  [[nodiscard]] bool is_witness_responsive(const proto::Witness& witness) const;
 
   const Transport& transport;
   LivenessMonitor liveness;
   ReportTable<proto::NodeStatus> nodes;
   ReportTable<proto::FrontendStatus> frontends;
+  ReportTable<proto::TieBreakerStatus> tie_breakers;
 };
 
 }  // namespace ipsecgw

@@ -59,6 +59,7 @@ class Membership::Implementation {
     periodic_timer_.start_periodic(reports_.liveness.get_timings().heartbeat_interval, [this] {
       reports_.nodes.remove_expired_reports();
       reports_.frontends.remove_expired_reports();
+      reports_.tie_breakers.remove_expired_reports();
       reconcile_members();
     });
   }
@@ -69,6 +70,8 @@ class Membership::Implementation {
       directives_.answer_status(message.node_status());
     } else if (message.has_frontend_status()) {
       record_status(reports_.frontends, sender, message.frontend_status());
+    } else if (message.has_tie_breaker_status()) {
+      record_status(reports_.tie_breakers, sender, message.tie_breaker_status());
     } else if (message.has_seal_response()) {
       nodes_.handle_seal_response(sender.incarnation, message.seal_response());
       schedule_reconciliation();

@@ -62,7 +62,8 @@ TEST_F(MembershipFailureTest, PausedNodeRejoinsAndStillAnswersAsWitness) {
   EXPECT_TRUE(state.is_owner_active(nodes["node-1"]->get_owner()));
 }
 
-// Its only witness may just be cut off, and a rolled-back store could have that one sealed.
+// Without a tie-breaker, its only witness may just be cut off, and a rolled-back store could have
+// that one sealed.
 TEST_F(MembershipFailureTest, SurvivorOfTwoRejoinsAndStillHoldsTheLedgerOfTheOther) {
   ASSERT_TRUE(start_pool(2, 2));
   const OwnerId dead_owner = place_tunnel("node-0");

@@ -3,7 +3,6 @@
 #include "control_plane/membership/node_records.h"
 
 namespace ipsecgw {
-namespace {
 
 void set_ledger_keys(const MasterKey& master_key, proto::NodeDirective& directive) {
   constexpr std::string_view purpose = "ledger";
@@ -13,8 +12,6 @@ void set_ledger_keys(const MasterKey& master_key, proto::NodeDirective& directiv
     if (key != current_key) directive.add_other_ledger_keys(key.data(), key.size());
   }
 }
-
-}  // namespace
 
 NodeDirectives::NodeDirectives(ControllerContext& context, const MemberReports& reports)
     : context_(context),
@@ -93,11 +90,7 @@ std::vector<OwnerId> NodeDirectives::find_obsolete_owners(const IncarnationId& w
   const auto* report = reports_.nodes.find_report(witness);
   if (report == nullptr) return owners;
   for (const proto::Id128& id : report->status.witnessed_owners()) {
-    const proto::NodeRecord* record = context_.state.nodes.find_record(to_owner_id(id));
-    if (record == nullptr ||
-        std::ranges::none_of(get_required_witnesses(*record), [&](const proto::Witness* required) {
-          return to_incarnation_id(required->incarnation()) == witness;
-        })) {
+    if (is_ledger_obsolete(context_.state, to_owner_id(id), witness)) {
       owners.push_back(to_owner_id(id));
     }
   }

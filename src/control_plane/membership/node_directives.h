@@ -9,6 +9,8 @@
 
 namespace ipsecgw {
 
+void set_ledger_keys(const MasterKey& master_key, proto::NodeDirective& directive);
+
 // Sends a NodeDirective when its contents change, and again while a node's status is out of date.
 class NodeDirectives {
  public:

@@ -22,6 +22,27 @@ std::vector<const proto::Witness*> get_required_witnesses(const proto::NodeRecor
   return witnesses;
 }
 
+bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner,
+                        const IncarnationId& witness) {
+  const proto::NodeRecord* record = state.nodes.find_record(owner);
+  return record == nullptr ||
+         std::ranges::none_of(get_required_witnesses(*record), [&](const proto::Witness* required) {
+           return to_incarnation_id(required->incarnation()) == witness;
+         });
+}
+
+proto::WitnessCandidate make_witness_candidate(const ClusterState& state,
+                                               const proto::NodeDescriptor& node) {
+  proto::WitnessCandidate candidate;
+  *candidate.mutable_witness()->mutable_incarnation() = node.incarnation();
+  *candidate.mutable_witness()->mutable_endpoint() = node.witness_endpoint();
+  candidate.mutable_witness()->set_name(node.name());
+  candidate.set_failure_domain(node.failure_domain());
+  candidate.set_rack(node.rack());
+  candidate.set_is_draining(state.is_node_draining(node.name()));
+  return candidate;
+}
+
 OwnersByName index_live_owners(const ClusterState& state) {
   OwnersByName owners;
   for (const auto& [owner, entry] : state.nodes.get_entries()) {

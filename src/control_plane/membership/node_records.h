@@ -27,6 +27,13 @@ namespace ipsecgw {
 [[nodiscard]] std::vector<const proto::Witness*> get_required_witnesses(
     const proto::NodeRecord& record);
 
+// Whether witness need not keep its ledger of owner.
+[[nodiscard]] bool is_ledger_obsolete(const ClusterState& state, const OwnerId& owner,
+                                      const IncarnationId& witness);
+
+[[nodiscard]] proto::WitnessCandidate make_witness_candidate(const ClusterState& state,
+                                                             const proto::NodeDescriptor& node);
+
 // The most recently admitted live owner of each node name. The keys alias the state.
 using OwnersByName = std::map<std::string_view, OwnerId>;
 [[nodiscard]] OwnersByName index_live_owners(const ClusterState& state);

@@ -121,9 +121,14 @@ void NodeRegistry::seal_ledgers(const OwnersByName& live_owners) {
   const Duration current_time = reports_.liveness.get_observed_time();
   for (const auto& [owner, entry] : state_.nodes.get_entries()) {
     if (entry.record.state() != proto::OWNER_STATE_FAILED) continue;
-    LedgerSealer& sealer =
-        sealers_.try_emplace(owner, context_, owner, reports_.liveness.get_timings(), current_time)
-            .first->second;
+    sealers_.try_emplace(owner, context_, owner, reports_.liveness.get_timings(), current_time);
+  }
+  for (const auto& [incarnation, report] : reports_.tie_breakers.get_reports()) {
+    for (const proto::SealResponse& seal : report.status.seals()) {
+      handle_seal_response(incarnation, seal);
+    }
+  }
+  for (auto& [owner, sealer] : sealers_) {
     sealer.send_requests(current_time);
     if (commits_.contains(owner)) continue;
     if (auto transaction = sealer.plan_transaction(live_owners, current_time)) {

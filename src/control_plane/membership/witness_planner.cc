@@ -1,44 +1,56 @@
 #include "control_plane/membership/witness_planner.h"
 
+#include <absl/algorithm/container.h>
+
 #include "shared/ledger/quorum.h"
 
 namespace ipsecgw {
 namespace {
 
-// Two witnesses survive any one loss, so a node this busy is not made anybody's third. Otherwise
-// the only node of a fourth domain would witness the whole pool.
-constexpr std::size_t max_third_witness_ledger_count = 4 * max_witness_count;
+// A candidate this busy is chosen only if the set would otherwise survive less. Otherwise the only
+// node of a fourth domain would witness the whole pool.
+constexpr std::size_t busy_ledger_count = 4 * max_witness_count;
 
 const proto::WitnessSet& get_latest_set(const proto::NodeRecord& record) {
   return has_proposal(record) ? record.proposed_witness_set() : record.witness_set();
 }
 
-bool has_same_members(const proto::WitnessSet& set, const std::vector<IncarnationId>& members) {
-  return set.generation() != 0 && std::cmp_equal(set.witnesses_size(), members.size()) &&
-         std::ranges::all_of(members,
-                             [&](const auto& member) { return contains_witness(set, member); });
+IncarnationId get_candidate_id(const proto::WitnessCandidate* candidate) {
+  return to_incarnation_id(candidate->witness().incarnation());
 }
 
 }  // namespace
+
+WitnessPlanner::Owner::Owner(const proto::NodeRecord& record, const proto::NodeStatus& status)
+    : node(record.node()) {
+  for (const proto::Id128& witness : status.silent_witnesses()) {
+    silent_witnesses.insert(to_incarnation_id(witness));
+  }
+}
 
 WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& reports,
                                const HoldDown& hold_down,
                                const std::map<OwnerId, proto::NodeRecord>& unconfirmed_records,
                                const SuspicionTimes& suspicion_times)
-    : revision_(state.get_revision()) {
+    : reports_(reports), revision_(state.get_revision()) {
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
-    const proto::NodeDescriptor& node = entry.record.node();
     const IncarnationId incarnation = get_incarnation(entry.record);
     if (!is_live(entry.record) || hold_down.is_held_down(incarnation)) continue;
-    const bool is_draining = state.is_node_draining(node.name());
-    candidates_[incarnation] = {.node = &node,
-                                .is_draining = is_draining,
-                                .is_responsive = reports.nodes.is_responsive(incarnation),
-                                .is_suspected = suspicion_times.contains(incarnation)};
+    candidates_[incarnation] = {.message = make_witness_candidate(state, entry.record.node()),
+                                .is_responsive = reports.nodes.is_responsive(incarnation)};
     if (!reports.nodes.is_responsive(incarnation) && !reports.nodes.is_silent(incarnation)) {
       has_unheard_candidate_ = true;
     }
-    if (!is_draining) domains_.insert(node.failure_domain());
+  }
+  for (const auto& [incarnation, report] : reports.tie_breakers.get_reports()) {
+    if (!reports.tie_breakers.is_recent(report)) continue;
+    candidates_[incarnation] = {.message = report.status.candidate(), .is_responsive = true};
+  }
+  for (auto& [incarnation, candidate] : candidates_) {
+    candidate.is_suspected = suspicion_times.contains(incarnation);
+    if (candidate.is_responsive && !candidate.message.is_draining()) {
+      available_candidates_.push_back(&candidate);
+    }
   }
   for (const auto& [owner, entry] : state.nodes.get_entries()) {
     const auto unconfirmed = unconfirmed_records.find(owner);
@@ -51,128 +63,131 @@ WitnessPlanner::WitnessPlanner(const ClusterState& state, const MemberReports& r
 std::optional<proto::WitnessSet> WitnessPlanner::plan_proposal(const proto::NodeRecord& record,
                                                                const proto::NodeStatus& status,
                                                                bool may_rebalance) {
-  const Constraints constraints = make_constraints(record, status);
+  const Owner owner(record, status);
   const proto::WitnessSet& latest = get_latest_set(record);
-  Members members = select_healthy_members(latest, constraints);
+  const auto is_unheard_tie_breaker = [this](const proto::Witness& witness) {
+    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
+    return witness.is_tie_breaker() && !candidates_.contains(incarnation) &&
+           !reports_.tie_breakers.is_silent(incarnation);
+  };
+  if (absl::c_any_of(latest.witnesses(), is_unheard_tie_breaker)) return std::nullopt;
+  const WitnessCandidates healthy_members = list_healthy_members(latest, owner);
+  const bool is_healthy = std::cmp_equal(healthy_members.size(), latest.witnesses_size());
   // A healthy proposal completes before the set grows, so that joins cannot starve a change.
-  if (has_proposal(record) && has_same_members(latest, members)) return std::nullopt;
+  if (has_proposal(record) && is_healthy) return std::nullopt;
 
-  add_members(members, constraints);
+  WitnessSelection selection = complete_members(healthy_members, owner);
   // An owner that is cut off reports all its witnesses. Without them it could not fail over.
-  if (has_unheard_candidate_ && std::cmp_less(members.size(), latest.witnesses_size()))
+  if (has_unheard_candidate_ && std::cmp_less(selection.members.size(), latest.witnesses_size()))
     return std::nullopt;
-  if (may_rebalance && has_same_members(latest, members))
-    replace_one_way_member(members, constraints);
-  if (has_same_members(latest, members)) return std::nullopt;
+  if (may_rebalance && is_healthy && absl::c_is_permutation(selection.members, healthy_members))
+    replace_one_way_member(selection, owner);
 
-  proto::WitnessSet proposal = make_witness_set(members);
+  // Each earlier set of this owner was stored after its own generation, so this one is higher.
+  proto::WitnessSet proposal = make_witness_set(revision_, selection.members);
+  if (has_same_members(latest, proposal)) return std::nullopt;
   set_witnesses(get_incarnation(record), latest, proposal);
-  if (has_same_members(record.witness_set(), members)) proposal.Clear();
+  if (has_same_members(record.witness_set(), proposal)) proposal.Clear();
   return proposal;
-}
-
-WitnessPlanner::Constraints WitnessPlanner::make_constraints(
-    const proto::NodeRecord& record, const proto::NodeStatus& status) const {
-  Constraints constraints{
-      .owner = &record.node(),
-      .other_domain_count = domains_.size() - domains_.count(record.node().failure_domain())};
-  for (const proto::Id128& witness : status.silent_witnesses()) {
-    constraints.silent_witnesses.insert(to_incarnation_id(witness));
-  }
-  return constraints;
 }
 
 bool WitnessPlanner::has_failed_witness(const proto::NodeRecord& record,
                                         const proto::NodeStatus& status) const {
-  const Constraints constraints = make_constraints(record, status);
-  const auto& witnesses = record.witness_set().witnesses();
-  return std::any_of(witnesses.begin(), witnesses.end(), [&](const proto::Witness& witness) {
-    return has_failed(witness, constraints);
-  });
+  const Owner owner(record, status);
+  return absl::c_any_of(record.witness_set().witnesses(),
+                        [&](const proto::Witness& witness) { return has_failed(witness, owner); });
 }
 
-bool WitnessPlanner::has_failed(const proto::Witness& witness,
-                                const Constraints& constraints) const {
+const WitnessPlanner::Candidate& WitnessPlanner::get_candidate(
+    const proto::WitnessCandidate* message) const {
+  return candidates_.at(get_candidate_id(message));
+}
+
+bool WitnessPlanner::has_failed(const proto::Witness& witness, const Owner& owner) const {
   const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-  return !candidates_.contains(incarnation) || constraints.silent_witnesses.contains(incarnation);
+  return !candidates_.contains(incarnation) || owner.silent_witnesses.contains(incarnation);
 }
 
-bool WitnessPlanner::is_compatible(const Candidate& candidate, const Members& members,
-                                   const Constraints& constraints) const {
-  if (candidate.is_draining || candidate.node->name() == constraints.owner->name()) return false;
-  if (std::ranges::count(members, to_incarnation_id(candidate.node->incarnation())) != 0)
-    return false;
-  if (constraints.other_domain_count == 0) return true;
-  const std::string& domain = candidate.node->failure_domain();
-  if (domain == constraints.owner->failure_domain()) return false;
-  return constraints.other_domain_count == 1 ||
-         std::ranges::none_of(members, [&](const IncarnationId& member) {
-           return candidates_.at(member).node->failure_domain() == domain;
-         });
-}
-
-WitnessPlanner::Members WitnessPlanner::select_healthy_members(
-    const proto::WitnessSet& set, const Constraints& constraints) const {
-  Members members;
+WitnessCandidates WitnessPlanner::list_healthy_members(const proto::WitnessSet& set,
+                                                       const Owner& owner) const {
+  WitnessCandidates members;
   for (const proto::Witness& witness : set.witnesses()) {
-    const IncarnationId incarnation = to_incarnation_id(witness.incarnation());
-    if (!has_failed(witness, constraints) &&
-        is_compatible(candidates_.at(incarnation), members, constraints)) {
-      members.push_back(incarnation);
-    }
+    if (has_failed(witness, owner)) continue;
+    const Candidate& candidate = candidates_.at(to_incarnation_id(witness.incarnation()));
+    if (!candidate.message.is_draining()) members.push_back(&candidate.message);
   }
   return members;
 }
 
-std::optional<IncarnationId> WitnessPlanner::find_best_candidate(
-    const Members& members, const Constraints& constraints) const {
-  const bool is_third = members.size() + 1 == max_witness_count;
-  std::optional<IncarnationId> best;
-  std::tuple<bool, bool, bool, std::size_t> best_rank;
-  for (const auto& [incarnation, candidate] : candidates_) {
-    if (!candidate.is_responsive) continue;
-    if (is_third && candidate.owners.size() >= max_third_witness_ledger_count) continue;
-    const std::tuple rank{constraints.silent_witnesses.contains(incarnation),
-                          candidate.is_suspected, !is_mutual(incarnation, constraints),
-                          candidate.owners.size()};
-    if ((!best || rank < best_rank) && is_compatible(candidate, members, constraints)) {
-      best = incarnation;
-      best_rank = rank;
+WitnessCandidates WitnessPlanner::rank_candidates(WitnessCandidates members, const Owner& owner,
+                                                  std::size_t max_ledger_count) {
+  if (!std::exchange(are_available_candidates_sorted_, true)) {
+    std::ranges::sort(available_candidates_, {}, [](const Candidate* candidate) {
+      return std::tuple(candidate->is_suspected, candidate->owners.size(),
+                        get_candidate_id(&candidate->message));
+    });
+  }
+  WitnessCandidates one_way_candidates;
+  WitnessCandidates silent_candidates;
+  for (const Candidate* candidate : available_candidates_) {
+    if (candidate->owners.size() >= max_ledger_count) continue;
+    const proto::WitnessCandidate* message = &candidate->message;
+    if (owner.silent_witnesses.contains(get_candidate_id(message))) {
+      silent_candidates.push_back(message);
+    } else {
+      (!candidate->is_suspected && is_mutual(message, owner) ? members : one_way_candidates)
+          .push_back(message);
     }
   }
-  return best;
+  absl::c_copy(one_way_candidates, std::back_inserter(members));
+  absl::c_copy(silent_candidates, std::back_inserter(members));
+  return members;
 }
 
-void WitnessPlanner::add_members(Members& members, const Constraints& constraints) const {
-  while (members.size() < max_witness_count) {
-    const std::optional<IncarnationId> candidate = find_best_candidate(members, constraints);
-    if (!candidate) return;
-    members.push_back(*candidate);
+WitnessSelection WitnessPlanner::complete_members(const WitnessCandidates& members,
+                                                  const Owner& owner) {
+  WitnessSelection selection = select_witnesses(owner.node, members);
+  const auto is_remote_node = [&](const proto::WitnessCandidate* member) {
+    return member->failure_domain() != owner.node.failure_domain() &&
+           !member->witness().is_tie_breaker();
+  };
+  if (selection.tolerance == FaultTolerance::failure_domain &&
+      std::cmp_equal(absl::c_count_if(selection.members, is_remote_node), max_witness_count)) {
+    return selection;
   }
+  selection = select_witnesses(owner.node, rank_candidates(members, owner, busy_ledger_count));
+  if (selection.tolerance == FaultTolerance::failure_domain) return selection;
+  WitnessSelection unlimited =
+      select_witnesses(owner.node, rank_candidates(members, owner, SIZE_MAX));
+  return unlimited.tolerance > selection.tolerance || selection.members.empty() ? unlimited
+                                                                                : selection;
 }
 
-bool WitnessPlanner::is_mutual(const IncarnationId& witness, const Constraints& constraints) const {
-  const auto owner = candidates_.find(to_incarnation_id(constraints.owner->incarnation()));
-  return owner != candidates_.end() && owner->second.owners.contains(witness);
+bool WitnessPlanner::is_mutual(const proto::WitnessCandidate* witness, const Owner& owner) const {
+  const auto candidate = candidates_.find(to_incarnation_id(owner.node.incarnation()));
+  return candidate != candidates_.end() &&
+         candidate->second.owners.contains(get_candidate_id(witness));
 }
 
 // Each replacement adds a mutual pair, or else evens out the ledgers, so the replacements end.
-void WitnessPlanner::replace_one_way_member(Members& members,
-                                            const Constraints& constraints) const {
-  const auto count_ledgers = [this](const IncarnationId& witness) {
-    return candidates_.at(witness).owners.size();
+void WitnessPlanner::replace_one_way_member(WitnessSelection& selection, const Owner& owner) {
+  const auto count_ledgers = [this](const proto::WitnessCandidate* witness) {
+    return get_candidate(witness).owners.size();
   };
-  Members busiest_first = members;
+  WitnessCandidates busiest_first = selection.members;
   std::ranges::stable_sort(busiest_first, std::greater(), count_ledgers);
-  for (const IncarnationId& member : busiest_first) {
-    if (is_mutual(member, constraints)) continue;
-    Members others = members;
+  for (const proto::WitnessCandidate* member : busiest_first) {
+    if (is_mutual(member, owner)) continue;
+    WitnessCandidates others = selection.members;
     std::erase(others, member);
-    const std::optional<IncarnationId> replacement = find_best_candidate(others, constraints);
-    if (replacement && !candidates_.at(*replacement).is_suspected &&
-        (is_mutual(*replacement, constraints) ||
-         count_ledgers(*replacement) + 2 <= count_ledgers(member))) {
-      std::ranges::replace(members, member, *replacement);
+    const WitnessSelection changed = complete_members(others, owner);
+    WitnessCandidates added = changed.members;
+    std::erase_if(added, [&](const auto* other) { return absl::c_linear_search(others, other); });
+    if (changed.tolerance == selection.tolerance &&
+        changed.members.size() == selection.members.size() && added.size() == 1 &&
+        !get_candidate(added[0]).is_suspected &&
+        (is_mutual(added[0], owner) || count_ledgers(added[0]) + 2 <= count_ledgers(member))) {
+      selection = changed;
       return;
     }
   }
@@ -181,6 +196,7 @@ void WitnessPlanner::replace_one_way_member(Members& members,
 void WitnessPlanner::set_witnesses(const IncarnationId& owner,
                                    const proto::WitnessSet& previous_set,
                                    const proto::WitnessSet& set) {
+  are_available_candidates_sorted_ = false;
   for (const proto::Witness& witness : previous_set.witnesses()) {
     const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
     if (candidate != candidates_.end()) candidate->second.owners.erase(owner);
@@ -189,20 +205,6 @@ void WitnessPlanner::set_witnesses(const IncarnationId& owner,
     const auto candidate = candidates_.find(to_incarnation_id(witness.incarnation()));
     if (candidate != candidates_.end()) candidate->second.owners.insert(owner);
   }
-}
-
-proto::WitnessSet WitnessPlanner::make_witness_set(const Members& members) const {
-  proto::WitnessSet set;
-  // Each earlier set of this owner was stored after its own generation, so this one is higher.
-  set.set_generation(revision_);
-  for (const IncarnationId& member : members) {
-    const proto::NodeDescriptor& node = *candidates_.at(member).node;
-    proto::Witness& witness = *set.add_witnesses();
-    *witness.mutable_incarnation() = node.incarnation();
-    *witness.mutable_endpoint() = node.witness_endpoint();
-    witness.set_name(node.name());
-  }
-  return set;
 }
 
 }  // namespace ipsecgw

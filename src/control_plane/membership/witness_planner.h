@@ -1,10 +1,7 @@
-// Chooses witness sets.
-//
-// With two or more failure domains besides the owner's, a set has up to three witnesses, each in
-// another of them. With one, it has up to three nodes of that domain. With none, it has up to three
-// nodes of the owner's domain, which survive the loss of a process but not of the domain.
+// Ranks the candidates from which shared/ledger/witness_rule.h forms each owner's set.
 //
 // Nodes witness each other where they can, because one message then carries a round and an answer.
+// Otherwise those with the fewest ledgers go first.
 #pragma once
 
 #include <map>
@@ -15,6 +12,7 @@
 #include "control_plane/membership/hold_down.h"
 #include "control_plane/membership/member_reports.h"
 #include "control_plane/membership/node_records.h"
+#include "shared/ledger/witness_rule.h"
 
 namespace ipsecgw {
 
@@ -41,43 +39,41 @@ class WitnessPlanner {
                                         const proto::NodeStatus& status) const;
 
  private:
-  using Members = std::vector<IncarnationId>;
-  // A live node that is not held down.
+  // A tie-breaker that reports, or a live node that is not held down.
   struct Candidate {
-    const proto::NodeDescriptor* node = nullptr;
+    proto::WitnessCandidate message;
     std::set<IncarnationId> owners;  // Those whose latest set names it.
-    bool is_draining = false;
     bool is_responsive = false;
     bool is_suspected = false;
   };
-  struct Constraints {
-    const proto::NodeDescriptor* owner = nullptr;
-    std::size_t other_domain_count = 0;
+  struct Owner {
+    Owner(const proto::NodeRecord& record, const proto::NodeStatus& status);
+
+    const proto::NodeDescriptor& node;
     std::set<IncarnationId> silent_witnesses;
   };
 
-  [[nodiscard]] Constraints make_constraints(const proto::NodeRecord& record,
-                                             const proto::NodeStatus& status) const;
-  [[nodiscard]] bool has_failed(const proto::Witness& witness,
-                                const Constraints& constraints) const;
-  [[nodiscard]] bool is_compatible(const Candidate& candidate, const Members& members,
-                                   const Constraints& constraints) const;
-  [[nodiscard]] Members select_healthy_members(const proto::WitnessSet& set,
-                                               const Constraints& constraints) const;
-  [[nodiscard]] std::optional<IncarnationId> find_best_candidate(
-      const Members& members, const Constraints& constraints) const;
-  void add_members(Members& members, const Constraints& constraints) const;
-  [[nodiscard]] bool is_mutual(const IncarnationId& witness, const Constraints& constraints) const;
-  void replace_one_way_member(Members& members, const Constraints& constraints) const;
+  [[nodiscard]] const Candidate& get_candidate(const proto::WitnessCandidate* message) const;
+  [[nodiscard]] bool has_failed(const proto::Witness& witness, const Owner& owner) const;
+  [[nodiscard]] WitnessCandidates list_healthy_members(const proto::WitnessSet& set,
+                                                       const Owner& owner) const;
+  // Returns members, followed by each available candidate with fewer than max_ledger_count ledgers.
+  [[nodiscard]] WitnessCandidates rank_candidates(WitnessCandidates members, const Owner& owner,
+                                                  std::size_t max_ledger_count);
+  [[nodiscard]] WitnessSelection complete_members(const WitnessCandidates& members,
+                                                  const Owner& owner);
+  [[nodiscard]] bool is_mutual(const proto::WitnessCandidate* witness, const Owner& owner) const;
+  void replace_one_way_member(WitnessSelection& selection, const Owner& owner);
   void set_witnesses(const IncarnationId& owner, const proto::WitnessSet& previous_set,
                      const proto::WitnessSet& set);
-  [[nodiscard]] proto::WitnessSet make_witness_set(const Members& members) const;
 
+  const MemberReports& reports_;
   Revision revision_;
-  bool has_unheard_candidate_ =
-      false;  // Just after a takeover: it is neither silent nor responsive.
+  // Just after a takeover: it is neither silent nor responsive.
+  bool has_unheard_candidate_ = false;
   std::map<IncarnationId, Candidate> candidates_;
-  std::set<std::string_view> domains_;
+  std::vector<const Candidate*> available_candidates_;  // Responsive, and not draining.
+  bool are_available_candidates_sorted_ = false;
 };
 
 }  // namespace ipsecgw

@@ -9,9 +9,9 @@
 #include "data_plane/node/route_cache.h"
 #include "data_plane/node/standby_copies.h"
 #include "data_plane/node/traffic_reporter.h"
-#include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker_host.h"
 #include "shared/common/event_loop.h"
+#include "shared/ledger/witness_host.h"
 #include "shared/rpc/transport.h"
 
 namespace ipsecgw {

@@ -3,6 +3,7 @@
 #include "data_plane/packet_io/link/link_port.h"
 #include "shared/capacity/capacity_model.h"
 #include "shared/ledger/ledger_replicator.h"
+#include "shared/ledger/witness_host.h"
 #include "shared/packet/mtu_limits.h"
 
 namespace ipsecgw {
@@ -23,6 +24,9 @@ struct NodeOptions {
   // Fits the MTU in either address family.
   [[nodiscard]] std::size_t get_max_datagram_size() const {
     return get_udp_payload_capacity(AddressFamily::ipv6, mtu);
+  }
+  [[nodiscard]] WitnessOptions get_witness_options() const {
+    return {incarnation, get_max_datagram_size(), ledger.failure_timeout};
   }
 };
 

@@ -106,7 +106,8 @@ class DataPlane {
           WorkerContext{index, options_, *worker.link_socket, *ledger_output, random_,
                         worker.counters, worker.edge_output.get()});
     }
-    witness_ = std::make_unique<WitnessHost>(options_, shared_port_->get_witness_output(), random_,
+    witness_ = std::make_unique<WitnessHost>(options_.get_witness_options(),
+                                             shared_port_->get_witness_output(), random_,
                                              workers_.front().counters.drops, Clock::now());
     if (config.data_path == DataPath::direct) RETURN_IF_ERROR(open_rings(config.address));
     return {};

@@ -5,10 +5,10 @@
 #include <random>
 
 #include "data_plane/node/synthetic_frontend.h"
-#include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/common/testing/seeded_random.h"
+#include "shared/ledger/witness_host.h"
 #include "shared/packet/copy_bytes.h"
 
 namespace ipsecgw {
@@ -112,7 +112,9 @@ class WorkerBenchmark {
     *member.mutable_incarnation() = to_proto(options.incarnation);
     *member.mutable_endpoint() =
         to_proto(Endpoint{.port = static_cast<std::uint16_t>(witnesses_.size())});
-    witnesses_.emplace_back(options, acknowledgements_, random_, counters_.drops, time_)
+    witnesses_
+        .emplace_back(options.get_witness_options(), acknowledgements_, random_, counters_.drops,
+                      time_)
         .handle_directive(directive);
   }
 

@@ -4,11 +4,11 @@
 
 #include "data_plane/node/discarding_edge_output.h"
 #include "data_plane/node/synthetic_frontend.h"
-#include "data_plane/node/witness_host.h"
 #include "data_plane/node/worker.h"
 #include "data_plane/packet_io/cpu_throttle.h"
 #include "data_plane/rate_control/calibration.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/witness_host.h"
 
 namespace ipsecgw {
 namespace {
@@ -89,8 +89,8 @@ class Calibration {
     const NodeOptions options{IncarnationId::generate(random_), mtu};
     Witness& witness = witnesses_.emplace_back();
     ASSIGN_OR_RETURN(witness.socket, open_calibration_socket(address, counters_.drops));
-    witness.host =
-        std::make_unique<WitnessHost>(options, *witness.socket, random_, counters_.drops, time_);
+    witness.host = std::make_unique<WitnessHost>(options.get_witness_options(), *witness.socket,
+                                                 random_, counters_.drops, time_);
     witness.host->handle_directive(directive);
     proto::Witness& member = *directive.mutable_record()->mutable_witness_set()->add_witnesses();
     *member.mutable_incarnation() = to_proto(options.incarnation);

@@ -66,8 +66,10 @@ void LedgerReplicator::send_round(TimePoint current_time) {
     append_update(current_time);
   } while (entries_.has_unsent_entries() && !is_window_full());
 
+  const bool includes_tie_breakers = poll_tie_breaker_round(current_time);
   // One witness's datagrams are adjacent, so that the socket sends them with one GSO call.
   for (const WitnessTracker::Witness& witness : witnesses_.get_witnesses()) {
+    if (witness.is_tie_breaker && !includes_tie_breakers) continue;
     for (UpdateNumber number = first_number; number < window_end_; ++number) {
       queue_update(number, witness.address);
     }
@@ -77,6 +79,18 @@ void LedgerReplicator::send_round(TimePoint current_time) {
   if (current_time - last_gap_time_ >= timings.steady_duration) {
     heartbeat_time_ = std::min(heartbeat_time_, current_time + timings.steady_heartbeat_delay);
   }
+}
+
+// The nodes of a set are a write quorum, so a controller needs rounds only as heartbeats, and while
+// a node is late. To the protocol, the other rounds are lost datagrams.
+bool LedgerReplicator::poll_tie_breaker_round(TimePoint current_time) {
+  if (current_time >= tie_breaker_time_) {
+    tie_breaker_time_ = current_time + witnesses_.get_timings().heartbeat_interval / 2;
+    return true;
+  }
+  return std::ranges::any_of(witnesses_.get_witnesses(), [&](const auto& witness) {
+    return !witness.is_tie_breaker && witnesses_.is_answer_overdue(witness);
+  });
 }
 
 void LedgerReplicator::close_round(TimePoint current_time) {
@@ -135,8 +149,7 @@ void LedgerReplicator::schedule_heartbeat(TimePoint current_time) {
   const Duration interval = witnesses_.get_timings().heartbeat_interval;
   const bool is_answer_overdue =
       std::ranges::any_of(witnesses_.get_witnesses(), [&](const WitnessTracker::Witness& witness) {
-        return !witnesses_.is_silent(witness) &&
-               (!witness.has_answered || witnesses_.get_silence(witness) > interval * 3 / 2);
+        return !witnesses_.is_silent(witness) && witnesses_.is_answer_overdue(witness);
       });
   heartbeat_time_ = current_time + (is_answer_overdue ? interval / 4 : interval);
 }

@@ -135,6 +135,7 @@ class LedgerReplicator {
   void request_checkpoint();
   [[nodiscard]] TimePoint get_round_deadline() const;
   void send_round(TimePoint current_time);
+  [[nodiscard]] bool poll_tie_breaker_round(TimePoint current_time);
   void close_round(TimePoint current_time);
   void append_update(TimePoint current_time);
   void resend_updates(TimePoint current_time);
@@ -183,6 +184,7 @@ class LedgerReplicator {
   Duration round_interval_ = options_.min_round_interval;
   TimePoint next_round_time_;
   TimePoint heartbeat_time_;
+  TimePoint tie_breaker_time_;
   TimePoint last_round_time_;
   TimePoint last_gap_time_;  // Between rounds. See LivenessTimings::steady_duration.
   TimePoint checkpoint_time_ = TimePoint::max();

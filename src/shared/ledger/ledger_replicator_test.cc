@@ -97,6 +97,26 @@ TEST_F(LedgerReplicatorTest, SmallSetsUseTheirOwnWriteQuorums) {
   EXPECT_TRUE(wait_for_commit(1ms));
 }
 
+TEST_F(LedgerReplicatorTest, TieBreakerGetsFewRoundsUntilTheOtherWitnessFails) {
+  proto::WitnessSet set = make_set(1, {0, 1});
+  set.mutable_witnesses(1)->set_is_tie_breaker(true);
+  set_witnesses(set);
+  for (std::uint64_t mark = 1; mark <= 1000; ++mark) {
+    raise_marks(mark);
+    loop.run_for(1ms);
+  }
+  EXPECT_LT(owner.get_counters().sent_datagrams.get_value(), 1050);
+  EXPECT_THAT(owner.get_replicator().get_silent_witnesses(), testing::IsEmpty());
+
+  set_paused({0}, true);
+  raise_marks(1001);
+  EXPECT_TRUE(wait_for_commit(3ms));
+  loop.run_for(200ms);
+  raise_marks(1002);
+  EXPECT_TRUE(wait_for_commit(100us));
+  EXPECT_EQ(seal_witnesses({0, 1}).at(1).inbound_mark, 1002);
+}
+
 TEST_F(LedgerReplicatorTest, CapsRoundRateUnlessExpedited) {
   set_witnesses(make_set(1, {0, 1, 2}));
   for (std::uint64_t mark = 1; mark <= 1000; ++mark) {

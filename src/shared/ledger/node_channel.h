@@ -26,7 +26,7 @@ enum class NodeMessageKind : std::uint8_t {
   ledger_update = 1,           // For LedgerWitness.
   ledger_acknowledgement = 2,  // For LedgerReplicator.
   transfer = 3,                // For the transfer protocol.
-  transfer_to_relay = 4,       // See data_plane/transfer/transfer_relay.h.
+  transfer_to_relay = 4,       // See shared/ledger/transfer_relay.h.
   transfer_from_relay = 5,
   claim = 6,  // As the three above, for LedgerWitness::handle_claim().
   claim_to_relay = 7,

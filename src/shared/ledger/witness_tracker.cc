@@ -33,10 +33,10 @@ void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& cur
   current_id_ = get_witness_set_id(current);
   for (Witness& witness : witnesses_) witness.is_current = witness.is_next = false;
   for (const proto::Witness& member : current.witnesses()) {
-    find_or_add_witness(get_address(member)).is_current = true;
+    find_or_add_witness(member).is_current = true;
   }
   for (const proto::Witness& member : next.witnesses()) {
-    find_or_add_witness(get_address(member)).is_next = true;
+    find_or_add_witness(member).is_next = true;
   }
   std::erase_if(witnesses_, [&](const Witness& witness) {
     return !witness.is_current && !witness.is_next &&
@@ -44,7 +44,7 @@ void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& cur
              return get_address(member) == witness.address;
            });
   });
-  for (const proto::Witness& member : stored.witnesses()) find_or_add_witness(get_address(member));
+  for (const proto::Witness& member : stored.witnesses()) find_or_add_witness(member);
   for (Witness& witness : witnesses_) {
     // A record that this worker never saw may have dropped a witness that is proposed again.
     if (witness.is_current || !witness.is_next || next_id_ == previous_next_id) continue;
@@ -54,12 +54,14 @@ void WitnessTracker::set_members(Revision revision, const proto::WitnessSet& cur
   }
 }
 
-WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const NodeAddress& address) {
+WitnessTracker::Witness& WitnessTracker::find_or_add_witness(const proto::Witness& member) {
+  const NodeAddress address = get_address(member);
   for (Witness& witness : witnesses_) {
     if (witness.address == address) return witness;
   }
-  return witnesses_.emplace_back(
-      Witness{.address = address, .last_receive_time = liveness_.get_observed_time()});
+  return witnesses_.emplace_back(Witness{.address = address,
+                                         .is_tie_breaker = member.is_tie_breaker(),
+                                         .last_receive_time = liveness_.get_observed_time()});
 }
 
 void WitnessTracker::record_acknowledgement(const IncarnationId& sender,

@@ -9,8 +9,9 @@
 
 namespace ipsecgw {
 namespace proto {
+class Witness;
 class WitnessSet;
-}
+}  // namespace proto
 
 enum class WitnessSetKind : std::uint8_t { current, next };
 
@@ -22,6 +23,7 @@ class WitnessTracker {
  public:
   struct Witness {
     NodeAddress address;
+    bool is_tie_breaker = false;
     bool is_current = false;
     bool is_next = false;
     Revision first_revision = 0;  // Every later revision of the record names this witness.
@@ -56,13 +58,16 @@ class WitnessTracker {
   [[nodiscard]] bool is_silent(const Witness& witness) const {
     return liveness_.is_silent(witness.last_receive_time);
   }
+  [[nodiscard]] bool is_answer_overdue(const Witness& witness) const {
+    return !witness.has_answered || get_silence(witness) > get_timings().heartbeat_interval * 3 / 2;
+  }
   [[nodiscard]] const LivenessTimings& get_timings() const { return liveness_.get_timings(); }
 
  private:
   template <typename QuorumFunction, typename Predicate>
   [[nodiscard]] bool has_quorum(WitnessSetKind kind, QuorumFunction get_quorum,
                                 Predicate predicate) const;
-  Witness& find_or_add_witness(const NodeAddress& address);
+  Witness& find_or_add_witness(const proto::Witness& member);
 
   LivenessMonitor liveness_;
   std::uint64_t current_id_ = 0;

@@ -21,7 +21,7 @@ MemoryNode::MemoryNode(EventLoop& loop, MemoryNetwork& control_network,
   witness_socket_ = network.open_socket(loop_, {address, witness_port}, [this](auto datagrams) {
     witness_->handle_datagrams(datagrams, loop_.get_time());
   });
-  witness_ = std::make_unique<WitnessHost>(options_, *witness_socket_, random,
+  witness_ = std::make_unique<WitnessHost>(options_.get_witness_options(), *witness_socket_, random,
                                            threads_.front().counters.drops, loop.get_time());
   transport_ = control_network.create_transport(
       loop, {options_.incarnation, Role::node, descriptor_.name(), descriptor_.failure_domain()});

@@ -1,14 +1,20 @@
-// The node's witness role. It has the lifetime of the process, independent of the node's owners.
+// The witness role of a node or controller. It has the lifetime of the process, independent of a
+// node's owners.
 #pragma once
 
 #include <functional>
 
-#include "data_plane/node/node_options.h"
-#include "data_plane/transfer/transfer_outbox.h"
 #include "proto/membership.pb.h"
 #include "shared/ledger/ledger_witness.h"
+#include "shared/ledger/transfer_outbox.h"
 
 namespace ipsecgw {
+
+struct WitnessOptions {
+  IncarnationId incarnation;
+  std::size_t max_datagram_size = 0;
+  Duration failure_timeout{};
+};
 
 struct WitnessReport {
   std::vector<OwnerId> witnessed_owners;
@@ -23,7 +29,7 @@ class WitnessHost {
   using ReportHandler = std::function<void(WitnessReport)>;
 
   // output, random and drops must outlive this object.
-  WitnessHost(const NodeOptions& options, DatagramOutput& output, RandomSource& random,
+  WitnessHost(const WitnessOptions& options, DatagramOutput& output, RandomSource& random,
               DropCounters& drops, TimePoint current_time);
 
   // handler is called from run_iteration() with each change.
@@ -43,7 +49,7 @@ class WitnessHost {
                                                            TimePoint current_time);
   [[nodiscard]] Expected<void, DropReason> answer_claims(const NodeMessage& message);
 
-  NodeOptions options_;
+  WitnessOptions options_;
   DatagramOutput& output_;
   RandomSource& random_;
   DropCounters& drops_;

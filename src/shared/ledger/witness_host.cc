@@ -1,22 +1,22 @@
-#include "data_plane/node/witness_host.h"
+#include "shared/ledger/witness_host.h"
 
-#include "data_plane/transfer/transfer_relay.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/ledger/transfer_relay.h"
 
 namespace ipsecgw {
 
-WitnessHost::WitnessHost(const NodeOptions& options, DatagramOutput& output, RandomSource& random,
-                         DropCounters& drops, TimePoint current_time)
+WitnessHost::WitnessHost(const WitnessOptions& options, DatagramOutput& output,
+                         RandomSource& random, DropCounters& drops, TimePoint current_time)
     : options_(options),
       output_(output),
       random_(random),
       drops_(drops),
-      witness_(options.ledger.failure_timeout, current_time) {}
+      witness_(options.failure_timeout, current_time) {}
 
 void WitnessHost::handle_directive(const proto::NodeDirective& directive) {
   if (!channel_ && !directive.ledger_key().empty()) {
     channel_.emplace(options_.incarnation, as_byte_span(directive.ledger_key()),
-                     options_.get_max_datagram_size(), random_, output_);
+                     options_.max_datagram_size, random_, output_);
     outbox_.emplace(*channel_, TransferOutbox::Recipients::workers);
   }
   if (channel_) channel_->set_keys(directive);

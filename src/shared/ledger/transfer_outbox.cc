@@ -1,8 +1,8 @@
-#include "data_plane/transfer/transfer_outbox.h"
+#include "shared/ledger/transfer_outbox.h"
 
 #include <algorithm>
 
-#include "data_plane/transfer/transfer_relay.h"
+#include "shared/ledger/transfer_relay.h"
 
 namespace ipsecgw {
 namespace {

@@ -1,4 +1,4 @@
-#include "data_plane/transfer/transfer_relay.h"
+#include "shared/ledger/transfer_relay.h"
 
 #include "shared/ledger/field_cursor.h"
 
