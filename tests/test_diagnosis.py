@@ -98,6 +98,10 @@ def test_route_without_a_child_sa_is_named_until_the_device_accepts_it(
         return next((check["detail"] for check in diagnose_tunnel(site)["checks"]
                      if (check["leg"], check["status"]) == (leg, "failed")), "")
 
+    def cause_drop_failure() -> str:
+        assert not any(office.probe_paths(OFFICE_HOST, CLOUD_HOSTS[1]))
+        return find_failure("drops")
+
     def count_partial_tunnels() -> float:
         return sum(scrape_metrics(process).get("ipsecgw_shard_partial_tunnels", 0)
                    for name, process in processes.items() if name.startswith("controller"))
@@ -115,8 +119,7 @@ def test_route_without_a_child_sa_is_named_until_the_device_accepts_it(
 
     assert "10.2.2.0/24" in wait_until(lambda: find_failure("selectors"), "the leg fails")
     assert "TS_UNACCEPTABLE" in wait_until(lambda: find_failure("events"), "the refusal is shown")
-    assert not any(office.probe_paths(OFFICE_HOST, CLOUD_HOSTS[1]))
-    assert "selector_mismatch" in wait_until(lambda: find_failure("drops"), "the drop is shown")
+    assert "selector_mismatch" in wait_until(cause_drop_failure, "the drop is shown")
     [tunnel] = site.cluster.run_json("tunnel list", coverage="partial")["tunnels"]
     assert (tunnel["state"], tunnel["missing_selectors"]) == (
         "up", [{"network_prefixes": ["10.2.2.0/24"], "remote_prefixes": ["10.1.0.0/24"]}])
@@ -129,6 +132,7 @@ def test_route_without_a_child_sa_is_named_until_the_device_accepts_it(
     office.connect_device()
     assert office.show_tunnel()["coverage"] == "full"
     wait_until(lambda: not find_failure("selectors") + find_failure("events"), "the fault is over")
+    wait_until(lambda: not find_failure("drops"), "drops that have ended are no failure")
     assert site.gateway.call_function(count_partial_tunnels) == 0
 
 

@@ -6,12 +6,15 @@
 
 #include "control_plane/api/fields/timestamp.h"
 #include "control_plane/api/fields/tunnel_coverage_fields.h"
+#include "control_plane/scheduler/traffic_collector.h"
 
 namespace ipsecgw {
 namespace {
 
 // Above the 60 s after which a refused exchange is repeated, and the 30 s between traffic totals.
 constexpr Duration max_symptom_age = 2min;
+// Drops have ended after this long without one. It spans several of a node's traffic reports.
+constexpr Duration max_drop_gap = 4 * TrafficCollector::request_interval;
 
 struct DropExplanation {
   std::string_view reason;
@@ -38,6 +41,17 @@ constexpr auto drop_explanations = std::to_array<DropExplanation>({
 
 std::int64_t get_oldest_symptom_time(WallTime wall_time) {
   return (wall_time - max_symptom_age).time_since_epoch() / 1ms;
+}
+
+// Returns the Unix time in milliseconds up to which totals has every reported drop. The scheduler
+// writes all tunnels' totals in turn at a limited rate, and none for a tunnel without traffic.
+std::int64_t get_completeness_time(const proto::TunnelTraffic& totals, std::size_t tunnel_count,
+                                   WallTime wall_time) {
+  const auto byte_count = static_cast<std::int64_t>(tunnel_count * totals.ByteSizeLong());
+  const std::int64_t write_delay_milliseconds =
+      1000 * byte_count / TrafficCollector::max_written_bytes_per_second;
+  return std::max<std::int64_t>(totals.unix_milliseconds(),
+                                wall_time.time_since_epoch() / 1ms - write_delay_milliseconds);
 }
 
 }  // namespace
@@ -67,10 +81,13 @@ Finding check_recent_events(const nlohmann::json& events, WallTime wall_time) {
   return {"ok", "No failure in the last 2 minutes is newer than the tunnel's latest SA."};
 }
 
-Finding check_recent_drops(const proto::TunnelTraffic& totals, bool has_unrouted_packets,
-                           WallTime wall_time) {
+Finding check_recent_drops(const proto::TunnelTraffic& totals, std::size_t tunnel_count,
+                           bool has_unrouted_packets, WallTime wall_time) {
   std::string_view status = "ok";
   std::vector<std::string> causes;
+  std::vector<std::string> ended_causes;
+  const std::int64_t oldest_ongoing_time =
+      get_completeness_time(totals, tunnel_count, wall_time) - max_drop_gap / 1ms;
   for (const proto::DropCount& drop : totals.drops()) {
     const auto known =
         std::ranges::find(drop_explanations, drop.reason(), &DropExplanation::reason);
@@ -80,12 +97,18 @@ Finding check_recent_drops(const proto::TunnelTraffic& totals, bool has_unrouted
             : DropExplanation{"", "failed", "if it lasts, tell the operator"};
     const std::int64_t drop_time = totals.unix_milliseconds() - drop.age_seconds() * 1000L;
     if (drop_time < get_oldest_symptom_time(wall_time) || explanation.status == "ok") continue;
-    if (status != "failed") status = explanation.status;
-    causes.push_back(fmt::format("{} ({})", drop.reason(), explanation.text));
+    const std::string cause = fmt::format(
+        "{} ({}), last reported {} s ago", drop.reason(), explanation.text,
+        std::max<std::int64_t>(wall_time.time_since_epoch() / 1ms - drop_time, 0) / 1000);
+    const bool has_ended = drop_time < oldest_ongoing_time;
+    (has_ended ? ended_causes : causes).push_back(cause);
+    if (!has_ended && status != "failed") status = explanation.status;
   }
-  std::string detail =
-      causes.empty() ? "No drop of the last 2 minutes shows a fault of the tunnel."
-                     : fmt::format("Packets were dropped recently as {}.", fmt::join(causes, "; "));
+  std::string detail = causes.empty()
+                           ? "No current drop shows a fault of the tunnel."
+                           : fmt::format("Packets are dropped as {}.", fmt::join(causes, "; "));
+  if (!ended_causes.empty())
+    detail += fmt::format(" Earlier drops have ended: {}.", fmt::join(ended_causes, "; "));
   // Every network has such drops, if only of multicast packets.
   if (has_unrouted_packets)
     detail +=

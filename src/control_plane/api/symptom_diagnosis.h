@@ -14,8 +14,10 @@ namespace ipsecgw {
 // events are those of list_tunnel_events().
 [[nodiscard]] Finding check_recent_events(const nlohmann::json& events, WallTime wall_time);
 
+// Only drops that have not ended count. tunnel_count is the cluster's.
 // has_unrouted_packets: no tunnel was found for a recent packet of the network.
 [[nodiscard]] Finding check_recent_drops(const proto::TunnelTraffic& totals,
-                                         bool has_unrouted_packets, WallTime wall_time);
+                                         std::size_t tunnel_count, bool has_unrouted_packets,
+                                         WallTime wall_time);
 
 }  // namespace ipsecgw

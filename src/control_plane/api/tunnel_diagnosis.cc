@@ -70,7 +70,8 @@ class Diagnosis {
     const WallTime wall_time = context_.loop.get_wall_time();
     add_check("events", check_recent_events(
                             list_tunnel_events(context_, tunnel_.index()).at("events"), wall_time));
-    add_check("drops", check_recent_drops(totals_, has_unrouted_packets_, wall_time));
+    add_check("drops", check_recent_drops(totals_, state_.tunnels.get_entries().size(),
+                                          has_unrouted_packets_, wall_time));
     const auto add_drops = [&](const char* scope, const std::string& reason, std::uint64_t count) {
       result["drops"].push_back({{"scope", scope}, {"reason", reason}, {"packets", count}});
     };

@@ -162,6 +162,22 @@ class ChildRequestsTest : public testing::Test, public SessionPair {
   }
 };
 
+TEST_F(ChildRequestsTest, ChildThatIsNarrowedToOnePortLeavesItsPrefixMissing) {
+  set_peer_prefixes({"10.1.0.0/16"});
+  change_prefixes({"10.1.0.0/24"});
+  connect_peer();
+  change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});
+
+  edit_next_response([](Payloads& response) {
+    TrafficSelector& selector = response.responder_selectors.value().at(0);
+    selector.ip_protocol = 6;
+    selector.first_port = selector.last_port = 443;
+  });
+
+  ASSERT_EQ(count_children(), 2U);
+  EXPECT_THAT(list_missing_selectors(), ElementsAre("local 10.2.0.0/24, remote 10.1.4.0/24"));
+}
+
 TEST_F(ChildRequestsTest, WideningRequestsOnlyTheDifferenceAndDeletesNothing) {
   set_peer_prefixes({"10.1.0.0/16"});
   change_prefixes({"10.1.0.0/24", "10.1.4.0/24"});

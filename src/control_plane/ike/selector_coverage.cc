@@ -196,6 +196,15 @@ void add_missing_selectors(const ChildSelectors& required_selectors,
 
 }  // namespace
 
+ChildSelectors keep_unrestricted_selectors(ChildSelectors selectors) {
+  const auto is_restricted = [](const TrafficSelector& selector) {
+    return selector != TrafficSelector{selector.first_address, selector.last_address};
+  };
+  std::erase_if(selectors.local, is_restricted);
+  std::erase_if(selectors.remote, is_restricted);
+  return selectors;
+}
+
 MissingSelectors find_missing_selectors(const ChildSelectors& required,
                                         std::span<const ChildSelectors* const> covered) {
   MissingSelectors missing;

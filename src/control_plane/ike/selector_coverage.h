@@ -21,6 +21,9 @@ struct MissingSelectors {
   [[nodiscard]] bool is_empty() const { return whole_pairs.empty() && remainders.empty(); }
 };
 
+// Returns the selectors that match every protocol and port of their addresses.
+[[nodiscard]] ChildSelectors keep_unrestricted_selectors(ChildSelectors selectors);
+
 // Returns the pairs of addresses of required that no element of covered has. Protocols and ports do
 // not count. The selectors of required are prefixes.
 [[nodiscard]] MissingSelectors find_missing_selectors(

@@ -248,14 +248,17 @@ std::vector<proto::ChildSaParameters> Session::get_children(const Policy* policy
 
 MissingSelectors Session::find_missing_selectors(const Policy& policy) const {
   const bool has_answering_sa = !is_liveness_unconfirmed();
-  std::vector<const ChildSelectors*> covered;
+  std::vector<ChildSelectors> working_selectors;
   for (const ChildSa& child : state_.children) {
     const IkeSa* sa = find_path_owner(state_, child.id);
     if (get_outbound_rank(state_, child) != 0 &&
         !(has_answering_sa && sa != nullptr && sa->is_liveness_unconfirmed)) {
-      covered.push_back(&child.selectors);
+      working_selectors.push_back(keep_unrestricted_selectors(child.selectors));
     }
   }
+  std::vector<const ChildSelectors*> covered;
+  covered.reserve(working_selectors.size());
+  for (const ChildSelectors& selectors : working_selectors) covered.push_back(&selectors);
   const ChildSelectors required = get_policy_selectors(policy);
   MissingSelectors missing = ike::find_missing_selectors(required, covered);
   std::ranges::move(find_crossed_selectors(state_, required),

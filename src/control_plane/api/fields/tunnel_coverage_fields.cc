@@ -72,8 +72,9 @@ std::string describe_missing_selectors(const ClusterState& state, TunnelIndex in
   }
   if (has_more_missing_selectors(state, index)) pairs.emplace_back("between further addresses");
   return fmt::format(
-      "No child SA carries packets {}. Give the device the current `tunnel device-config`, or "
-      "list exactly its subnets in the tunnel's remote_prefixes and the network's selectors.",
+      "No child SA carries packets {}, or only those of some protocols or ports. Give the device "
+      "the current `tunnel device-config`, or list exactly its subnets in the tunnel's "
+      "remote_prefixes and the network's selectors.",
       fmt::join(pairs, ", or "));
 }
 
