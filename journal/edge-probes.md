@@ -61,6 +61,21 @@ One run each on a busy 32-core machine, with unoptimized binaries, BIRD and the 
 | Load balancer | 1.18 | 1.24 | 0.99 | 1.22 | 1.08 if it reaches only its group |
 | keepalived | 1.60 | 1.77 | 0.95 | 1.43 | 1.49 for a filter on the virtual address |
 
+## A filter on one machine's input for the group's address
+
+Behind ECMP, no sender can choose the machine that gets a packet for the group's address, so a machine may never get a reply that tests that input.
+
+| Option | Verdict |
+|---|---|
+| Vary the probes' ports | Routers that hash addresses alone still select one machine |
+| Another member sends a frame to the machine's MAC address | It needs a shared link |
+| The front end sends to the group's address | The packet arrives on the loopback interface, which most firewalls accept first. Used for IPv6 only |
+| The front end injects a responder's reply on the named interface (chosen) | The firewall must accept that packet on every machine anyway, so a correct firewall causes no false verdict |
+
+A raw IPv4 socket routes by the address in `sendto()` and not by the header. With the all-hosts group there, the kernel returns the packet to the input of the
+outgoing interface, and a TTL of 0 keeps it off the wire. The result is one more path for the existing verdicts, so the machine is also withdrawn.
+`test_filter_on_the_input_of_the_group_address_is_reported` uses a rule with `iifname` and one without.
+
 ## A stop beside a starting sibling
 
 A stopping front end used to wait up to 30 s for a sibling that had announced its start. No announcement can precede the sibling's own `exec`, so a
@@ -70,6 +85,6 @@ With `addressing: local`, stopping the only healthy front end is an outage like 
 ## Limits
 
 - Verdicts need a scheduler. Without one, a front end still tells the nodes to avoid it when it loses a carrier, all input, or one side's replies to its own address.
-- Behind ECMP, no sender can choose the machine that gets a packet for the group's address. A filter on one machine's input for that address alone is reported if that machine receives the replies,
-  and otherwise is not found (`test_filter_on_the_input_of_the_group_address_is_reported`, expected to fail).
+- A filter for the group's address alone is missed if it is in a switch before one machine, or if it is for IPv6 and spares the loopback interface.
+  It is still reported if the routers send that machine the replies.
 - Without a reference, as for a group's only front end, a fault is reported and nothing moves.

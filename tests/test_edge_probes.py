@@ -140,24 +140,32 @@ def test_first_direct_node_stays_out_if_the_router_filters_it(deployment: Routed
     wait_until(deployment.is_complete, "the node joins")
 
 
-@pytest.mark.xfail(reason="the routers send the replies to another machine", strict=True,
-                   raises=TimeoutError)
-def test_filter_on_the_input_of_the_group_address_is_reported(deployment: RoutedDeployment) -> None:
+@pytest.mark.parametrize("protocol", ["icmp", "udp"])
+def test_filter_on_the_input_of_the_group_address_is_reported(deployment: RoutedDeployment,
+                                                              data_path: str,
+                                                              protocol: str) -> None:
     group = deployment.inventory_fields["frontend_groups"][0]
-    group["peer_responders"] = "203.0.113.10"
-    deployment.inventory_fields["data_path"] = "relay"
+    group["peer_responders"] = "203.0.113.10" if protocol == "icmp" else (
+        deployment.stack.enter_context(serve_udp_echo(deployment.responders, "203.0.113.10")))
+    deployment.inventory_fields["data_path"] = data_path
     start_cluster(deployment)
     deployment.namespace.run_commands("ip route add 192.0.2.1 via 192.0.2.14 table 7",
                                       "ip rule add from 203.0.113.10 table 7")
 
-    deployment.machines[5].run_commands(
-        "nft add table ip edge ; add chain ip edge input { type filter hook input priority 0 ; } ; "
-        "add rule ip edge input ip daddr 192.0.2.1 drop")
+    for match in ("", "iifname wan0"):
+        deployment.machines[5].run_commands(
+            "nft add table ip edge ; "
+            "add chain ip edge input { type filter hook input priority 0 ; } ; "
+            f"add rule ip edge input {match} ip daddr 192.0.2.1 drop")
 
-    try:
-        wait_until(lambda: not deployment.is_complete(), "the cluster is not ready", timeout=3)
-    except AssertionError as error:
-        raise TimeoutError from error
+        wait_for_reason(deployment, "front end 'frontend-m5': the machine filters packets from "
+                        "203.0.113.10 to 192.0.2.1 that arrive on wan0")
+        deployment.wait_for_next_hops({4})
+        deployment.machines[5].run_commands("nft delete table ip edge")
+        deployment.wait_for_next_hops({4, 5})
+        wait_until(deployment.is_complete, "the cluster is ready")
+
+    assert list_withdrawn_members(deployment) == ["frontend-m5"]
 
 
 def test_only_the_routes_to_the_responders_decide(deployment: RoutedDeployment) -> None:

@@ -16,6 +16,11 @@ constexpr std::size_t max_listed_name_count = 3;
 
 std::string describe_loss(const proto::EdgePath& path) {
   const Endpoint responder = to_endpoint(path.responder());
+  if (path.is_injected()) {
+    return fmt::format("the machine filters packets from {} to {} that arrive on {}",
+                       responder.address.to_string(),
+                       to_endpoint(path.source()).address.to_string(), path.via());
+  }
   return fmt::format(
       "no reply from {} of {} to probes from {}{}",
       responder.port == 0 ? responder.address.to_string() : responder.to_string(),
@@ -68,7 +73,7 @@ void EdgeMonitor::handle_report(const Member& sender, const proto::EdgeReport& r
   if (!report.holds_virtual_addresses()) prober.backup_number = report.sequence_number();
   if (report.has_overflow()) overflow_times_[report.machine_address()] = current_time;
   for (const proto::EdgePath& path : report.paths()) {
-    if (!path.has_source()) continue;
+    if (!path.has_source() || path.is_injected()) continue;
     const proto::EdgePath target = remove_member_fields(path);
     node_targets_[target.SerializeAsString()] = {target, current_time};
   }

@@ -32,4 +32,11 @@ Bytes build_probe_packet(const Endpoint& source, const Endpoint& responder, cons
   return packet;
 }
 
+Bytes build_reply_packet(const Endpoint& source, const Endpoint& responder, const ProbeId& id) {
+  // NOLINTNEXTLINE(readability-suspicious-call-argument): a UDP reply reverses the endpoints.
+  if (responder.port != icmp_responder_port) return build_probe_packet(responder, source, id);
+  const Bytes probe = build_probe_packet(source, responder, id);
+  return build_echo_reply(probe, parse_ip_packet(probe).value());
+}
+
 }  // namespace ipsecgw

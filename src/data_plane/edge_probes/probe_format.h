@@ -31,6 +31,10 @@ struct ProbeId {
 [[nodiscard]] Bytes build_probe_packet(const Endpoint& source, const Endpoint& responder,
                                        const ProbeId& id);
 
+// Returns the IP packet with which responder answers that probe.
+[[nodiscard]] Bytes build_reply_packet(const Endpoint& source, const Endpoint& responder,
+                                       const ProbeId& id);
+
 // Returns nullopt unless payload is that of a probe.
 [[nodiscard]] inline std::optional<ProbeId> parse_probe_payload(ByteSpan payload) {
   if (payload.size() != edge_probe_size ||

@@ -1,5 +1,6 @@
 #include "data_plane/frontend/probe_sockets.h"
 
+#include "shared/common/log.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/icmp_error.h"
 
@@ -52,6 +53,24 @@ Expected<std::unique_ptr<ProbeSockets>> ProbeSockets::open(
   return result;
 }
 
+// An interface that was created again has another index, so each refresh opens new sockets.
+void ProbeSockets::open_injectors() {
+  injectors_.clear();
+  for (const proto::EdgePath& path : group_paths_) {
+    const Endpoint& endpoint = config_.get_endpoint(path.side_index());
+    // A virtual address has one holder, which gets every reply. A load balancer's is not local.
+    if (config_.has_virtual_addresses || to_endpoint(path.source()) != endpoint) continue;
+    for (const std::string& name : config_.interface_names[path.side_index()]) {
+      if (Expected<InputInjector> injector = InputInjector::open(endpoint.address, name)) {
+        injectors_.try_emplace({path.side_index(), name}, std::move(*injector));
+      } else if (!std::exchange(has_logged_injector_error_, true)) {
+        log_warning("cannot test the input of {interface} for the group's address: {error}", name,
+                    injector.error().message);
+      }
+    }
+  }
+}
+
 ProbeSockets::SocketKey ProbeSockets::get_socket_key(const proto::EdgePath& path) {
   return {path.side_index(), path.via(), path.responder().port() == icmp_responder_port};
 }
@@ -97,15 +116,21 @@ void ProbeSockets::bind_interface_sockets(const std::vector<InterfaceAddress>& a
       if (!address || !open_socket(key, *address)) sockets_.erase(key);
     }
   }
+  open_injectors();
 }
 
 // The kernel uses no interface without a carrier, and a side without any is reported as such.
-void ProbeSockets::add_interface_paths(proto::EdgePath path,
+void ProbeSockets::add_interface_paths(const proto::EdgePath& group_path,
                                        std::vector<proto::EdgePath>& paths) const {
-  path.clear_source();
-  for (const std::string& name : config_.interface_names[path.side_index()]) {
+  for (const std::string& name : config_.interface_names[group_path.side_index()]) {
+    if (!has_carrier(name)) continue;
+    proto::EdgePath path = group_path;
     path.set_via(name);
-    if (sockets_.contains(get_socket_key(path)) && has_carrier(name)) paths.push_back(path);
+    if (sockets_.contains(get_socket_key(path))) paths.emplace_back(path).clear_source();
+    if (injectors_.contains({path.side_index(), name})) {
+      path.set_is_injected(true);
+      paths.push_back(std::move(path));
+    }
   }
 }
 
@@ -134,6 +159,12 @@ void ProbeSockets::update_observation(FrontendPolicy::Observation& observation,
 }
 
 bool ProbeSockets::send_probe(const EdgeProbe& probe) {
+  if (probe.path.is_injected()) {
+    injectors_.at({probe.path.side_index(), probe.path.via()})
+        .inject_packet(build_reply_packet(to_endpoint(probe.path.source()),
+                                          to_endpoint(probe.path.responder()), probe.id));
+    return true;
+  }
   const SocketKey key = get_socket_key(probe.path);
   if (!key.is_icmp && key.interface_name.empty()) return false;
   UdpSocket& socket = *sockets_.at(key);
