@@ -6,6 +6,7 @@ import os
 import re
 import select
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,7 @@ from harness.office import Office, OfficeSite
 from harness.process import TIMEOUT_SECONDS, run_command, wait_until
 from harness.routed_site import DEVICE_SUBNET, VTEP_SUBNET, WAN_SUBNET, RoutedSite
 from harness.scapy_endpoints import ScapyVtep, build_udp_packet, reassemble_packet
+from harness.traffic_history import NAT_KEEPALIVE
 
 pytestmark = pytest.mark.interop
 
@@ -121,8 +123,7 @@ class SmallMtuSite(RoutedSite):
         """Require its delivery or an ICMP error. The one that the router reports is lost."""
         for _ in range(MAX_TRANSMISSION_COUNT):
             self.vtep.send_packet(make_outbound_packet())
-            readable, _, _ = select.select([self.vtep_socket, self.peer.esp_socket], [], [],
-                                           RETRANSMISSION_SECONDS)
+            readable = self._wait_for_packet()
             if self.vtep_socket in readable:
                 assert 0 < IP(self.vtep.receive_packet())[ICMP].nexthopmtu < PATH_MTU
                 return
@@ -130,6 +131,21 @@ class SmallMtuSite(RoutedSite):
                 assert self.peer.receive_packet() == make_outbound_packet()
                 return
         pytest.fail(f"{MAX_TRANSMISSION_COUNT} packets were lost without an ICMP error")
+
+    def _wait_for_packet(self) -> list[socket.socket]:
+        """Answer MTU probes for RETRANSMISSION_SECONDS, or until a socket has another packet."""
+        deadline = time.monotonic() + RETRANSMISSION_SECONDS
+        sockets = [self.vtep_socket, self.peer.esp_socket, self.peer.socket]
+        while (timeout := deadline - time.monotonic()) > 0:
+            readable, _, _ = select.select(sockets, [], [], timeout)
+            if self.peer.socket in readable:
+                if self.peer.answer_mtu_probe():
+                    continue
+                if self.peer.socket.recv(2, socket.MSG_PEEK) == NAT_KEEPALIVE:
+                    self.peer.socket.recv(1)
+                    continue
+            return readable
+        return []
 
 
 def test_packets_without_df_cross_a_path_without_icmp(tmp_path: Path, data_path: str) -> None:
@@ -179,14 +195,18 @@ def test_packets_reach_a_vtep_on_a_path_without_icmp(tmp_path: Path, data_path: 
         site.check_vtep_mtu(PATH_MTU - VXLAN_OVERHEADS[outer_version])
 
 
-@pytest.mark.xfail(reason="the gateway probes the path MTU only for `tunnel diagnose`",
-                   raises=pytest.fail.Exception, strict=True)
-def test_packet_with_df_is_not_lost_on_a_path_without_icmp(tmp_path: Path) -> None:
+@pytest.mark.parametrize("outer_version, uses_raw_esp", [(4, False), (4, True), (6, False)])
+def test_packet_with_df_is_not_lost_on_a_path_without_icmp(
+        tmp_path: Path, data_path: str, outer_version: int, uses_raw_esp: bool) -> None:
     with contextlib.ExitStack() as resources:
-        site = SmallMtuSite(tmp_path, resources, ip_version=4)
+        site = SmallMtuSite(tmp_path, resources, outer_version, data_path=data_path, raw_esp="on")
         site.outside.drop_outgoing_packets("ip protocol icmp")
+        site.outside.run_commands(
+            "nft add table ip6 path",
+            "nft add chain ip6 path output { type filter hook output priority 0 ; }",
+            "nft add rule ip6 path output icmpv6 type packet-too-big drop")
         site.insert_router(resources)
-        site.connect_peer()
+        site.connect_peer(uses_raw_esp)
         site.check_round_trip()
 
         site.check_large_packet()
@@ -286,3 +306,22 @@ def test_diagnosis_finds_a_silent_path_and_an_mtu_that_passes_it(
     assert diagnose_leg()["status"] == "ok"
     wait_until(lambda: f"mtu = {mtu}" in send_ping(1400), "a larger packet gets an ICMP error")
     assert "bytes from" in send_ping(mtu)
+
+
+def test_gateway_finds_a_silent_path_to_strongswan(tmp_path: Path, resources: contextlib.ExitStack,
+                                                   data_path: str) -> None:
+    def send_ping(size: int) -> str:
+        command = f"ping -n -c 1 -W 1 -M do -s {size - 28} {OFFICE_HOST}"
+        return run_command(site.cloud.command_prefix + command.split(), False).stdout
+
+    site = OfficeSite(tmp_path, resources, data_path)
+    Office(site, resources, esp_ciphers="aes128gcm16").connect_device()
+    site.office.run_commands(
+        "nft add table ip path",
+        "nft add chain ip path input { type filter hook input priority 0 ; }",
+        f"nft add rule ip path input ip saddr {GATEWAY_ADDRESS} ip length > {PATH_MTU} drop")
+
+    match = wait_until(lambda: re.search(r"mtu = (\d+)", send_ping(1400)), "an ICMP error arrives")
+
+    assert int(match[1]) == 1338
+    assert "bytes from" in send_ping(1338)

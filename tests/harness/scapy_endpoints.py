@@ -20,10 +20,12 @@ from scapy.utils import checksum
 from harness.cluster import CLOUD_HOST, OFFICE_HOST, ROUTER_MAC, Resource
 from harness.ike_initiator import IkeInitiator, InitiatorConfig
 from harness.process import TIMEOUT_SECONDS
-from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER
+from harness.traffic_history import NAT_KEEPALIVE, NON_ESP_MARKER, is_mtu_probe
 
 MAX_DATAGRAM_SIZE = 65535
 SA_INIT_REQUEST_FIELDS = bytes([33, 0x20, 34, 0x08])  # First payload, version, exchange and flags.
+# What follows the SPIs in a response with INVALID_MAJOR_VERSION (RFC 7296, section 2.5).
+VERSION_REFUSAL = bytes.fromhex("29202220 00000000 00000024 00000008 00000005")
 VXLAN_INNER_MTU = 1450  # Over IPv4 and Ethernet.
 IPV6_VXLAN_INNER_MTU = 1430
 
@@ -107,6 +109,15 @@ class ScapyPeer:
     def receive_ike_request(self) -> bytes:
         return next(self._receive_datagrams(self.socket)).removeprefix(self._ike_prefix)
 
+    def answer_mtu_probe(self) -> bool:
+        """Return False unless the next datagram on the IKE socket is a probe, and then leave it."""
+        message = self.socket.recv(MAX_DATAGRAM_SIZE, socket.MSG_PEEK)[len(self._ike_prefix):]
+        if not is_mtu_probe(message):
+            return False
+        self.socket.recv(MAX_DATAGRAM_SIZE)
+        self.socket.send(self._ike_prefix + message[:16] + VERSION_REFUSAL)
+        return True
+
     def check_round_trip(self, vtep: "ScapyVtep", payload_size: int, office_host: str = OFFICE_HOST,
                          cloud_host: str = CLOUD_HOST) -> None:
         """Send a random packet each way, and require it to be the next one that arrives."""
@@ -134,14 +145,15 @@ class ScapyPeer:
                 yield datagram
 
     def _receive_datagrams(self, source: socket.socket) -> Iterator[bytes]:
-        """Skip keepalives, copies of IKE responses and handshakes, as a pure initiator does."""
+        """Skip keepalives, MTU probes, copies of IKE responses, and handshakes."""
         deadline = time.monotonic() + (source.gettimeout() or 0)
         while True:
             datagram = source.recv(MAX_DATAGRAM_SIZE)
             # Only an IKE_SA_INIT request has no responder SPI, and an initiator's flag.
             message = datagram.removeprefix(self._ike_prefix)
             is_handshake = message[8:20] == bytes(8) + SA_INIT_REQUEST_FIELDS
-            if datagram != NAT_KEEPALIVE and datagram not in self._responses and not is_handshake:
+            if not (datagram == NAT_KEEPALIVE or datagram in self._responses or is_handshake
+                    or is_mtu_probe(message)):
                 yield datagram
             if time.monotonic() > deadline:
                 raise TimeoutError("only keepalives, dummy packets or copies arrived")

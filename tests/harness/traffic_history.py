@@ -14,6 +14,12 @@ IKE_PORT, NAT_T_PORT, VXLAN_PORT = 500, 4500, 4789
 NON_ESP_MARKER, NAT_KEEPALIVE = bytes(4), b"\xff"
 IKE_RESPONSE_FLAG = 0x20
 VXLAN_HEADER_SIZE = 8
+MTU_PROBE_FIELDS = bytes([43, 0xF0, 34, 0x08])  # First payload, version, exchange and flags.
+
+
+def is_mtu_probe(message: bytes) -> bool:
+    """message starts at the IKE header."""
+    return message[8:20] == bytes(8) + MTU_PROBE_FIELDS
 
 
 class Exchange(enum.IntEnum):
@@ -108,6 +114,6 @@ class TrafficHistory:
 
     def _add_ike_message(self, message: bytes, is_from_gateway: bool, timestamp: float) -> None:
         spis, exchange, flags, message_id = struct.unpack_from("!16s2xBBI", message)
-        if not flags & IKE_RESPONSE_FLAG:
+        if not flags & IKE_RESPONSE_FLAG and not is_mtu_probe(message):
             self.ike_requests.setdefault(
                 IkeRequest(Exchange(exchange), is_from_gateway, spis, message_id), timestamp)

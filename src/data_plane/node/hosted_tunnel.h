@@ -6,6 +6,7 @@
 #include "data_plane/node/frontend_directory.h"
 #include "data_plane/node/installed_sa_set.h"
 #include "data_plane/node/keepalive_sender.h"
+#include "data_plane/node/path_mtu_prober.h"
 #include "data_plane/node/peer_monitor.h"
 #include "data_plane/node/traffic_increment.h"
 #include "data_plane/rate_control/tunnel_meters.h"
@@ -20,11 +21,17 @@
 
 namespace ipsecgw {
 
-// A tunnel's copy of what the PathMtuTable knows, which therefore outlasts a rekey.
+// The limits on outer packets to a tunnel's peer, which outlast a rekey. Zero means none.
 struct CachedPathMtu {
-  std::uint16_t value = 0;          // Of outer packets to the peer. Zero if none is reported.
-  std::uint32_t table_version = 0;  // When value was set.
-  TimePoint expiry_time;
+  [[nodiscard]] std::uint16_t get_value() const {
+    if (probed_value == 0) return reported_value;
+    return reported_value == 0 ? probed_value : std::min(reported_value, probed_value);
+  }
+
+  std::uint16_t reported_value = 0;  // A copy of what the PathMtuTable knows from ICMP.
+  std::uint16_t probed_value = 0;    // Set by the PathMtuProber.
+  std::uint32_t table_version = 0;   // When reported_value was set.
+  TimePoint expiry_time;             // Of reported_value.
 };
 
 // Each member is the state of one component of the worker, and only that component changes it.
@@ -74,6 +81,7 @@ struct alignas(64) HostedTunnel {
   // The latest request for each of the worker's tenures that could not be answered yet.
   std::map<TenureId, ReleaseTarget> unanswered_requests;
   KeepaliveState keepalive;
+  MtuProbeState mtu_probe;
   std::vector<InsideAddress> inside_addresses;  // Not in settings, which every packet loads.
   RateLimiter icmp_error_limiter{1ms, /*burst_size=*/100};
   // The offered counts at the last load report.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "data_plane/node/hosted_tunnel_settings.h"
 #include "shared/common/time.h"
 
@@ -15,7 +17,15 @@ inline constexpr Duration redundant_peer_silence_timeout = 2s;
 // Whether one tunnel's peer has fallen silent. Time is counted in status scans.
 class PeerMonitor {
  public:
-  void record_sent_packet() { has_sent_ = true; }
+  // is_large: it has DF, and some path is too small for it.
+  void record_sent_packet(bool is_large) {
+    has_sent_ = true;
+    has_sent_large_packet_ |= is_large;
+  }
+  // Returns whether a large packet was sent since the previous call.
+  [[nodiscard]] bool take_large_packet_flag() {
+    return std::exchange(has_sent_large_packet_, false);
+  }
 
   // Since the last scan.
   [[nodiscard]] bool has_sent() const { return has_sent_; }
@@ -27,6 +37,7 @@ class PeerMonitor {
 
  private:
   bool has_sent_ = false;
+  bool has_sent_large_packet_ = false;
   int silent_scan_count_ = 0;      // Since the last received packet.
   int unanswered_scan_count_ = 0;  // Since the first sent packet after that.
 };

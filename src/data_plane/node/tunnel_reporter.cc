@@ -60,6 +60,7 @@ void TunnelReporter::scan_tunnels(TimePoint current_time) {
 void TunnelReporter::scan_tunnel(HostedTunnel& tunnel) {
   if (tunnel.is_acquiring()) return;
   keepalives_.scan_tunnel(tunnel);
+  mtu_prober_.scan_tunnel(tunnel);
   const bool has_peer_moved = std::ranges::any_of(
       tunnel.sas.get_children(), [](const auto& child) { return child.sa->has_peer_moved(); });
   const bool is_peer_silent =

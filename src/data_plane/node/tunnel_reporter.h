@@ -18,16 +18,17 @@ struct StatusBatch {
 
 class TunnelReporter {
  public:
-  // tunnels must outlive this object. keepalives shares its scan.
-  TunnelReporter(const WorkerId& worker, TunnelTable& tunnels, KeepaliveSender keepalives)
-      : worker_(worker), tunnels_(tunnels), keepalives_(keepalives) {}
+  // tunnels must outlive this object. keepalives and mtu_prober share its scan.
+  TunnelReporter(const WorkerId& worker, TunnelTable& tunnels, KeepaliveSender keepalives,
+                 PathMtuProber mtu_prober)
+      : worker_(worker), tunnels_(tunnels), keepalives_(keepalives), mtu_prober_(mtu_prober) {}
 
   // Does nothing while an active tunnel commits a new SA set, because that ends with a report.
   void report_tunnel(const HostedTunnel& tunnel);
   void report_discard(TunnelIndex index, Epoch epoch);
   void report_record(const proto::RecordRequest& request);
 
-  // Examines a bounded number of tunnels, so that the packet path only has to set two flags.
+  // Examines a bounded number of tunnels, so that the packet path only has to set flags.
   void scan_tunnels(TimePoint current_time);
   [[nodiscard]] TimePoint get_deadline() const { return scan_time_; }
 
@@ -42,6 +43,7 @@ class TunnelReporter {
   WorkerId worker_;
   TunnelTable& tunnels_;
   KeepaliveSender keepalives_;
+  PathMtuProber mtu_prober_;
   StatusBatch batch_;
   TimePoint scan_time_;
   TunnelIndex last_scanned_index_ = 0;

@@ -1,5 +1,6 @@
 #include "data_plane/node/worker.h"
 
+#include "data_plane/edge_probes/mtu_probe_format.h"
 #include "data_plane/node/adapters/direct_adapter.h"
 #include "data_plane/packet_io/direct/aggregate.h"
 #include "data_plane/packet_io/link/drop_report.h"
@@ -38,7 +39,7 @@ Worker::Worker(const WorkerContext& context, const proto::NodeDirective& directi
       rate_limits_(tunnels_, link_),
       load_meter_(tunnels_, CapacityModel::from_node(directive.record().node()), current_time),
       packets_(tunnels_, ledger_, *output_, enforcer_, counters_, context.options.underlay_mtu),
-      reporter_(id_, tunnels_, {ledger_, *output_}),
+      reporter_(id_, tunnels_, {ledger_, *output_}, PathMtuProber(*output_)),
       transfers_(id_, tunnels_, packets_, ledger_, channel_, reporter_, counters_,
                  LivenessTimings(context.options.ledger.failure_timeout).seal_timeout) {
   handle_directive(directive, current_time);
@@ -119,6 +120,8 @@ void Worker::handle_control_record(const ReceivedRecord& record, TimePoint curre
       return handle_probe_request(record);
     case LinkRecordType::drop_report:
       return handle_drop_report(record);
+    case LinkRecordType::mtu_probe_reply:
+      return handle_mtu_probe_reply(record.payload);
     case LinkRecordType::loss_probe:
       return link_.write_record(record.sender, {.type = record.type}, record.payload);
     case LinkRecordType::probe_response:
@@ -135,6 +138,13 @@ void Worker::handle_drop_report(const ReceivedRecord& record) {
   HostedTunnel* tunnel = tunnels_.find_tunnel(record.tunnel_index);
   if (!report || tunnel == nullptr || tunnel->settings.network_uid != record.network_uid) return;
   tunnel->traffic.drops.count_drop(report->reason, report->packet_count);
+}
+
+void Worker::handle_mtu_probe_reply(ByteSpan spi) {
+  if (spi.size() != sizeof(std::uint64_t)) return;
+  const auto id = WorkerProbeId::from_spi(read_big_endian<std::uint64_t>(spi.data()));
+  HostedTunnel* tunnel = id ? tunnels_.find_tunnel(id->tunnel_index) : nullptr;
+  if (tunnel != nullptr) PathMtuProber::handle_reply(*tunnel, *id);
 }
 
 void Worker::handle_probe_request(const ReceivedRecord& record) {

@@ -81,6 +81,7 @@ class Worker {
     return ledger_.has_quorum() && output_->is_operational();
   }
   void handle_control_record(const ReceivedRecord& record, TimePoint current_time);
+  void handle_mtu_probe_reply(ByteSpan spi);
   void handle_drop_report(const ReceivedRecord& record);
   void handle_probe_request(const ReceivedRecord& record);
   [[nodiscard]] Expected<void, DropReason> handle_ledger_datagram(const ReceivedDatagram& datagram,

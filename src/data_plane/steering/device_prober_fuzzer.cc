@@ -1,4 +1,5 @@
 // What devices and routers return for a padded probe.
+#include "data_plane/edge_probes/mtu_probe_format.h"
 #include "data_plane/steering/device_prober.h"
 #include "fuzz/fuzz_target.h"
 #include "shared/common/testing/hex.h"
@@ -12,9 +13,16 @@ std::vector<Bytes> make_seeds() {
 }
 
 void run_input(ByteSpan input) {
+  std::optional<std::uint64_t> parsed_spi = parse_mtu_probe_reply(input);
+  if (!parsed_spi) parsed_spi = parse_quoted_mtu_probe(input);
+  if (!parsed_spi) return;
+  const std::uint64_t spi = *parsed_spi;
+  if (const auto id = WorkerProbeId::from_spi(spi)) {
+    IPSECGW_CHECK(id->to_spi() == spi, "spi={} changes in a round trip", spi);
+    return;
+  }
   DeviceProber prober;
-  if (!prober.record_reply(input, TimePoint())) return prober.record_quote(input, TimePoint());
-  const auto spi = read_big_endian<std::uint64_t>(input.data());
+  prober.record_reply(spi, TimePoint());
   IPSECGW_CHECK(prober.get_largest_size(spi >> 16U) == (spi & UINT16_MAX),
                 "the reply with spi={} has another size", spi);
 }

@@ -1,7 +1,7 @@
 #include "data_plane/steering/ike_queue.h"
 
-#include "data_plane/steering/ike_header.h"
 #include "shared/common/proto_conversion.h"
+#include "shared/packet/ike_header.h"
 
 namespace ipsecgw {
 

@@ -1,6 +1,7 @@
 #include "data_plane/steering/packet_router.h"
 
 #include "data_plane/edge_probes/edge_side.h"
+#include "data_plane/edge_probes/mtu_probe_format.h"
 #include "data_plane/rate_control/overload_feedback.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/ip_forwarding.h"
@@ -45,6 +46,10 @@ void send_datagrams(std::vector<OutgoingDatagram>& datagrams, DatagramOutput& ou
   datagrams.clear();
 }
 
+bool has_non_esp_marker(ByteSpan payload) {
+  return payload.size() >= non_esp_marker.size() && read_big_endian<Spi>(payload.data()) == 0;
+}
+
 }  // namespace
 
 PacketRouter::PacketRouter(const SteeringTable& table, LinkPort& port, NodeLinks& node_links,
@@ -78,7 +83,7 @@ void PacketRouter::handle_ike_datagrams(std::span<const ReceivedDatagram> datagr
   counters_.received_from_peers.increment(datagrams.size());
   congestion_.record_batch(datagrams);
   handle_edge_batch(ingress_side_peer, datagrams, [&](const ReceivedDatagram& datagram) {
-    if (device_prober_.record_reply(datagram.payload, current_time)) return Verdict();
+    if (handle_mtu_probe_reply(datagram.payload, current_time)) return Verdict();
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/false, current_time);
   });
 }
@@ -109,8 +114,24 @@ void PacketRouter::handle_icmp_messages(std::span<const ReceivedDatagram> messag
     if (const auto report = parse_too_big_message(message.payload, family)) {
       path_mtus_.add_report(*report, current_time);
     }
-    device_prober_.record_quote(find_quoted_udp_payload(message.payload, family), current_time);
+    const auto spi = parse_quoted_mtu_probe(find_quoted_udp_payload(message.payload, family));
+    if (spi && !WorkerProbeId::from_spi(*spi)) device_prober_.record_reply(*spi, current_time);
   }
+}
+
+bool PacketRouter::handle_mtu_probe_reply(ByteSpan message, TimePoint current_time) {
+  const std::optional<std::uint64_t> spi = parse_mtu_probe_reply(message);
+  if (!spi) return false;
+  const std::optional<WorkerProbeId> id = WorkerProbeId::from_spi(*spi);
+  if (!id) {
+    device_prober_.record_reply(*spi, current_time);
+  } else if (const auto worker = table_.find_worker(id->tunnel_index);
+             worker && node_links_.is_responsive(*worker) &&
+             mtu_probe_reply_limiter_.take_tokens(current_time)) {
+    port_.write_record(*worker, {.type = LinkRecordType::mtu_probe_reply},
+                       message.first(sizeof(*spi)));
+  }
+  return true;
 }
 
 void PacketRouter::handle_link_segments(std::span<const ReceivedDatagram> datagrams) {
@@ -188,10 +209,8 @@ PacketRouter::Verdict PacketRouter::handle_nat_t_datagram(const ReceivedDatagram
   if (edge_input_.record_datagram(payload)) return {};
   const bool is_udp = datagram.source.port != raw_esp_port;
   if (is_udp && payload.size() == 1 && payload[0] == nat_keepalive) return {};
-  if (is_udp && payload.size() >= non_esp_marker.size() &&
-      read_big_endian<Spi>(payload.data()) == 0) {
-    if (device_prober_.record_reply(payload.subspan(non_esp_marker.size()), current_time))
-      return {};
+  if (is_udp && has_non_esp_marker(payload)) {
+    if (handle_mtu_probe_reply(payload.subspan(non_esp_marker.size()), current_time)) return {};
     return ike_queue_.add_datagram(datagram, /*is_nat_t_port=*/true, current_time);
   }
   return steer_esp_packet({{.type = LinkRecordType::esp_packet,
@@ -253,6 +272,7 @@ PacketRouter::Verdict PacketRouter::handle_link_record(const ReceivedRecord& rec
       return {};
     case LinkRecordType::end_marker:
     case LinkRecordType::drop_report:
+    case LinkRecordType::mtu_probe_reply:
     case LinkRecordType::echo_response:
       break;
   }
@@ -267,8 +287,9 @@ PacketRouter::Verdict PacketRouter::queue_edge_datagram(const ReceivedRecord& re
   if (!edge_) return make_unexpected(DropReason::edge_closed);
   if (record.type == LinkRecordType::vtep_datagram) {
     vtep_datagrams_.push_back(datagram);
-  } else if (record.uses_ike_port) [[unlikely]] {
-    edge_->ike.send_batch({&datagram, 1});
+  } else if (record.uses_ike_port || has_non_esp_marker(record.payload)) [[unlikely]] {
+    // An MTU probe leaves alone, because the kernel sets no DF on the segments of a GSO message.
+    (record.uses_ike_port ? edge_->ike : edge_->nat_t).send_batch({&datagram, 1});
     counters_.sent_to_peers.increment();
   } else if (record.endpoint.port != raw_esp_port) {
     peer_datagrams_.push_back(datagram);

@@ -13,6 +13,7 @@
 #include "data_plane/steering/vtep_prober.h"
 #include "shared/packet/ip_packet.h"
 #include "shared/packet/neighbor_discovery.h"
+#include "shared/packet/rate_limiter.h"
 
 namespace ipsecgw {
 
@@ -86,6 +87,8 @@ class PacketRouter {
   Verdict handle_nat_t_datagram(const ReceivedDatagram& datagram, TimePoint current_time);
   Verdict handle_vxlan_datagram(const ReceivedDatagram& datagram);
   Verdict handle_link_record(const ReceivedRecord& record);
+  // message starts at the IKE header. Returns whether it is such a reply.
+  bool handle_mtu_probe_reply(ByteSpan message, TimePoint current_time);
 
   Verdict queue_edge_datagram(const ReceivedRecord& record);
   Verdict steer_esp_packet(ReceivedRecord record);
@@ -112,6 +115,8 @@ class PacketRouter {
   DropAccounts drop_accounts_{table_, port_, node_links_};
   VtepProber vtep_prober_;
   DeviceProber device_prober_;
+  // Anyone can forge such replies, and no tunnel's policer counts them.
+  RateLimiter mtu_probe_reply_limiter_{20us, /*burst_size=*/4096};
   std::optional<EdgeOutputs> edge_;
   FloodLimiter* flood_limiter_ = nullptr;
   bool is_egress_declined_ = false;

@@ -1,6 +1,6 @@
 #include "data_plane/steering/vtep_prober.h"
 
-#include "data_plane/steering/probe_sizes.h"
+#include "data_plane/edge_probes/probe_sizes.h"
 #include "shared/common/proto_conversion.h"
 #include "shared/packet/copy_bytes.h"
 #include "shared/packet/icmp_echo.h"

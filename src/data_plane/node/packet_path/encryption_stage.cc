@@ -49,7 +49,7 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
                             .destination = sa.select_destination(esp_size),
                             .ds_field = get_ds_field(packet),
                             .allows_fragmentation = allows_outer_fragmentation(packet),
-                            .path_mtu = tunnel.path_mtu.value};
+                            .path_mtu = tunnel.path_mtu.get_value()};
   ASSIGN_OR_RETURN(const MutableByteSpan output,
                    context_.output.reserve_datagram(header, esp_size));
   const MutableByteSpan plaintext = output.subspan(sa.get_payload_offset(), packet.size());
@@ -59,7 +59,8 @@ PacketResult EncryptionStage::send_packet(HostedTunnel& tunnel, InstalledSa& sa,
     clamp_tcp_mss(plaintext, info, context_.path_mtus.get_tcp_mtu(tunnel, sa, info.source));
   }
   sa.encrypt_packet(plaintext, output, context_.cbc_jobs);
-  tunnel.peer.record_sent_packet();
+  tunnel.peer.record_sent_packet(!header.allows_fragmentation &&
+                                 esp_size > PathMtuProber::max_safe_esp_size);
   context_.counters.outbound.count_packet(packet.size());
   tunnel.traffic.outbound.count_packet(packet.size());
   return packet.size();

@@ -31,7 +31,7 @@ struct OutputHeader {
   GatewayPort source_port = GatewayPort::nat_t;
   std::uint8_t ds_field = 0;          // DSCP and ECN.
   bool allows_fragmentation = false;  // Clears DF in an IPv4 header.
-  std::uint16_t path_mtu = 0;         // As reported by ICMP, or zero.
+  std::uint16_t path_mtu = 0;         // As reported by ICMP or probed, or zero.
   std::uint16_t flow_hash = 0;        // Of the inner packet of VXLAN.
   // If nonzero, the VXLAN payload is from this tunnel, and egress.frontend steers it to another.
   TunnelIndex transit_source = 0;

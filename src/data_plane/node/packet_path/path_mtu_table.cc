@@ -61,13 +61,16 @@ std::size_t PathMtuTable::get_inbound_mtu(const HostedTunnel& tunnel, const IpAd
 void PathMtuTable::refresh_tunnel(HostedTunnel& tunnel) const {
   CachedPathMtu& cached = tunnel.path_mtu;
   cached.table_version = version_;
-  if (cached.expiry_time <= current_time_) cached.value = 0;
+  if (cached.expiry_time <= current_time_) cached.reported_value = 0;
   for (const InstalledSaSet::Child& child : tunnel.sas.get_children()) {
     const auto position =
         entries_.find(Key{child.sa->get_peer().address, child.sa->get_outbound_spi()});
     if (position == entries_.end()) continue;
     const auto [mtu, expiry_time] = position->second;
-    if (cached.value == 0 || mtu <= cached.value) cached = {mtu, version_, expiry_time};
+    if (cached.reported_value == 0 || mtu <= cached.reported_value) {
+      cached.reported_value = mtu;
+      cached.expiry_time = expiry_time;
+    }
   }
 }
 

@@ -11,7 +11,7 @@
 namespace ipsecgw {
 
 // One worker's limits on inner packets: the tunnel's own, the configured one of the underlay, and
-// those of the paths to peers, which front ends report.
+// those of the paths to peers, which front ends report or the PathMtuProber finds.
 class PathMtuTable {
  public:
   explicit PathMtuTable(std::size_t underlay_mtu) : underlay_mtu_(underlay_mtu) {}
@@ -25,10 +25,10 @@ class PathMtuTable {
   [[nodiscard]] std::size_t get_outbound_mtu(HostedTunnel& tunnel, const InstalledSa& sa) const {
     if (tunnel.path_mtu.table_version != version_) [[unlikely]]
       refresh_tunnel(tunnel);
-    if (tunnel.path_mtu.value == 0) [[likely]]
+    const std::uint16_t path_mtu = tunnel.path_mtu.get_value();
+    if (path_mtu == 0) [[likely]]
       return tunnel.settings.mtus.outbound;
-    return std::min<std::size_t>(tunnel.settings.mtus.outbound,
-                                 get_inner_mtu(sa, tunnel.path_mtu.value));
+    return std::min<std::size_t>(tunnel.settings.mtus.outbound, get_inner_mtu(sa, path_mtu));
   }
   // The same for packets from tunnel to host, which is in its network.
   [[nodiscard]] std::size_t get_inbound_mtu(const HostedTunnel& tunnel,

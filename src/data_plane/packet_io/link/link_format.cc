@@ -44,6 +44,7 @@ FieldLayout get_field_layout(LinkRecordType type) {
     case LinkRecordType::probe_request:
     case LinkRecordType::probe_response:
     case LinkRecordType::loss_probe:
+    case LinkRecordType::mtu_probe_reply:
       return FieldLayout::empty;
   }
   return FieldLayout::unknown;

@@ -43,6 +43,8 @@ enum class LinkRecordType : std::uint8_t {
   transit_datagram = 17,
   // To a worker that knows loss_probe: tunnel_index, network_uid, payload (see drop_report.h).
   drop_report = 18,
+  // To the worker whose probe a device has answered: payload (the SPI, see mtu_probe_format.h).
+  mtu_probe_reply = 19,
 };
 
 // How a worker receives steered datagrams.

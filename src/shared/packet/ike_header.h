@@ -1,5 +1,5 @@
-// What a front end reads of an IKE message (RFC 7296, section 3.1). Controllers validate the rest,
-// because some errors have a response.
+// What the data plane reads of an IKE message (RFC 7296, section 3.1). Controllers validate the
+// rest, because some errors have a response.
 #pragma once
 
 #include <cstddef>

@@ -1,0 +1,83 @@
+#include "data_plane/node/path_mtu_prober.h"
+
+#include <gmock/gmock.h>
+
+#include "data_plane/edge_probes/mtu_probe_format.h"
+#include "data_plane/node/testing/node_cluster.h"
+#include "shared/packet/mtu_limits.h"
+#include "shared/packet/testing/test_packets.h"
+
+namespace ipsecgw {
+namespace {
+
+struct PathMtuProberTest : testing::TestWithParam<DataPaths>, NodeCluster {
+  PathMtuProberTest() : NodeCluster(GetParam()) {
+    command.mutable_spec()->set_mtu(default_tunnel_mtu);
+    place_tunnel(get_worker(0));
+  }
+
+  // Sends a packet with DF in each scan, and answers the probes that fit path_mtu.
+  void run_scans(int scan_count, std::size_t path_mtu, std::size_t packet_size = 1000) {
+    for (int count = 0; count < scan_count; ++count) {
+      send_packet(packet_size);
+      loop.run_for(status_scan_interval);
+      for (const auto& datagram : std::exchange(edge.peer_datagrams, {})) {
+        const auto spi = parse_quoted_mtu_probe(datagram.payload);
+        if (!spi) continue;
+        ++probe_count;
+        if (datagram.payload.size() + 28 <= path_mtu) send_reply(*spi ^ spi_error_mask);
+      }
+    }
+  }
+  void send_packet(std::size_t size) {
+    frontends[0].steer_packet(make_tenant_record(),
+                              make_udp_packet("10.2.0.1:9", "10.1.0.1:9", size - 28));
+  }
+  void send_reply(std::uint64_t spi) {
+    Bytes payload(sizeof(spi));
+    write_big_endian(payload.data(), spi);
+    frontends[0].send_record(get_worker(0), {.type = LinkRecordType::mtu_probe_reply}, payload);
+    loop.run_for(settle_time);
+  }
+  bool is_refused(std::size_t size) {
+    const std::uint64_t drop_count = get_drop_count(get_worker(0), DropReason::above_tunnel_mtu);
+    send_packet(size);
+    loop.run_for(settle_time);
+    return get_drop_count(get_worker(0), DropReason::above_tunnel_mtu) > drop_count;
+  }
+
+  int probe_count = 0;
+  std::uint64_t spi_error_mask = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(DataPaths, PathMtuProberTest,
+                         testing::Values(DataPaths::relay, DataPaths::direct));
+
+TEST_P(PathMtuProberTest, OnlyLargePacketsCauseOneRoundOnAWorkingPath) {
+  run_scans(3, ethernet_mtu, /*packet_size=*/500);
+  EXPECT_EQ(probe_count, 0);
+  run_scans(10, ethernet_mtu);
+  EXPECT_EQ(probe_count, 2);
+  EXPECT_FALSE(is_refused(default_tunnel_mtu));
+}
+
+TEST_P(PathMtuProberTest, SmallPathLimitsPacketsUntilALaterRoundPasses) {
+  run_scans(2, /*path_mtu=*/1400);
+  EXPECT_TRUE(is_refused(1339));
+  EXPECT_FALSE(is_refused(1338));
+  run_scans(2, ethernet_mtu);
+  EXPECT_FALSE(is_refused(default_tunnel_mtu));
+}
+
+TEST_P(PathMtuProberTest, RepliesWithAnotherNonceChangeNothingAndRoundsBackOff) {
+  spi_error_mask = 1U << 16U;
+  run_scans(4, /*path_mtu=*/1400);
+  const int two_round_probe_count = probe_count;
+  run_scans(6, /*path_mtu=*/1400);
+  EXPECT_GT(probe_count, 0);
+  EXPECT_EQ(probe_count, two_round_probe_count);
+  EXPECT_FALSE(is_refused(default_tunnel_mtu));
+}
+
+}  // namespace
+}  // namespace ipsecgw
